@@ -110,7 +110,7 @@ ever more rarely.
 **The cause.** Gaps were saved only before a merge. But a recovery begins at the oldest change that no run has. If the gap had taken just
 that change, the opening's first frame moved the beginning past the gap, and the next recovery did not see it.
 
-**The fix.** The opening saves the gaps before it writes a frame. If the disk is full it goes on, and each merge tries again.
+**The fix.** The opening saves the gaps before it writes a frame. If [that fails](bug-hint-failed-a-start.md) it goes on, and each merge tries again.
 
 **The cost** is up to three more syncs in an opening that finds gaps. **The test** is `a_gap_at_the_beginning_of_the_log_is_known_after_a_second_start`.
 
@@ -132,6 +132,22 @@ the limit of memory scaled down, and has not been timed at full size.
 
 **The tests** are `a_hole_whose_changed_accounts_do_not_fit_in_memory_is_worked_out`, `the_fees_for_new_accounts_are_worked_out_in_a_hole_that_does_not_fit_in_memory`,
 `a_hole_of_two_jumps_whose_changes_do_not_fit_in_memory_is_worked_out` and the two whose names begin with `lost_stretches_are_worked_out_although_the_changes`.
+
+## Inner holes that do not fit either
+
+**The cause.** After two jumps, an inner hole can be larger than a part, so that no part could check it against its hash. And if it was
+just as large as a part, storing the part's hash replaced its own, and that attempt left the part.
+
+**The fix** (`narrow/inner.rs`) runs once all other tries have failed, in the time that they have left. It takes the large inner holes from the deepest up.
+Each lacks the blocks from its age up to the next jump. Its senders' nonces leave few ages, and one pass for each age gives a hash for every
+end. The stretch that gives the inner hole's hash is then added in each of its parts, and the outer hole is tried again. As before, nothing is stored
+until the parts combine to that hole's hash. Parts that were left get one more try as holes of their own.
+
+**The cost.** An attempt that fails uses more of its time, whose limit is the same. An inner hole without senders takes a pass for each
+block that changed it. This too has run only in tests, with the limit of memory scaled down.
+
+**The tests** are `so_is_one_whose_inner_holes_do_not_fit_either`, `large_inner_holes_of_three_jumps_are_worked_out` and
+`large_inner_holes_store_nothing_that_the_outer_hash_does_not_bear_out`.
 
 ## Gaps that nobody noted
 
@@ -163,9 +179,10 @@ Each of these loses a range only if it holds for every node, and pooling fails t
 - No file notes the gaps, as after a merge by an earlier build, three or more stretches are missed, and hardly any account shows where.
   A recipient's balance does not tell whether it has had a payment, so only the hole's hash can judge a guess, and the guesses are too many.
   `lost_stretches_that_neither_files_nor_accounts_show_are_worked_out` is expected to fail.
-- One hole has over a million changes, and its stale accounts are of several ages that neither the noted gaps nor the inner holes within a part explain. That is so after two
-  jumps, or rot and then a jump, if an inner hole is itself larger than a part. We tried to work the inner holes out part by part, which ended only the cases with
-  smaller ones. `so_is_one_whose_inner_holes_do_not_fit_either` is expected to fail. What is left to try is to find the age of each large inner hole in passes of its own.
+- One hole has over a million changes, the node has jumped after rot, and an inner hole that the rot left is larger than a part. Such a one lacks no
+  single stretch of whole blocks. We tried the noted gaps on each, in passes of its own, and none gave its hash. The likely reason is that this guess takes
+  the blocks after the jump for kept ones, which would have made up for the lost changes. Ending the guess at the anchor's height is untried.
+  `large_inner_holes_that_rot_left_before_a_jump_are_worked_out` is expected to fail.
 
 An account that has rotted on every disk, and that no block since its making shows from the start, cannot be had by any
 code. Only a hash of it is left, and its key alone has 256 unknown bits.

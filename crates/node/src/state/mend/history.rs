@@ -202,6 +202,24 @@ impl History {
         shown
     }
 
+    /// The steps of one account, the newest first.
+    pub fn steps_of(&self, key: &Key) -> &[Step] {
+        self.tracks.get(key).map_or(&[], |track| &track.steps)
+    }
+
+    /// The oldest and the newest height at which an account had this `nonce`.
+    pub fn heights_with(&self, key: &Key, nonce: u64) -> (u64, u64) {
+        let last = self.tracks.get(key).map_or(0, |track| track.nonce);
+        let (mut lacked, mut newest) = (last.saturating_sub(nonce), u64::MAX);
+        for step in self.steps_of(key).iter().filter(|step| step.sent > 0) {
+            if lacked == 0 {
+                return (step.height, newest);
+            }
+            (lacked, newest) = (lacked.saturating_sub(step.sent), step.height - 1);
+        }
+        (0, newest)
+    }
+
     /// The accounts below `position` that changed, in order.
     pub fn keys(&self, position: Position) -> impl Iterator<Item = &Key> {
         let from = self.tracks.range(position.first_key()..);

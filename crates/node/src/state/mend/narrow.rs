@@ -4,10 +4,13 @@
 //! is too large even so is cut into *parts* that fit. Each part gives a hash for every guess at what its stale
 //! accounts lack, and those of the right guess combine to the hole's hash.
 //!
+//! An inner hole may be larger than a part too. What it lacks is found last, in passes of its own ([`inner`]).
+//!
 //! It holds no version of the state while it reads. A hole that changes meanwhile is not worked out.
 
+mod inner;
+
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use kestrel_ledger::{Fees, Transfer};
 use kestrel_store::{Error, Store, Version};
@@ -15,6 +18,7 @@ use kestrel_trie::{Fragment, Fringe, Hash, NodeId, Position};
 use kestrel_work::blocking;
 use tokio::time::Instant;
 
+use self::inner::Inner;
 use super::attempt::Scope;
 use super::gaps::{Hints, Values, set};
 use super::history::{History, Step, advanced};
@@ -30,9 +34,17 @@ const DEEPER: u64 = 4;
 #[derive(Clone, Copy)]
 struct Lack {
     hole: Position,
-    /// They lack all changes above some age, and there is a guess for each from the oldest to the newest.
-    /// With `None` they lack those in the noted gaps of the log, which is one guess.
-    ages: Option<(u64, u64)>,
+    guesses: Guesses,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Guesses {
+    /// They lack the changes in the noted gaps of the log, which is one guess.
+    Noted,
+    /// They lack all changes above some age. There is a guess for each, from the newest down to the oldest.
+    Ages { oldest: u64, newest: u64 },
+    /// They lack the changes above this `age` up to some height. There is a guess for each, up to the `top`.
+    Ends { age: u64, top: u64 },
 }
 
 type Laid = (Overlay<Values>, Vec<Hash>);
@@ -57,13 +69,30 @@ pub struct Narrow<'a, B> {
     block: &'a B,
     until: Instant,
     filled: usize,
+    /// The holes that it has tried in parts in vain, each with those parts and the lowest height of that try.
+    left: Vec<(NodeId, Vec<NodeId>, u64)>,
+    /// The large inner holes that it has worked out in the hole at hand, from the deepest up.
+    inner: Vec<Inner>,
+    /// Whether it has stored the hash of a part, and then failed to work that part out.
+    has_left_parts: bool,
 }
 
 impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, B> {
     pub fn new(store: &'a Store, fees: Fees, scope: Scope, block: &'a B) -> Self {
         // The payees take the other half.
         let scope = Scope { entries: scope.entries / 2, ..scope };
-        Self { store, fees, scope, block, until: Instant::now() + scope.narrow, filled: 0 }
+        let until = Instant::now() + scope.narrow;
+        Self {
+            store,
+            fees,
+            scope,
+            block,
+            until,
+            filled: 0,
+            left: Vec::new(),
+            inner: Vec::new(),
+            has_left_parts: false,
+        }
     }
 
     /// Returns how many holes it has filled. The search has `reached` one height, and was to reach the `lowest`.
@@ -83,6 +112,18 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
             reached = before_gaps.filter(|it| *it < reached).unwrap_or(deeper).max(lowest);
             self.try_all(reached).await?;
         }
+        // These come last, so that they take no time from any other hole.
+        for (hole, parts, lowest) in std::mem::take(&mut self.left) {
+            if self.work_out_inner_holes(hole, &parts, lowest).await? {
+                let is_filled = self.in_parts(hole, lowest).await?;
+                self.filled += usize::from(is_filled);
+            }
+        }
+        self.inner.clear();
+        // A part's hash takes the place of that of an inner hole of its size, which then needs an age of its own.
+        if self.has_left_parts {
+            self.try_all(lowest).await?;
+        }
         Ok(())
     }
 
@@ -97,7 +138,8 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
             next = reading.next;
             if let Some(&hole) = reading.holes.first().filter(|_| reading.height > lowest) {
                 drop(reading);
-                self.filled += usize::from(self.in_parts(hole, lowest).await?);
+                let is_filled = self.in_parts(hole, lowest).await?;
+                self.filled += usize::from(is_filled);
                 continue;
             }
             reading.history = self.with_fees(reading.history, lowest).await?;
@@ -113,22 +155,25 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
     }
 
     /// Returns whether it has worked this hole out.
-    async fn in_parts(&self, hole: NodeId, lowest: u64) -> Result<bool, Stop> {
+    async fn in_parts(&mut self, hole: NodeId, lowest: u64) -> Result<bool, Stop> {
         if !self.store.gaps().is_empty() {
-            let (lack, mut parts) = (Lack { hole: hole.position, ages: None }, Vec::new());
+            let (lack, mut parts) =
+                (Lack { hole: hole.position, guesses: Guesses::Noted }, Vec::new());
             if self.hashes(hole.position, lack, lowest, &mut parts).await? == [hole.hash] {
                 return self.store_parts(hole, parts, lack, lowest).await;
             }
         }
         let (top, mut parts) = (self.head()?.height(), Vec::new());
-        let each = Lack { hole: hole.position, ages: Some((lowest, top)) };
+        let each =
+            Lack { hole: hole.position, guesses: Guesses::Ages { oldest: lowest, newest: top } };
         let hashes = self.hashes(hole.position, each, lowest, &mut parts).await?;
         let Some(missed) = hashes.iter().position(|hash| *hash == hole.hash) else {
+            self.left.push((hole, parts, lowest));
             return Ok(false);
         };
         let age = top - missed as u64;
         // It still reads the older blocks, which tell the new accounts from those that only look so.
-        let lack = Lack { ages: Some((age, age)), ..each };
+        let lack = Lack { guesses: Guesses::Ages { oldest: age, newest: age }, ..each };
         if age > lowest {
             parts.clear();
             self.hashes(hole.position, lack, lowest, &mut parts).await?;
@@ -137,7 +182,7 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
     }
 
     async fn store_parts(
-        &self,
+        &mut self,
         hole: NodeId,
         mut parts: Vec<NodeId>,
         lack: Lack,
@@ -154,7 +199,7 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
             let lack = Lack { hole: part.position, ..lack };
             let laid = self.lay(part.position, lack, lowest).await?;
             let Some((mut overlay, _)) = laid.filter(|(_, hashes)| *hashes == [part.hash]) else {
-                is_whole = false;
+                (is_whole, self.has_left_parts) = (false, true);
                 continue;
             };
             let (store, mut pieces) = (self.store.clone(), Vec::new());
@@ -188,6 +233,33 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
 
     /// One part as the last guess leaves it, and its hash for each guess. `None` if it does not fit.
     async fn lay(&self, position: Position, lack: Lack, lowest: u64) -> Result<Option<Laid>, Stop> {
+        let guess = move |mut overlay: Overlay<Values>, history: &History| {
+            let steps = history.steps(position);
+            let hashes = match lack.guesses {
+                Guesses::Noted => vec![overlay.hash(position)?],
+                Guesses::Ages { oldest, newest } => {
+                    let is_missed = |step: &Step, age| step.height > age;
+                    let ages = (oldest..=newest).rev();
+                    aged(&mut overlay, steps.iter().rev(), position, ages, is_missed)?
+                }
+                Guesses::Ends { age, top } => {
+                    let later = steps.iter().filter(|step| step.height > age);
+                    aged(&mut overlay, later, position, age..=top, |step, end| step.height <= end)?
+                }
+            };
+            Ok((overlay, hashes))
+        };
+        self.with_part(position, lack, lowest, guess).await
+    }
+
+    /// Gives `work` one part, with its inner holes worked out, and its history. `None` if it does not fit.
+    async fn with_part<T: Send + 'static>(
+        &self,
+        position: Position,
+        lack: Lack,
+        lowest: u64,
+        work: impl FnOnce(Overlay<Values>, &History) -> Result<T, Error> + Send + 'static,
+    ) -> Result<Option<T>, Stop> {
         let (part, top) = (NodeId { position, hash: Hash::EMPTY }, self.head()?.height());
         let reading = Reading::of(vec![part], History::narrow(self.fees), top, self.scope);
         let mut reading = self.read(reading, lowest).await?;
@@ -196,17 +268,14 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
         }
         reading.history = self.with_fees(reading.history, lowest).await?;
         let (store, head, scope) = (self.store.clone(), self.head()?, self.scope);
-        let laid = blocking(move || {
-            let steps = reading.history.steps(position);
+        let around = Vec::from_iter(self.inner.iter().filter(|it| it.contains(position)).copied());
+        let done = blocking(move || {
             let search = Search::new(store, head, reading, scope);
-            let mut overlay = search.part(lack.hole, part, lack.ages.is_none())?;
-            let hashes = match lack.ages {
-                Some((oldest, newest)) => aged(&mut overlay, steps, position, oldest..=newest)?,
-                None => vec![overlay.hash(position)?],
-            };
-            Ok::<Laid, Error>((overlay, hashes))
+            let mut overlay = search.part(lack.hole, part, lack.guesses == Guesses::Noted)?;
+            around.iter().for_each(|it| it.make_up(&mut overlay, search.history(), position));
+            work(overlay, search.history())
         });
-        Ok(Some(laid.await?))
+        Ok(Some(done.await?))
     }
 
     async fn read(&self, mut reading: Reading, lowest: u64) -> Result<Reading, Stop> {
@@ -259,20 +328,22 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
     }
 }
 
-/// Gives the accounts at `position` their `steps` above each of the `ages`, from the newest down, and
-/// returns the hash for each.
-fn aged(
+/// For each of the `guesses`, gives the accounts at `position` the next `steps` that it has missed, and
+/// takes the hash.
+fn aged<'a>(
     overlay: &mut Overlay<Values>,
-    mut steps: Vec<Step>,
+    steps: impl Iterator<Item = &'a Step>,
     position: Position,
-    ages: RangeInclusive<u64>,
+    guesses: impl Iterator<Item = u64>,
+    is_missed: impl Fn(&Step, u64) -> bool,
 ) -> Result<Vec<Hash>, Error> {
-    let (mut missed, mut hashes) = (BTreeMap::new(), Vec::new());
-    for age in ages.rev() {
-        while let Some(step @ Step { key, height, .. }) = steps.pop_if(|step| step.height > age) {
+    let (mut steps, mut missed, mut hashes) = (steps.peekable(), BTreeMap::new(), Vec::new());
+    for guess in guesses {
+        while let Some(step @ &Step { key, height, .. }) = steps.next_if(|it| is_missed(it, guess))
+        {
             let at_first = || (overlay.effects.0.get(&key).copied(), Step::empty(height, key));
             let (old, sum) = missed.entry(key).or_insert_with(at_first);
-            *sum = sum.and(&step);
+            *sum = sum.and(step);
             set(overlay, &key, advanced(*old, std::iter::once(&*sum)));
         }
         hashes.push(overlay.hash(position)?);

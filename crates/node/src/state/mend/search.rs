@@ -41,6 +41,10 @@ impl Search {
         Self { store, head, scope, history, noted, rewrites, holes, inferred: Vec::new() }
     }
 
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
     /// Stores the holes that it can work out, and returns their number. Those that failed are tried
     /// again with the hints that the others gave, and with the allowance that those did not need. Last
     /// come the gaps that can be [inferred](super::marks).

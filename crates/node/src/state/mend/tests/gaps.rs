@@ -436,11 +436,63 @@ fn a_hole_of_two_jumps_whose_changes_do_not_fit_in_memory_is_worked_out() {
     assert_mended_after_two_jumps(100);
 }
 
-/// A known issue: see `journal/bug-missed-changes.md`. One path leaves inner holes of up to half the state.
+/// One path leaves inner holes of up to half the state.
 #[test]
-#[should_panic(expected = "the state is lost")]
 fn so_is_one_whose_inner_holes_do_not_fit_either() {
     assert_mended_after_two_jumps(1);
+}
+
+/// It executes one payment between each two jumps, so its large inner holes have others within them.
+fn after_three_jumps() -> (Store, Vec<Vec<Transfer>>) {
+    let mut blocks = busy_blocks(0, 6, 60, ALL / 2..ALL + ALL / 10);
+    blocks.insert(2, vec![pay(0, SENDERS, 5, 0)]);
+    blocks.insert(5, vec![pay(0, SENDERS + 1, 5, 1)]);
+    let (peer, store) = (large_genesis(MemoryDisk::new()), large_genesis(MemoryDisk::new()));
+    for (height, block) in (0..).zip(&blocks) {
+        if block.len() == 1 {
+            store.jump(height, peer.head().unwrap().root()).unwrap();
+            store.import(&[peer.head().unwrap().prove(&keys(block)).unwrap()]).unwrap();
+            apply(&store, block);
+        }
+        apply(&peer, block);
+    }
+    store.jump(8, peer.head().unwrap().root()).unwrap();
+    (store, blocks)
+}
+
+#[test]
+fn large_inner_holes_of_three_jumps_are_worked_out() {
+    for entries in [30, 60, 120] {
+        let (store, blocks) = after_three_jumps();
+        mend_with(&store, Scope { entries, ..NARROWING }, |it| blocks[it as usize - 1].clone());
+        assert!(store.is_complete(), "the state is lost with room for {entries} changes");
+        assert_eq!(store.check().unwrap().damaged_cells, 0);
+    }
+}
+
+/// The inner holes come out right, but the last block is not the chain's.
+#[test]
+fn large_inner_holes_store_nothing_that_the_outer_hash_does_not_bear_out() {
+    let (store, mut blocks) = after_three_jumps();
+    blocks[7][0].amount += 1;
+    let scope = Scope { entries: 60, search: 1000, ..USUAL };
+    let mended = mend_with(&store, scope, |height| blocks[height as usize - 1].clone());
+    assert_eq!((mended.holes, store.progress()), (0, 0.0));
+}
+
+/// A known issue: see `journal/bug-missed-changes.md`. The store rots, and then skips the last two blocks.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn large_inner_holes_that_rot_left_before_a_jump_are_worked_out() {
+    let mut blocks = busy_blocks(0, 8, 300, ALL / 2..ALL + ALL / 10);
+    let skipped = blocks.split_off(6);
+    let mut logged = Logged::new(blocks);
+    let store = logged.without(&[logged.frames(1..2), logged.frames(3..5)]);
+    logged.blocks.resize(store.head().unwrap().height() as usize, Vec::new());
+    skipped.iter().for_each(|block| apply(&logged.store, block));
+    logged.blocks.extend(skipped);
+    store.jump(logged.blocks.len() as u64, logged.store.head().unwrap().root()).unwrap();
+    logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
 }
 
 /// Blocks that are not the chain's stand for any mistake in the parts.
