@@ -59,7 +59,13 @@ impl Files {
         for gap in unsaved {
             match self.disk.create(&Name::Gap(gap).to_string()).map_err(Error::from) {
                 Ok(_) => created.push(gap),
-                Err(Error::DiskFull) => return Err(Error::DiskFull),
+                // The state has more need of the last inodes.
+                Err(Error::DiskFull) => {
+                    for gap in created {
+                        drop(self.disk.remove(&Name::Gap(gap).to_string()));
+                    }
+                    return Err(Error::DiskFull);
+                }
                 Err(error) => pass_over(error),
             }
         }

@@ -45,6 +45,9 @@ impl Disk for Refusing<MemoryDisk> {
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.allow("create", name)?;
+        if !hints(&self.inner).is_empty() {
+            self.allow("create after a hint", name).map_err(|_| io::ErrorKind::StorageFull)?;
+        }
         let Self { faults, has_refused, .. } = self.clone();
         let inner = self.inner.create(name)?;
         Ok(Arc::new(Refusing { inner, name: name.into(), faults, has_refused }))
@@ -91,7 +94,7 @@ fn hints(disk: &MemoryDisk) -> Vec<&'static str> {
     [".gap", ".rewrites"].into_iter().filter(|it| names.iter().any(|n| n.ends_with(it))).collect()
 }
 
-/// A whole store, and a copy of its disk that has lost a block. A later block has divided cells.
+/// A whole store, and a copy of its disk that has lost two blocks. A later block has divided cells.
 fn with_a_gap(faults: &[Fault]) -> (Store, Refusing<MemoryDisk>) {
     let disk = MemoryDisk::new();
     let whole = Store::open_on(disk.clone(), ROOMY).unwrap();
@@ -99,13 +102,15 @@ fn with_a_gap(faults: &[Fault]) -> (Store, Refusing<MemoryDisk>) {
     let log = |disk: &MemoryDisk| {
         disk.open(disk.list().unwrap().iter().find(|it| it.ends_with(".log")).unwrap()).unwrap()
     };
-    let ends = [10, 300, 2000, 0, 0, 0, 0, 0].map(|count| {
+    let ends = [10, 300, 2000, 300, 0, 0, 0, 0, 0].map(|count| {
         commit(&whole, count);
         whole.flush().unwrap();
         log(&disk).size().unwrap()
     });
     let inner = disk.after_power_loss(0);
-    log(&inner).write(ends[0], &vec![0; (ends[1] - ends[0]) as usize]).unwrap();
+    for (start, end) in [(ends[0], ends[1]), (ends[2], ends[3])] {
+        log(&inner).write(start, &vec![0; (end - start) as usize]).unwrap();
+    }
     let faults = Arc::new(Mutex::new(faults.to_vec()));
     (whole, Refusing { inner, name: FOLDER.into(), faults, has_refused: Arc::default() })
 }
@@ -145,6 +150,13 @@ fn hints_that_can_never_be_saved_fail_no_merge_and_no_later_opening() {
     merge(&opened(&disk));
     assert_eq!(hints(&disk.inner), [""; 0]);
     assert_eq!(Store::open_on(disk, ROOMY).unwrap().head(), whole.head());
+}
+
+#[test]
+fn hints_that_do_not_all_fit_give_their_inodes_back() {
+    let (_, disk) = with_a_gap(&[("create after a hint", "")]);
+    assert!(opened(&disk).gaps().len() > 1 && disk.has_refused.load(Relaxed));
+    assert_eq!(hints(&disk.inner), [""; 0]);
 }
 
 #[test]
