@@ -14,7 +14,8 @@ and it was upgraded. In both of two runs it had no mark `blank`. The chain went 
 **The fix,** in `chain/src/blank.rs`. Before the chain opens, the note is deleted unless one of these holds:
 
 - The state is that of genesis.
-- The node still keeps block 1 as one that it voted for, which it does until that block is archived, and its state is not above height 64.
+- The node still keeps block 1 as one that it voted for, which it does until that block is archived, and its kept votes lead from there to its state in
+  steps of less than 64 blocks.
 - The state or the folder of voted blocks cannot be read, since that may pass and may strike all founders at once.
 
 Deleting the note can only make a node blank, so it cannot cause a fork. Nor does it bring back the halt that the note cured. If block 1 is
@@ -26,3 +27,16 @@ before it has stored the state of genesis, is blank again as at its first start.
 **The tests.** `so_is_one_that_got_and_lost_them_under_an_earlier_build` in `crates/chain` was an expected failure, and now tells the start
 the height of the state. The test after it has the cases in which the note stays.
 `a_stale_note_of_no_block_yet_does_not_hide_the_loss_of_all_blocks` in `cli` runs real nodes.
+
+## The first fix halted a chain whose archives had failed from the start
+
+**How it showed.** A tester made the writes of blocks fail on three founders of four from block 1 on, on `5266189`. Two stopped cleanly with their states at height 67,
+and came back blank. The chain stood still until the fourth founder returned. Nothing was lost.
+
+**The cause.** The first fix deleted the note beside any state above height 64. But a validator whose archive fails goes on voting and executing.
+
+**The fix.** The bound now counts from the kept votes, which such a validator has for all those blocks. It cannot simply go: builds before `de616d2` do not know the folder of
+voted blocks, so after a rollback to one the vote for block 1 stays there for ever, and would hide a loss again. A founder whose archive has never worked, and that has
+also missed 63 votes in a row, still comes back blank.
+
+**The test** is `the_note_stays_while_the_kept_votes_lead_from_the_first_block_to_the_state`, which failed without the fix. The tester's run with real nodes has not been repeated.

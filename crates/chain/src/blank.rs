@@ -21,14 +21,16 @@ use crate::{durable, voted::Voted};
 
 const MARK: &str = "blank";
 const NO_BLOCK_YET: &str = "no-block-yet";
-/// A state above this height was not reached before the first block was synced.
-const FIRST_BLOCKS: u64 = 64;
+/// A state, or a vote, is less than this many blocks above the vote before it, if the node went on voting.
+const MAX_STEP: u64 = 64;
 
 /// Removes the note that the archive in `dir` has no block yet, unless the state bears it out. Call it
 /// before the chain is opened. `state_height` gives the height of the state, or `None` without one.
 ///
 /// A state can be ahead of the first block after a crash, but whoever voted for that block then still
 /// keeps it as a voted one. Those voters are enough for the chain to go on, so any other node may be blank.
+/// While its archive fails, such a voter keeps its later votes too. The first alone proves nothing, since
+/// a build that does not know of voted blocks leaves that one there for ever.
 pub fn discard_stale_note<E>(
     dir: &Path,
     state_height: impl FnOnce() -> Result<Option<u64>, E>,
@@ -41,7 +43,8 @@ pub fn discard_stale_note<E>(
     let (Ok(height), Ok(voted)) = (state_height(), Voted::new(dir).heights()) else {
         return Ok(());
     };
-    if height == Some(0) || (voted.contains(&1) && height <= Some(FIRST_BLOCKS)) {
+    let last = voted.iter().fold(1, |last, &next| if next < last + MAX_STEP { next } else { last });
+    if height == Some(0) || (voted.contains(&1) && height < Some(last + MAX_STEP)) {
         return Ok(());
     }
     fs::remove_file(note)
@@ -249,7 +252,7 @@ mod tests {
             (Ok(None), true, true),
             (Err(()), false, true),
             (Ok(None), false, false),
-            (Ok(Some(FIRST_BLOCKS + 1)), true, false),
+            (Ok(Some(MAX_STEP + 1)), true, false),
         ] {
             let (mut committee, dir, chain) = new_chain();
             chain.holds_genesis().await;
@@ -258,6 +261,30 @@ mod tests {
             chain.keep_voted(if has_voted { first } else { second }).await.unwrap();
             discard_stale_note(dir.path(), || state).unwrap();
             assert_eq!(dir.path().join(NO_BLOCK_YET).exists(), stays, "{state:?} {has_voted}");
+        }
+    }
+
+    /// The other cases are what builds leave that keep no voted blocks, or that never archived block 1.
+    #[tokio::test]
+    async fn the_note_stays_while_the_kept_votes_lead_from_the_first_block_to_the_state() {
+        let all = Vec::from_iter(1..=67);
+        for (voted, state, stays) in [
+            (&all[..], 67, true),
+            (&[1, 50, 100], 120, true),
+            (&all[1..], 67, false),
+            (&[1, 2], 67, false),
+            (&[1, 66, 67], 67, false),
+        ] {
+            let (mut committee, dir, chain) = new_chain();
+            chain.holds_genesis().await;
+            chain.close();
+            for block in (0..state).map(|_| committee.step().block) {
+                if voted.contains(&block.height()) {
+                    chain.keep_voted(block).await.unwrap();
+                }
+            }
+            discard_stale_note(dir.path(), || io::Result::Ok(Some(state))).unwrap();
+            assert_eq!(dir.path().join(NO_BLOCK_YET).exists(), stays, "{voted:?} {state}");
         }
     }
 

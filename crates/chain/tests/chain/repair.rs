@@ -154,6 +154,51 @@ async fn nor_does_it_end_their_blankness() {
     assert!(nodes.iter().all(|node| !node.chain.is_current()));
 }
 
+/// Three founders whose blocks end with a handover. The fourth had the next block, made the checkpoint
+/// that they are given, and is gone.
+async fn three_at_a_handover(world: &mut World) -> Vec<Node> {
+    let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    let mut disks = Vec::new();
+    for index in 0..3 {
+        disks.push(world.start_full(FOLLOWER + index).await.stop());
+    }
+    let start = |(index, dir)| {
+        let checkpoint = checkpoint.clone();
+        world.start(index, Options { dir: Some(dir), checkpoint, ..Options::default() })
+    };
+    disks.into_iter().enumerate().map(start).collect()
+}
+
+/// A known issue, which the README describes: only the retired set has signed the blocks that are left.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "three sound disks of four may not vote")]
+async fn a_checkpoint_above_all_blocks_that_are_left_does_not_halt_the_chain() {
+    let mut world = World::new();
+    world.hand_over(&[3], 1);
+    let nodes = three_at_a_handover(&mut world).await;
+    let votes = futures::future::join_all(nodes.iter().map(|node| node.chain.may_vote()));
+    let waited = tokio::time::timeout(Duration::from_secs(10), votes).await;
+    assert!(waited.is_ok(), "three sound disks of four may not vote");
+}
+
+/// The runbook's way round that issue.
+#[tokio::test(flavor = "multi_thread")]
+async fn they_may_vote_once_that_checkpoint_is_taken_away() {
+    let mut world = World::new();
+    world.hand_over(&[3], 1);
+    let mut disks = Vec::new();
+    for (index, node) in three_at_a_handover(&mut world).await.into_iter().enumerate() {
+        let (address, dir) = (node.network.address().clone(), node.stop());
+        world.reserve(index, &address).await;
+        disks.push(dir);
+    }
+    let start = |(index, dir)| world.start(index, Options { dir: Some(dir), ..Options::default() });
+    for node in &Vec::from_iter(disks.into_iter().enumerate().map(start)) {
+        tokio::time::timeout(Duration::from_secs(90), node.chain.may_vote()).await.unwrap();
+    }
+}
+
 /// A folder in the place of the file refuses to be unlinked, as a file with a bad inode does.
 #[tokio::test]
 async fn a_file_of_old_blocks_that_cannot_be_deleted_fails_no_write_and_no_start() {

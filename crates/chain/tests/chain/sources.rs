@@ -1,6 +1,6 @@
 //! Peers that serve old blocks badly, and blocks that no peer has.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_chain::{Absent, Misbehave, verify_archive};
@@ -15,6 +15,8 @@ use crate::{
 };
 
 const BLOCKS: ServiceId = ServiceId::new("blocks");
+/// A list with one record of junk.
+const JUNK: &[u8] = b"\0\0\0\x01\0\0\0\x04junk";
 
 /// Makes `liar` pass on the true blocks of `source` without their certificates, which needs no key.
 fn strip_certificates(liar: &Node, source: &Node) {
@@ -104,9 +106,9 @@ async fn followers_that_lie_in_turn_do_not_keep_a_follower_from_the_validators()
     let liars = [1, 2, 3, 4, 5].map(|index| world.start(FOLLOWER + index, Options::default()));
     for liar in &liars {
         liar.network.register(BLOCKS, |_, _, _| async {
-            // Just before another peer would be asked: a list with one record of junk.
+            // Just before another peer would be asked.
             sleep(Duration::from_millis(2700)).await;
-            Bytes::from_static(b"\0\0\0\x01\0\0\0\x04junk")
+            Bytes::from_static(JUNK)
         });
     }
     let joiner = world.start(FOLLOWER, via(&liars.each_ref()));
@@ -114,6 +116,35 @@ async fn followers_that_lie_in_turn_do_not_keep_a_follower_from_the_validators()
     connects_to(&joiner, 6).await;
     joiner.chain.allow_backfill(true);
     eventually(async || holds_all(&joiner, &world).await).await;
+}
+
+/// In the test above, the newest blocks are fetched beside the old ones, so all liars can be in disgrace at once.
+/// Here only old blocks are missing, and the liars count how many of them get a turn.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_lie_the_validators_are_asked_before_the_other_followers() {
+    let mut world = World::new();
+    world.grow(40);
+    let mut validators = Vec::new();
+    for index in 0..4 {
+        validators.push(world.start_full(index).await);
+    }
+    let liars = [1, 2, 3, 4, 5].map(|index| world.start(FOLLOWER + index, Options::default()));
+    let asked = Arc::new(std::sync::Mutex::new(BTreeSet::new()));
+    for (index, liar) in liars.iter().enumerate() {
+        let asked = asked.clone();
+        liar.network.register(BLOCKS, move |_, _, mut request: Bytes| {
+            let is_old = request.get_u64() <= 10;
+            asked.lock().unwrap().extend(is_old.then_some(index));
+            std::future::ready(Bytes::from_static(if is_old { JUNK } else { b"" }))
+        });
+    }
+    let joiner = world.start(FOLLOWER, via(&liars.each_ref()));
+    joiner.add(&world.tips[10..]).await;
+    connects_to(&joiner, 9).await;
+    joiner.chain.allow_backfill(true);
+    eventually(async || holds_all(&joiner, &world).await).await;
+    // More than one may be asked if the validators are slow.
+    assert!(asked.lock().unwrap().len() < liars.len(), "every liar had its turn first");
 }
 
 /// The only peer is honest and slow: it gives one of the 300 old blocks a second.
@@ -275,6 +306,37 @@ async fn nor_is_one_validator_believed_that_stands_by_its_block() {
     joiner.chain.allow_backfill(true);
     eventually(async || joiner.chain.block(9).await.is_ok()).await;
     assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
+}
+
+/// This forger runs no honest code for old blocks, so nothing that it learns makes it take its block back.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_the_certificate_of_a_retired_set_that_a_forger_keeps_offering() {
+    let mut world = three_sets();
+    let mut validators = Vec::new();
+    for index in 0..4 {
+        let is_lost = |height| (10..=15).contains(&height);
+        validators.push(validator_without(&mut world, index, is_lost).await);
+    }
+    let Tip { block, set, .. } = world.tips[13].clone();
+    let header = Header { timestamp: block.header().timestamp + 1, ..block.header().clone() };
+    let forged = world.certify(Block::seal(header, Vec::new()), &set);
+    let field = |bytes: Vec<u8>| [&(bytes.len() as u32).to_be_bytes(), &bytes[..]].concat();
+    let record = [field(forged.certificate.to_bytes()), field(forged.block.to_bytes())].concat();
+    let offer = Bytes::from([1_u32.to_be_bytes().to_vec(), field(record)].concat());
+    let forger = world.start(FOLLOWER + 1, Options::default());
+    forger.network.register(BLOCKS, move |_, _, mut request: Bytes| {
+        std::future::ready(if request.get_u64() == 14 { offer.clone() } else { Bytes::new() })
+    });
+
+    let joiner = world.start(FOLLOWER, via(&[&forger]));
+    joiner.reaches(50).await;
+    connects_to(&joiner, 5).await;
+    joiner.chain.allow_backfill(true);
+    // Heights are tried from the top, so block 14 has had its turn by then.
+    eventually(async || joiner.chain.block(9).await.is_ok()).await;
+    assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
+    eventually(async || missing(&joiner).is_some_and(|blocks| blocks <= 6)).await;
+    assert_eq!(missing(&joiner), Some(6));
 }
 
 /// The disk of a node that a forger with the second set's keys was first to answer, and the blocks that
