@@ -16,5 +16,7 @@ waits for it. In a merge that sync may cover new files of the state, so its erro
 
 **The cost.** If a hint could not be saved before the next restart, the search must do [without it](bug-missed-changes.md#gaps-that-nobody-noted).
 Hints that just fit can still take the last inodes. The node then stops for a full disk, a few files earlier than it would have.
+That is open, and the expected failure is `hints_that_just_fit_leave_the_state_its_inodes`. No fix was tried: to delete saved hints for their inodes would
+give up what the search needs, and gain only a few files.
 
 **The tests** are in `crates/store/tests/store/hints.rs`.

@@ -33,6 +33,7 @@ The node then [takes the missing accounts](bug-state-put-back-with-new-damage.md
   anew, so rot in such a cell is in the anchor too.
 - On a disk that is all but full, an incomplete node [deletes kept states](bug-kept-state-deleted-on-a-low-disk.md) or its anchor on the word of f + 1
   complete validators. It has no whole state to read, and they may have rot that they have not read either.
+- On such a disk a complete node [deletes rewound states](bug-rewound-state-kept-a-disk-full.md) on the same word, before it has read its own.
 - A third rewind deleted the second state that was kept, which could be the only one with what the node had fetched. It now deletes only states from
   an anchor of the same height, so one more can stay on the disk for each anchor. The test is
   `a_rewind_to_a_later_anchor_deletes_no_state_that_an_earlier_one_gave_up`, which failed without that.

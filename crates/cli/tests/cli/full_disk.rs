@@ -198,3 +198,32 @@ fn a_kept_state_that_has_filled_the_disk_is_given_up_at_a_start_only_if_peers_ar
         !kept.exists()
     });
 }
+
+/// No start lasts long enough to read the state in use, after which the rewound one would go anyway.
+#[test]
+fn a_rewound_state_that_has_filled_the_disk_is_given_up_if_the_node_and_its_peers_are_complete() {
+    let (shell, home) = (Shell::with_testnet("--blank 1"), "net/node3");
+    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
+        return eprintln!("skipped: this system does not let users mount a tmpfs");
+    };
+    symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
+    let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let node = shell.start_node(home, "");
+    shell.await_status(home, |status| {
+        status["complete"] == true && status["ready"] == true && status["height"].as_u64() > Some(1)
+    });
+    assert!(node.stop(rustix::process::Signal::TERM).success());
+
+    let kept = disk.path.join("state/rewound-1");
+    fs::create_dir(&kept).unwrap();
+    disk.fill_but(0);
+    fs::rename(disk.ballast(), kept.join("ballast")).unwrap();
+    // As a service manager would, since a busy machine can keep the peers from answering in time.
+    let mut node = shell.start_node(home, "");
+    eventually(|| {
+        if !node.is_running() {
+            node = shell.start_node(home, "");
+        }
+        !kept.exists()
+    });
+}

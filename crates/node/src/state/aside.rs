@@ -387,9 +387,18 @@ fn replaced_up_to(folder: &Path, tip: u64) -> impl Iterator<Item = Kept> + use<>
     all.filter(move |it| it.0 <= tip).map(|it| (String::new(), it.1))
 }
 
+/// The rewound states that those peers and the `store` can both make up for. It must have synced a whole
+/// state at their height or above, and suspect no damage. While it opens, its log tells that.
+fn rewound_up_to(store: &Store, folder: &Path, tip: u64) -> impl Iterator<Item = Kept> + use<> {
+    let whole_at = store.synced_height().filter(|_| store.saved().complete && !store.is_suspect());
+    let all = numbered(folder, REWOUND).into_iter();
+    all.filter(move |it| it.0 <= tip && Some(it.0) <= whole_at).map(|it| (String::new(), it.1))
+}
+
 /// Whether the node cannot go on for long unless it [gives up](give_up) kept states.
-pub(super) fn needs_room(folder: &Path, tip: u64) -> bool {
-    let all = replaced_up_to(folder, tip).chain(others(folder)).chain(named(folder, UNREAD));
+pub(super) fn needs_room(store: &Store, folder: &Path, tip: u64) -> bool {
+    let numbered = replaced_up_to(folder, tip).chain(rewound_up_to(store, folder, tip));
+    let all = numbered.chain(others(folder)).chain(named(folder, UNREAD));
     room::is_taken_by(folder, &Vec::from_iter(all))
 }
 
@@ -399,10 +408,10 @@ pub(super) fn give_up(
     store: &Store,
     folder: &Path,
     tip: u64,
-    is_needed: impl Fn(&Path, u64) -> bool,
+    is_needed: impl Fn(&Store, &Path, u64) -> bool,
 ) -> io::Result<()> {
     let must_go = |(_, kept): &Kept| {
-        let is_needed = is_needed(folder, tip);
+        let is_needed = is_needed(store, folder, tip);
         if is_needed {
             warn!(?kept, "deletes a kept state: the disk is all but full, and peers are complete");
         }
@@ -410,6 +419,8 @@ pub(super) fn give_up(
     };
     replaced_up_to(folder, tip).take_while(must_go).try_for_each(|it| discard(folder, &it.1))?;
     others(folder).into_iter().take_while(must_go).try_for_each(|it| discard_other(folder, &it))?;
+    let mut rewound = rewound_up_to(store, folder, tip).take_while(must_go);
+    rewound.try_for_each(|it| discard(folder, &it.1))?;
     let mut first = named(folder, UNREAD).into_iter().take_while(must_go);
     first.try_for_each(|kept| discard_unread(store, folder, &kept, || true))
 }
@@ -740,13 +751,34 @@ mod tests {
         }
         let store = Store::open(folder, Config::default()).unwrap();
         let left = |tip| replaced_up_to(folder, tip).count() + others(folder).len();
-        give_up(&store, folder, 10, |_, _| false).unwrap();
+        give_up(&store, folder, 10, |_, _, _| false).unwrap();
         assert!(left(10) == 3 && has_unread(&store));
-        give_up(&store, folder, 10, |_, _| left(10) > 1).unwrap();
+        give_up(&store, folder, 10, |_, _, _| left(10) > 1).unwrap();
         assert!(left(10) == 1 && has_unread(&store), "it went on when there was room");
-        give_up(&store, folder, 10, |_, _| true).unwrap();
+        give_up(&store, folder, 10, |_, _, _| true).unwrap();
         assert!(left(10) == 0 && !has_unread(&store));
         assert_eq!(left(11), 1, "no peer was known to be that far");
+    }
+
+    #[test]
+    fn a_rewound_state_is_given_up_only_beside_a_whole_one_that_is_as_far() {
+        let home = asked();
+        let folder = home.path();
+        let left = |store: &Store, tip, is_needed: bool| {
+            give_up(store, folder, tip, |_, _, _| is_needed).unwrap();
+            Vec::from_iter(numbered(folder, REWOUND).into_iter().map(|it| it.0))
+        };
+        let open = || Store::open(folder, Config::default()).unwrap();
+        ["rewound-0", "rewound-1"].iter().for_each(|name| keep(folder, name).unwrap());
+        assert_eq!(left(&open(), 10, true), [0, 1], "the state in use is not complete");
+
+        put_back(folder).unwrap();
+        assert_eq!(left(&open(), 10, false), [0, 1], "the disk has room");
+        let store = open();
+        store.suspect();
+        assert_eq!(left(&store, 10, true), [0, 1], "the state in use may be damaged");
+        drop(store);
+        assert_eq!(left(&open(), 10, true), [1], "the state in use is whole at height 0");
     }
 
     #[test]

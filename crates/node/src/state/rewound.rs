@@ -69,7 +69,7 @@ fn keep_and_rewind_within(
     let number = older.last().map_or(0, |(last, _)| last + 1).max(head.height());
     fs::rename(&part, folder.join(format!("{REWOUND}{number}")))?;
     File::open(folder)?.sync_all()?;
-    let between = older.iter().skip(1).filter(|it| has_anchor_like(&it.1, anchor));
+    let between = older.iter().filter(|it| has_anchor_like(&it.1, anchor)).skip(1);
     for path in room::beyond(room, between.map(|it| &it.1).collect()) {
         warn!(?path, "deletes a kept state: rewinds repeat, and the disk has no room for all");
         // No crash may leave a part of it under its name, which `undo` would put back.
@@ -188,7 +188,7 @@ mod tests {
         for _ in 0..3 {
             assert!(keep_and_rewind_within(&store, home.path(), 1.0, 0).unwrap());
         }
-        assert_eq!(Vec::from_iter(list(home.path()).iter().map(|it| it.0)), [10, 20, 32]);
+        assert_eq!(Vec::from_iter(list(home.path()).iter().map(|it| it.0)), [10, 20, 30, 32]);
     }
 
     #[test]

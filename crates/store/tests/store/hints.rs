@@ -22,6 +22,7 @@ struct Refusing<T> {
     name: String,
     faults: Arc<Mutex<Vec<Fault>>>,
     has_refused: Arc<AtomicBool>,
+    inodes: usize,
 }
 
 impl<T> Refusing<T> {
@@ -48,9 +49,12 @@ impl Disk for Refusing<MemoryDisk> {
         if !hints(&self.inner).is_empty() {
             self.allow("create after a hint", name).map_err(|_| io::ErrorKind::StorageFull)?;
         }
-        let Self { faults, has_refused, .. } = self.clone();
+        if self.list()?.len() >= self.inodes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let Self { faults, has_refused, inodes, .. } = self.clone();
         let inner = self.inner.create(name)?;
-        Ok(Arc::new(Refusing { inner, name: name.into(), faults, has_refused }))
+        Ok(Arc::new(Refusing { inner, name: name.into(), faults, has_refused, inodes }))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -112,7 +116,8 @@ fn with_a_gap(faults: &[Fault]) -> (Store, Refusing<MemoryDisk>) {
         log(&inner).write(start, &vec![0; (end - start) as usize]).unwrap();
     }
     let faults = Arc::new(Mutex::new(faults.to_vec()));
-    (whole, Refusing { inner, name: FOLDER.into(), faults, has_refused: Arc::default() })
+    let (has_refused, inodes) = (Arc::default(), usize::MAX);
+    (whole, Refusing { inner, name: FOLDER.into(), faults, has_refused, inodes })
 }
 
 fn opened(disk: &Refusing<MemoryDisk>) -> Store {
@@ -157,6 +162,22 @@ fn hints_that_do_not_all_fit_give_their_inodes_back() {
     let (_, disk) = with_a_gap(&[("create after a hint", "")]);
     assert!(opened(&disk).gaps().len() > 1 && disk.has_refused.load(Relaxed));
     assert_eq!(hints(&disk.inner), [""; 0]);
+}
+
+/// A known issue: see `journal/bug-hint-failed-a-start.md`.
+#[test]
+#[should_panic(expected = "the hints have taken the last inodes")]
+fn hints_that_just_fit_leave_the_state_its_inodes() {
+    // One inode is free for each gap.
+    let goes_on = |faults: &[Fault]| {
+        let (whole, mut disk) = with_a_gap(faults);
+        disk.inodes = disk.list().unwrap().len() + 2;
+        let Ok(store) = Store::open_on(disk, ROOMY) else { return false };
+        execute(&store, &whole.head().unwrap(), 1);
+        store.flush().is_ok()
+    };
+    assert!(goes_on(&[("create", ".gap"), ("create", ".draft")]), "it stops without hints too");
+    assert!(goes_on(&[]), "the hints have taken the last inodes");
 }
 
 #[test]
