@@ -149,6 +149,24 @@ block that changed it. This too has run only in tests, with the limit of memory 
 **The tests** are `so_is_one_whose_inner_holes_do_not_fit_either`, `large_inner_holes_of_three_jumps_are_worked_out` and
 `large_inner_holes_store_nothing_that_the_outer_hash_does_not_bear_out`.
 
+## A jump after rot
+
+**The cause.** An inner hole that rot left lacks no single stretch of whole blocks. The guess of the noted gaps failed too, because it took the
+skipped blocks for kept ones, which would have made up for the lost changes.
+
+**The fix** (`narrow/inner.rs`) is one more guess at the outer hole, after all others have failed. It ends the noted gaps at the height from which the
+store jumped, and adds all later blocks. Nothing is stored until the parts combine to the hole's hash. Two earlier forms of it failed.
+
+- The first took that height from the anchor. But the rotten store held under 1% of the state, so it had made none. The guess now tries four heights,
+  from that of the last transfer which the stored nonces show.
+- The second got 5 of 59 parts wrong. It worked out inner holes of several cells, and then added some of their lost changes again. The guess now
+  leaves such inner holes alone. The guess for a store that has not jumped is unchanged.
+
+**The cost.** An attempt that fails in a store with noted gaps reads each part up to five more times, within the same limit of time. This has
+run only in one test, with the limit of memory scaled down.
+
+**The test** is `large_inner_holes_that_rot_left_before_a_jump_are_worked_out`.
+
 ## Gaps that nobody noted
 
 **The cause.** Three or more stretches were out of reach if an earlier build had merged the log, or if a hole's parts had been merged at different
@@ -179,10 +197,10 @@ Each of these loses a range only if it holds for every node, and pooling fails t
 - No file notes the gaps, as after a merge by an earlier build, three or more stretches are missed, and hardly any account shows where.
   A recipient's balance does not tell whether it has had a payment, so only the hole's hash can judge a guess, and the guesses are too many.
   `lost_stretches_that_neither_files_nor_accounts_show_are_worked_out` is expected to fail.
-- One hole has over a million changes, the node has jumped after rot, and an inner hole that the rot left is larger than a part. Such a one lacks no
-  single stretch of whole blocks. We tried the noted gaps on each, in passes of its own, and none gave its hash. The likely reason is that this guess takes
-  the blocks after the jump for kept ones, which would have made up for the lost changes. Ending the guess at the anchor's height is untried.
-  `large_inner_holes_that_rot_left_before_a_jump_are_worked_out` is expected to fail.
+- One hole has over a million changes, the node has jumped after rot, and [the one guess for that](#a-jump-after-rot) is wrong. So it is if the node
+  executed blocks between two jumps, since some accounts then have the skipped changes already. It can also be wrong if no sender in the hole
+  shows a height near the jump, or if the noted gaps are not exactly what the hole lacks. We have not tried to fix these.
+  `large_inner_holes_that_rot_left_before_two_jumps_are_worked_out` is expected to fail.
 
 An account that has rotted on every disk, and that no block since its making shows from the start, cannot be had by any
 code. Only a hash of it is left, and its key alone has 256 unknown bits.

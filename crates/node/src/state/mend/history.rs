@@ -127,6 +127,15 @@ impl History {
         self.steps = self.tracks.values().map(|track| track.steps.len()).sum();
     }
 
+    /// Removes the steps above this `height`, and gives them in the order of their keys. Their accounts stay.
+    pub fn take_above(&mut self, height: u64) -> Vec<Step> {
+        let tracks = self.tracks.values_mut();
+        let taken = tracks.flat_map(|it| it.steps.extract_if(.., move |step| step.height > height));
+        let taken = Vec::from_iter(taken);
+        self.steps -= taken.len();
+        taken
+    }
+
     /// Charges the senders for the accounts that they made. Call it once, after the last block.
     ///
     /// An account counts as new if nothing of it is `stored`, or if its steps lead from nothing to what

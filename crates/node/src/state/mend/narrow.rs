@@ -41,6 +41,8 @@ struct Lack {
 enum Guesses {
     /// They lack the changes in the noted gaps of the log, which is one guess.
     Noted,
+    /// They lack those too, and all changes above the height that the store has jumped `from`.
+    NotedAndSkipped { from: u64 },
     /// They lack all changes above some age. There is a guess for each, from the newest down to the oldest.
     Ages { oldest: u64, newest: u64 },
     /// They lack the changes above this `age` up to some height. There is a guess for each, up to the `top`.
@@ -113,16 +115,21 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
             self.try_all(reached).await?;
         }
         // These come last, so that they take no time from any other hole.
+        let mut unfilled = Vec::new();
         for (hole, parts, lowest) in std::mem::take(&mut self.left) {
-            if self.work_out_inner_holes(hole, &parts, lowest).await? {
-                let is_filled = self.in_parts(hole, lowest).await?;
-                self.filled += usize::from(is_filled);
-            }
+            let is_filled = self.work_out_inner_holes(hole, &parts, lowest).await?
+                && self.in_parts(hole, lowest).await?;
+            self.filled += usize::from(is_filled);
+            unfilled.extend((!is_filled).then_some((hole, parts, lowest)));
         }
         self.inner.clear();
         // A part's hash takes the place of that of an inner hole of its size, which then needs an age of its own.
         if self.has_left_parts {
             self.try_all(lowest).await?;
+        }
+        for (hole, parts, lowest) in unfilled {
+            let is_filled = self.after_rot_and_a_jump(hole, &parts, lowest).await?;
+            self.filled += usize::from(is_filled);
         }
         Ok(())
     }
@@ -156,12 +163,8 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
 
     /// Returns whether it has worked this hole out.
     async fn in_parts(&mut self, hole: NodeId, lowest: u64) -> Result<bool, Stop> {
-        if !self.store.gaps().is_empty() {
-            let (lack, mut parts) =
-                (Lack { hole: hole.position, guesses: Guesses::Noted }, Vec::new());
-            if self.hashes(hole.position, lack, lowest, &mut parts).await? == [hole.hash] {
-                return self.store_parts(hole, parts, lack, lowest).await;
-            }
+        if let Some(is_filled) = self.with_noted_gaps(hole, Guesses::Noted, lowest).await? {
+            return Ok(is_filled);
         }
         let (top, mut parts) = (self.head()?.height(), Vec::new());
         let each =
@@ -179,6 +182,22 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
             self.hashes(hole.position, lack, lowest, &mut parts).await?;
         }
         self.store_parts(hole, parts, lack, lowest).await
+    }
+
+    /// Returns whether it has stored all parts of this hole. `None` if that one guess does not give its hash.
+    async fn with_noted_gaps(
+        &mut self,
+        hole: NodeId,
+        guesses: Guesses,
+        lowest: u64,
+    ) -> Result<Option<bool>, Stop> {
+        let (lack, mut parts) = (Lack { hole: hole.position, guesses }, Vec::new());
+        if self.store.gaps().is_empty()
+            || self.hashes(hole.position, lack, lowest, &mut parts).await? != [hole.hash]
+        {
+            return Ok(None);
+        }
+        self.store_parts(hole, parts, lack, lowest).await.map(Some)
     }
 
     async fn store_parts(
@@ -236,7 +255,7 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
         let guess = move |mut overlay: Overlay<Values>, history: &History| {
             let steps = history.steps(position);
             let hashes = match lack.guesses {
-                Guesses::Noted => vec![overlay.hash(position)?],
+                Guesses::Noted | Guesses::NotedAndSkipped { .. } => vec![overlay.hash(position)?],
                 Guesses::Ages { oldest, newest } => {
                     let is_missed = |step: &Step, age| step.height > age;
                     let ages = (oldest..=newest).rev();
@@ -270,8 +289,18 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
         let (store, head, scope) = (self.store.clone(), self.head()?, self.scope);
         let around = Vec::from_iter(self.inner.iter().filter(|it| it.contains(position)).copied());
         let done = blocking(move || {
-            let search = Search::new(store, head, reading, scope);
-            let mut overlay = search.part(lack.hole, part, lack.guesses == Guesses::Noted)?;
+            // The search would take skipped changes for kept ones, which make up for those that rot took.
+            let (are_exact, skipped) = match lack.guesses {
+                Guesses::NotedAndSkipped { from } => (true, reading.history.take_above(from)),
+                guesses => (guesses == Guesses::Noted, Vec::new()),
+            };
+            let mut search = Search::new(store, head, reading, scope);
+            search.only_cells = matches!(lack.guesses, Guesses::NotedAndSkipped { .. });
+            let mut overlay = search.part(lack.hole, part, are_exact)?;
+            for steps in skipped.chunk_by(|a, b| a.key == b.key) {
+                let old = overlay.effects.0.get(&steps[0].key).copied();
+                set(&mut overlay, &steps[0].key, advanced(old, steps.iter()));
+            }
             around.iter().for_each(|it| it.make_up(&mut overlay, search.history(), position));
             work(overlay, search.history())
         });

@@ -32,13 +32,26 @@ pub struct Search {
     holes: Vec<NodeId>,
     /// While it has any, they take the place of the noted gaps.
     inferred: Vec<Border>,
+    /// Whether it leaves the inner holes of several cells alone. The hash of such a one can include lost
+    /// changes that no later change of their cell made up for, which the noted gaps would then add again.
+    pub only_cells: bool,
 }
 
 impl Search {
     pub fn new(store: Store, head: Version, reading: Reading, scope: Scope) -> Self {
         let (Reading { history, holes, .. }, noted) = (reading, store.gaps());
         let rewrites = if holes.is_empty() { Rewrites::default() } else { store.rewrites() };
-        Self { store, head, scope, history, noted, rewrites, holes, inferred: Vec::new() }
+        Self {
+            store,
+            head,
+            scope,
+            history,
+            noted,
+            rewrites,
+            holes,
+            inferred: Vec::new(),
+            only_cells: false,
+        }
     }
 
     pub fn history(&self) -> &History {
@@ -152,6 +165,9 @@ impl Search {
 
         let (mut inner, mut unsound) = (region.inner_holes(&keys)?, BTreeSet::new());
         inner.retain(|id| position.contains(&id.position));
+        inner.retain(|NodeId { position, .. }| {
+            !self.only_cells || region.cell_of(&position.first_key()).depth() <= position.depth()
+        });
         inner.sort_by_key(|id| std::cmp::Reverse(id.position.depth()));
         for (at, id) in inner.iter().enumerate() {
             let sharers = 2 * (inner.len() - at);

@@ -2,7 +2,8 @@
 //!
 //! A jump leaves one that lacks the blocks from its age up to the next jump. Its senders' nonces leave
 //! few ages, and one pass for each gives a hash for every end.
-//! This stores nothing. It only improves the guesses at the hole around them, whose hash decides.
+//! That only improves the guesses at the hole around them, whose hash decides. Those that rot left
+//! before a jump get no passes of their own, since one guess at that hole covers them all.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -15,6 +16,9 @@ use super::{Guesses, Lack, Narrow, Stop};
 use crate::state::mend::gaps::{Values, set};
 use crate::state::mend::history::{History, advanced};
 use crate::state::mend::overlay::Overlay;
+
+/// So many heights are tried as that from which a store has jumped after rot.
+const JUMP_HEIGHTS: usize = 4;
 
 /// An inner hole that has been worked out.
 #[derive(Clone, Copy)]
@@ -66,6 +70,32 @@ impl<B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'_, B> {
         Ok(!self.inner.is_empty())
     }
 
+    /// Returns whether it has worked this `hole` out, as one that lacks the noted gaps and the blocks of a jump.
+    ///
+    /// A store that held under 1% has no anchor to say where it jumped from. That was no earlier than the
+    /// last transfer which its nonces show. They give no upper limit, since rot has left some of them behind.
+    pub(super) async fn after_rot_and_a_jump(
+        &mut self,
+        hole: NodeId,
+        parts: &[NodeId],
+        lowest: u64,
+    ) -> Result<bool, Stop> {
+        if self.store.gaps().is_empty() {
+            return Ok(false);
+        }
+        let guesses = Guesses::Ages { oldest: lowest, newest: self.head()?.height() };
+        let parts = Vec::from_iter(parts.iter().map(|part| part.position));
+        let any_age = Lack { hole: hole.position, guesses };
+        let (ages, _) = self.possible_ages(any_age, parts, lowest).await?;
+        for from in ages.into_iter().take(JUMP_HEIGHTS) {
+            let guess = Guesses::NotedAndSkipped { from };
+            if let Some(is_filled) = self.with_noted_gaps(hole, guess, lowest).await? {
+                return Ok(is_filled);
+            }
+        }
+        Ok(false)
+    }
+
     async fn work_out(
         &self,
         NodeId { position, hash }: NodeId,
@@ -74,7 +104,8 @@ impl<B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'_, B> {
     ) -> Result<Option<Inner>, Stop> {
         let (top, lack) = (self.head()?.height(), |guesses| Lack { hole: position, guesses });
         let any_age = lack(Guesses::Ages { oldest: lowest, newest: top });
-        for age in self.possible_ages(any_age, parts, lowest).await? {
+        let (ages, newest) = self.possible_ages(any_age, parts, lowest).await?;
+        for age in ages.into_iter().filter(|age| *age <= newest) {
             let ends = lack(Guesses::Ends { age, top });
             let hashes = self.hashes(position, ends, lowest, &mut Vec::new()).await?;
             if let Some(blocks) = hashes.iter().position(|it| *it == hash) {
@@ -84,13 +115,14 @@ impl<B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'_, B> {
         Ok(None)
     }
 
-    /// The ages that the nonces in these `parts` allow. A block that changed none of them makes no further age.
+    /// The ages from the oldest that the nonces in these `parts` allow, and the newest that they allow. A block
+    /// that changed none of the parts makes no further age.
     async fn possible_ages(
         &self,
         lack: Lack,
         parts: Vec<Position>,
         lowest: u64,
-    ) -> Result<BTreeSet<u64>, Stop> {
+    ) -> Result<(BTreeSet<u64>, u64), Stop> {
         let (mut ages, mut oldest, mut newest) = (BTreeSet::from([lowest]), lowest, u64::MAX);
         for part in parts {
             let narrow_down = move |overlay: Overlay<Values>, history: &History| {
@@ -109,7 +141,6 @@ impl<B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'_, B> {
                 (oldest, newest) = (shown.1, shown.2);
             }
         }
-        ages.retain(|age| (oldest..=newest).contains(age));
-        Ok(ages)
+        Ok((ages.split_off(&oldest), newest))
     }
 }

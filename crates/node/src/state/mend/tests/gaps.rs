@@ -480,9 +480,8 @@ fn large_inner_holes_store_nothing_that_the_outer_hash_does_not_bear_out() {
     assert_eq!((mended.holes, store.progress()), (0, 0.0));
 }
 
-/// A known issue: see `journal/bug-missed-changes.md`. The store rots, and then skips the last two blocks.
+/// The store rots, and then skips the last two blocks.
 #[test]
-#[should_panic(expected = "the state is lost")]
 fn large_inner_holes_that_rot_left_before_a_jump_are_worked_out() {
     let mut blocks = busy_blocks(0, 8, 300, ALL / 2..ALL + ALL / 10);
     let skipped = blocks.split_off(6);
@@ -491,6 +490,30 @@ fn large_inner_holes_that_rot_left_before_a_jump_are_worked_out() {
     logged.blocks.resize(store.head().unwrap().height() as usize, Vec::new());
     skipped.iter().for_each(|block| apply(&logged.store, block));
     logged.blocks.extend(skipped);
+    store.jump(logged.blocks.len() as u64, logged.store.head().unwrap().root()).unwrap();
+    logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
+}
+
+/// A known issue: see `journal/bug-missed-changes.md`. The store rots, and executes one payment between two jumps.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn large_inner_holes_that_rot_left_before_two_jumps_are_worked_out() {
+    let mut blocks = busy_blocks(0, 8, 60, ALL / 2..ALL + ALL / 10);
+    let mut later = blocks.split_off(6);
+    later.insert(1, vec![pay(0, SENDERS, 5, 0)]);
+    let mut logged = Logged::new(blocks);
+    let store = logged.without(&[logged.frames(1..2), logged.frames(3..5)]);
+    logged.blocks.resize(store.head().unwrap().height() as usize, Vec::new());
+    for block in later {
+        if block.len() == 1 {
+            let head = logged.store.head().unwrap();
+            store.jump(logged.blocks.len() as u64, head.root()).unwrap();
+            store.import(&[head.prove(&keys(&block)).unwrap()]).unwrap();
+            apply(&store, &block);
+        }
+        apply(&logged.store, &block);
+        logged.blocks.push(block);
+    }
     store.jump(logged.blocks.len() as u64, logged.store.head().unwrap().root()).unwrap();
     logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
 }
