@@ -323,6 +323,80 @@ async fn a_validator_that_skips_to_a_tip_hands_over_its_certificates_too() {
 }
 
 #[tokio::test]
+async fn a_validator_that_cannot_archive_some_old_blocks_keeps_them_and_votes_in_later_epochs() {
+    let mut network = Network::new(4, 0, 40);
+    network.behaviour(0).archive_sticks_at.store(1, SeqCst);
+    network.behaviour(0).is_uninformed.store(true, SeqCst);
+    // Every quorum needs it, so the others cannot leave it behind.
+    network.start(0..3);
+    network.blocks(10).await;
+    let tip = network.tip();
+    network.behaviour(0).archive_works_from.store(tip.height() + 1, SeqCst);
+    network.inform(0, &tip);
+    let waits =
+        |log: &Log| (tip.height() - 1..=tip.height()).any(|it| log.given.contains(&(0, it)));
+    network.until("it to wait for the archive", waits).await;
+    network.behaviour(0).is_uninformed.store(false, SeqCst);
+
+    network.until("a block of the second epoch", |log| log.height() > 40).await;
+    network.until("a block of the third epoch", |log| log.height() > 80).await;
+    let first_blocks = network.directory(0).join("recent-cache-cache-0-verified-metadata");
+    assert!(first_blocks.exists(), "it has deleted blocks that the archive lacks");
+
+    network.behaviour(0).archive_sticks_at.store(0, SeqCst);
+    network.until("the leap", |_| !first_blocks.exists()).await;
+    network.all_vote([0]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it stays off duty")]
+async fn a_validator_that_restarts_with_blocks_that_it_cannot_archive_votes_again() {
+    let mut network = with_stuck_archives(1).await;
+    network.blocks(10).await;
+    // It has voted for the block below the tip, and so holds it.
+    let tip = loop {
+        network.blocks(1).await;
+        let tip = network.tip();
+        if network.record.lock().voted_at(0, tip.height() - 1) {
+            break tip;
+        }
+    };
+    network.kill([0]).await;
+    network.behaviour(0).archive_works_from.store(tip.height(), SeqCst);
+    network.inform(0, &tip);
+    network.start([0]);
+    let waits = |log: &Log| log.given.contains(&(0, tip.height() - 1));
+    network.until("it to wait for a skipped block", waits).await;
+    network.behaviour(0).is_uninformed.store(false, SeqCst);
+    assert_votes_soon(&network).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it stays off duty")]
+async fn a_validator_that_cannot_archive_its_first_tip_begins_from_a_later_one() {
+    let mut network = running(4, 1000).await;
+    network.blocks(3).await;
+    network.kill([0]).await;
+    network.blocks(3).await;
+    let tip = network.tip();
+    network.behaviour(0).archive_sticks_at.store(tip.height(), SeqCst);
+    network.behaviour(0).archive_works_from.store(tip.height() + 1, SeqCst);
+    network.behaviour(0).is_uninformed.store(true, SeqCst);
+    network.inform(0, &tip);
+    network.start([0]);
+    network.until("it to wait for the tip", |log| log.given.contains(&(0, tip.height()))).await;
+    network.behaviour(0).is_uninformed.store(false, SeqCst);
+    assert_votes_soon(&network).await;
+}
+
+async fn assert_votes_soon(network: &Network) {
+    let from = network.height() + 1;
+    network.blocks(20).await;
+    let log = network.record.lock();
+    assert!((from..=log.height()).any(|height| log.voted_at(0, height)), "it stays off duty");
+}
+
+#[tokio::test]
 async fn a_validator_that_is_shown_only_a_header_gets_the_block_from_its_voters() {
     let mut network = Network::new(4, 0, 1000);
     let mut nodes = [0, 1, 2, 3];

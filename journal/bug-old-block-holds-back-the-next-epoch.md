@@ -1,0 +1,39 @@
+# An old block holds back the next epoch
+
+- **Decision.** A block that the archive cannot take holds back a [leap](bug-leap-to-a-tip-in-memory.md), but not the
+  next epoch of a validator that is running.
+- **Main figure.** With a lasting write fault on a few old heights, a validator voted in the next epoch in none of four
+  runs. Before leaps waited for the disk, it did in two of four. Two such validators of four halted the chain.
+- **Status.** Partly fixed. Nothing is lost, and no answer is wrong.
+
+**How it showed.** A tester made the writes of heights 6 to 15 fail on one validator. It archived the later blocks, and
+voted until the epoch ended at height 24. Then it voted no more.
+
+**Cause.** One loop both leaps and starts each epoch's engine. Before a leap it waits until the archive has synced the
+tip and the skipped blocks. It waited for ever for one old block, and so never saw the epoch end.
+
+**Fix.** When the running engine's epoch ends, the loop breaks off that wait and starts the next engine without a leap.
+Then it waits for the same blocks again, so consensus deletes nothing sooner than before. To break off is safe, since a
+write that has begun goes on by itself. The new engine still starts only from a tip that is synced.
+
+By our reading it would not do to try the leap again with the newer tip. The unwritable blocks are then among the skipped
+ones, and the loop would wait for them again.
+
+**Cost.** While the fault lasts, `data/consensus` now grows beyond the end of the epoch, by each block and by the files of
+each epoch. No format or message changes.
+
+**Test.** `a_validator_that_cannot_archive_some_old_blocks_keeps_them_and_votes_in_later_epochs`, in
+`crates/consensus/tests/cluster/halts.rs`. It failed without the fix. In the tester's case the validator now voted in the next
+epoch in three of three runs.
+
+## What remains
+
+The loop still waits without end in two cases, until the archive can be written. Each has an expected failure in the same file.
+
+- **No engine is running**, as after a restart, or the wait begins with the tip that ends an epoch, and the archive cannot take that tip or a
+  skipped block. The test is `a_validator_that_restarts_with_blocks_that_it_cannot_archive_votes_again`.
+- **The archive cannot take the tip from which an engine is to start.** A later tip would do, but the loop does not look
+  for one. The test is `a_validator_that_cannot_archive_its_first_tip_begins_from_a_later_one`.
+
+We have not tried to fix these. The leap would have to run beside the loop, and a node that is far behind would start its
+engine before it has leapt.
