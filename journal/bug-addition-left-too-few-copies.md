@@ -9,3 +9,6 @@
 **The cost.** Such an addition waits for more complete validators, or needs `--force`. One that leaves f as it is makes nothing worse, and is not refused.
 
 **The test** is `an_addition_that_would_leave_too_few_complete_validators_is_refused`, which failed without the fix.
+
+A tester then found that the first fix compared with the set in office, and so missed an addition that followed a removal in the same epoch. It now compares with the
+set just before the change. The test is `so_is_one_that_follows_a_removal_in_the_same_epoch`.

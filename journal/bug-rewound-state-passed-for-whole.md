@@ -54,3 +54,6 @@ with all its files, also those that it still shares. Like any kept state, they c
 
 **What remains.** With less room they are deleted as before. Nothing else bounds them while accounts are lost on every disk, and a full disk on every
 validator would halt the chain. The expected failure is `repeated_rewinds_lose_no_account_on_a_disk_without_room`.
+
+**A cost of keeping the states in between.** Their room is weighed only at an attempt. A tester staged ten attempts and then filled most of the disk, and the node stopped at
+each start, where `c9fa989` had room left. We keep this, since to delete them may lose an account, and a full disk loses none.

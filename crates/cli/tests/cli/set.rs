@@ -77,6 +77,21 @@ fn an_addition_that_would_leave_too_few_complete_validators_is_refused() {
 }
 
 #[test]
+fn so_is_one_that_follows_a_removal_in_the_same_epoch() {
+    let shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!("testnet net --validators 7 --blank 5 --accounts 50000 --base-port {port}"));
+    let _nodes =
+        [0, 1, 2, 3, 4, 5, 6].map(|it| shell.start_node(&format!("net/node{it}"), "--fill off"));
+    await_margin(&shell, 0..7, 2);
+    shell.ok("init --home absent --genesis net/genesis.json --host 127.0.0.1 --base-port 1");
+    shell.write("absent.json", shell.ok("validator candidate --home absent"));
+    let keys = "--home net/node0 --key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator remove {} {keys} --force", mesh_key(&shell, 6)));
+    shell.fails(&format!("validator add absent.json {keys}"), "hold the whole state, and 3 must");
+}
+
+#[test]
 fn a_change_that_would_halt_the_chain_is_refused_unless_forced() {
     let (shell, mut machines) = network(5, 1);
     shell.ok("init --home absent --genesis net/genesis.json --host 127.0.0.1 --base-port 1");
