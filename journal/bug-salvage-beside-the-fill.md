@@ -1,9 +1,10 @@
 # After a jump, a salvage fetched the state beside the fill
 
-- **Decision.** It stays a [known issue](../README.md#known-issues). It costs bandwidth, and the fix that we tried changes
-  the code that recovers the last copy of a state.
-- **Main figure.** In a simulation, a node fetches 1.84 times the state, against 1.01 without the salvage.
-- **Status.** Open. Nothing is lost, and no answer is wrong.
+- **Decision.** A jump ends a running salvage and gives the fill a head start. Further jumps do not end the next attempt, so
+  that a node which jumps often still recovers the last copy of a state.
+- **Main figure.** With a jump forced to come 6 to 7 s after its start, a node fetched 38 to 40 MB for a state of 37 MB. Before
+  the fix it fetched 38 to 60 MB.
+- **Status.** Fixed for one jump. [What is left](#what-is-left) is a known issue. Nothing is lost, and no answer is wrong.
 
 **How it showed.** A developer's run of `halted-one-peer` on an overloaded machine broke `keeps-state`, with 48.1 MB where
 41.2 were enough. Node 4 had fetched 11.8 MB, which was 31% of the state. It restarted beside one complete peer, jumped two
@@ -32,8 +33,8 @@ twentieth, which fits. We did not confirm the cause there.
 simulated runs fetched 1.01 to 1.06 times the state. They had a first fill at 0.6 or 25 MB a second, a jump at once or after 7 s,
 and several seeds and sizes of blocks.
 
-**What we tried.** Before each chunk, the salvage checked that its hole was still a hole with the same hash, and otherwise
-gave it up. The test below then stayed within its bound of 1.08. We ran no other test on it, and left it out for these
+**What we tried first.** Before each chunk, the salvage checked that its hole was still a hole with the same hash, and otherwise
+gave it up. The simulation then stayed within its bound of 1.08. We ran no other test on it, and left it out for these
 reasons, which are from reading.
 
 - Each jump hides a hole for a while. A node that jumps often could then never finish a large hole that does not change.
@@ -41,9 +42,44 @@ reasons, which are from reading.
   and may then undo its rewind (`node/src/state/undo.rs`).
 - The salvage can still go on to the smaller holes that the fill is about to fetch.
 
-A better fix may be in the node: count the standstill anew after a jump, and extend an attempt only for what it has stored
-itself. That has not been tried.
+**The fix** is in `node/src/state/salvage.rs`, and changes only when attempts run.
 
-**Tests.** `a_salvage_that_a_jump_overtakes_fetches_little_twice` in `crates/sync/tests/sim/fill.rs` is expected to fail. It
-begins the salvage itself, so a fix in the node would need a test there. `a_stalled_fill_that_jumps_fetches_little_twice` is
-the same without the salvage, and passes.
+- A jump ends the running attempt at once.
+- The next attempt waits until the fill has stood still for 5 s, counting its gains from the jump. Before, the fill counted as
+  standing still until it had won back all that the jump hid, so an attempt could also begin beside it.
+- That head start lasts a minute at most, since a liar can reveal what the jump hid bit by bit.
+- The standstill itself goes on counting, so attempts grow as before. Further jumps neither move the end of that minute nor end the
+  attempt that follows it. So jumps never end two attempts in a row.
+
+The attempt before a rewind is undone (`undo.rs`) and the mending of holes (`mend.rs`) are unchanged.
+
+We rejected three other changes, from reading.
+
+- If each jump began the standstill anew, a node that jumps often would never get a long attempt, or any.
+- Ending an attempt once the fill gains would slow nodes that pool together. The fill of each fetches what the others have just
+  pooled, so all would stop for 5 s after every twentieth.
+- Extending an attempt only for what it has stored itself would cut those attempts too. It would also leave the rest of the first
+  5 s, which is enough to break the bound.
+
+**Cost.** A salvage that is needed after a jump begins 5 s after the fill's last gain, or up to a minute after the jump. The work on
+the hole that the jump interrupted is done again.
+
+**The rerun.** We forced the late jump in a copy of `halted-one-peer`: the one peer is paused while node 4 starts, and node 4's syncs
+then take 1.5 or 2.5 s for 6 s. The jump came after 6 to 7 s in eight runs without the fix, and four of them broke `keeps-state`. Node 4 fetched
+37.9 to 59.5 MB in all. With the fix none of seven broke it, and the node fetched 37.7 to 39.9 MB.
+
+**Tests.** `no_attempt_runs_beside_a_fill_that_a_jump_has_set_going` in `node/src/state/salvage.rs` puts the jump in each of the
+first 400 seconds of a standstill, and catches the planted bug `salvage-outlasts-a-jump`.
+`attempts_grow_however_often_the_node_jumps_and_a_liar_reveals_what_that_hid` checks that a salvage still gets its time.
+
+## What is left
+
+An attempt still runs beside the fill in three cases, each while at most f other validators are complete or after a standstill of five minutes.
+
+- A second jump overtakes the attempt that follows a head start.
+- A jump overtakes the attempt before a rewind is undone.
+- The fill works, but gains less than a twentieth of what is missing in 5 s.
+
+`a_salvage_that_a_jump_overtakes_fetches_little_twice` in `crates/sync/tests/sim/fill.rs` shows what an attempt costs that a jump does
+not end: 1.84 times the state. It is expected to fail. `a_stalled_fill_that_jumps_fetches_little_twice` is the same without the
+salvage, and passes with 1.01.

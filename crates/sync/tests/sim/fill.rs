@@ -374,7 +374,7 @@ async fn fetched_across_a_stall_and_a_jump(salvages: bool) -> f64 {
     second.syncer.release_fill();
     sleep(5 * SECOND).await;
     if salvages {
-        // The node begins this after such a stall, and keeps it going while the store gains.
+        // The node begins this after such a stall. The jump does not end it if another came just before.
         let syncer = second.syncer.clone();
         tokio::spawn(async move { syncer.salvage(|_| 0).await });
     }
