@@ -26,11 +26,25 @@ each epoch. No format or message changes.
 `crates/consensus/tests/cluster/halts.rs`. It failed without the fix. In the tester's case the validator now voted in the next
 epoch in three of three runs.
 
+## A validator that was removed and added again
+
+**How it showed.** A tester had such a validator removed from the set, and later added again, on `3a19989`. It stayed off duty.
+
+**Cause.** The wait was broken off only while an engine was running. Outside the set a node runs none, so it saw no further epoch end.
+
+**Fix.** The wait is broken off at the end of any epoch that the loop has begun, with or without an engine. The rest is as above: the
+leap waits for the same blocks, and an engine starts only from a synced tip.
+
+**Cost.** A newcomer whose tip passes the end of an epoch just while it looks for skipped blocks now starts its engine before it leaps, and not after.
+
+**Test.** `so_does_one_that_is_removed_and_added_again_meanwhile`, in the same file. Without the fix the chain, which needs that validator,
+halted at the end of the epoch without it. The tester's script is lost, and the run with real nodes has not been repeated.
+
 ## What remains
 
 The loop still waits without end in two cases, until the archive can be written. Each has an expected failure in the same file.
 
-- **No engine is running**, as after a restart, or the wait begins with the tip that ends an epoch, and the archive cannot take that tip or a
+- **The wait begins before the epoch has**, as after a restart or with the tip that ends an epoch, and the archive cannot take that tip or a
   skipped block. The test is `a_validator_that_restarts_with_blocks_that_it_cannot_archive_votes_again`.
 - **The archive cannot take the tip from which an engine is to start.** A later tip would do, but the loop does not look
   for one. The test is `a_validator_that_cannot_archive_its_first_tip_begins_from_a_later_one`.

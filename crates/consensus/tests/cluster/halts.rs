@@ -349,6 +349,39 @@ async fn a_validator_that_cannot_archive_some_old_blocks_keeps_them_and_votes_in
 }
 
 #[tokio::test]
+async fn so_does_one_that_is_removed_and_added_again_meanwhile() {
+    let mut network = Network::new(5, 0, 20);
+    network.behaviour(0).archive_sticks_at.store(1, SeqCst);
+    network.behaviour(0).is_uninformed.store(true, SeqCst);
+    // Every quorum needs it, so the others cannot leave it behind.
+    network.start(0..4);
+    network.blocks(8).await;
+    let tip = network.tip();
+    network.behaviour(0).archive_works_from.store(tip.height() + 1, SeqCst);
+    network.inform(0, &tip);
+    let waits =
+        |log: &Log| (tip.height() - 1..=tip.height()).any(|it| log.given.contains(&(0, it)));
+    network.until("it to wait for the archive", waits).await;
+    network.behaviour(0).is_uninformed.store(false, SeqCst);
+
+    let is_in_office =
+        |serial| move |log: &Log| log.tip.as_ref().is_some_and(|tip| tip.set.serial() == serial);
+    network.remove_validator(0);
+    network.until("its removal", is_in_office(1)).await;
+    network.inform(0, &network.tip());
+    network.until("it to stand down", |_| !network.handle(0).voting()).await;
+    network.add_validator(0);
+    network.until("a block of the set that has it again", is_in_office(2)).await;
+    network.all_vote([0]).await;
+    let first_blocks = network.directory(0).join("recent-cache-cache-0-verified-metadata");
+    assert!(first_blocks.exists(), "it has deleted blocks that the archive lacks");
+
+    network.behaviour(0).archive_sticks_at.store(0, SeqCst);
+    network.until("the leap", |_| !first_blocks.exists()).await;
+    network.all_vote([0]).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "it stays off duty")]
 async fn a_validator_that_restarts_with_blocks_that_it_cannot_archive_votes_again() {
     let mut network = with_stuck_archives(1).await;
