@@ -30,6 +30,15 @@ const FILES: [&str; 2] = ["votes-0/0000000000000007", "copy-of-votes-0/000000000
 /// Starts as a validator does whose tip is of view `decided`, and syncs `votes` one by one. Returns the
 /// votes that the engine found, and whether the disk is blank.
 fn start(directory: &Path, decided: u64, votes: &[u64]) -> (Vec<u64>, bool) {
+    start_syncing(directory, decided, votes, async || {})
+}
+
+fn start_syncing(
+    directory: &Path,
+    decided: u64,
+    votes: &[u64],
+    sync_tip: impl AsyncFn(),
+) -> (Vec<u64>, bool) {
     Runner::new(Config::new().with_storage_directory(directory)).start(async |context| {
         let round = |view| Round::new(Epoch::zero(), View::new(view));
         let marks = Watermarks::new(context.child("marks"));
@@ -37,7 +46,7 @@ fn start(directory: &Path, decided: u64, votes: &[u64]) -> (Vec<u64>, bool) {
         let disk = Sparing::new(context, directory, Arc::new(WallClock::new(SystemTime::now)));
         let config = crate::Config::new(directory.into(), ([127, 0, 0, 1], 0).into());
         let decided = Some(round(decided));
-        damage::set_aside(disk.child("damage"), &config, &marks, decided).await.unwrap();
+        damage::set_aside(disk.child("damage"), &config, &marks, decided, sync_tip).await.unwrap();
 
         let config = variable::Config {
             partition: journal_partition(Epoch::zero()),
@@ -235,7 +244,7 @@ fn a_copy_that_an_earlier_build_has_left_behind_is_deleted_with_the_old_epochs()
         marks.mark(later).await.unwrap();
         let disk = Sparing::new(context, folder.path(), Arc::new(WallClock::new(SystemTime::now)));
         let config = crate::Config::new(folder.path().into(), ([127, 0, 0, 1], 0).into());
-        damage::set_aside(disk, &config, &marks, Some(later)).await.unwrap();
+        damage::set_aside(disk, &config, &marks, Some(later), async || {}).await.unwrap();
         marks.forget_before(later.epoch()).await.unwrap();
     });
     assert_eq!(FILES.map(|file| folder.path().join(file).exists()), [false; 2]);
@@ -295,6 +304,20 @@ fn votes_that_were_given_up_are_taken_back_when_their_files_recover() {
         recover();
         assert_eq!(start(folder.path(), 0, &[]), (vec![1, A_FINALIZE], false));
     }
+}
+
+#[test]
+fn they_are_taken_back_only_once_the_tip_is_synced() {
+    let folder = voted(&[1]);
+    let recover = fail(folder.path());
+    let never = async || panic!("a start that trusts no tip has waited for the archive");
+    assert_eq!(start_syncing(folder.path(), 0, &[], never), (vec![], true));
+    recover();
+    let was_blank = std::cell::Cell::new(false);
+    // A mark's name is in hex.
+    let sync_tip = async || was_blank.set(folder.path().join("marks/626c616e6b").exists());
+    assert_eq!(start_syncing(folder.path(), VIEW - 1, &[], sync_tip), (vec![1], false));
+    assert!(was_blank.get(), "the blankness ended on the word of a tip in memory");
 }
 
 #[test]
