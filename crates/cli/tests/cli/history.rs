@@ -177,3 +177,23 @@ fn a_node_that_is_marked_with_a_safety_violation_exits_with_3_before_it_opens_it
     assert!(log.contains(&mark) && log.contains("both final at height 14"), "{log}");
     assert!(!log.contains("stopping"), "it had begun to answer: {log}");
 }
+
+#[test]
+fn a_stop_is_not_clean_if_the_archive_has_refused_a_final_block() {
+    let (shell, home) = (Shell::with_testnet("--followers 1"), "net/node4");
+    let follower = shell.start_node(home, "");
+    let has_said = |words| shell.read("net/node4.log").contains(words);
+    eventually(|| has_said("started"));
+    // With a folder in the place of its first file, the archive can write nothing.
+    let file = shell.path("net/node4/data/chain/0000000000.blocks-v1");
+    fs::create_dir(&file).unwrap();
+    let _validators = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    eventually(|| has_said("cannot write to the block archive"));
+    assert_eq!(follower.stop(Signal::TERM).code(), Some(1), "it passed for a clean stop");
+    assert!(has_said("the archive could not take final block"));
+
+    fs::remove_dir(file).unwrap();
+    let follower = shell.start_node(home, "");
+    shell.await_status(home, |status| status["ready"] == true);
+    assert!(follower.stop(Signal::TERM).success());
+}
