@@ -36,7 +36,13 @@ and came back blank. The chain stood still until the fourth founder returned. No
 **The cause.** The first fix deleted the note beside any state above height 64. But a validator whose archive fails goes on voting and executing.
 
 **The fix.** The bound now counts from the kept votes, which such a validator has for all those blocks. It cannot simply go: builds before `de616d2` do not know the folder of
-voted blocks, so after a rollback to one the vote for block 1 stays there for ever, and would hide a loss again. A founder whose archive has never worked, and that has
-also missed 63 votes in a row, still comes back blank.
+voted blocks, so after a rollback to one the vote for block 1 stays there for ever, and would hide a loss again.
 
 **The test** is `the_note_stays_while_the_kept_votes_lead_from_the_first_block_to_the_state`, which failed without the fix. The tester's run with real nodes has not been repeated.
+
+## What remains
+
+A founder whose archive has never worked, and that has also missed 63 votes in a row, still comes back blank. Its disk has the note, a vote for block 1, no block, and
+a state far above its votes. So has the disk of one that was rolled back and has lost its blocks, and to believe that one could fork the chain.
+To tell them apart, a node would have to keep a new record of its failed writes, on the disk that fails them. We have not tried that.
+The expected failure is `a_founder_whose_archive_has_never_worked_is_not_blank_after_missing_many_votes`.

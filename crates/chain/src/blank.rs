@@ -289,6 +289,19 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "it comes back blank")]
+    async fn a_founder_whose_archive_has_never_worked_is_not_blank_after_missing_many_votes() {
+        let (mut committee, dir, chain) = new_chain();
+        chain.holds_genesis().await;
+        chain.keep_voted(committee.step().block).await.unwrap();
+        chain.close();
+        discard_stale_note(dir.path(), || io::Result::Ok(Some(1 + MAX_STEP))).unwrap();
+        let restarted = open(&committee, dir.path()).unwrap();
+        restarted.close();
+        assert!(!restarted.shared.attestation().blank, "it comes back blank");
+    }
+
+    #[tokio::test]
     async fn the_mark_goes_after_the_tip_is_synced_and_before_any_vote() {
         let (mut committee, dir, chain) = new_chain();
         let (old, tip) = (committee.step(), committee.step());

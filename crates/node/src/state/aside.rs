@@ -781,6 +781,18 @@ mod tests {
         assert_eq!(left(&open(), 10, true), [1], "the state in use is whole at height 0");
     }
 
+    /// The disk is all but full, and f + 1 other validators are complete at height 10.
+    #[test]
+    #[should_panic(expected = "the disk stays full")]
+    fn a_node_that_is_not_whole_gets_back_the_room_of_a_rewound_state() {
+        let home = asked();
+        let folder = home.path();
+        keep(folder, "rewound-0").unwrap();
+        let store = Store::open(folder, Config::default()).unwrap();
+        give_up(&store, folder, 10, |_, _, _| true).unwrap();
+        assert!(numbered(folder, REWOUND).is_empty(), "the disk stays full");
+    }
+
     #[test]
     fn states_whose_blocks_are_given_up_stay_as_spares() {
         let home = asked();
