@@ -219,6 +219,24 @@ fn zeros_in_a_table_are_reported_as_damage_and_a_gap_or_a_crash_is_not() {
 }
 
 #[test]
+fn a_rotten_byte_in_an_empty_slot_is_no_block_and_one_in_a_full_slot_hides_none() {
+    let (dir, all) = (tempfile::tempdir().unwrap(), records(3));
+    let file = first_file(&reopened(dir.path(), &all));
+    let verify = || verify_archive(dir.path(), Some(5)).unwrap();
+    let sound = verify();
+    for place in 0..16 {
+        for byte in [1, 0xff] {
+            file.write_all_at(&[byte], 16 * 900 + place).unwrap();
+            assert_eq!(verify(), sound, "byte {place}");
+        }
+        file.write_all_at(&[0], 16 * 900 + place).unwrap();
+    }
+    // Only the checksum is left of this one.
+    file.write_all_at(&[0; 12], 16 * 2).unwrap();
+    assert_eq!(verify().damaged, [2]);
+}
+
+#[test]
 fn a_record_is_replaced_only_by_one_that_is_on_the_disk() {
     let (dir, certified) = (tempfile::tempdir().unwrap(), records(1));
     let archive = reopened(dir.path(), &[Record::new(certified[0].block.clone(), None)]);
