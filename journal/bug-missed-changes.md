@@ -167,6 +167,23 @@ run only in one test, with the limit of memory scaled down.
 
 **The test** is `large_inner_holes_that_rot_left_before_a_jump_are_worked_out`.
 
+## Two jumps after rot
+
+**The cause.** That guess gives the skipped blocks to every account. But a store that has executed blocks between two jumps has some accounts
+from that time, which lack neither the lost changes nor the first skipped blocks.
+
+**The fix** (`narrow/inner.rs`) tells the two kinds apart by the inner holes, since the store knew every account that lay below none. Those below one
+get the earlier guess. The others lack only the blocks of the second jump, and one pass gives a hash for every height of that. As before, nothing is
+stored until the parts combine to the hole's hash. We made 15 stores, with five seeds and 1, 30 or 250 payments between the jumps, and gave the search
+1,000 changes. None became whole without the fix, and all did with it.
+
+**The cost.** It comes after all other guesses. An attempt that fails in a store with noted gaps reads each part up to five more times, within the same limit of
+time. This has run only in tests, with the limit of memory scaled down.
+
+**The tests** are `large_inner_holes_that_rot_left_before_two_jumps_are_worked_out`, which was an expected failure,
+`so_are_those_that_many_payments_between_the_two_jumps_have_cut_up` and
+`nothing_is_stored_after_rot_and_two_jumps_that_the_holes_hash_does_not_bear_out`.
+
 ## Gaps that nobody noted
 
 **The cause.** Three or more stretches were out of reach if an earlier build had merged the log, or if a hole's parts had been merged at different
@@ -197,10 +214,12 @@ Each of these loses a range only if it holds for every node, and pooling fails t
 - No file notes the gaps, as after a merge by an earlier build, three or more stretches are missed, and hardly any account shows where.
   A recipient's balance does not tell whether it has had a payment, so only the hole's hash can judge a guess, and the guesses are too many.
   `lost_stretches_that_neither_files_nor_accounts_show_are_worked_out` is expected to fail.
-- One hole has over a million changes, the node has jumped after rot, and [the one guess for that](#a-jump-after-rot) is wrong. So it is if the node
-  executed blocks between two jumps, since some accounts then have the skipped changes already. It can also be wrong if no sender in the hole
-  shows a height near the jump, or if the noted gaps are not exactly what the hole lacks. We have not tried to fix these.
-  `large_inner_holes_that_rot_left_before_two_jumps_are_worked_out` is expected to fail.
+- One hole has over a million changes, the node has jumped after rot, and the guesses for [one jump](#a-jump-after-rot) and [two](#two-jumps-after-rot) are wrong.
+  We ran them on two stores that had executed blocks between three jumps. They worked out the one with one payment and then 250, but not the one with
+  250 and then one. The guess knows two ages, and takes the accounts from between the first two jumps for ones from before the rot. The nesting of the
+  inner holes does not give a third age, since rot leaves inner holes too, and a later hole replaces an earlier one of its size. The guesses can also be
+  wrong if no sender in the hole shows a height near the first jump, or if the noted gaps are not exactly what the hole lacks. We have built nothing for those two.
+  `large_inner_holes_that_rot_left_before_three_jumps_are_worked_out` is expected to fail.
 
 An account that has rotted on every disk, and that no block since its making shows from the start, cannot be had by any
 code. Only a hash of it is left, and its key alone has 256 unknown bits.

@@ -127,9 +127,10 @@ impl History {
         self.steps = self.tracks.values().map(|track| track.steps.len()).sum();
     }
 
-    /// Removes the steps above this `height`, and gives them in the order of their keys. Their accounts stay.
-    pub fn take_above(&mut self, height: u64) -> Vec<Step> {
-        let tracks = self.tracks.values_mut();
+    /// Removes the steps above this `height` of the accounts that are wanted, and gives them in the order of
+    /// their keys. Those accounts stay.
+    pub fn take_above(&mut self, height: u64, is_wanted: impl Fn(&Key) -> bool) -> Vec<Step> {
+        let tracks = self.tracks.iter_mut().filter(|it| is_wanted(it.0)).map(|it| it.1);
         let taken = tracks.flat_map(|it| it.steps.extract_if(.., move |step| step.height > height));
         let taken = Vec::from_iter(taken);
         self.steps -= taken.len();

@@ -35,6 +35,8 @@ pub struct Search {
     /// Whether it leaves the inner holes of several cells alone. The hash of such a one can include lost
     /// changes that no later change of their cell made up for, which the noted gaps would then add again.
     pub only_cells: bool,
+    /// Inner holes whose hashes are newer than the history. They show nothing, and nor do the cells that they lie in.
+    pub left_alone: BTreeSet<Position>,
 }
 
 impl Search {
@@ -51,6 +53,7 @@ impl Search {
             holes,
             inferred: Vec::new(),
             only_cells: false,
+            left_alone: BTreeSet::new(),
         }
     }
 
@@ -165,6 +168,11 @@ impl Search {
 
         let (mut inner, mut unsound) = (region.inner_holes(&keys)?, BTreeSet::new());
         inner.retain(|id| position.contains(&id.position));
+        inner.retain(|id| !self.left_alone.contains(&id.position));
+        for hole in &self.left_alone {
+            let cell = region.cell_of(&hole.first_key());
+            unsound.extend(cell.contains(hole).then_some(cell));
+        }
         inner.retain(|NodeId { position, .. }| {
             !self.only_cells || region.cell_of(&position.first_key()).depth() <= position.depth()
         });

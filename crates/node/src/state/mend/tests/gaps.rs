@@ -494,18 +494,19 @@ fn large_inner_holes_that_rot_left_before_a_jump_are_worked_out() {
     logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
 }
 
-/// A known issue: see `journal/bug-missed-changes.md`. The store rots, and executes one payment between two jumps.
-#[test]
-#[should_panic(expected = "the state is lost")]
-fn large_inner_holes_that_rot_left_before_two_jumps_are_worked_out() {
-    let mut blocks = busy_blocks(0, 8, 60, ALL / 2..ALL + ALL / 10);
-    let mut later = blocks.split_off(6);
-    later.insert(1, vec![pay(0, SENDERS, 5, 0)]);
+/// A store that has rotted, and has jumped before and after each block of so many `payments`, which it has executed.
+fn after_rot_and_jumps(seed: u64, payments: &[usize]) -> (Logged, Store) {
+    let mut blocks = busy_blocks(seed, 7 + payments.len(), 60, ALL / 2..ALL + ALL / 10);
+    let (mut later, mut nonces) = (blocks.split_off(6), 0..);
+    for (at, count) in payments.iter().enumerate() {
+        let payment = |nonce: usize| pay(0, SENDERS + 211 * nonce, 5, nonce as u64);
+        later.insert(2 * at + 1, nonces.by_ref().take(*count).map(payment).collect());
+    }
     let mut logged = Logged::new(blocks);
     let store = logged.without(&[logged.frames(1..2), logged.frames(3..5)]);
     logged.blocks.resize(store.head().unwrap().height() as usize, Vec::new());
-    for block in later {
-        if block.len() == 1 {
+    for (at, block) in later.into_iter().enumerate() {
+        if at % 2 == 1 {
             let head = logged.store.head().unwrap();
             store.jump(logged.blocks.len() as u64, head.root()).unwrap();
             store.import(&[head.prove(&keys(&block)).unwrap()]).unwrap();
@@ -515,7 +516,38 @@ fn large_inner_holes_that_rot_left_before_two_jumps_are_worked_out() {
         logged.blocks.push(block);
     }
     store.jump(logged.blocks.len() as u64, logged.store.head().unwrap().root()).unwrap();
+    (logged, store)
+}
+
+#[test]
+fn large_inner_holes_that_rot_left_before_two_jumps_are_worked_out() {
+    let (logged, store) = after_rot_and_jumps(0, &[1]);
     logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
+}
+
+/// Their paths end within many of the rotten cells, and some of them make accounts. The search is too short for those.
+#[test]
+fn so_are_those_that_many_payments_between_the_two_jumps_have_cut_up() {
+    let (logged, store) = after_rot_and_jumps(1, &[250]);
+    logged.assert_mended_within(&store, Scope { entries: 100, search: 1000, ..USUAL });
+}
+
+/// Every guess at the two jumps is right, but the last block is not the chain's.
+#[test]
+fn nothing_is_stored_after_rot_and_two_jumps_that_the_holes_hash_does_not_bear_out() {
+    let (mut logged, store) = after_rot_and_jumps(0, &[1]);
+    logged.blocks.last_mut().unwrap()[0].amount += 1;
+    let scope = Scope { entries: 100, search: 1000, ..USUAL };
+    let mended = mend_with(&store, scope, |height| logged.blocks[height as usize - 1].clone());
+    assert_eq!((mended.holes, store.progress()), (0, 0.0));
+}
+
+/// A known issue: see `journal/bug-missed-changes.md`.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn large_inner_holes_that_rot_left_before_three_jumps_are_worked_out() {
+    let (logged, store) = after_rot_and_jumps(0, &[250, 1]);
+    logged.assert_mended_within(&store, Scope { entries: 100, search: 1000, ..USUAL });
 }
 
 /// Blocks that are not the chain's stand for any mistake in the parts.
