@@ -91,12 +91,56 @@ of `repair_patience_s`, and then after twice as long each time.
 **The tests** are `accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector`, which was an expected failure,
 `accounts_that_only_a_rewound_state_has_are_taken_from_it`, which also failed without the fix, and those in `borrow.rs`.
 
+## Holes that have changed
+
+**How it showed.** In a test that was expected to fail. A hole in which one account had changed since the state was kept had another hash, so none of its
+accounts was taken.
+
+**The fix.** The node [works such a hole out](bug-changed-cells-lost-after-a-jump.md) from the kept state's accounts and the blocks since its height
+(`over_kept` in `mend.rs`). Only if that gives the hole's hash does it store the changed accounts, and the hashes beside them. What is left are smaller holes that have not
+changed, which it fills as before.
+
+**The cost.** If the kept state has accounts in a hole that is left, an attempt reads the blocks since. That takes up to ten minutes for each range,
+during which it holds a version of the state and, by calculation, up to 400 MB. The rest after a refusal grows with that time.
+
+**The tests** are `the_unchanged_accounts_of_a_hole_that_has_changed_are_taken` and `nothing_is_taken_from_a_changed_hole_that_its_hash_does_not_bear_out`.
+The expected failure of the first name gave the node no blocks. It stays, [under another name](#what-remains).
+
+## A kept state that does not fit in memory
+
+**The cause.** A node that runs out of memory is worse off than one that lacks some accounts. So the second index may take only half of the memory that the
+store leaves. With 16 GB that was a kept state of about 13 GB, or 300 million accounts.
+
+**The fix.** A larger one is opened one range of keys at a time (`Store::view_of_range`), and only where the node has holes. For 60 GB those are sixteenths. Recovery leaves the
+other runs empty, and passes over their records. The log has the top levels of the kept state, which divide a hole that is larger than a range.
+
+**The cost.** Each range reads all of the kept log, which is about a twelfth of the state, and the outline of every run. This has run only on up to 40,000 accounts. Its
+time and memory at the real size have not been measured. In 60 random states with jumps, holes and merges, each of 20 ranges was the same as in the whole view.
+
+**The tests** are `a_kept_state_of_the_real_size_is_borrowed_from`, which was an expected failure, and `a_range_of_a_kept_state_has_its_true_hash_and_little_else_in_memory`.
+
+## One unreadable file of a kept state
+
+**The cause.** The view treated errors as the store in use must, which gives up no bytes over an error that may pass. So a file that could not be opened or read ended
+every attempt, although the other files had the accounts. So did a log without a head.
+
+**The fix** (`store/src/disk/lenient.rs`). To a view, what cannot be read is rot. It gives nothing up by that, since it changes no file and the next attempt reads everything
+again. If the log has no head, the node uses the runs alone.
+
+**The cost.** An attempt on a failing disk goes on for up to 16 errors in each file, where it ended at the first.
+
+**The tests** are `one_unreadable_run_of_a_kept_state_costs_only_its_own_accounts` and `a_kept_state_whose_log_is_unreadable_still_gives_its_runs`. A link to nothing and a folder
+stand in for the bad file. It has not run on a failing device.
+
 ## What remains
 
-A node that runs out of memory is worse off than one that lacks some accounts. So the second index may take only half of the memory that the
-store leaves. With 16 GB that is a kept state of about 13 GB, or 300 million accounts, and the node warns of a larger one. The expected failure is
-`a_kept_state_of_the_real_size_is_borrowed_from`. The cure would be to open one range of a store at a time, which its recovery cannot do.
+A hole that has not changed is filled at any size, if the store leaves about 2 GB of memory. One that has changed is not filled in these cases.
 
-A hole in which an account has changed since the state was kept has another hash, and is not filled from it, at any size. Its other accounts cannot be
-verified without the hashes beside them, which only the changed account's path would give. The expected failure is
-`the_unchanged_accounts_of_a_hole_that_has_changed_are_taken`.
+- The blocks since the state was kept are gone. The hole's hash then says nothing of any one account, and no code can tell those that have changed from the others.
+  The same holds for what the kept state lacks of that hole. The expected failure is `a_hole_that_has_changed_is_filled_without_the_blocks`.
+- The kept state is opened in ranges, and the hole is larger than one. We ran the fix on a hole of 16 ranges, and it stored nothing, since no range has a hash of its own to be checked
+  against. One path from any peer divides such a hole. The expected failure is `a_hole_that_has_changed_is_filled_although_it_is_larger_than_a_range`.
+- It is opened in ranges, the genesis sets a fee for accounts, and the senders of a large hole have made accounts in the holes of other ranges. Only those ranges show who paid that fee.
+  We first took all such payees for new, which filled 1 of 16 ranges. They now count as old, and for a small hole the node tries the other ways too. The expected failure is
+  `large_holes_that_have_changed_are_filled_although_they_have_made_accounts_in_each_other`.
+- The kept state is newer than the head, the blocks take over ten minutes to read, or they have changed over a million accounts of the hole. We have built nothing for these.

@@ -30,11 +30,14 @@ use crate::tree::top::Top;
 ///
 /// If anything is lost, the writer is suspect, and its tree may not have the last frame's root. In
 /// that case the crown of that root is given too, if the log has it.
+///
+/// What lies outside the `range` is left empty, and takes no memory. Only a store that is viewed may leave out any.
 pub(crate) fn recover(
     files: &Files,
     config: Config,
     log: Log,
     runs: Vec<Arc<CellFile>>,
+    range: Position,
 ) -> Result<(Writer, Option<Fragment>)> {
     files.spare_cache(&runs, config.page_cache_bytes);
     let (last, mut segments) = (log.last, Vec::from(log.segments.clone()));
@@ -45,6 +48,7 @@ pub(crate) fn recover(
         let mut recovery = Recovery {
             files,
             config,
+            range,
             cores,
             writer,
             runs: VecDeque::new(),
@@ -71,9 +75,14 @@ pub(crate) fn recover(
     })
 }
 
+fn overlap(a: Position, b: Position) -> bool {
+    a.contains(&b) || b.contains(&a)
+}
+
 struct Recovery<'a> {
     files: &'a Files,
     config: Config,
+    range: Position,
     cores: Cores,
     writer: Writer,
     /// Those that are not in the tree yet, each with its frame, oldest first.
@@ -90,8 +99,15 @@ struct Recovery<'a> {
 
 impl Recovery<'_> {
     fn read_runs(&mut self, files: &[Arc<CellFile>]) -> Result<()> {
-        let config = &self.config;
-        let read = |file: &_| Outline::read(file)?.map_or(Ok(None), |it| it.decode(config));
+        let (config, range) = (&self.config, self.range);
+        let read = |file: &_| {
+            let mut run = Outline::read(file)?.map_or(Ok(None), |it| it.decode(config))?;
+            // It still says which of the branches above it are masked.
+            if let Some(run) = run.as_mut().filter(|it| !overlap(range, it.position)) {
+                run.subtree = run.subtree.emptied();
+            }
+            Ok(run)
+        };
         let runs = self.cores.map(files, read).into_iter().collect::<Result<Vec<_>>>()?;
         for (file, run) in files.iter().zip(runs) {
             let (Some(run), Name::Run { sequence, .. }) = (run, file.name) else {
@@ -240,6 +256,9 @@ impl Recovery<'_> {
             let (is_whole, more) = segment?;
             self.is_whole &= is_whole;
             frames.extend(more);
+        }
+        if self.range != Position::ROOT {
+            frames.iter_mut().for_each(|frame| frame.retain(|it| overlap(self.range, it)));
         }
         Ok(frames)
     }

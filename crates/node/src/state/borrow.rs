@@ -1,22 +1,28 @@
 //! Fills the holes of the state in use from the states that are kept [aside](super::aside).
 //!
 //! A kept state is read like a peer: the store takes a subtree only if the head names its hash. No kept
-//! state is changed and the head stays, so an attempt in vain costs only time. It cannot fill a hole in
-//! which an account has changed since the state was kept.
+//! state is changed and the head stays, so an attempt in vain costs only time. A hole in which an account
+//! has changed since the state was kept is first [worked out](super::mend) from the blocks. A state that
+//! does not fit in memory is opened one range of keys at a time.
 
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use kestrel_store::{Config, Error, Limit, Store, is_own_file};
+use kestrel_ledger::{Fees, Transfer};
+use kestrel_store::{Config, Error, Limit, Store, Version, is_own_file};
 use kestrel_trie::{NodeId, Position};
 use kestrel_work::{Job, blocking};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::State;
-use super::params::{BORROW_HOLES, BORROW_LEAVES, CHECK_ASIDE, DISK_BYTES_A_BYTE_OF_INDEX};
+use super::mend::over_kept;
+use super::params::{
+    BORROW_HOLES, BORROW_LEAVES, BORROW_LEVELS, CHECK_ASIDE, DISK_BYTES_A_BYTE_OF_INDEX,
+    SEGMENTS_OF_AN_OPENING,
+};
 use super::standstill::Standstill;
 
 /// Whether the index of a state of so many bytes fits in memory beside the store that has this `config`.
@@ -25,18 +31,75 @@ fn fits(bytes: u64, config: Config) -> bool {
     (bytes / DISK_BYTES_A_BYTE_OF_INDEX).min(config.memory_bytes) <= config.page_cache_bytes / 2
 }
 
-/// `None` if it does not fit.
-fn open(kept: &Path, config: Config) -> Result<Option<Store>, Error> {
-    let is_own = |it: &fs::DirEntry| is_own_file(&it.file_name().to_string_lossy());
-    let files = fs::read_dir(kept)?.flatten().filter(is_own);
-    let bytes = files.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum();
-    fits(bytes, config).then(|| Store::view_of(kept, config)).transpose()
+/// The depth of the ranges in which such a state is opened. `None` if not even the smallest fit. A range may take
+/// half of what the whole could, and the log that is being read the other half.
+fn depth_of_ranges(bytes: u64, config: Config) -> Option<usize> {
+    let (index, room) = (bytes / DISK_BYTES_A_BYTE_OF_INDEX, config.page_cache_bytes / 4);
+    let does_log_fit = SEGMENTS_OF_AN_OPENING * config.file_bytes <= room;
+    let in_ranges = (1..=BORROW_LEVELS).find(|depth| does_log_fit && index >> depth <= room);
+    fits(bytes, config).then_some(0).or(in_ranges)
 }
 
-/// One pass over the holes of a store.
+fn bytes_in(kept: &Path) -> Result<u64, Error> {
+    let is_own = |it: &fs::DirEntry| is_own_file(&it.file_name().to_string_lossy());
+    let files = fs::read_dir(kept)?.flatten().filter(is_own);
+    Ok(files.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum())
+}
+
+/// One `range` of the `kept` state, unless the `store` has no hole there.
+fn open(
+    store: &Store,
+    kept: &Path,
+    config: Config,
+    range: Position,
+) -> Result<Option<Version>, Error> {
+    let first = store.missing(range, Position::MAX_DEPTH, 1)?.and_then(|mut it| it.subtrees.pop());
+    if !first.is_some_and(|it| range.contains(&it.position) || it.position.contains(&range)) {
+        return Ok(None);
+    }
+    // The other way needs no head, which is lost with the last segment of the log.
+    if range == Position::ROOT
+        && let Some(head) = Store::view_of(kept, config)?.head()
+    {
+        return Ok(Some(head));
+    }
+    let (version, top) = Store::view_of_range(kept, config, range)?;
+    // That divides the holes which are larger than a range.
+    top.map_or(Ok(()), |top| store.import(&[top]))?;
+    Ok(Some(version))
+}
+
+/// Takes what the `kept` state has of the holes of the `store`, in ranges of this `depth`. Returns how many
+/// pieces that were.
+async fn borrow<F: Future<Output = Option<Vec<Transfer>>>>(
+    store: &Store,
+    (kept, config, depth): (&Path, Config, usize),
+    fees: Fees,
+    block: impl Fn(u64) -> F,
+    job: &Job,
+) -> Result<usize, Error> {
+    let (mut pieces, mut next) = (0, Some(Position::ROOT));
+    while let Some(range) = next.map(|it| Position::of(&it.first_key(), depth)) {
+        next = range.next();
+        let (shared, path) = (store.clone(), kept.to_owned());
+        let Some(source) = blocking(move || open(&shared, &path, config, range)).await? else {
+            continue;
+        };
+        pieces += Pass::new(store, &source, range).run(job).await?;
+        if let changed @ 1.. = over_kept(store, (&source, range), fees, &block).await? {
+            pieces += changed + Pass::new(store, &source, range).run(job).await?;
+        }
+        // It takes time to free an index.
+        blocking(move || drop(source)).await;
+    }
+    Ok(pieces)
+}
+
+/// One pass over the holes of a store that lie in a range.
 struct Pass {
     store: Store,
-    kept: Store,
+    source: Version,
+    range: Position,
     holes: Vec<NodeId>,
     /// Where the holes begin that have yet to be listed.
     next: Option<Position>,
@@ -44,19 +107,33 @@ struct Pass {
 }
 
 impl Pass {
-    fn new(store: Store, kept: Store) -> Self {
-        Self { store, kept, holes: Vec::new(), next: Some(Position::ROOT), pieces: 0 }
+    fn new(store: &Store, source: &Version, range: Position) -> Self {
+        let (store, source) = (store.clone(), source.clone());
+        Self { store, source, range, holes: Vec::new(), next: Some(range), pieces: 0 }
+    }
+
+    async fn run(mut self, job: &Job) -> Result<usize, Error> {
+        loop {
+            let is_left;
+            (is_left, self) = job.run(move || self.step().map(|it| (it, self))).await?;
+            if !is_left {
+                return Ok(self.pieces);
+            }
+        }
     }
 
     /// Does a little of it, and returns whether more is left.
     fn step(&mut self) -> Result<bool, Error> {
-        let Some(source) = self.kept.head() else { return Ok(false) };
+        let (source, range) = (&self.source, self.range);
         if self.holes.is_empty() {
-            let Some(from) = self.next else { return Ok(false) };
+            let Some(from) = self.next.filter(|it| range.covers(&it.first_key())) else {
+                return Ok(false);
+            };
             let missing = self.store.missing(from, Position::MAX_DEPTH, BORROW_HOLES)?;
             self.holes = missing.map(|it| it.subtrees).unwrap_or_default();
             let last = self.holes.last().filter(|_| self.holes.len() >= BORROW_HOLES);
             self.next = last.and_then(|last| last.position.next());
+            self.holes.retain(|hole| range.contains(&hole.position));
         }
         let (mut pieces, mut leaves) = (Vec::new(), 0);
         for _ in 0..BORROW_HOLES {
@@ -110,22 +187,13 @@ impl State {
     pub(super) async fn borrow_from(&self, kept: PathBuf, job: &Job) {
         let attempt = async {
             let (path, config) = (kept.clone(), self.store_config);
-            let Some(opened) = blocking(move || open(&path, config)).await? else {
+            let Some(depth) = depth_of_ranges(blocking(move || bytes_in(&path)).await?, config)
+            else {
                 warn!(?kept, "has too little memory to look for missing accounts in a kept state");
                 return Ok(0);
             };
-            let mut pass = Pass::new(self.store.clone(), opened);
-            loop {
-                // It ends there, since it takes time to free an index.
-                let step = move || match pass.step()? {
-                    true => Ok::<_, Error>(Ok(pass)),
-                    false => Ok(Err(pass.pieces)),
-                };
-                match job.run(step).await? {
-                    Ok(unfinished) => pass = unfinished,
-                    Err(pieces) => return Ok::<_, Error>(pieces),
-                }
-            }
+            let (fees, block) = (self.chain.genesis().fees(), |height| self.transfers_at(height));
+            borrow(&self.store, (&kept, config, depth), fees, block, job).await
         };
         if self.store.is_complete() || self.store.is_opening() {
             return;
@@ -139,96 +207,4 @@ impl State {
 }
 
 #[cfg(test)]
-mod tests {
-    use kestrel_store::MemoryDisk;
-    use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, Value};
-
-    use super::*;
-
-    /// The last has this `value`.
-    fn leaves(value: u8) -> Vec<Leaf> {
-        let leaf = |number: u16| {
-            let mut key = Key([0; 32]);
-            key.0[..2].copy_from_slice(&number.to_be_bytes());
-            Leaf { key, value: Value::new(&[if number == u16::MAX { value } else { 0 }]).unwrap() }
-        };
-        (0..=u16::MAX).map(leaf).collect()
-    }
-
-    fn bare(root: Hash, folder: &Path) -> Store {
-        let store = Store::open(folder, Config::default()).unwrap();
-        store.jump(9, root).unwrap();
-        store
-    }
-
-    fn borrow(store: &Store, kept: &Path) {
-        let files = || {
-            let files = fs::read_dir(kept).unwrap().map(|it| it.unwrap().path());
-            std::collections::BTreeSet::from_iter(files.map(|it| (fs::read(&it).unwrap(), it)))
-        };
-        let before = files();
-        let mut pass = Pass::new(store.clone(), open(kept, Config::default()).unwrap().unwrap());
-        while pass.step().unwrap() {}
-        drop(pass);
-        assert!(files() == before, "the kept state has changed");
-    }
-
-    #[test]
-    fn all_that_has_not_changed_is_taken_and_nothing_else() {
-        let kept = tempfile::tempdir().unwrap();
-        Store::open(kept.path(), Config::default()).unwrap().load(leaves(1)).unwrap();
-        let state = Fragment::from_leaves(Position::ROOT, &leaves(2)).unwrap();
-        let store = Store::open_on(MemoryDisk::new(), Config::default()).unwrap();
-        store.jump(9, state.hash()).unwrap();
-        borrow(&store, kept.path());
-        assert_eq!(store.progress(), 0.0);
-
-        let changed = leaves(2).pop().unwrap().key;
-        store.import(&[state.prove(Position::ROOT, &[changed]).unwrap()]).unwrap();
-        borrow(&store, kept.path());
-        assert!(store.is_complete() && store.check().unwrap().leaves == 65_536);
-    }
-
-    #[test]
-    fn a_single_path_that_a_kept_state_had_fetched_is_taken() {
-        let [kept, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (state, leaf) =
-            (Fragment::from_leaves(Position::ROOT, &leaves(1)).unwrap(), &leaves(1)[777]);
-        let fetched = bare(state.hash(), kept.path());
-        fetched.import(&[state.prove(Position::ROOT, &[leaf.key]).unwrap()]).unwrap();
-        fetched.flush().unwrap();
-        drop(fetched);
-
-        let store = bare(state.hash(), home.path());
-        borrow(&store, kept.path());
-        let found = store.head().unwrap().prove(&[leaf.key]).unwrap().get(&leaf.key);
-        assert_eq!(found, Lookup::Present(leaf.value));
-    }
-
-    /// An empty folder would pass for a kept state.
-    #[test]
-    fn a_state_that_has_just_been_put_back_is_not_made_again() {
-        let home = tempfile::tempdir().unwrap();
-        let gone = home.path().join("rewound-1");
-        assert!(Store::view_of(&gone, Config::default()).is_err() && !gone.exists());
-    }
-
-    /// A known issue: see `journal/bug-state-put-back-with-new-damage.md`.
-    #[test]
-    #[should_panic(expected = "its accounts stay unavailable")]
-    fn a_kept_state_of_the_real_size_is_borrowed_from() {
-        assert!(fits(60_000_000_000, Config::default()), "its accounts stay unavailable");
-    }
-
-    /// A known issue, in the same entry. One account of the hole has changed.
-    #[test]
-    #[should_panic(expected = "its accounts stay unavailable")]
-    fn the_unchanged_accounts_of_a_hole_that_has_changed_are_taken() {
-        let kept = tempfile::tempdir().unwrap();
-        Store::open(kept.path(), Config::default()).unwrap().load(leaves(1)).unwrap();
-        let store = Store::open_on(MemoryDisk::new(), Config::default()).unwrap();
-        store.jump(9, Fragment::from_leaves(Position::ROOT, &leaves(2)).unwrap().hash()).unwrap();
-        borrow(&store, kept.path());
-        assert!(store.progress() > 0.5, "its accounts stay unavailable");
-    }
-}
+mod tests;

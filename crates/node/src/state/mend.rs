@@ -28,7 +28,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use kestrel_ledger::{Fees, Transfer};
-use kestrel_store::{Anchor, Error, Store};
+use kestrel_store::{Anchor, Error, Store, Version};
 use kestrel_trie::Position;
 use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -122,6 +122,33 @@ async fn sweep<F: Future<Output = Option<Vec<Transfer>>>>(
     Ok(mended)
 }
 
+/// Tries the holes in one `range` of a `kept` state, with its accounts and the blocks since. Returns how many it
+/// has worked out. What has not changed in those is left as smaller holes, whose hashes the kept state has.
+pub(super) async fn over_kept<F: Future<Output = Option<Vec<Transfer>>>>(
+    store: &Store,
+    (kept, range): (&Version, Position),
+    fees: Fees,
+    block: impl Fn(u64) -> F,
+) -> Result<usize, Error> {
+    let (holes, entries) = (MEND_HOLES, MEND_ENTRIES);
+    let scope = Scope { holes, entries, takes_large: true, search: 0, narrow: Duration::ZERO };
+    let is_older = store.head().is_some_and(|head| kept.height() < head.height());
+    let (mut filled, mut next) = (0, is_older.then_some(range));
+    let until = Instant::now() + MEND_TIME;
+    while let Some(from) = next {
+        let (store, below) = (store.clone(), Some((kept.clone(), range)));
+        let begin = move || Attempt::begin_over(below, store, fees, from, scope);
+        let Some(mut attempt) = blocking(begin).await? else { break };
+        while !attempt.is_over() && attempt.height > kept.height() {
+            let transfers = block(attempt.height).await.filter(|_| Instant::now() < until);
+            let Some(transfers) = transfers else { return Ok(filled) };
+            attempt = blocking(move || attempt.step(&transfers).map(|()| attempt)).await?;
+        }
+        (filled, next) = (filled + attempt.filled, attempt.next);
+    }
+    Ok(filled)
+}
+
 /// Whether the store has holes, and anything that may lie below them. It need not have jumped, since a
 /// damaged cell keeps its leaves too.
 pub(super) fn has_remains(store: &Store) -> bool {
@@ -186,14 +213,16 @@ impl State {
         let takes_large = !can_rewind || self.store.is_rewound() || self.rewinds.in_vain() > 0;
         let scope =
             Scope { holes: MEND_HOLES, entries: MEND_ENTRIES, takes_large, search, narrow: time };
-        let block = |height| async move {
-            let blocks = timeout(PATIENCE, self.chain.fetch(height..=height)).await.ok()?.ok()?;
-            Some(blocks[0].transfers().to_vec())
-        };
+        let block = |height| self.transfers_at(height);
         let mended = sweep(&self.store, self.chain.genesis().fees(), scope, lowest, block).await?;
         if let holes @ 1.. = mended.holes {
             info!(holes, "worked out missing accounts from older ones and the blocks");
         }
         Ok(mended)
+    }
+
+    pub(super) async fn transfers_at(&self, height: u64) -> Option<Vec<Transfer>> {
+        let blocks = timeout(PATIENCE, self.chain.fetch(height..=height)).await.ok()?.ok()?;
+        Some(blocks[0].transfers().to_vec())
     }
 }

@@ -3,11 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_trie::{Key, Position};
+use kestrel_trie::{Fragment, Key, Position};
 
 use super::Store;
 use crate::anchor::Anchor;
 use crate::config::Config;
+use crate::disk::lenient::Lenient;
 use crate::disk::view::View;
 use crate::disk::{Disk, Folder};
 use crate::error::Result;
@@ -15,6 +16,7 @@ use crate::files::{Name, keep_if_lost, state_of};
 use crate::params::SCRUB_SLICE_BYTES;
 use crate::read::audit::{Report, audit};
 use crate::share::Share;
+use crate::version::Version;
 
 impl Store {
     /// The state from before a jump. It is kept until the head is complete, or, if that state held
@@ -78,12 +80,22 @@ impl Store {
     }
 
     /// Opens the closed store in `folder` as it is, without any rewind, so that it can be read. Nothing
-    /// that is done to the result changes that store.
+    /// that is done to the result changes that store. What cannot be read counts as rotten.
     pub fn view_of(folder: &Path, config: Config) -> Result<Self> {
-        let disk = Arc::new(Folder::unlocked(folder)?);
-        let mut names = disk.list()?;
-        names.retain(|name| !matches!(Name::parse(name), Some(Name::Rewind(_) | Name::Trial(..))));
-        Self::open_on(View::new(disk, names.into_iter()), config)
+        Self::open_on(view(folder)?, config)
+    }
+
+    /// The same for one `range` of its head, which takes only that share of the memory. It still reads all of
+    /// the log, and the outline of every run.
+    ///
+    /// The version's hashes above the range mean nothing. The true top levels come with it, if they differ and the log
+    /// has them. Nothing has checked the range against them. If the log has no head, the height is `u64::MAX`.
+    pub fn view_of_range(
+        folder: &Path,
+        config: Config,
+        range: Position,
+    ) -> Result<(Version, Option<Fragment>)> {
+        Self::begin_open(view(folder)?, config)?.1.finish_range(range)
     }
 
     /// Whether this store went back to its anchor when it was opened.
@@ -98,6 +110,13 @@ impl Store {
         self.0.files.spend_anchors(|_| true);
         self.0.files.delete_spent_anchors()
     }
+}
+
+fn view(folder: &Path) -> Result<View> {
+    let disk = Arc::new(Lenient(Folder::unlocked(folder)?));
+    let mut names = disk.list()?;
+    names.retain(|name| !matches!(Name::parse(name), Some(Name::Rewind(_) | Name::Trial(..))));
+    Ok(View::new(disk, names.into_iter()))
 }
 
 /// Makes a request for a trial one for a rewind if its anchor passes, and else deletes it. Returns

@@ -16,7 +16,7 @@ pub(crate) struct View {
 }
 
 #[derive(Default)]
-struct Scratch(Mutex<Vec<u8>>);
+pub(super) struct Scratch(Mutex<Vec<u8>>);
 
 impl View {
     pub fn new(real: Arc<dyn Disk>, names: impl Iterator<Item = String>) -> Self {

@@ -13,11 +13,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, BufMut, Bytes};
-use kestrel_trie::Hash;
+use kestrel_trie::{Hash, Position};
 use twox_hash::XxHash3_64;
 
 use super::parity;
-use super::record::{Batch, Change, Content, Records};
+use super::record::{Batch, Change, Content, Path, Records};
 use crate::files::{CellFile, Extent, Files, Name, Span};
 use crate::share::Share;
 
@@ -83,6 +83,11 @@ impl Frame {
 
     pub fn records(&self) -> Records<'_> {
         Records::new(&self.bytes, &self.starts)
+    }
+
+    /// Drops the records at the positions that are not kept.
+    pub fn retain(&mut self, is_kept: impl Fn(Position) -> bool) {
+        self.starts.retain(|start| is_kept(Path::of(&self.bytes[*start as usize..]).position()));
     }
 
     pub fn heap(&self, number: u32) -> Option<&Arc<CellFile>> {

@@ -71,6 +71,11 @@ impl Top {
         Self::of_index(Index::new(None, 1), Age::of_run(0))
     }
 
+    /// An empty subtree of the same age.
+    pub fn emptied(&self) -> Arc<Self> {
+        Self::of_index(Index::new(None, 1), self.own)
+    }
+
     pub fn of_index(index: Index, own: Age) -> Arc<Self> {
         Self::of_range(Arc::new(RwLock::new(index)), own)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_ledger::{Account, Fees, Transfer};
-use kestrel_store::{Error, Store};
+use kestrel_store::{Error, Store, Version};
 use kestrel_trie::{Fragment, Key, Lookup, NodeId, Position};
 
 use super::ages::Ages;
@@ -39,7 +39,12 @@ struct Hole {
 /// It is given the blocks from the head down.
 pub struct Attempt {
     store: Store,
+    head: Version,
     overlay: Overlay<Effects>,
+    /// Nothing is known of the stale accounts outside it.
+    range: Position,
+    /// The age of the stale accounts, if that is known. It then tries no other.
+    age: Option<u64>,
     most_effects: usize,
     /// It follows every account, in order to tell which transfers paid for a new one.
     follows_all: bool,
@@ -62,14 +67,30 @@ impl Attempt {
         from: Position,
         scope: Scope,
     ) -> Result<Option<Self>, Error> {
+        Self::begin_over(None, store, fees, from, scope)
+    }
+
+    /// The same, but if a `kept` state is given, its accounts are the stale ones. Then it takes only the holes within
+    /// that range of it, and of those it stores only what has changed, and the hashes of the rest.
+    pub fn begin_over(
+        kept: Option<(Version, Position)>,
+        store: Store,
+        fees: Fees,
+        from: Position,
+        scope: Scope,
+    ) -> Result<Option<Self>, Error> {
         let Some(missing) = store.missing(from, Position::MAX_DEPTH, scope.holes)? else {
             return Ok(None);
         };
-        let (height, listed) = (missing.head.height(), missing.subtrees);
+        let (head, age) = (missing.head, kept.as_ref().map(|(kept, _)| kept.height()));
+        let (below, range) = kept.unwrap_or_else(|| (head.clone(), Position::ROOT));
+        let (height, mut listed) = (head.height(), missing.subtrees);
         let last = listed.last().filter(|_| listed.len() >= scope.holes);
         let next = last.and_then(|last| last.position.next());
+        let next = next.filter(|next| range.covers(&next.first_key()));
+        listed.retain(|id| range.contains(&id.position));
         let (overlay, mut holes) =
-            (Overlay::new(missing.head, Effects::new(fees), scope.entries), Vec::new());
+            (Overlay::new(below, Effects::new(fees), scope.entries), Vec::new());
         for &id in &listed {
             let stale = overlay.stale(id.position, MEND_LEAVES)?;
             let allowance = if stale.is_some() { MEND_HASHED_LEAVES / listed.len() } else { 0 };
@@ -80,13 +101,17 @@ impl Attempt {
                     is_due: false,
                     has_stale,
                     allowance,
-                    ages: Ages::new(allowance),
+                    ages: Ages::new(if age.is_some() { 0 } else { allowance }),
                 });
             }
         }
+        holes.retain(|hole| hole.has_stale || age.is_none());
         Ok(Some(Self {
             store,
+            head,
             overlay,
+            range,
+            age,
             most_effects: scope.entries,
             follows_all: fees.account > 0,
             has_given_up: holes.len() < listed.len(),
@@ -114,6 +139,10 @@ impl Attempt {
         self.prepend(transfers)?;
         while self.overlay.effects.len() > self.most_effects {
             self.make_room();
+        }
+        if self.age.is_some_and(|age| self.height - 1 > age) {
+            self.height -= 1;
+            return Ok(());
         }
         let (mut found, mut at) = (Vec::new(), 0);
         while let Some(&Hole { id, is_due, .. }) = self.holes.get(at) {
@@ -158,12 +187,13 @@ impl Attempt {
             return Ok(BTreeMap::new());
         }
         let keys = Vec::from_iter(transfers.iter().map(|transfer| transfer.to.key()));
-        let proof = self.overlay.head().prove(&keys)?;
+        let proof = self.head.prove(&keys)?;
         let stored = |key: Key| {
             let stored = match proof.get(&key) {
                 Lookup::Present(value) => {
                     Account::from_value(&value).map_or(Stored::Stale, Stored::Held)
                 }
+                _ if !self.range.covers(&key) => Stored::Stale,
                 _ => match self.overlay.stale(Position::of(&key, Position::MAX_DEPTH), 0)? {
                     Some(_) => Stored::Nothing,
                     None => Stored::Stale,
