@@ -7,6 +7,8 @@
 mod assembly;
 mod delivery;
 mod finalized;
+mod leaps;
+mod marshal;
 pub(crate) mod pieces;
 mod recent;
 pub(crate) mod relay;

@@ -11,7 +11,7 @@ use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use kestrel_ledger::{Block, Certificate};
 use tokio::sync::mpsc;
 
-use super::store::Marshal;
+use super::marshal::Marshal;
 use crate::{
     error::{Error, Part},
     params::BLOCKS_KEPT,

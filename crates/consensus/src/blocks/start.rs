@@ -33,7 +33,8 @@ use futures::{
 use kestrel_ledger::Genesis;
 
 use super::{
-    delivery::Delivery, finalized::Finalized, recent::Recent, relay::Relay, store::Blocks,
+    delivery::Delivery, finalized::Finalized, leaps::Leaps, recent::Recent, relay::Relay,
+    store::Blocks,
 };
 use crate::{
     coding::encode,
@@ -173,7 +174,7 @@ pub(crate) async fn start(context: Sparing, parts: Parts) -> Result<Started, Err
     drop_epochs_leapt_over(context.child("epochs"), &parts.directory).await;
     let origin = encode(genesis.block().clone(), genesis.validators(), &strategy).await;
     let config = marshal::Config {
-        provider: schemes,
+        provider: schemes.clone(),
         epocher: FixedEpocher::new(NZU64!(genesis.epochs().blocks())),
         // Also with a newer tip: `Blocks::leap_to` then moves on from here, as at any other time.
         start: Start::Genesis(origin.clone()),
@@ -208,7 +209,13 @@ pub(crate) async fn start(context: Sparing, parts: Parts) -> Result<Started, Err
     let recent = Recent::default();
     let ordering = actor.start(queue, recent.clone(), fetching);
 
-    let task = ordering.map(|_| Error::Stopped(Part::Blocks));
-    let blocks = Blocks { marshal, relay, recent, strategy, origin };
+    let leaps = Arc::new(Leaps::new(marshal.clone(), schemes));
+    let blocks = Blocks { marshal, leaps: leaps.clone(), relay, recent, strategy, origin };
+    let task = async move {
+        tokio::select! {
+            _ = ordering => Error::Stopped(Part::Blocks),
+            never = leaps.run() => match never {},
+        }
+    };
     Ok(Started { blocks, delivery, task: task.boxed() })
 }

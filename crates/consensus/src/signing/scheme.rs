@@ -169,11 +169,17 @@ impl Scheme for Guarded {
 
 /// The schemes of the last few epochs, for checking the certificates that come with blocks.
 #[derive(Clone, Default)]
-pub(crate) struct Schemes(Arc<Mutex<BTreeMap<Epoch, Arc<Guarded>>>>);
+pub(crate) struct Schemes(Arc<Mutex<Kept>>);
+
+#[derive(Default)]
+struct Kept {
+    recent: BTreeMap<Epoch, Arc<Guarded>>,
+    of_leap: Option<(Epoch, Arc<Guarded>)>,
+}
 
 impl Schemes {
     pub fn ensure(&self, epoch: Epoch, scheme: impl FnOnce() -> Guarded) -> Guarded {
-        let mut schemes = self.0.lock();
+        let schemes = &mut self.0.lock().recent;
         let scheme = Guarded::clone(schemes.entry(epoch).or_insert_with(|| Arc::new(scheme())));
         if schemes.len() > EPOCHS_KEPT {
             schemes.pop_first();
@@ -181,8 +187,15 @@ impl Schemes {
         scheme
     }
 
+    /// Keeps one more scheme, however old it gets, until the next call.
+    pub fn keep_for_leap(&self, epoch: Epoch, scheme: Guarded) {
+        self.0.lock().of_leap = Some((epoch, Arc::new(scheme)));
+    }
+
     pub fn get(&self, epoch: Epoch) -> Option<Arc<Guarded>> {
-        self.0.lock().get(&epoch).cloned()
+        let Kept { recent, of_leap } = &*self.0.lock();
+        let of_leap = of_leap.as_ref().filter(|(of, _)| *of == epoch).map(|(_, scheme)| scheme);
+        recent.get(&epoch).or(of_leap).cloned()
     }
 }
 

@@ -1,0 +1,112 @@
+//! A real marshal that stands still while epochs pass, as it does on a slow disk.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::{Duration, SystemTime},
+};
+
+use commonware_consensus::types::{Epoch, Round};
+use commonware_cryptography::Signer;
+use commonware_runtime::{
+    Runner as _, Spawner, Strategizer, Supervisor,
+    buffer::paged::{CacheRef, page_size},
+    tokio::{self as runtime, Runner},
+};
+use commonware_utils::NZUsize;
+use kestrel_ledger::{
+    Block,
+    testing::{Committee, node_key},
+};
+use kestrel_trie::Hash;
+use tokio::{
+    sync::{oneshot, watch},
+    time::timeout,
+};
+
+use crate::{
+    blocks::{
+        relay::Relay,
+        start::{Parts, Started, start},
+    },
+    clock::WallClock,
+    config::Config,
+    files::Sparing,
+    params::Timing,
+    progress::Progress,
+    signing::{
+        guard::Guard,
+        scheme::{Guarded, Schemes},
+    },
+    transport::{members::Members, mesh, routes::Routes},
+};
+
+const EPOCH_BLOCKS: u64 = 4;
+
+#[test]
+fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
+    let folder = tempfile::tempdir().unwrap();
+    let settings = runtime::Config::new().with_storage_directory(folder.path());
+    Runner::new(settings.with_worker_threads(1)).start(async |context| {
+        let mut committee = Committee::new(4, EPOCH_BLOCKS, Hash([0; 32])).with_contexts();
+        let (key, genesis) = (node_key(0), committee.genesis().clone());
+        let (me, schemes) = (key.mesh().public_key(), Schemes::default());
+        let config = Config::new(folder.path().into(), ([127, 0, 0, 1], 0).into());
+        let clock = Arc::new(WallClock::new(SystemTime::now));
+        let disk = Sparing::new(context.child("chain"), folder.path(), clock);
+        let (members, status) = (Members::default(), Arc::default());
+        let mesh =
+            mesh::start(disk.child("mesh"), &config, &key, &genesis, members.clone(), &status);
+        let routes = Arc::new(Routes::new(mesh.connected, 0, Timing { block: config.block_time }));
+        let progress = Arc::new(Progress::new(status));
+        let parts = Parts {
+            me: me.clone(),
+            genesis: genesis.clone(),
+            schemes: schemes.clone(),
+            members,
+            blocker: mesh.blocker,
+            relay: Arc::new(Relay::new(mesh.pieces.0, routes, progress, Duration::ZERO)),
+            requests: mesh.block_requests,
+            cache: CacheRef::new(page_size(4096), NZUsize!(16)),
+            strategy: context.strategy(NZUsize!(1)),
+            directory: config.directory,
+        };
+        let Started { blocks, delivery, task } = start(disk.child("blocks"), parts).await.unwrap();
+
+        // Marshal cannot run while this holds the only worker.
+        let ((stalls, has_stalled), (stall, ends)) = (oneshot::channel(), mpsc::channel::<()>());
+        let _holder = context.child("stall").spawn(async move |_| {
+            stalls.send(()).unwrap();
+            let _ = ends.recv();
+        });
+        has_stalled.await.unwrap();
+
+        let guard = Arc::new(Guard::new(me, Round::zero(), None));
+        let mut skipped = Vec::new();
+        for _ in 0..10 * EPOCH_BLOCKS {
+            let tip = committee.step();
+            let scheme = || Guarded::new(&genesis, &tip.set, &key, guard.clone());
+            blocks.leap_to(&tip, schemes.ensure(tip.certificate.proposal.round.epoch(), scheme));
+            skipped.push(Arc::downgrade(&tip.block));
+        }
+        let held = skipped.iter().filter(|block| block.strong_count() > 0).count();
+        // The newest tip's scheme goes too.
+        for epoch in 11..20 {
+            let scheme = || Guarded::new(&genesis, committee.set(), &key, guard.clone());
+            schemes.ensure(Epoch::new(epoch), scheme);
+        }
+        drop(stall);
+
+        let (newest, delivered) = (committee.head().height(), watch::Sender::new(0));
+        let hand_over =
+            async |block: Arc<Block>, _| delivered.send_modify(|it| *it = block.height());
+        let mut heights = delivered.subscribe();
+        // Only a hang takes this long.
+        let arrival = timeout(Duration::from_secs(90), heights.wait_for(|it| *it == newest));
+        tokio::select! {
+            failed = task => panic!("{failed}"),
+            failed = delivery.run(hand_over) => panic!("{failed}"),
+            arrived = arrival => assert!(arrived.is_ok(), "it has not leapt to the newest tip"),
+        }
+        assert_eq!(held, 2, "only the first and the newest block stay in memory");
+    });
+}
