@@ -70,12 +70,22 @@ export interface Receipt {
   height: number;
 }
 
+/** An account, and the first height of the set that signed it. */
+interface Signed {
+  account: Account;
+  set: number;
+}
+
 export class Client {
   readonly #trust: Trust;
   readonly #nodes: Nodes;
   readonly #timeoutMs: number;
-  /** The newest height that is proven final. No later answer may be older. */
-  #height = 0;
+  /**
+   * The newest height that is proven final, and the first height of the set that was then the
+   * newest. No later answer may be older, until that set is known to have retired: its heights are
+   * then either below the next set's or false.
+   */
+  #proven = { height: 0, set: 0 };
 
   constructor(options: ClientOptions) {
     this.#trust = given(
@@ -118,16 +128,16 @@ export class Client {
   ): Promise<Account> {
     const signal = this.#signal(options);
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
-    let newest: Account | undefined;
-    // The client may since have learnt that its signers have retired.
-    const kept = () => (newest && newest.height >= this.#trust.firstHeight ? newest : undefined);
+    let newest: Signed | undefined;
+    // Its signers may since have retired. Its height does not tell, because they chose it.
+    const kept = () => (newest?.set === this.#trust.firstHeight ? newest.account : undefined);
     const question = async (node: Http, signal: AbortSignal) => {
-      const account = await this.#account(node, hex, minHeight, signal);
+      const { account, set } = await this.#account(node, hex, minHeight, signal);
       // An old truth verifies too. It may also be that the chain has halted or this clock is wrong,
       // so the answer stands if no other node has a newer one.
       // A time in the future is a faulty leader's, and does not show that the answer is recent.
       if (isOfAboutNow(account)) return account;
-      if (!newest || account.height > newest.height) newest = account;
+      if (account.height > (kept()?.height ?? -1)) newest = { account, set };
       throw new ApiError("old", `block ${account.height} is old by this clock`, false);
     };
     return this.#askAny(signal, question, () => kept() !== undefined).catch((error) => {
@@ -154,7 +164,7 @@ export class Client {
       const poll = polls.get(node) ?? (await node.json<Poll>(`/v1/poll?nonce=${nonce}`, signal));
       const floor = Math.max(minHeight, pollHeight(poll));
       polls.set(node, poll);
-      const account = await this.#account(node, hex, floor, signal, true);
+      const { account } = await this.#account(node, hex, floor, signal, true);
       polls.delete(node);
       verifyPoll(this.#trust, poll, nonce, account.height);
       return account;
@@ -183,11 +193,9 @@ export class Client {
       this.#checkVerifiable(height);
       return this.#nodes.ask(signal, async (node) => {
         const answer = await node.bytes(`/v1/blocks/${height}/raw?proof=true`, signal);
-        const block = await this.#verify(node, signal, () =>
+        return this.#verifyAt(node, signal, height, () =>
           verifyRawBlock(this.#trust, height, answer),
         );
-        this.#height = Math.max(this.#height, height);
-        return block;
       });
     });
     for (const address of addresses) watch.add(address);
@@ -230,18 +238,22 @@ export class Client {
     checkTransfer(this.#trust.genesis.chain_id, transfer);
     // An old answer is true too. To ask every node for a newer one, as `account` does, could use up
     // the call's time, and would at each call if this clock is wrong.
-    const before = await this.#askAny(signal, (node, signal) =>
+    const { account: before, set } = await this.#askAny(signal, (node, signal) =>
       this.#account(node, addressToHex(transfer.from), 0, signal),
     );
-    let unusedAt = "unusedAt" in transfer ? transfer.unusedAt : undefined;
-    // To lower it would let a retired set sign a receipt at one of its own heights.
-    if (before.nonce <= transfer.nonce) unusedAt = Math.max(before.height, unusedAt ?? 0);
+    const saved = "unusedAt" in transfer ? transfer.unusedAt : undefined;
+    // To lower the saved height would let a retired set sign a receipt at one of its own heights.
+    // The new one counts only up to its signers' handover, which may be learnt at any time.
+    const unusedAt = () =>
+      before.nonce > transfer.nonce
+        ? saved
+        : Math.max(Math.min(before.height, this.#trust.lastHeightOf(set)), saved ?? 0);
     const settled = await this.#orAnyNode(
       signal,
       (signal) => this.#follow(transfer, unusedAt, signal),
       // A node can accept a transfer and drop it unnoticed, so each that lacks it gets it.
       async (node, signal) => {
-        const fate = await this.#fate(node, transfer, unusedAt ?? 0, signal).catch((error) => {
+        const fate = await this.#fate(node, transfer, unusedAt() ?? 0, signal).catch((error) => {
           if (error instanceof ConflictError) throw error;
         });
         if (typeof fate === "object") return fate;
@@ -249,7 +261,7 @@ export class Client {
       },
     );
     if (typeof settled === "object") return settled;
-    return this.#search(transfer, unusedAt!, settled, options);
+    return this.#search(transfer, unusedAt()!, settled, options);
   }
 
   /** Like `Nodes.ask`, for a question that is small enough to put to all nodes at once. */
@@ -295,7 +307,7 @@ export class Client {
   }
 
   /** Submits a transfer, and waits for its receipt or for a height at which its nonce is used. */
-  async #follow(transfer: Transfer, unusedAt: number | undefined, signal: AbortSignal) {
+  async #follow(transfer: Transfer, unusedAt: () => number | undefined, signal: AbortSignal) {
     const ask = <T>(question: (node: Http) => Promise<T>) => this.#nodes.ask(signal, question);
     const sender = (node: Http) => this.#account(node, addressToHex(transfer.from), 0, signal);
     let [turnBegan, hasAskedAll] = [performance.now(), false];
@@ -306,9 +318,9 @@ export class Client {
       }
       if (!known) await ask((node) => submit(node, transfer, signal));
       const fate = await ask(async (node) => {
-        const fate = await this.#fate(node, transfer, unusedAt ?? 0, signal);
+        const fate = await this.#fate(node, transfer, unusedAt() ?? 0, signal);
         // With no height to search from, only a node can find it. Another may, if this one cannot.
-        if (fate !== "unknown" || unusedAt !== undefined) return fate;
+        if (fate !== "unknown" || unusedAt() !== undefined) return fate;
         throw new ApiError("stale_nonce", "its nonce was used earlier, perhaps by itself", false);
       });
       if (typeof fate === "object") return fate;
@@ -316,7 +328,7 @@ export class Client {
       if (known) continue;
 
       // The node has forgotten or dropped it. Only the chain can tell whether that is the end.
-      const now = await ask(sender);
+      const { account: now } = await ask(sender);
       if (now.nonce > transfer.nonce) return now.height;
       // That node may be stuck in the past, and the quickest. Once another has proven a newer
       // height, no older answer is taken. They are not waited for, since they may hang.
@@ -330,7 +342,8 @@ export class Client {
     // Each block has a timeout of its own, or a long search would never end.
     const read = async (height: number) =>
       find(this.#trust, transfer, await this.block(height, options));
-    const named = this.#named(transfer, unusedAt, this.#signal(options));
+    const askAll = () => this.#named(transfer, unusedAt, this.#signal(options));
+    const [set, named] = [this.#trust.firstHeight, askAll()];
     // A node that hangs holds up the search for one turn at most.
     const waited = new AbortController();
     const early = await Promise.race([named, sleep(TURN_MS, waited.signal)]).finally(() =>
@@ -343,8 +356,9 @@ export class Client {
         if (receipt) return receipt;
       } catch (error) {
         if (error instanceof ConflictError) throw error;
-        // The payment may have waited for a block that is kept.
-        let receipt = await named;
+        // The payment may have waited for a block that is kept. What was proven before the search
+        // learnt of a handover may be the word of retired keys.
+        let receipt = await (set === this.#trust.firstHeight ? named : askAll());
         const floor =
           error instanceof InputError ? usedAt : Math.max(height, usedAt - NEWEST_BLOCKS);
         for (let newest = usedAt; !receipt && newest > floor; newest--)
@@ -415,36 +429,55 @@ export class Client {
     }
   }
 
+  /** The same for an answer that proves `height` final. */
+  #verifyAt<T>(node: Http, signal: AbortSignal, height: number, verify: () => T): Promise<T> {
+    return this.#verify(node, signal, () => {
+      const verified = verify();
+      this.#raiseFloor(height);
+      return verified;
+    });
+  }
+
+  #raiseFloor(height: number): void {
+    this.#proven = { height: Math.max(this.#floor, height), set: this.#trust.firstHeight };
+  }
+
+  /** The least height of an account's answer. A retired set could sign any of its own heights. */
+  get #floor(): number {
+    const { firstHeight } = this.#trust;
+    return Math.max(firstHeight, this.#proven.set === firstHeight ? this.#proven.height : 0);
+  }
+
   async #account(
     node: Http,
     hex: Hex,
     minHeight: number,
     signal: AbortSignal,
     skipsHandover = false,
-  ): Promise<Account> {
-    // A retired set could still sign a false block for one of its own heights.
-    const floor = Math.max(minHeight, this.#height, this.#trust.firstHeight);
+  ): Promise<Signed> {
+    const floor = Math.max(minHeight, this.#floor);
     const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
     const answer = await node.json<AccountAnswer>(path, signal);
-    const account = await this.#verify(node, signal, () => verifyAccount(this.#trust, hex, answer));
+    const { account, set } = await this.#verify(node, signal, () => ({
+      account: verifyAccount(this.#trust, hex, answer),
+      set: this.#trust.firstHeight,
+    }));
     check(account.height >= floor, "the answer is older than was asked for");
     // Another request may have learnt meanwhile that its signers have retired.
-    if (account.height < this.#trust.firstHeight)
+    if (account.height < set || set !== this.#trust.firstHeight)
       throw new ApiError("not_yet_available", "the validator set has changed since", true);
-    this.#height = Math.max(this.#height, account.height);
+    this.#raiseFloor(account.height);
     // A set need not vote on the block after its last, so its word that there is none shows nothing.
     const isLast = (account.height + 1) % this.#trust.genesis.epoch_blocks === 0;
     if (skipsHandover && isLast && decodeHeader(answer.proof.headers[0]!).changes.length > 0) {
       return this.#account(node, hex, account.height + 1, signal, true);
     }
-    return account;
+    return { account, set };
   }
 
   async #block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
     const answer = await node.json<BlockAnswer>(`/v1/blocks/${height}`, signal);
-    const block = await this.#verify(node, signal, () => verifyBlock(this.#trust, height, answer));
-    this.#height = Math.max(this.#height, height);
-    return block;
+    return this.#verifyAt(node, signal, height, () => verifyBlock(this.#trust, height, answer));
   }
 
   /** A receipt if the node can prove one. Otherwise whether it says that it holds the transfer. */

@@ -108,6 +108,96 @@ test("nor for an old balance that the client kept while it looked for a newer on
   assert.equal((await client.account(customer)).height, 9);
 });
 
+/** A client that has not heard of the handover, and whose nodes otherwise answer with `reply`. */
+function unaware(reply: (url: string) => unknown, url = ["http://a"]) {
+  const fetch = async (to: unknown) => {
+    if (`${to}`.includes("/handovers"))
+      return Response.json({ handovers: `${to}`.endsWith("=0") ? [handover] : [] });
+    const answer = await reply(`${to}`);
+    return answer instanceof Response ? answer : Response.json(answer);
+  };
+  return new Client({ url, genesis, fetch });
+}
+
+const successors = new Trust(genesis);
+successors.advance(handover);
+const bySuccessors = { set: successors.checkpoint.set, signers: 4 };
+
+test("nor for one that it kept, if that names a height of the next set", async () => {
+  const client: Client = unaware(
+    async (url) => {
+      if (url.startsWith("http://liar"))
+        return forge(genesis, customer, { ...byFounders, height: 90, ageMs: 60_000 });
+      await client.sync();
+      return Response.json({ code: "internal", retryable: false }, { status: 500 });
+    },
+    ["http://liar", "http://b"],
+  );
+  await assert.rejects(client.account(customer));
+});
+
+test("a height that retired keys made up holds back no answer once their handover is known", async () => {
+  for (const isBlock of [false, true]) {
+    let block = { ...byFounders, height: 90 };
+    const client = unaware((url) =>
+      url.includes("/blocks/") ? forgeBlock(genesis, gift, block) : forge(genesis, customer, block),
+    );
+    await (isBlock ? client.block(90) : client.account(customer));
+    await client.sync();
+    block = { ...bySuccessors, height: 9 };
+    assert.equal((await client.account(customer)).height, 9);
+  }
+});
+
+test("nor does it hide a payment that is in a lower block", async () => {
+  const payment = AccountKey.generate().sign(genesis.chain_id, gift);
+  const client: Client = unaware(async (url) => {
+    if (url.includes("/accounts/"))
+      return forge(genesis, payment.from, { ...byFounders, height: 90 });
+    if (url.includes("/blocks/"))
+      return forgeBlock(genesis, payment, { ...bySuccessors, height: 9 });
+    await client.sync();
+    return { status: "final", height: 9 };
+  });
+  assert.equal((await client.send({ ...payment, unusedAt: 1 })).height, 9);
+});
+
+test("a receipt that came during a search is not used once its signers are known to have retired", async (t) => {
+  const payment = AccountKey.generate().sign(genesis.chain_id, gift);
+  const turn = () => new Promise(setImmediate);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let [asked, searchBegins] = [0, () => {}];
+  const searching = new Promise<void>((resolve) => (searchBegins = resolve));
+  const client: Client = unaware(async (url) => {
+    const forged = { ...byFounders, height: 6 };
+    if (url.includes("/accounts/")) return forge(genesis, payment.from, forged, 1);
+    if (url.endsWith("/blocks/6")) return forgeBlock(genesis, payment, forged);
+    if (url.includes("/blocks/")) {
+      // The forged receipt comes first, and then the handover.
+      searchBegins();
+      for (let step = 0; step < 50; step++) await turn();
+      await client.sync();
+      return Response.json({ code: "gone", retryable: false }, { status: 410 });
+    }
+    if (!url.includes("/transfers/") || asked++ === 0) return { status: "dropped" };
+    // The search has waited for its turn.
+    if (asked === 2) void turn().then(() => t.mock.timers.tick(3000));
+    await searching;
+    return { status: "final", height: 6 };
+  });
+  await assert.rejects(client.send({ ...payment, unusedAt: 4 }), { message: /retired set/ });
+});
+
+test("a time that retired keys made up does not keep them trusted", (t) => {
+  const trust = new Trust(genesis);
+  const ahead = { ...byFounders, height: 90, ageMs: -1000 * DAY_MS };
+  verifyAccount(trust, customer, forge(genesis, customer, ahead));
+  trust.advance(handover);
+  const later = Date.now() + 2 * DAY_MS;
+  t.mock.method(Date, "now", () => later);
+  assert.ok(!trust.canVerify(2));
+});
+
 test("an old answer does not hide that the client's trust has expired", async (t) => {
   let now = Date.now();
   t.mock.method(Date, "now", () => now);

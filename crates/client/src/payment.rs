@@ -49,6 +49,8 @@ impl VerifyingClient {
         if to.is_anyones() {
             return Err(Error::InvalidPayment(InvalidPayment::AnyonesAddress));
         }
+        // First, so that no handover is learnt between the sender's answer and its use.
+        let cost = self.cost(&to, amount).await?;
         let mut verified = self.account(&key.address()).await?;
         // An old nonce ends in a conflict, which only nodes that still have its block can prove.
         if verified.seconds_from_now() >= STALE_ANSWER_SECONDS {
@@ -57,7 +59,6 @@ impl VerifyingClient {
         let (sender, genesis) =
             (verified.account.unwrap_or_default(), self.trust().genesis().clone());
         let transfer = key.unique_transfer(genesis.chain_id(), to, amount, sender.nonce);
-        let cost = self.cost(&to, amount).await?;
         let unpayable = |reason| Error::Unpayable { reason, cost: cost.unwrap_or(u64::MAX) };
         sender.debit(&transfer, cost).map_err(unpayable)?;
         Ok(Payment { transfer, unused_at: verified.height })
@@ -100,12 +101,14 @@ impl VerifyingClient {
     /// Only [`Error::Conflict`] proves that it is not paid and never will be. After any other error,
     /// send the same payment again, and never prepare a new one in its place.
     pub async fn send(&mut self, payment: &Payment) -> Result<Receipt, Error> {
-        let Payment { transfer, mut unused_at } = *payment;
+        let transfer = payment.transfer;
+        // A later height at which the nonce was unused, and the first epoch of the set that said so.
+        let mut seen = None;
         let deadline = Instant::now() + self.retry_timeout;
         let (mut round, mut offers) = (0, JoinSet::new());
         let used_at = loop {
             self.hand_over(transfer, || Ok(())).await?;
-            let min_height = Some(unused_at.saturating_add(1));
+            let min_height = Some(self.unused_at(payment, seen).saturating_add(1));
             let query = AccountQuery { min_height, ..AccountQuery::default() };
             let sender = self.account_with(&transfer.from, query).await?;
             if sender.account.unwrap_or_default().nonce > transfer.nonce {
@@ -114,14 +117,23 @@ impl VerifyingClient {
             if Instant::now() > deadline {
                 return Err(ApiError::not_yet("the payment is not final yet").into());
             }
-            unused_at = sender.height;
+            seen = Some((sender.height, self.trust().latest().first_epoch()));
             // A node can accept a transfer and drop it unnoticed, so each gets it in turn.
             round += 1;
             let node = self.nodes.nth(round);
             offers.spawn(async move { node.submit(&[transfer]).await });
         };
 
+        let unused_at = self.unused_at(payment, seen);
         self.search(transfer, unused_at + 1..=used_at).await
+    }
+
+    /// The height in `seen`, unless a handover has since shown that its signers had retired by then.
+    fn unused_at(&mut self, payment: &Payment, seen: Option<(u64, u64)>) -> u64 {
+        self.share_trust();
+        let set_of = |height| self.trust().checkpoint_at(height).set.first_epoch();
+        let seen = seen.filter(|&(height, signers)| set_of(height) == signers);
+        seen.map_or(payment.unused_at, |(height, _)| height)
     }
 
     /// Finds which of these blocks used the nonce. A node's word only decides which is read first.

@@ -2,16 +2,9 @@
 //!
 //! It learns each validator set from the one before, so the nodes that it asks can make it wait or
 //! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
-//! answers never go back.
+//! answers never go back, unless a handover shows that their signers had already retired.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kestrel_ledger::{
     Address, Block, Checkpoint, Digest, Genesis, Poll, PollError, ProofError, ProvenBlock, Trust,
@@ -23,7 +16,7 @@ use tokio::time::Instant;
 use crate::{
     AccountQuery, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
     downloads::Downloads,
-    params::{MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
+    params::{MAX_AHEAD_MS, MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
     verify::verify_proven,
     verify_account,
 };
@@ -37,8 +30,9 @@ pub struct VerifyingClient {
     /// The sets learnt so far, also by a clone, such as that of a watch.
     shared: Arc<Mutex<Trust>>,
     pub(crate) retry_timeout: Duration,
-    /// The highest height verified so far, also by a clone, such as that of a watch.
-    height: Arc<AtomicU64>,
+    /// The first height of the newest set under which anything was verified, and the highest height
+    /// verified under it, also by a clone, such as that of a watch.
+    height: Arc<Mutex<(u64, u64)>>,
 }
 
 impl VerifyingClient {
@@ -111,14 +105,15 @@ impl VerifyingClient {
             if let Ok(verified) = result
                 && let age @ STALE_ANSWER_SECONDS.. = verified.seconds_from_now()
             {
-                newest = Some(verified);
+                newest = Some((self.set_begins(), verified));
                 call.end_after_this_round();
                 result = Err(Error::Old { seconds: age });
             }
             if let Some(result) = call.conclude(result) {
                 self.share_trust();
-                let kept = newest.filter(|it| it.height >= self.set_begins());
-                return result.or_else(|error| kept.ok_or(error));
+                // Its height does not tell whether its signers have retired, since they chose it.
+                let kept = newest.filter(|(set, _)| *set == self.set_begins());
+                return result.or_else(|error| kept.map(|(_, it)| it).ok_or(error));
             }
         }
     }
@@ -226,9 +221,10 @@ impl VerifyingClient {
     }
 
     /// A retired set could still sign a false block for one of its own heights, so only the newest
-    /// set's heights will do.
+    /// set's heights will do. A height that an earlier set has signed is either lower or false.
     fn least_height(&self) -> u64 {
-        self.height.load(SeqCst).max(self.set_begins())
+        let (_, height) = (*self.height.lock()).max((self.set_begins(), 0));
+        height.max(self.set_begins())
     }
 
     fn set_begins(&self) -> u64 {
@@ -252,10 +248,24 @@ impl VerifyingClient {
         if verified.height < self.set_begins() {
             return Err(ApiError::not_yet("the validator set has changed since").into());
         }
-        self.height.fetch_max(verified.height, SeqCst);
-        self.trust.renew(verified.height, verified.timestamp);
-        self.share_trust();
+        self.note(verified.height, verified.timestamp)?;
         Ok(verified)
+    }
+
+    /// Takes note of a block that was verified just now. Fails if a clone has learnt a set since.
+    fn note(&mut self, height: u64, timestamp: u64) -> Result<(), Error> {
+        let set = self.set_begins();
+        {
+            let mut highest = self.height.lock();
+            *highest = (set, height).max(*highest);
+        }
+        // Its signers may yet turn out to have retired, and must not put off their own expiry.
+        self.trust.renew(height, timestamp.min(unix_ms() + MAX_AHEAD_MS));
+        self.share_trust();
+        if set != self.set_begins() {
+            return Err(ApiError::not_yet("the validator set has changed since").into());
+        }
+        Ok(())
     }
 
     /// A final block. Height 0 is that of genesis. It fails with [`Error::Expired`] if the block's set
@@ -305,9 +315,7 @@ impl VerifyingClient {
         proven: ProvenBlock,
     ) -> Result<Block, Error> {
         self.verify(node, |trust| verify_proven(trust, height, &proven)).await?;
-        self.height.fetch_max(height, SeqCst);
-        self.trust.renew(height, proven.block.header().timestamp);
-        self.share_trust();
+        self.note(height, proven.block.header().timestamp)?;
         Ok(proven.block)
     }
 
@@ -372,7 +380,7 @@ impl VerifyingClient {
     }
 
     /// Takes the sets that clones have learnt, and the latest time at which any saw the newest in office.
-    fn share_trust(&mut self) {
+    pub(crate) fn share_trust(&mut self) {
         let mut shared = self.shared.lock();
         if shared.latest().first_epoch() == self.trust.latest().first_epoch() {
             shared.vouch(self.trust.checkpoint().in_office_ms);

@@ -4,20 +4,23 @@ use std::{
     fs,
     io::{self, Read, Write},
     net::{TcpListener, TcpStream},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
 
 use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Status};
 use kestrel_ledger::{
-    Action, Address, Block, Candidate, ChainId, Digest, FinalProof, Genesis, HeadAttestation,
-    Header, Poll, ProvenBlock, Trusting, Wire,
+    Account, Action, Address, Block, Candidate, ChainId, Digest, FinalProof, Genesis,
+    HeadAttestation, Header, Poll, ProvenBlock, Tip, Trusting, Wire,
     testing::{Committee, account_key, attestation, candidate, usurper},
     unix_ms,
 };
 use kestrel_node::home::{Secret, read_json};
-use kestrel_trie::Hash;
+use kestrel_trie::{Hash, Leaf};
 use serde_json::{Value, json};
 
 use crate::{proxy::Proxy, runbook::await_log, shell::Shell};
@@ -404,7 +407,7 @@ fn a_client_does_not_fall_back_on_an_old_answer_whose_signers_it_has_since_seen_
 #[test]
 fn nor_does_it_take_one_if_a_clone_sees_them_retire_while_it_waits() {
     let (chain, handovers, old) = retired_founders();
-    let clone = std::sync::Arc::new(std::sync::OnceLock::<kestrel_client::VerifyingClient>::new());
+    let clone = Arc::new(std::sync::OnceLock::<kestrel_client::VerifyingClient>::new());
     let waiting = clone.clone();
     let (_shell, node) = node_of(&chain, move |path| {
         Some(match path {
@@ -426,6 +429,95 @@ fn nor_does_it_take_one_if_a_clone_sees_them_retire_while_it_waits() {
         tokio::runtime::Runtime::new().unwrap().block_on(client.account(&Address([7; 32])));
     assert_eq!(client.trust().latest(), chain.set());
     assert!(answer.is_err(), "it believed retired keys");
+}
+
+/// The word of the signers of `tip` that there is no account at its height, dated `timestamp`.
+fn no_account_at(chain: &mut Committee, tip: &Tip, timestamp: u64) -> Value {
+    let header = Header { timestamp, ..tip.block.header().clone() };
+    let certificate = chain.certify(&header, &tip.set, 0..tip.set.quorum());
+    let mut answer = json!(AccountAnswer::new(header.height, EMPTY, None));
+    answer["proof"] = json!({"path": "00", "headers": [header], "certificate": certificate});
+    answer
+}
+
+#[test]
+fn nothing_that_retired_keys_said_of_a_later_height_outlasts_the_news_of_their_handover() {
+    let (now, day) = (unix_ms(), 86_400_000);
+    let trusting = Trusting { period_s: 86_400, since_ms: now };
+    let mut chain = Committee::new(4, 3, EMPTY).with_trusting(trusting);
+    let mut fork = chain.clone();
+    let high = (0..9).map(|_| fork.step()).last().unwrap();
+    let forged = no_account_at(&mut fork, &high, now + 1000 * day);
+    let (_shell, liar) = node_of(&chain, move |_| Some(forged.to_string().into()));
+
+    chain.step();
+    let change = chain.change(Action::Add(candidate(4)));
+    let handover = chain.extend(EMPTY, Vec::new(), vec![change]).handover();
+    let new = chain.step();
+    let answer = no_account_at(&mut chain, &new, now);
+    // Its first answer is too low for a client that has believed the liar, but leads to the new set.
+    let (_shell, honest) = node_of(&chain, move |path| {
+        let reply = match path {
+            "/v1/handovers?from_epoch=0" => json!({"handovers": [handover]}),
+            "/v1/handovers?from_epoch=1" => json!({"handovers": []}),
+            _ => answer.clone(),
+        };
+        Some(reply.to_string().into())
+    });
+
+    let nodes = [&liar, &honest].map(|node| kestrel_client::Client::new(&node.url).unwrap());
+    let nodes = kestrel_client::Nodes::new(nodes).unwrap();
+    let mut client = kestrel_client::VerifyingClient::new(nodes, chain.genesis());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut height = || runtime.block_on(client.account(&Address([7; 32]))).map(|it| it.height);
+    assert!(!matches!(height(), Ok(9)), "it believed retired keys");
+    assert_eq!(height().unwrap(), 3);
+    assert!(client.trust().check_age_at(1, unix_ms() + 2 * day).is_err());
+}
+
+#[test]
+fn a_payment_is_found_below_a_height_at_which_retired_keys_called_its_nonce_unused() {
+    let mut chain = Committee::new(4, 3, EMPTY);
+    let mut fork = chain.clone();
+    let high = (0..9).map(|_| fork.step()).last().unwrap();
+    let forged = no_account_at(&mut fork, &high, unix_ms());
+
+    let (key, id) = (account_key(0), *chain.genesis().chain_id());
+    let transfer = key.transfer(&id, Address([7; 32]), 1, 0);
+    let sender = Account { balance: 90, nonce: 1 };
+    let leaf = Leaf { key: key.address().key(), value: sender.to_value() };
+    let root = Hash::of_leaf(&leaf);
+    chain.step();
+    let change = chain.change(Action::Add(candidate(4)));
+    let handover = chain.extend(EMPTY, Vec::new(), vec![change]).handover();
+    let paid = chain.extend(root, vec![transfer], Vec::new());
+    let proof =
+        FinalProof { headers: vec![paid.block.header().clone()], certificate: paid.certificate };
+    let block = ProvenBlock { proof, block: Block::clone(&paid.block) }.to_bytes();
+    let tip = (4..=10).map(|_| chain.extend(root, Vec::new(), Vec::new())).last().unwrap();
+    let mut used = json!(AccountAnswer::new(10, root, Some(sender)));
+    let path = format!("40{}02{}", hex::encode(leaf.key.0), hex::encode(leaf.value.as_bytes()));
+    used["proof"] =
+        json!({"path": path, "headers": [tip.block.header()], "certificate": tip.certificate});
+
+    let asked = Arc::new(AtomicU64::new(0));
+    let (_shell, node) = node_of(&chain, move |path| {
+        let reply = match path {
+            "/v1/handovers?from_epoch=0" => json!({"handovers": [handover]}),
+            "/v1/handovers?from_epoch=1" => json!({"handovers": []}),
+            "/v1/transfers" => json!({"accepted": 1, "rejected": []}),
+            _ if path.starts_with("/v1/blocks/3/") => return Some(block.clone()),
+            _ if !path.starts_with("/v1/accounts/") => return None,
+            _ if asked.fetch_add(1, Relaxed) == 0 => forged.clone(),
+            _ => used.clone(),
+        };
+        Some(reply.to_string().into())
+    });
+    let node = kestrel_client::Client::new(&node.url).unwrap();
+    let mut client = kestrel_client::VerifyingClient::new(node, chain.genesis());
+    let payment = kestrel_client::Payment { transfer, unused_at: 2 };
+    let receipt = tokio::runtime::Runtime::new().unwrap().block_on(client.send(&payment));
+    assert_eq!(receipt.unwrap().height, 3);
 }
 
 #[test]
