@@ -36,4 +36,4 @@ submission as its call ended, which it no longer does. The tests are "a new clie
 submitted once its call has been ended". Each failed without its fix.
 
 **What remains.** `block` and `sync` still give each hung node 10 s. To fetch one block from all nodes at once would swamp a client whose own link is the slow one.
-So give the client a `timeoutMs` of 10 s for each node.
+`send` reads blocks in that way if another transfer has taken its nonce. So give the client a `timeoutMs` of 10 s for each node.

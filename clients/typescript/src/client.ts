@@ -255,6 +255,7 @@ export class Client {
       async (node, signal) => {
         const fate = await this.#fate(node, transfer, unusedAt() ?? 0, signal).catch((error) => {
           if (error instanceof ConflictError) throw error;
+          this.#nodes.blame(node, error, signal);
         });
         if (typeof fate === "object") return fate;
         if (fate !== "held" && !signal.aborted) await submit(node, transfer, signal);
@@ -285,24 +286,33 @@ export class Client {
     main: (signal: AbortSignal) => Promise<T>,
     ofNode: (node: Http, signal: AbortSignal) => Promise<T | undefined>,
   ): Promise<T> {
-    const over = new AbortController();
-    const end = () => over.abort(signal.reason);
+    // Each node has its own, because Node.js warns of a signal with over ten listeners.
+    const [over, nodes] = [new AbortController(), this.#nodes.all()];
+    const overs = nodes.map(() => new AbortController());
+    const end = () => [over, ...overs].forEach((it) => it.abort(signal.reason));
     if (signal.aborted) end();
     signal.addEventListener("abort", end);
     return new Promise<T>((resolve, reject) => {
       main(over.signal).then(resolve, reject);
-      const askInTurns = async (node: Http) => {
-        for (; !over.signal.aborted; await sleep(TURN_MS, over.signal)) {
-          await ofNode(node, over.signal).then(
+      const askInTurns = async (node: Http, at: number) => {
+        const { signal } = overs[at]!;
+        for (; !signal.aborted; await sleep(TURN_MS, signal)) {
+          await ofNode(node, signal).then(
             (result) => result !== undefined && resolve(result),
-            (error) => error instanceof ConflictError && reject(error),
+            (error) => {
+              if (error instanceof ConflictError) reject(error);
+              else this.#nodes.blame(node, error, signal);
+            },
           );
         }
       };
-      void sleep(TURN_MS, over.signal).then(() => this.#nodes.all().forEach(askInTurns));
+      sleep(TURN_MS, over.signal)
+        .then(() => Promise.all(nodes.map(askInTurns)))
+        .catch(reject);
     }).finally(() => {
       signal.removeEventListener("abort", end);
       end();
+      if (!signal.aborted) this.#nodes.overtake(over.signal);
     });
   }
 

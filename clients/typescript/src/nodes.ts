@@ -14,6 +14,8 @@ const PENALTY_MS = 20_000;
 const SHORT_PENALTY_MS = 10_000;
 /** Those are asked too, once a call has gone so long without them. */
 const PATIENCE_MS = 5000;
+/** A node that has not answered for so long, when another does, has failed. */
+const HUNG_MS = 2000;
 
 export type Fault = ApiError | VerificationError;
 
@@ -21,6 +23,8 @@ export class Nodes {
   /** With the time at which each one's penalty ends. The one whose ends first is asked first. */
   readonly #nodes: { http: Http; penalty: number }[];
   readonly #onFault: (url: string, fault: Fault) => void;
+  /** The node for which `ask` is waiting, by the signal that it was given. */
+  readonly #awaited = new WeakMap<AbortSignal, { http: Http; began: number }>();
 
   constructor(urls: string[], send: typeof fetch, onFault: (url: string, fault: Fault) => void) {
     if (urls.length === 0) throw new InputError("no node to ask");
@@ -63,6 +67,7 @@ export class Nodes {
         const now = performance.now();
         node.penalty = now + Math.max(least, PENALTY_FACTOR * (now - began));
       };
+      this.#awaited.set(signal, { http: node.http, began });
       try {
         const answer = await question(node.http);
         if (performance.now() - began > SLOW_MS) penalize(0);
@@ -80,11 +85,35 @@ export class Nodes {
         justAsked.add(node.http);
         lastEnded.set(node.http, performance.now());
         last = fault;
-        const isEarly = fault instanceof ApiError && fault.code === "not_yet_available";
-        if (!isEarly) this.#onFault(node.http.url, fault);
+        this.#tell(node.http, fault);
+      } finally {
+        this.#awaited.delete(signal);
       }
     }
     throw new ApiError("timeout", `gave up: ${last ?? signal.reason}`, true);
+  }
+
+  /** Takes note of what went wrong with a question that was put to a node outside `ask`. */
+  blame(http: Http, error: unknown, signal: AbortSignal): void {
+    if (error instanceof InputError) return;
+    // A request that was ended has not failed, but a lie counts even if it is found out late.
+    if (signal.aborted && !(error instanceof VerificationError)) return;
+    const [node, fault] = [this.#nodes.find((it) => it.http === http)!, asFault(error)];
+    if (fault instanceof VerificationError)
+      node.penalty = Math.max(node.penalty, performance.now() + PENALTY_MS);
+    this.#tell(http, fault);
+  }
+
+  /** Another request has the answer for which `ask` is waiting under this signal. */
+  overtake(signal: AbortSignal): void {
+    const awaited = this.#awaited.get(signal);
+    if (!awaited || performance.now() - awaited.began < HUNG_MS) return;
+    this.#tell(awaited.http, new ApiError("unreachable", "no answer from the node in time", true));
+  }
+
+  #tell(http: Http, fault: Fault): void {
+    const isEarly = fault instanceof ApiError && fault.code === "not_yet_available";
+    if (!isEarly) this.#onFault(http.url, fault);
   }
 
   /** All of the nodes, for what one node's silence must not decide. */

@@ -347,6 +347,30 @@ test("and a recent account", async (t) => {
   assert.equal((await read).height, 2);
 });
 
+test("a node that hangs, and a liar behind it, are reported though a third node answers", async (t) => {
+  let [now, isOver] = [0, false];
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => now);
+  const answer = forge(genesis, to, { ...signed, height: 2 });
+  const fetch = async (url: unknown) => {
+    if (`${url}`.startsWith("http://liar")) return Response.json({ ...answer, balance: "1" });
+    await new Promise((resolve) => `${url}`.startsWith("http://a") && setTimeout(resolve, 300));
+    return Response.json(answer);
+  };
+  const faults: string[] = [];
+  const onFault = (url: string, fault: Error) => faults.push(`${url} ${fault.name}`);
+  const url = ["http://hung", "http://liar", "http://a"];
+  const read = new Client({ url, genesis, fetch, onFault }).account(to, { signal: never });
+  read.catch(() => {}).then(() => (isOver = true));
+  while (!isOver) {
+    await turn();
+    now += 50;
+    t.mock.timers.tick(50);
+  }
+  assert.equal((await read).height, 2);
+  assert.deepEqual(faults, ["http://liar VerificationError", "http://hung ApiError"]);
+});
+
 // This is a known issue. Once it is fixed, the call answers and this test fails.
 test("expected to fail: a new client reads a block though its first three nodes hang", async (t) => {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
