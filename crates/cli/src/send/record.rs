@@ -116,15 +116,21 @@ impl Record {
         let once = same.and_then(|it| it.once).map(PathBuf::from);
         // The record is soon replaced, and the block may be dropped before that file is used again. But
         // a file that has gone, or is another user's, must not hold up the key.
-        if let (Stage::Settled(Outcome { paid: true, height, .. }), Some(file)) = (stage, &once)
-            && load(file).is_ok_and(|it| it.is_some_and(|it| it.payment == saved.payment))
+        if let (Stage::Settled(Outcome { paid, height, .. }), Some(file)) = (stage, &once)
+            && let Ok(Some(held)) = load(file)
+            && held.payment == saved.payment
         {
-            let _ = note_paid(file, saved.payment, height);
+            if paid {
+                let _ = note_paid(file, saved.payment, height);
+            } else if held.paid_at.is_none() {
+                // As its own command would, so that the next run signs it anew.
+                let _ = remove(file, &saved.payment);
+            }
         }
         self.save_of(once.as_deref(), saved, stage)
     }
 
-    /// The same for the payment in a file of `--once`, which is told if any command proves it paid.
+    /// The same for the payment in a file of `--once`, which is told if any command settles it.
     pub fn save_of(&self, once: Option<&Path>, saved: &Saved, stage: Stage) -> Result<()> {
         let once = once.map(path::absolute).transpose()?.and_then(|it| Some(it.to_str()?.into()));
         let nonce = saved.payment.transfer.nonce;

@@ -22,6 +22,9 @@ const HANDOVERS: &str = "/v1/handovers?from_epoch=0";
 struct Scene {
     shell: Shell,
     founded: Committee,
+    /// The same chain after block 4.
+    chain: Committee,
+    leaf: Leaf,
     transfer: Transfer,
     root: Hash,
     /// What the node replies, by the start of the path.
@@ -50,18 +53,29 @@ impl Scene {
         shell.write("checkpoint.json", json!(trust.checkpoint()).to_string());
         shell.variables.push(("KESTREL_CHECKPOINT", "checkpoint.json".into()));
 
-        let mut scene = Self { shell, founded, transfer, root, replies: HashMap::new() };
+        let mut scene =
+            Self { shell, founded, chain, leaf, transfer, root, replies: HashMap::new() };
         scene.reply("/v1/transfers", json!({"accepted": 1, "rejected": []}));
         scene.reply(HANDOVERS, json!({"handovers": [tips[2].handover()]}));
         scene.reply("/v1/handovers?from_epoch=1", json!({"handovers": []}));
         tips.iter().for_each(|tip| scene.show(tip));
-        let mut account = json!(AccountAnswer::new(4, root, Some(SENDER)));
+        scene.show_sender(&tips[3]);
+        scene
+    }
+
+    fn show_sender(&mut self, Tip { block, certificate, .. }: &Tip) {
+        let leaf = &self.leaf;
+        let mut account = json!(AccountAnswer::new(block.height(), self.root, Some(SENDER)));
         let path = format!("40{}02{}", hex::encode(leaf.key.0), hex::encode(leaf.value.as_bytes()));
-        let Tip { block, certificate, .. } = &tips[3];
         account["proof"] =
             json!({"path": path, "headers": [block.header()], "certificate": certificate});
-        scene.reply("/v1/accounts/", account);
-        scene
+        self.reply("/v1/accounts/", account);
+    }
+
+    /// What a copy of the key signs with the payment's nonce.
+    fn rival(&self) -> Transfer {
+        let key = Secret::read(&self.shell.path("my.key")).unwrap().account_key();
+        key.transfer(self.founded.genesis().chain_id(), FRIEND, 11, 0)
     }
 
     fn reply(&mut self, path: &str, reply: impl serde::Serialize) {
@@ -162,6 +176,61 @@ fn a_payment_that_another_command_has_proven_stays_proven_once_its_block_is_drop
         let _pruned = scene.serve();
         assert!(scene.shell.ok(&send("--once invoice --record new")).contains("final at 1"));
     }
+}
+
+/// Checks that `--once` goes on to sign a new payment. A wrong `--nonce` stops it there.
+#[track_caller]
+fn signs_anew(shell: &Shell) {
+    let output = shell.output(&send("--once invoice --nonce 7"));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("the sender's next nonce is 1"), "{said}");
+}
+
+#[test]
+fn a_payment_that_another_command_has_proven_lost_is_signed_anew_once_that_block_is_dropped() {
+    for is_resumed in [true, false] {
+        let mut scene = Scene::new();
+        let gone = ApiError::new(ErrorCode::Gone, "it was dropped");
+        scene.reply("/v1/blocks/1/", &gone);
+        let _pruned = scene.serve();
+        is_refused(&scene.shell, "--once invoice", "keeps the history");
+
+        scene.show(&scene.founded.clone().extend(scene.root, vec![scene.rival()], Vec::new()));
+        let _whole = scene.serve();
+        let resume = format!("send --key my.key --resume {}", scene.transfer.id());
+        let next = send("--nonce 7");
+        assert!(!scene.shell.output(if is_resumed { &resume } else { &next }).status.success());
+
+        scene.reply("/v1/blocks/1/", &gone);
+        let _pruned = scene.serve();
+        signs_anew(&scene.shell);
+    }
+}
+
+#[test]
+fn a_recent_rival_is_found_though_the_first_block_of_the_checkpoints_set_is_dropped() {
+    let mut scene = Scene::new();
+    let rival = scene.rival();
+    let tip = scene.chain.extend(scene.root, vec![rival], Vec::new());
+    scene.show(&tip);
+    scene.show_sender(&tip);
+    for height in 1..=4 {
+        let gone = ApiError::new(ErrorCode::Gone, "it was dropped");
+        scene.reply(&format!("/v1/blocks/{height}/"), gone);
+    }
+
+    // The founders deny that they have retired, and put the rival in a block of their own.
+    let (honest, mut fork) = (scene.replies.clone(), scene.founded.clone());
+    let transfers = |height| Vec::from_iter((height == 5).then_some(rival));
+    let [.., forged] = [1, 2, 3, 4, 5].map(|it| fork.extend(scene.root, transfers(it), Vec::new()));
+    scene.show(&forged);
+    scene.reply(HANDOVERS, json!({"handovers": []}));
+    let _liar = scene.serve();
+    is_refused(&scene.shell, "--once invoice --record other", "keeps the history");
+
+    scene.replies = honest;
+    let _honest = scene.serve();
+    signs_anew(&scene.shell);
 }
 
 #[test]
