@@ -147,6 +147,36 @@ fn a_payments_own_set_is_believed_only_if_it_leads_to_the_checkpoint() {
 }
 
 #[test]
+fn a_set_is_not_believed_if_the_payment_or_the_record_holds_its_successor() {
+    let mut scene = Scene::new();
+    scene.shell.variables.retain(|(name, _)| *name != "KESTREL_CHECKPOINT");
+    let transfer = scene.transfer;
+    let mut saved = json!(Payment { transfer, unused_at: 4 });
+    saved["checkpoint"] = scene.shell.json("checkpoint.json");
+    scene.shell.write("invoice", saved.to_string());
+    let stage = json!({"settled": {"paid": true, "height": 5}});
+    scene.shell.write("record", json!({"payment": saved, "stage": stage}).to_string());
+    let paid = scene.chain.extend(scene.root, vec![transfer], Vec::new());
+    scene.show(&paid);
+    scene.show_sender(&paid);
+
+    // The founders deny that they have retired, and put the payment in a block of their own.
+    let (honest, mut fork) = (scene.replies.clone(), scene.founded.clone());
+    let transfers = |height| Vec::from_iter((height == 5).then_some(transfer));
+    let [.., forged] = [1, 2, 3, 4, 5].map(|it| fork.extend(scene.root, transfers(it), Vec::new()));
+    scene.show(&forged);
+    scene.show_sender(&forged);
+    scene.reply(HANDOVERS, json!({"handovers": []}));
+    let _liar = scene.serve();
+    is_refused(&scene.shell, "--once invoice", "a history without the validators");
+    is_refused(&scene.shell, "--record record --no-wait", "a history without the validators");
+
+    scene.replies = honest;
+    let _honest = scene.serve();
+    assert!(scene.shell.ok(&send("--once invoice")).contains("final at 5"));
+}
+
+#[test]
 fn a_payment_whose_block_every_node_has_dropped_holds_up_its_key_only_once() {
     let mut scene = Scene::new();
     scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
