@@ -12,4 +12,5 @@ validator that was added after genesis, while its disk is empty.
 
 **The cost.** None. The JSON keeps its two roles, so a program must read `role` together with `height`.
 
-**The test.** `a_node_that_knows_no_block_yet_is_not_called_a_follower` in `crates/cli`.
+**The test.** `a_node_that_may_not_know_the_present_set_is_not_called_a_follower` in `crates/cli`, which also covers [a restored
+validator](bug-restored-validator-called-follower.md).

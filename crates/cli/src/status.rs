@@ -63,11 +63,13 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
         Phase::Filling => "on duty with a partial state",
         Phase::Complete => "on duty with the whole state",
     };
+    // A backup has a height too. There is a margin only once validators have spoken of the same set.
+    let knows_set = status.height.is_some() && (status.ready || status.quorum_margin.is_some());
     let role = match (status.role, status.voting) {
         (Role::Validator, true) => "validator, voting",
         (Role::Validator, false) => "validator, NOT voting",
         // Operators retire keys and disks on that word, which a node also says before it knows the set.
-        (Role::Follower, _) if status.height.is_none() => "not known yet",
+        (Role::Follower, _) if !knows_set => "not known yet",
         (Role::Follower, _) => "follower",
     };
     let queries = match (status.ready, status.state_unavailable) {
@@ -210,9 +212,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_node_that_knows_no_block_yet_is_not_called_a_follower() {
-        let shown = |height| {
-            let status = Status { height, ..Status::default() };
+    fn a_node_that_may_not_know_the_present_set_is_not_called_a_follower() {
+        let shown = |height, ready, quorum_margin| {
+            let status = Status { height, ready, quorum_margin, ..Status::default() };
             render(&Overview {
                 status,
                 held: vec![],
@@ -221,8 +223,12 @@ mod tests {
                 missing: vec![],
             })
         };
-        assert!(shown(None).contains("role     not known yet"));
-        assert!(shown(Some(7)).contains("role     follower"));
+        assert!(shown(None, false, Some(1)).contains("role     not known yet"));
+        // It was restored from an old backup, and reaches nobody.
+        assert!(shown(Some(7), false, None).contains("role     not known yet"));
+        assert!(shown(Some(7), true, None).contains("role     follower"));
+        // The new set may be waiting for this machine's new key.
+        assert!(shown(Some(7), false, Some(-1)).contains("role     follower"));
     }
 
     #[test]
