@@ -12,8 +12,8 @@ three runs. The accounts lay in a hidden scratch folder. A second `init` said to
 synced no folder after that.
 
 **The fix.** It moves the state, syncs `data/` and the home, and only then renames the configuration into place. A run that is cut short
-leaves no `config.toml`, so no node can run there. Its scratch folder is now in plain sight, as `unfinished-init-*`. Remove a folder
-that `init` did not finish, and run the command again. The cost is a few more syncs.
+leaves no `config.toml`, so no node can run there. Its scratch folder is now in plain sight, as `unfinished-init-*`. If the home
+has no `config.toml`, remove it and run the command again. If it has one, it is whole, and a scratch folder that is left can go. The cost is a few more syncs.
 
 **The test** is `a_founder_has_a_home_only_once_its_accounts_are_on_the_disk`, in `crates/cli/tests/cli/init_cut.rs`. It kills the
 command at each sync and rename, and checks their order.

@@ -6,13 +6,14 @@ both cases that were found. Nothing was paid twice, and it still signs anew only
 **Who found it.** A tester of the clients, on `d659a5b`, with `history_blocks = 20`.
 
 **The first case.** `send --resume`, or the key's next payment, proved the loss, and the nodes then dropped that block. Those commands [told the
-file only of a payment that was paid](bug-proven-payment-forgotten.md). They now remove a file that still holds the lost payment, as `--once` itself does, unless its notes say that it is paid.
+file only of a payment that was paid](bug-proven-payment-forgotten.md). They now note the loss beside a file that still holds that payment, unless its notes say that it is paid.
+A first fix removed the file. A second tester found that a link to it then led nowhere, so that `--once LINK` was refused for good.
 
 **The second case.** The other transfer was in one of the newest blocks, but the checkpoint was newer than the payment. The command then turns to the
 set that was saved with the payment, once that is shown to lead to the checkpoint. It showed that with the first block of the checkpoint's set, which had been
 dropped. Now the handovers alone will do, since nodes keep them.
 
-**The cost.** A command that does not name the file can remove it. In the second case each node is asked for its handovers.
+**The cost.** The notes have a new field, which earlier builds ignore. In the second case each node is asked for its handovers.
 
 **The tests** are `a_payment_that_another_command_has_proven_lost_is_signed_anew_once_that_block_is_dropped` and
 `a_recent_rival_is_found_though_the_first_block_of_the_checkpoints_set_is_dropped`. Both failed without the fix.

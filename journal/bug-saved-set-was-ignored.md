@@ -13,6 +13,9 @@ first learns the handovers up to that set, and fails if the nodes show none that
 **The fix.** Before it settles a payment, and before it signs one after the key's last, the command must know the set that was saved with that payment, unless its
 checkpoint is later. It does not simply start from the saved set, which would let one that came from a false history overrule a true checkpoint.
 
+At first the command did not wait for a node that was behind. A second tester saw it fail in three of six tries through a follower that lagged by three
+blocks just after a handover. It now asks for the height at which the payment was signed, as `a_node_that_has_yet_to_reach_the_saved_set_is_waited_for` shows.
+
 **The cost.** One more request if the command starts from an earlier set. If a payment was signed on a history whose handovers were forged, the key's
 record holds up later payments until the checkpoint is later than the false set, or [the operator steps in](../docs/runbook.md).
 

@@ -47,11 +47,14 @@ pub struct Saved {
     /// The block that is proven to hold it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paid_at: Option<u64>,
+    /// How it is proven to have lost its nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost: Option<Outcome>,
 }
 
 impl Saved {
     fn bare(payment: Payment) -> Self {
-        Self { payment, checkpoint: None, paid_at: None }
+        Self { payment, checkpoint: None, paid_at: None, lost: None }
     }
 
     /// Notes repeat their payment, so that those of another are never taken for its own.
@@ -116,16 +119,13 @@ impl Record {
         let once = same.and_then(|it| it.once).map(PathBuf::from);
         // The record is soon replaced, and the block may be dropped before that file is used again. But
         // a file that has gone, or is another user's, must not hold up the key.
-        if let (Stage::Settled(Outcome { paid, height, .. }), Some(file)) = (stage, &once)
-            && let Ok(Some(held)) = load(file)
-            && held.payment == saved.payment
+        if let (Stage::Settled(outcome), Some(file)) = (stage, &once)
+            && load(file).is_ok_and(|it| it.is_some_and(|it| it.payment == saved.payment))
         {
-            if paid {
-                let _ = note_paid(file, saved.payment, height);
-            } else if held.paid_at.is_none() {
-                // As its own command would, so that the next run signs it anew.
-                let _ = remove(file, &saved.payment);
-            }
+            let _ = match outcome.paid {
+                true => note_paid(file, saved.payment, outcome.height),
+                false => note_lost(file, &saved.payment, outcome),
+            };
         }
         self.save_of(once.as_deref(), saved, stage)
     }
@@ -187,10 +187,8 @@ fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
 
 /// Puts a payment in the file of `--once`. False if that file exists.
 pub fn create(path: &Path, saved: &Saved) -> Result<bool> {
-    let (notes, folder) = (notes_of(path)?, path::absolute(path)?.with_file_name(""));
     // A command that comes second must not replace the notes of the first.
-    let lock = File::open(&folder).and_then(|folder| folder.lock().map(|()| folder));
-    let _lock = lock.with_context(|| format!("cannot lock {}", folder.display()))?;
+    let (notes, _lock) = (notes_of(path)?, lock_folder_of(path)?);
     if path.try_exists()? {
         return Ok(false);
     }
@@ -207,8 +205,23 @@ pub fn create(path: &Path, saved: &Saved) -> Result<bool> {
 /// Notes beside the file of `--once` that its payment is in the block at `height`, so that no later run
 /// needs that block. No command removes a payment that is paid, so the file still holds this one.
 pub fn note_paid(path: &Path, payment: Payment, height: u64) -> Result<()> {
-    let paid = Saved { payment, checkpoint: None, paid_at: Some(height) };
+    let paid = Saved { paid_at: Some(height), ..Saved::bare(payment) };
     write(&notes_of(path)?, &paid, NamedTempFile::persist)
+}
+
+/// Notes beside the file of `--once` that `payment` has lost its nonce, so that the file's own command
+/// signs it anew without that block. The lock keeps it from replacing the notes of the new payment.
+fn note_lost(path: &Path, payment: &Payment, outcome: Outcome) -> Result<()> {
+    let _lock = lock_folder_of(path)?;
+    let held = load(path)?.filter(|it| it.payment == *payment && it.paid_at.is_none());
+    let Some(held) = held else { return Ok(()) };
+    write(&notes_of(path)?, &Saved { lost: Some(outcome), ..held }, NamedTempFile::persist)
+}
+
+fn lock_folder_of(path: &Path) -> Result<File> {
+    let folder = path::absolute(path)?.with_file_name("");
+    let lock = File::open(&folder).and_then(|folder| folder.lock().map(|()| folder));
+    lock.with_context(|| format!("cannot lock {}", folder.display()))
 }
 
 /// Removes the file of `--once` only if it still holds `lost`. Another command may have proven the
@@ -329,7 +342,7 @@ mod tests {
     fn of_two_commands_that_found_no_file_the_first_keeps_it() {
         let pay = |nonce| {
             let transfer = account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, nonce);
-            Saved { payment: Payment { transfer, unused_at: 0 }, checkpoint: None, paid_at: None }
+            Saved::bare(Payment { transfer, unused_at: 0 })
         };
         let folder = tempfile::tempdir().unwrap();
         let file = folder.path().join("invoice");

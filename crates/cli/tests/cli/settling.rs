@@ -1,6 +1,12 @@
 //! Settling an old payment through a node that has retired keys, or has dropped the payment's block.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Payment};
 use kestrel_ledger::{
@@ -177,6 +183,31 @@ fn a_set_is_not_believed_if_the_payment_or_the_record_holds_its_successor() {
 }
 
 #[test]
+fn a_node_that_has_yet_to_reach_the_saved_set_is_waited_for() {
+    let mut scene = Scene::new();
+    scene.shell.variables.retain(|(name, _)| *name != "KESTREL_CHECKPOINT");
+    let mut saved = json!(Payment { transfer: scene.transfer, unused_at: 4 });
+    saved["checkpoint"] = scene.shell.json("checkpoint.json");
+    scene.shell.write("invoice", saved.to_string());
+    let paid = scene.chain.extend(scene.root, vec![scene.transfer], Vec::new());
+    scene.show(&paid);
+    scene.show_sender(&paid);
+    let later = scene.replies.clone();
+    let first = scene.founded.clone().extend(scene.root, Vec::new(), Vec::new());
+    scene.show_sender(&first);
+    scene.reply(HANDOVERS, json!({"handovers": []}));
+
+    // It catches up only while it holds a query for a height that it lacks.
+    let (earlier, has_caught_up) = (scene.replies, Arc::new(AtomicBool::new(false)));
+    let _node = serve(&mut scene.shell, &scene.founded, move |path| {
+        has_caught_up.fetch_or(path.contains("min_height=4"), SeqCst);
+        let replies = if has_caught_up.load(SeqCst) { &later } else { &earlier };
+        replies.iter().find(|(start, _)| path.starts_with(*start)).map(|it| it.1.clone())
+    });
+    assert!(scene.shell.ok(&send("--once invoice")).contains("final at 5"));
+}
+
+#[test]
 fn a_payment_whose_block_every_node_has_dropped_holds_up_its_key_only_once() {
     let mut scene = Scene::new();
     scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
@@ -233,6 +264,8 @@ fn a_payment_that_another_command_has_proven_lost_is_signed_anew_once_that_block
 
         scene.reply("/v1/blocks/1/", &gone);
         let _pruned = scene.serve();
+        // A link to the file would otherwise lead nowhere, and be refused for good.
+        assert!(scene.shell.path("invoice").exists(), "only its own command removes the file");
         signs_anew(&scene.shell);
     }
 }
