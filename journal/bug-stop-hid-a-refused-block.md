@@ -12,7 +12,8 @@
 Then it fails if the archive lacks any of those heights, unless `history_blocks` lets it go.
 
 **Cost.** After such a stop, systemd shows the unit as failed, and a script that checks the exit code ends. The note is only in memory, so a later
-process reports those blocks as missing history, and not at its stop.
+process reports those blocks as missing history, and not at its stop. A tester saw that a stop also fails if every sync of the archive
+fails and no block is new. We left that, since the stop writes the newest blocks again, and cannot vouch for them after a failed sync.
 
 **Tests.** `a_stop_is_not_clean_if_the_archive_has_refused_a_final_block` in `crates/cli`, which failed without the fix, and
 `a_block_that_the_disk_has_refused_is_named_until_it_is_written` in `crates/chain`.

@@ -50,17 +50,18 @@ impl Slot {
     }
 
     fn decode(bytes: [u8; SLOT_SIZE]) -> Self {
+        // A record has an offset and a length, so a byte that is alone is rot in an empty slot. No peer
+        // could mend that above the tip.
+        if bytes.iter().filter(|byte| **byte != 0).count() <= 1 {
+            return Self::default();
+        }
         let bits = u128::from_be_bytes(bytes);
-        let slot = Self {
+        Self {
             offset: (bits >> 72) as u64,
             certified: bytes[7] != 0,
             len: (bits >> 32) as u32,
             checksum: bits as u32,
-        };
-        // A record has all three, so one that is alone is rot in an empty slot. No peer could mend
-        // that above the tip.
-        let fields = [slot.offset, slot.len.into(), slot.checksum.into()];
-        if fields.iter().filter(|field| **field != 0).count() > 1 { slot } else { Self::default() }
+        }
     }
 }
 

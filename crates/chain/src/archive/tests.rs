@@ -231,9 +231,9 @@ fn a_rotten_byte_in_an_empty_slot_is_no_block_and_one_in_a_full_slot_hides_none(
         }
         file.write_all_at(&[0], 16 * 900 + place).unwrap();
     }
-    // Only the checksum is left of this one.
-    file.write_all_at(&[0; 12], 16 * 2).unwrap();
-    assert_eq!(verify().damaged, [2]);
+    // Only the checksum is left of the newest block's slot.
+    file.write_all_at(&[0; 12], 16 * 3).unwrap();
+    assert_eq!(verify().damaged, [3]);
 }
 
 #[test]
