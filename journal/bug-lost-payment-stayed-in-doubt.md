@@ -8,6 +8,9 @@ both cases that were found. Nothing was paid twice, and it still signs anew only
 **The first case.** `send --resume`, or the key's next payment, proved the loss, and the nodes then dropped that block. Those commands [told the
 file only of a payment that was paid](bug-proven-payment-forgotten.md). They now note the loss beside a file that still holds that payment, unless its notes say that it is paid.
 A first fix removed the file. A second tester found that a link to it then led nowhere, so that `--once LINK` was refused for good.
+A third found that the same followed if the file's own command removed it and could sign nothing. Such a link is now followed if the notes show the
+loss (`a_link_to_a_lost_payment_can_be_used_again_after_a_run_that_signed_nothing`). The note is left out while another process has locked the folder,
+since to wait would hold up the key (`a_loss_is_not_noted_while_another_process_has_locked_the_folder`).
 
 **The second case.** The other transfer was in one of the newest blocks, but the checkpoint was newer than the payment. The command then turns to the
 set that was saved with the payment, once that is shown to lead to the checkpoint. It showed that with the first block of the checkpoint's set, which had been

@@ -14,6 +14,9 @@ has a height, while the newest set that the node knows may be that of genesis.
 **The fix.** A node outside the set has a `quorum_margin` only if a validator has reported on that very set, or fresh certificates show it.
 To ask for `ready` alone would not do, since the new set may be halted until this machine takes up its new key.
 
+A second tester found that the node still says `follower` if the only validator in reach is as far behind as itself. It cannot tell that
+from a true halt. So the recipe now keeps the old key until the node votes with the new one, which the test of that recipe checks.
+
 **The cost.** A true follower that reaches nobody says `not known yet`. The JSON is unchanged, so a program must read `role` together
 with `ready` and `quorum_margin`.
 

@@ -24,7 +24,7 @@ fn a_devnet_takes_payments_and_stops_on_ctrl_c() {
     let flags = format!("--accounts 300 --followers 1 --base-port {}", shell.base_port);
     let devnet = shell.start(&format!("devnet net {flags}"), "devnet.log");
     eventually(|| shell.read("devnet.log").contains("making blocks"));
-    eventually(|| shell.ok("status --home net/node4").contains("follower"));
+    assert!(shell.ok("status --home net/node4").contains("follower"));
     shell.await_status("net/node0", |status| status["connected_validators"] == 3);
 
     let friend = shell.ok("keygen friend.key");

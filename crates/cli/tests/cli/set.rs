@@ -155,6 +155,7 @@ fn a_key_is_rotated_as_the_runbook_says() {
     shell.fails(&format!("validator replace {old} same.json {GOVERNORS}"), "already has");
 
     let printed = machines[3].follow(&mut shell, "Rotate a validator's key", &[("MESH_KEY", &old)]);
+    assert!(shell.path("net/node3/node.key~").exists(), "the old key may still be in office");
     assert!(printed.contains("another node answers"), "{printed}");
     shell
         .await_status("net/node3", |status| status["voting"] == true && status["complete"] == true);

@@ -271,6 +271,21 @@ fn a_payment_that_another_command_has_proven_lost_is_signed_anew_once_that_block
 }
 
 #[test]
+fn a_link_to_a_lost_payment_can_be_used_again_after_a_run_that_signed_nothing() {
+    let mut scene = Scene::new();
+    std::os::unix::fs::symlink("invoice", scene.shell.path("link")).unwrap();
+    scene.show(&scene.founded.clone().extend(scene.root, vec![scene.rival()], Vec::new()));
+    let _node = scene.serve();
+    for _ in 0..2 {
+        let said = scene.shell.output(&send("--once link --nonce 7")).stderr;
+        let said = String::from_utf8_lossy(&said);
+        assert!(said.contains("the sender's next nonce is 1"), "{said}");
+    }
+    std::fs::remove_file(scene.shell.path("invoice.kestrel-notes")).unwrap();
+    scene.shell.fails(&send("--once link"), "cannot open link");
+}
+
+#[test]
 fn a_recent_rival_is_found_though_the_first_block_of_the_checkpoints_set_is_dropped() {
     let mut scene = Scene::new();
     let rival = scene.rival();
