@@ -4,7 +4,8 @@ A node that had missed some changes of a range, and had got later ones, could no
 this, and so did two jumps in a row. It now searches for the stretch of changes that it has missed, and stores the result
 only if that has the range's hash. Later fixes added [any number of stretches](#noting-the-gaps), [older and larger
 holes](#older-and-larger-holes), [cells whose division is lost](#a-lost-division), [holes that do not fit in
-memory](#holes-that-do-not-fit-in-memory) and [gaps that nobody noted](#gaps-that-nobody-noted). Two narrow cases [remain](#what-remains).
+memory](#holes-that-do-not-fit-in-memory) and [gaps that nobody noted](#gaps-that-nobody-noted). Two narrow cases [remain](#what-remains),
+and the fix for [two jumps after rot](#two-jumps-after-rot) could not be confirmed on real nodes.
 
 **Who found it.** The developers of [pooling](bug-ranges-that-no-disk-could-confirm.md) and of
 [mending](bug-changed-cells-lost-after-a-jump.md), who each left one half of it open.
@@ -178,7 +179,10 @@ stored until the parts combine to the hole's hash. We made 15 stores, with five 
 1,000 changes. None became whole without the fix, and all did with it.
 
 **The cost.** It comes after all other guesses. An attempt that fails in a store with noted gaps reads each part up to five more times, within the same limit of
-time. This has run only in tests, with the limit of memory scaled down.
+time. This has worked only in tests, with the limit of memory scaled down.
+
+**On real nodes** a tester could not confirm this fix, which is `e947819`. With 624,000 transfers, on shared cores, one run held 11% of the state after
+7 minutes, and another 0% after 6. `d659a5b`, which lacks the fix, did no better. It is not known whether those runs reached the new guess.
 
 **The tests** are `large_inner_holes_that_rot_left_before_two_jumps_are_worked_out`, which was an expected failure,
 `so_are_those_that_many_payments_between_the_two_jumps_have_cut_up` and
@@ -220,6 +224,8 @@ Each of these loses a range only if it holds for every node, and pooling fails t
   inner holes does not give a third age, since rot leaves inner holes too, and a later hole replaces an earlier one of its size. The guesses can also be
   wrong if no sender in the hole shows a height near the first jump, or if the noted gaps are not exactly what the hole lacks. We have built nothing for those two.
   `large_inner_holes_that_rot_left_before_three_jumps_are_worked_out` is expected to fail.
+
+The guess for two jumps is itself [unconfirmed on real nodes](#two-jumps-after-rot), so the second case may be wider than this says.
 
 An account that has rotted on every disk, and that no block since its making shows from the start, cannot be had by any
 code. Only a hash of it is left, and its key alone has 256 unknown bits.

@@ -114,8 +114,8 @@ store leaves. With 16 GB that was a kept state of about 13 GB, or 300 million ac
 **The fix.** A larger one is opened one range of keys at a time (`Store::view_of_range`), and only where the node has holes. For 60 GB those are sixteenths. Recovery leaves the
 other runs empty, and passes over their records. The log has the top levels of the kept state, which divide a hole that is larger than a range.
 
-**The cost.** Each range reads all of the kept log, which is about a twelfth of the state, and the outline of every run. This has run only on up to 40,000 accounts. Its
-time and memory at the real size have not been measured. In 60 random states with jumps, holes and merges, each of 20 ranges was the same as in the whole view.
+**The cost.** Each range reads all of the kept log, which is about a twelfth of the state, and the outline of every run. The tests have up to 40,000 accounts, and
+[a tester's runs](#on-real-nodes) had 90 million. Its time and memory with a state of 60 GB have not been measured. In 60 random states with jumps, holes and merges, each of 20 ranges was the same as in the whole view.
 
 **The tests** are `a_kept_state_of_the_real_size_is_borrowed_from`, which was an expected failure, and `a_range_of_a_kept_state_has_its_true_hash_and_little_else_in_memory`.
 
@@ -132,15 +132,37 @@ again. If the log has no head, the node uses the runs alone.
 **The tests** are `one_unreadable_run_of_a_kept_state_costs_only_its_own_accounts` and `a_kept_state_whose_log_is_unreadable_still_gives_its_runs`. A link to nothing and a folder
 stand in for the bad file. It has not run on a failing device.
 
+## On real nodes
+
+The last three fixes are `3e80e54`. A tester attacked them on four validators that had all lost the same accounts, with a kept state that was placed by hand.
+With the fixes all four were complete in 16 s, where `d659a5b` stayed at 98.8%. With 90 million accounts, opened in ranges, three runs got every account back in
+about 30 s. One of those runs had not yet said `complete` after 80 s, and we have not established why.
+
 ## What remains
 
-A hole that has not changed is filled at any size, if the store leaves about 2 GB of memory. One that has changed is not filled in these cases.
+That tester found two cases on `5a405c8`, in which it does not matter whether the hole has changed. Neither came with the fixes. We have tried no fix for either,
+for lack of time, and we know of nothing that rules one out.
+
+- The kept state does not fit in memory, and less than 2.15 GB are left beside `memory_mb`. It then gives nothing, since 64 segments of its log must fit in a quarter of
+  that room. By calculation, the default settings leave too little on a machine of under about 3.9 GB. With a state that was padded to count as large, the validators
+  stayed at 94.7% with 2,000 MB to spare, and became complete with 2,200. The expected failure is `a_large_kept_state_is_borrowed_from_with_little_memory_to_spare`.
+- The kept state had itself jumped, and was incomplete. The validators stayed at 96.7%, with small holes, an older kept state, all blocks and enough memory. Without
+  the jump they became complete. By reading, `over_kept` tries only the kept state's height as the age of its accounts, while those below its own holes are older. They and
+  the blocks are on the disk, and a node works its own holes out from just that. The expected failure is
+  `the_stale_accounts_of_a_kept_state_that_had_jumped_are_brought_up_to_date`.
+
+A hole that has changed is also not filled in these cases, which the developer of the fixes listed.
 
 - The blocks since the state was kept are gone. The hole's hash then says nothing of any one account, and no code can tell those that have changed from the others.
-  The same holds for what the kept state lacks of that hole. The expected failure is `a_hole_that_has_changed_is_filled_without_the_blocks`.
+  The same holds for accounts of that hole of which the kept state has no version, not even a stale one. The expected failure is `a_hole_that_has_changed_is_filled_without_the_blocks`.
 - The kept state is opened in ranges, and the hole is larger than one. We ran the fix on a hole of 16 ranges, and it stored nothing, since no range has a hash of its own to be checked
   against. One path from any peer divides such a hole. The expected failure is `a_hole_that_has_changed_is_filled_although_it_is_larger_than_a_range`.
 - It is opened in ranges, the genesis sets a fee for accounts, and the senders of a large hole have made accounts in the holes of other ranges. Only those ranges show who paid that fee.
   We first took all such payees for new, which filled 1 of 16 ranges. They now count as old, and for a small hole the node tries the other ways too. The expected failure is
   `large_holes_that_have_changed_are_filled_although_they_have_made_accounts_in_each_other`.
-- The kept state is newer than the head, the blocks take over ten minutes to read, or they have changed over a million accounts of the hole. We have built nothing for these.
+- The kept state is newer than the head, so that the blocks between them would have to be undone. We have tried no fix. The expected failure is
+  `a_hole_that_has_changed_is_filled_from_a_kept_state_that_is_newer_than_the_head`.
+- The blocks take over ten minutes to read. The attempt then ends, and the next one begins anew. We have tried no fix. The expected failure is
+  `a_hole_that_has_changed_is_filled_although_the_blocks_take_over_ten_minutes_to_read`.
+- The blocks have changed over a million accounts of the hole. We have tried no fix, and know this case only from reading. It has no test, since `over_kept` has that
+  limit as a constant, which a test cannot scale down.

@@ -39,12 +39,21 @@ fn borrow(store: &Store, kept: &Path) {
 
 /// In ranges of this `depth`, and with these `blocks` from height 1 on.
 fn borrow_with(store: &Store, kept: &Path, depth: usize, blocks: &[Vec<Transfer>]) {
+    let block = |height: u64| std::future::ready(blocks.get(height as usize - 1).cloned());
+    borrow_by(store, kept, depth, block);
+}
+
+fn borrow_by<F: Future<Output = Option<Vec<Transfer>>>>(
+    store: &Store,
+    kept: &Path,
+    depth: usize,
+    block: impl Fn(u64) -> F,
+) {
     let files = || {
         let files = fs::read_dir(kept).unwrap().map(|it| it.unwrap().path());
         BTreeSet::from_iter(files.map(|it| (fs::read(&it).ok(), it)))
     };
     let before = files();
-    let block = |height: u64| std::future::ready(blocks.get(height as usize - 1).cloned());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         let job = Background::default().job(1);
@@ -106,7 +115,8 @@ struct Chain {
     blocks: Vec<Vec<Transfer>>,
     /// It is at height 40.
     peer: Store,
-    kept_root: Hash,
+    /// The root at each height.
+    roots: Vec<Hash>,
 }
 
 impl Chain {
@@ -125,25 +135,31 @@ impl Chain {
         leaves.sort_by_key(|leaf| leaf.key);
         let grown = |store: Store, blocks: &[Vec<Transfer>]| {
             let mut head = store.load(leaves.clone()).unwrap();
+            let mut roots = vec![head.root()];
             for (number, block) in blocks.iter().enumerate() {
                 let update = execute(head.prove(&keys(block)).unwrap(), block, FEES).unwrap();
                 head = store.stage(&head, update).unwrap();
                 store.finalize(&head).unwrap();
+                roots.push(head.root());
                 // So its runs have different ages.
                 while number % 10 == 4 && store.maintain().unwrap() {}
             }
             store.flush().unwrap();
-            store
+            (store, roots)
         };
-        let older = grown(Store::open(kept.path(), SMALL_FILES).unwrap(), &blocks[..30]);
-        let peer = grown(Store::open_on(MemoryDisk::new(), SMALL_FILES).unwrap(), &blocks);
-        Self { kept, blocks, peer, kept_root: older.head().unwrap().root() }
+        grown(Store::open(kept.path(), SMALL_FILES).unwrap(), &blocks[..30]);
+        let (peer, roots) = grown(Store::open_on(MemoryDisk::new(), SMALL_FILES).unwrap(), &blocks);
+        Self { kept, blocks, peer, roots }
     }
 
     /// A store that holds nothing of the kept state's root.
     fn blank_at_30(&self) -> Store {
+        self.blank_at(30)
+    }
+
+    fn blank_at(&self, height: u64) -> Store {
         let store = Store::open_on(MemoryDisk::new(), Config::default()).unwrap();
-        store.jump(30, self.kept_root).unwrap();
+        store.jump(height, self.roots[height as usize]).unwrap();
         store
     }
 
@@ -221,6 +237,70 @@ fn large_holes_that_have_changed_are_filled_although_they_have_made_accounts_in_
     let store = chain.blank_at_40(4);
     borrow_with(&store, chain.kept.path(), 4, &chain.blocks);
     chain.assert_whole(&store);
+}
+
+/// A known issue, in the same entry. The hole has not changed. A small state stands in for one of 12 GB.
+#[test]
+#[should_panic(expected = "its accounts stay unavailable")]
+fn a_large_kept_state_is_borrowed_from_with_little_memory_to_spare() {
+    let chain = Chain::new();
+    let with_spare = |megabytes: u64| {
+        let config = Config { page_cache_bytes: megabytes << 20, ..Config::default() };
+        let store = chain.blank_at_30();
+        if let Some(depth) = depth_of_ranges(12_000_000_000, config) {
+            borrow_with(&store, chain.kept.path(), depth, &[]);
+        }
+        store
+    };
+    assert!(with_spare(2200).is_complete(), "it fails with enough memory too");
+    chain.assert_whole(&with_spare(2000));
+}
+
+/// A known issue, in the same entry. The kept state has all accounts of height 30, below a hole of height 35.
+#[test]
+#[should_panic(expected = "its accounts stay unavailable")]
+fn the_stale_accounts_of_a_kept_state_that_had_jumped_are_brought_up_to_date() {
+    let chain = Chain::new();
+    let kept = Store::open(chain.kept.path(), SMALL_FILES).unwrap();
+    kept.jump(35, chain.roots[35]).unwrap();
+    kept.flush().unwrap();
+    drop(kept);
+    let view = Store::view_of(chain.kept.path(), SMALL_FILES).unwrap();
+    assert!(view.head().unwrap().height() == 35 && view.stats().head_bytes > 0);
+
+    let store = chain.blank_at_40(13);
+    borrow_with(&store, chain.kept.path(), 0, &chain.blocks);
+    chain.assert_whole(&store);
+}
+
+/// A known issue, in the same entry. The blocks between the two would have to be undone.
+#[test]
+#[should_panic(expected = "its accounts stay unavailable")]
+fn a_hole_that_has_changed_is_filled_from_a_kept_state_that_is_newer_than_the_head() {
+    let chain = Chain::new();
+    let store = chain.blank_at(29);
+    borrow_with(&store, chain.kept.path(), 0, &chain.blocks);
+    assert!(store.is_complete(), "its accounts stay unavailable: {}", store.progress());
+}
+
+/// A known issue, in the same entry. Each of the ten blocks puts the clock forward.
+#[test]
+#[should_panic(expected = "its accounts stay unavailable")]
+fn a_hole_that_has_changed_is_filled_although_the_blocks_take_over_ten_minutes_to_read() {
+    let chain = &Chain::new();
+    let with_seconds_a_block = |seconds: u64| {
+        let block = |height: u64| async move {
+            tokio::time::pause();
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            tokio::time::resume();
+            chain.blocks.get(height as usize - 1).cloned()
+        };
+        let store = chain.blank_at_40(0);
+        borrow_by(&store, chain.kept.path(), 0, block);
+        store
+    };
+    assert!(with_seconds_a_block(1).is_complete(), "it fails with quick blocks too");
+    chain.assert_whole(&with_seconds_a_block(70));
 }
 
 /// A small state stands in for it, in as many ranges. The first hole is larger than those, and the others have changed.
