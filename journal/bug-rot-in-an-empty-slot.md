@@ -19,3 +19,6 @@ tester found that this hid a newest block of whose slot only the checksum was le
 write that a crash cut short, as a slot of zeros does.
 
 **The test** is `a_rotten_byte_in_an_empty_slot_is_no_block_and_one_in_a_full_slot_hides_none`, in `crates/chain/src/archive/tests.rs`.
+
+**What remains.** With two or more rotten bytes in an empty slot, the report is as false as before, as a third tester saw on `5671afa`. The expected
+failure is `two_rotten_bytes_in_an_empty_slot_are_no_block_either`.

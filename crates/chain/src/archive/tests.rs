@@ -236,6 +236,16 @@ fn a_rotten_byte_in_an_empty_slot_is_no_block_and_one_in_a_full_slot_hides_none(
     assert_eq!(verify().damaged, [3]);
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "blocks that never existed")]
+fn two_rotten_bytes_in_an_empty_slot_are_no_block_either() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = first_file(&reopened(dir.path(), &records(3)));
+    file.write_all_at(&[1, 1], 16 * 900 + 14).unwrap();
+    assert_eq!(verify_archive(dir.path(), None).unwrap().missing, 0, "blocks that never existed");
+}
+
 #[test]
 fn a_record_is_replaced_only_by_one_that_is_on_the_disk() {
     let (dir, certified) = (tempfile::tempdir().unwrap(), records(1));
