@@ -9,7 +9,7 @@
 **Cause.** A stop wrote the newest 12 blocks once more, and only warned if that failed. It did not look at older ones.
 
 **Fix.** The chain notes the heights of the blocks in memory whose write has failed. A stop writes the newest blocks and the state as before.
-Then it fails if the archive lacks any of those heights, unless `history_blocks` lets it go.
+Then it fails if the archive lacks any of those heights, unless `history_blocks` lets it go. That [missed a sync that hung](bug-stop-after-a-hung-sync.md).
 
 **Cost.** After such a stop, systemd shows the unit as failed, and a script that checks the exit code ends. The note is only in memory, so a later
 process reports those blocks as missing history, and not at its stop. A tester saw that a stop also fails if every sync of the archive

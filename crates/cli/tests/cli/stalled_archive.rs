@@ -1,12 +1,12 @@
-//! Crashes of nodes whose archive has yet to write a block that they know to be final.
+//! Crashes and stops of nodes whose archive has yet to write a block that they know to be final.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use rustix::process::Signal;
 
 use crate::{
     shell::{Running, Shell, eventually},
-    slow_disk::preload,
+    slow_disk::{preload, start_with},
 };
 
 const STALLED: &str = include_str!("stalled_archive.c");
@@ -55,4 +55,43 @@ fn a_node_does_not_jump_to_a_block_that_a_crash_can_take_from_it() {
     let _joiner = shell.start_node(&home(3), "");
     shell.await_status(&home(3), |it| it["complete"] == true && it["height"].as_u64() > Some(1));
     drop(others);
+}
+
+/// Returns a follower and the validators, once a sync of the follower's archive has hung for so long that its
+/// block is no longer among the 12 in memory.
+fn hang_a_sync(shell: &mut Shell) -> (Running, [Running; 4]) {
+    let follower = start_with(shell, include_str!("hung_sync.c"), &home(4), "");
+    let validators = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status(&home(4), |it| it["complete"] == true && it["height"].as_u64() > Some(3));
+    shell.write("hang", "");
+    eventually(|| shell.path("hung").exists());
+    let height = || shell.get(4, "/v1/status").1["height"].as_u64().unwrap();
+    let began = height();
+    eventually(|| height() > began + 15);
+    (follower, validators)
+}
+
+#[test]
+fn a_stop_is_not_clean_after_a_sync_that_hung_and_then_failed() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    let (follower, validators) = hang_a_sync(&mut shell);
+    // They would give it the block again.
+    drop(validators);
+    fs::remove_file(shell.path("hung")).unwrap();
+    eventually(|| shell.read("net/node4.log").contains("cannot write to the block archive"));
+    assert_eq!(follower.stop(Signal::TERM).code(), Some(1), "it passed for a clean stop");
+    assert!(shell.read("net/node4.log").contains("the archive could not take final block"));
+}
+
+#[test]
+fn a_stop_waits_for_the_outcome_of_a_sync_that_hangs() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    let (follower, validators) = hang_a_sync(&mut shell);
+    drop(validators);
+    follower.signal(Signal::TERM);
+    // A node that does not wait ends meanwhile. On a machine that is too busy for that, the test proves less.
+    thread::sleep(Duration::from_secs(3));
+    fs::remove_file(shell.path("hung")).unwrap();
+    assert_eq!(follower.wait().code(), Some(1), "it passed for a clean stop");
+    assert!(shell.read("net/node4.log").contains("the archive could not take final block"));
 }
