@@ -1,0 +1,16 @@
+# A signature that could not be written destroyed the earlier ones
+
+**`kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.** Before, it emptied the file and wrote it again.
+
+**How it showed.** It was suspected from the code, and a developer confirmed it on `ae96608`. With a limit on the size of files, which fails a write as a full
+disk does, the command left a file of 0 bytes. The governors would have had to make the change and sign it again.
+
+**The fix.** The new file takes the old one's permissions. If the name is a symbolic link, the file that it leads to is replaced.
+
+**The same mistake elsewhere.** We read each place where a command writes a file. `send` already replaces its files in this way, and
+the others only make new ones. `--out` can leave half a file on a full disk, but it then fails, and that file has only the approvals of that one command.
+
+**The cost.** The signer must be able to write to the file's folder, and becomes the file's owner. A hard link keeps the old contents. A kill
+can leave a file named `.tmp*` in that folder.
+
+**The test** is `a_signature_that_cannot_be_written_leaves_the_earlier_ones` in `crates/cli`, which failed without the fix.
