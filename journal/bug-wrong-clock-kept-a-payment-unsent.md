@@ -35,5 +35,4 @@ A node further down the list is heard after 3 s, and no longer only after those 
 submission as its call ended, which it no longer does. The tests are "a new client reads an account", "and a recent account" and "a payment is not
 submitted once its call has been ended". Each failed without its fix.
 
-**What remains.** `block` and `sync` still give each hung node 10 s. To fetch one block from all nodes at once would swamp a client whose own link is the slow one.
-`send` reads blocks in that way if another transfer has taken its nonce. So give the client a `timeoutMs` of 10 s for each node.
+`block` and `sync` had the same fault, and needed [another fix](bug-hung-nodes-kept-a-block-unread.md).

@@ -175,7 +175,7 @@ export class Client {
   async block(height: number, options: CallOptions = {}): Promise<Block> {
     const signal = this.#signal(options);
     this.#checkVerifiable(height);
-    return this.#nodes.ask(signal, (node) => this.#block(node, height, signal));
+    return this.#nodes.askPastHung(signal, (node) => this.#block(node, height, signal));
   }
 
   /**
@@ -396,7 +396,7 @@ export class Client {
   /** Takes all the changes of the validator set that a node has. Answers do so when needed. */
   async sync(options: CallOptions = {}): Promise<void> {
     const signal = this.#signal(options);
-    await this.#nodes.ask(signal, (node) => this.#sync(node, signal));
+    await this.#nodes.askPastHung(signal, (node) => this.#sync(node, signal));
   }
 
   async #sync(node: Http, signal: AbortSignal): Promise<void> {

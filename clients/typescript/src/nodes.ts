@@ -16,6 +16,8 @@ const SHORT_PENALTY_MS = 10_000;
 const PATIENCE_MS = 5000;
 /** A node that has not answered for so long, when another does, has failed. */
 const HUNG_MS = 2000;
+/** Once a node has taken so long over a large question, all nodes are asked for a sign of life. */
+const PROBE_MS = 3000;
 
 export type Fault = ApiError | VerificationError;
 
@@ -36,11 +38,13 @@ export class Nodes {
   /**
    * Puts a question to one node after another, until one answers it, none can, or the signal ends
    * it. Every route of the API is safe to repeat. While `isLastRound`, no node is asked again.
+   * The nodes in `silent` are left out while there is any other to ask.
    */
   async ask<T>(
     signal: AbortSignal,
     question: (node: Http) => Promise<T>,
     isLastRound = () => false,
+    silent = new Set<Http>(),
   ): Promise<T> {
     const [out, justAsked] = [new Map<Http, Fault>(), new Set<Http>()];
     let [pause, last]: [number, unknown] = [50, undefined];
@@ -52,7 +56,9 @@ export class Nodes {
       }
       // A question may last for hours, so even a node that has lied is asked again after a while.
       const now = performance.now();
-      const able = this.#ranked().filter((it) => !out.has(it.http) || it.penalty < now);
+      const left = this.#ranked().filter((it) => !out.has(it.http) || it.penalty < now);
+      const alive = left.filter((it) => !silent.has(it.http));
+      const able = alive.length > 0 ? alive : left;
       const isDue = ({ http, penalty }: (typeof able)[number]) =>
         penalty < now + SHORT_PENALTY_MS || now - (lastEnded.get(http) ?? callBegan) > PATIENCE_MS;
       const node = able.find((it) => !justAsked.has(it.http) && isDue(it)) ?? able[0]!;
@@ -91,6 +97,34 @@ export class Nodes {
       }
     }
     throw new ApiError("timeout", `gave up: ${last ?? signal.reason}`, true);
+  }
+
+  /**
+   * Like `ask`, for a question that is too large to put to all nodes at once. The first time that it
+   * is slow, each node is asked for its status, and is left out until that request has ended. So
+   * nodes that hang together cost one attempt, and none is left out for longer than one.
+   */
+  async askPastHung<T>(signal: AbortSignal, question: (node: Http) => Promise<T>): Promise<T> {
+    const [silent, probes] = [new Set<Http>(), new Array<AbortController>()];
+    const probe = async (node: Http) => {
+      const over = new AbortController();
+      probes.push(over);
+      silent.add(node);
+      await node.bytes("/v1/status", over.signal).catch(() => {});
+      silent.delete(node);
+    };
+    const timed = async (node: Http) => {
+      const ended = new AbortController();
+      void sleep(PROBE_MS, ended.signal).then(() => {
+        if (!ended.signal.aborted && probes.length === 0) this.all().forEach(probe);
+      });
+      return question(node).finally(() => ended.abort());
+    };
+    try {
+      return await this.ask(signal, timed, undefined, silent);
+    } finally {
+      probes.forEach((it) => it.abort());
+    }
   }
 
   /** Takes note of what went wrong with a question that was put to a node outside `ask`. */

@@ -308,13 +308,14 @@ async function pastHungNodes<T>(
   t: TestContext,
   reply: (url: string) => unknown,
   call: (client: Client, timeout: AbortController) => Promise<T>,
+  hangsOn = (_url: string) => true,
 ) {
   const timeout = new AbortController();
   let [now, isOver] = [0, false];
   t.mock.timers.enable({ apis: ["setTimeout"] });
   t.mock.method(performance, "now", () => now);
   const fetch = async (url: unknown) => {
-    if (!`${url}`.startsWith("http://a")) await new Promise(() => {});
+    if (!`${url}`.startsWith("http://a") && hangsOn(`${url}`)) await new Promise(() => {});
     return Response.json(reply(`${url}`));
   };
   const client = new Client({ url: [..."bcda"].map((it) => `http://${it}`), genesis, fetch });
@@ -371,14 +372,55 @@ test("a node that hangs, and a liar behind it, are reported though a third node 
   assert.deepEqual(faults, ["http://liar VerificationError", "http://hung ApiError"]);
 });
 
+test("a new client reads a block though its first three nodes hang", async (t) => {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  let downloads = 0;
+  const reply = (url: string) => {
+    if (!url.includes("/blocks/")) return {};
+    downloads++;
+    return forgeBlock(genesis, transfer, { ...signed, height: 2 });
+  };
+  const read = pastHungNodes(t, reply, (client, timeout) => client.block(2, timeout));
+  assert.equal((await read).header.height, 2);
+  assert.equal(downloads, 1);
+});
+
+test("and the changes of the set", async (t) => {
+  const reply = () => ({ handovers: [] });
+  await pastHungNodes(t, reply, (client, timeout) => client.sync(timeout));
+});
+
 // This is a known issue. Once it is fixed, the call answers and this test fails.
-test("expected to fail: a new client reads a block though its first three nodes hang", async (t) => {
+test("expected to fail: a new client reads a block though its first three nodes withhold it", async (t) => {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
   const reply = () => forgeBlock(genesis, transfer, { ...signed, height: 2 });
-  await pastHungNodes(t, reply, async (client, timeout) => {
+  const call = async (client: Client, timeout: AbortController) => {
     await assert.rejects(client.block(2, timeout), { code: "timeout" });
     assert.equal((await client.block(2)).header.height, 2);
-  });
+  };
+  await pastHungNodes(t, reply, call, (url) => url.includes("/blocks/"));
+});
+
+test("a node that hangs only on its status is still asked for a block", async (t) => {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const timeout = new AbortController();
+  let [now, isOver] = [0, false];
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => now);
+  // The other node shows that it is alive, and never sends the block.
+  const fetch = async (url: unknown) => {
+    const isStatus = `${url}`.endsWith("/status");
+    if (isStatus === `${url}`.startsWith("http://a")) await new Promise(() => {});
+    return Response.json(forgeBlock(genesis, transfer, { ...signed, height: 2 }));
+  };
+  const read = new Client({ url: ["http://b", "http://a"], genesis, fetch }).block(2, timeout);
+  read.catch(() => {}).then(() => (isOver = true));
+  while (!isOver) {
+    await turn();
+    if ((now += 50) >= 30_000) timeout.abort();
+    t.mock.timers.tick(50);
+  }
+  assert.equal((await read).header.height, 2);
 });
 
 test("a payment is not submitted once its call has been ended", async (t) => {
