@@ -23,10 +23,16 @@ scheme it ignores a peer's reply and blames nobody. It does not check the certif
 scheme, and a late vote for an epoch whose scheme has gone is left out.
 
 **Cost.** One more scheme in memory. A leap that had to wait joins the end of marshal's queue later than it would have. No format or message changes.
-Such a validator is [still off duty](bug-slow-syncs-keep-off-duty.md) while its disk is slow. Marshal also takes some fifty
-syncs to make each epoch's files, so its queue still grows while an epoch is shorter than that.
+Such a validator is [still off duty](bug-slow-syncs-keep-off-duty.md) while its disk is slow.
 
 **Test.** `leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip`, in
 `crates/consensus/src/blocks/leaps/tests.rs`. It stops a real marshal while epochs pass. Without the fix it ends with the same panic.
 In the tester's case the old build ended after 91 s. A debug build with the fix ran for the whole four minutes, and voted again
 within 5 s of the end of the fault.
+
+## What remains
+
+Marshal takes some fifty syncs to make each epoch's files, so its queue still grows while an epoch is shorter than that. We did not try a fix.
+It would not be enough to drop the node's own requests to make those files early, since the engine's blocks and certificates of
+that epoch need the same files (*reasoned*). A limit would have to drop those too, or hold the engine up. The test is
+`the_queue_of_a_marshal_that_is_slower_than_the_epochs_has_a_limit`, which is expected to fail. It counts only the node's own requests.

@@ -14,10 +14,14 @@ has a height, while the newest set that the node knows may be that of genesis.
 **The fix.** A node outside the set has a `quorum_margin` only if a validator has reported on that very set, or fresh certificates show it.
 To ask for `ready` alone would not do, since the new set may be halted until this machine takes up its new key.
 
-A second tester found that the node still says `follower` if the only validator in reach is as far behind as itself. It cannot tell that
-from a true halt. So the recipe now keeps the old key until the node votes with the new one, which the test of that recipe checks.
-
 **The cost.** A true follower that reaches nobody says `not known yet`. The JSON is unchanged, so a program must read `role` together
 with `ready` and `quorum_margin`.
 
 **The test** is `a_node_that_may_not_know_the_present_set_is_not_called_a_follower` in `crates/cli`.
+
+## What remains
+
+A second tester found that the node still says `follower` if the only validator in reach is as far behind as itself. It cannot tell that
+from a true halt. So the recipe now keeps the old key until the node votes with the new one, which the test of that recipe checks.
+To say `not known yet` in every halt would keep that recipe waiting just when the set needs the new key. The test is
+`a_validator_with_old_data_is_not_called_a_follower_beside_another_that_is_as_old` in `crates/cli`, which is expected to fail.

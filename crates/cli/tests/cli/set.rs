@@ -309,3 +309,31 @@ fn a_node_that_swallows_a_change_cannot_pass_it_off_as_final() {
     shell.ok(&format!("{remove} --api {},{}", liar.url, shell.api(1)));
     eventually(|| changes_so_far(&shell) == 1);
 }
+
+/// This is a known issue. To the node, it looks like a halt of the set that it knows.
+#[test]
+#[should_panic(expected = "a validator in office is called a follower")]
+fn a_validator_with_old_data_is_not_called_a_follower_beside_another_that_is_as_old() {
+    let shell = Shell::with_testnet("--followers 1 --epoch-blocks 8");
+    let start = |node: u16| shell.start_node(&format!("net/node{node}"), "");
+    let (old, others) = ([0, 4].map(start), [1, 2, 3].map(start));
+    for home in ["net/node0", "net/node4"] {
+        shell.await_status(home, |it| it["complete"] == true && it["height"].as_u64() > Some(1));
+    }
+    // From here on, their data is like a backup from before the change.
+    drop(old);
+    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator add new.json --force --home net/node1 {keys}"));
+    eventually(|| shell.read("net/node1.log").contains("a new validator set is in office"));
+    drop(others);
+
+    let _old = [0, 4].map(start);
+    shell.await_status("net/node4", |it| it["height"].is_u64());
+    let mut shown = String::new();
+    eventually(|| {
+        shown = String::from_utf8(shell.output("status --home net/node4").stdout).unwrap();
+        shown.contains("missing")
+    });
+    assert!(!shown.contains("role     follower"), "a validator in office is called a follower");
+}

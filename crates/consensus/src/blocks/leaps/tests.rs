@@ -31,7 +31,7 @@ use crate::{
     clock::WallClock,
     config::Config,
     files::Sparing,
-    params::Timing,
+    params::{MAILBOX, Timing},
     progress::Progress,
     signing::{
         guard::Guard,
@@ -42,12 +42,12 @@ use crate::{
 
 const EPOCH_BLOCKS: u64 = 4;
 
-#[test]
-fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
+/// Runs `test` beside a marshal that stands still until the sender is dropped.
+fn with_stalled_marshal(test: impl AsyncFnOnce(Committee, Schemes, Started, mpsc::Sender<()>)) {
     let folder = tempfile::tempdir().unwrap();
     let settings = runtime::Config::new().with_storage_directory(folder.path());
     Runner::new(settings.with_worker_threads(1)).start(async |context| {
-        let mut committee = Committee::new(4, EPOCH_BLOCKS, Hash([0; 32])).with_contexts();
+        let committee = Committee::new(4, EPOCH_BLOCKS, Hash([0; 32])).with_contexts();
         let (key, genesis) = (node_key(0), committee.genesis().clone());
         let (me, schemes) = (key.mesh().public_key(), Schemes::default());
         let config = Config::new(folder.path().into(), ([127, 0, 0, 1], 0).into());
@@ -59,7 +59,7 @@ fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
         let routes = Arc::new(Routes::new(mesh.connected, 0, Timing { block: config.block_time }));
         let progress = Arc::new(Progress::new(status));
         let parts = Parts {
-            me: me.clone(),
+            me,
             genesis: genesis.clone(),
             schemes: schemes.clone(),
             members,
@@ -70,7 +70,7 @@ fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
             strategy: context.strategy(NZUsize!(1)),
             directory: config.directory,
         };
-        let Started { blocks, delivery, task } = start(disk.child("blocks"), parts).await.unwrap();
+        let started = start(disk.child("blocks"), parts).await.unwrap();
 
         // Marshal cannot run while this holds the only worker.
         let ((stalls, has_stalled), (stall, ends)) = (oneshot::channel(), mpsc::channel::<()>());
@@ -79,7 +79,16 @@ fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
             let _ = ends.recv();
         });
         has_stalled.await.unwrap();
+        test(committee, schemes, started, stall).await;
+    });
+}
 
+#[test]
+fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
+    with_stalled_marshal(async |mut committee, schemes, started, stall| {
+        let Started { blocks, delivery, task } = started;
+        let (key, genesis) = (node_key(0), committee.genesis().clone());
+        let me = key.mesh().public_key();
         let guard = Arc::new(Guard::new(me, Round::zero(), None));
         let mut skipped = Vec::new();
         for _ in 0..10 * EPOCH_BLOCKS {
@@ -108,5 +117,18 @@ fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
             arrived = arrival => assert!(arrived.is_ok(), "it has not leapt to the newest tip"),
         }
         assert_eq!(held, 2, "only the first and the newest block stay in memory");
+    });
+}
+
+/// This is a known issue. Each request for an epoch's files waits in the queue with a reference to one block.
+#[test]
+#[should_panic(expected = "the queue grows with each epoch")]
+fn the_queue_of_a_marshal_that_is_slower_than_the_epochs_has_a_limit() {
+    with_stalled_marshal(async |_, _, Started { blocks, .. }, stall| {
+        let (before, epochs) = (Arc::strong_count(&blocks.origin), 4 * MAILBOX.get() as u64);
+        (1..=epochs).for_each(|epoch| blocks.prepare(Epoch::new(epoch)));
+        let queued = Arc::strong_count(&blocks.origin) - before;
+        drop(stall);
+        assert!(queued <= 2 * MAILBOX.get(), "the queue grows with each epoch: {queued} requests");
     });
 }
