@@ -97,11 +97,11 @@ of `repair_patience_s`, and then after twice as long each time.
 accounts was taken.
 
 **The fix.** The node [works such a hole out](bug-changed-cells-lost-after-a-jump.md) from the kept state's accounts and the blocks since its height
-(`over_kept` in `mend.rs`). Only if that gives the hole's hash does it store the changed accounts, and the hashes beside them. What is left are smaller holes that have not
+(`mend/kept.rs`). Only if that gives the hole's hash does it store the changed accounts, and the hashes beside them. What is left are smaller holes that have not
 changed, which it fills as before.
 
-**The cost.** If the kept state has accounts in a hole that is left, an attempt reads the blocks since. That takes up to ten minutes for each range,
-during which it holds a version of the state and, by calculation, up to 400 MB. The rest after a refusal grows with that time.
+**The cost.** If the kept state has accounts in a hole that is left, an attempt reads the blocks since. By calculation that takes up to 400 MB.
+It first ended after ten minutes for each range, and [now goes on](bug-kept-state-left-unused.md). The rest after a refusal grows with the first ten minutes.
 
 **The tests** are `the_unchanged_accounts_of_a_hole_that_has_changed_are_taken` and `nothing_is_taken_from_a_changed_hole_that_its_hash_does_not_bear_out`.
 The expected failure of the first name gave the node no blocks. It stays, [under another name](#what-remains).
@@ -140,29 +140,18 @@ about 30 s. One of those runs had not yet said `complete` after 80 s, and we hav
 
 ## What remains
 
-That tester found two cases on `5a405c8`, in which it does not matter whether the hole has changed. Neither came with the fixes. We have tried no fix for either,
-for lack of time, and we know of nothing that rules one out.
-
-- The kept state does not fit in memory, and less than 2.15 GB are left beside `memory_mb`. It then gives nothing, since 64 segments of its log must fit in a quarter of
-  that room. By calculation, the default settings leave too little on a machine of under about 3.9 GB. With a state that was padded to count as large, the validators
-  stayed at 94.7% with 2,000 MB to spare, and became complete with 2,200. The expected failure is `a_large_kept_state_is_borrowed_from_with_little_memory_to_spare`.
-- The kept state had itself jumped, and was incomplete. The validators stayed at 96.7%, with small holes, an older kept state, all blocks and enough memory. Without
-  the jump they became complete. By reading, `over_kept` tries only the kept state's height as the age of its accounts, while those below its own holes are older. They and
-  the blocks are on the disk, and a node works its own holes out from just that. The expected failure is
-  `the_stale_accounts_of_a_kept_state_that_had_jumped_are_brought_up_to_date`.
-
-A hole that has changed is also not filled in these cases, which the developer of the fixes listed.
+That tester found two more cases on `5a405c8`, and the developer of the fixes listed five. Those [are fixed since](bug-kept-state-left-unused.md). A hole that has
+changed is still not filled in the following cases.
 
 - The blocks since the state was kept are gone. The hole's hash then says nothing of any one account, and no code can tell those that have changed from the others.
   The same holds for accounts of that hole of which the kept state has no version, not even a stale one. The expected failure is `a_hole_that_has_changed_is_filled_without_the_blocks`.
-- The kept state is opened in ranges, and the hole is larger than one. We ran the fix on a hole of 16 ranges, and it stored nothing, since no range has a hash of its own to be checked
-  against. One path from any peer divides such a hole. The expected failure is `a_hole_that_has_changed_is_filled_although_it_is_larger_than_a_range`.
-- It is opened in ranges, the genesis sets a fee for accounts, and the senders of a large hole have made accounts in the holes of other ranges. Only those ranges show who paid that fee.
-  We first took all such payees for new, which filled 1 of 16 ranges. They now count as old, and for a small hole the node tries the other ways too. The expected failure is
-  `large_holes_that_have_changed_are_filled_although_they_have_made_accounts_in_each_other`.
-- The kept state is newer than the head, so that the blocks between them would have to be undone. We have tried no fix. The expected failure is
-  `a_hole_that_has_changed_is_filled_from_a_kept_state_that_is_newer_than_the_head`.
-- The blocks take over ten minutes to read. The attempt then ends, and the next one begins anew. We have tried no fix. The expected failure is
-  `a_hole_that_has_changed_is_filled_although_the_blocks_take_over_ten_minutes_to_read`.
-- The blocks have changed over a million accounts of the hole. We have tried no fix, and know this case only from reading. It has no test, since `over_kept` has that
-  limit as a constant, which a test cannot scale down.
+- The kept state had jumped twice, so that its stale accounts have two ages, and the hole has over 1,024 accounts. We tried one age for all of them, which filled 5 of 16 such
+  holes. We then had the node work out the kept state's own holes first, which filled all. But that keeps its results in memory, so it runs only if the whole kept state fits in a
+  quarter of the spare memory. The expected failure is `a_large_kept_state_that_had_jumped_twice_gives_large_holes`.
+- The kept state had jumped from a height above the head, so that its stale accounts are newer than the head too. The search for their age goes only downwards from the head.
+  It filled 95% of a state with small holes, which were those whose stale accounts had not changed. Working out the kept state's own holes fills the rest, within the same limit of
+  memory. The expected failure is `a_large_kept_state_that_had_jumped_from_above_the_head_gives_its_stale_accounts`.
+- The genesis sets a fee for accounts, and one sender of the hole has paid more different accounts than a pass can follow, which is 800,000 with 1.6 GB to spare. Halving
+  the hole, which is the fix for many changes, ends at that sender. The expected failure is `a_hole_is_filled_although_the_payees_of_one_sender_do_not_fit_in_memory`.
+
+With under 32 MB beside `memory_mb`, a kept state that does not fit gives nothing, and the node says so. The default settings always leave over half of the machine's memory.

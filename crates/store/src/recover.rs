@@ -58,7 +58,7 @@ pub(crate) fn recover(
             whole_runs: VecDeque::new(),
             rewrites: Rewrites::default(),
         };
-        recovery.prefetch(segments.chunks(SEGMENTS_A_WAVE).next())?;
+        recovery.prefetch(segments.chunks(segments_a_wave(config, range)).next())?;
         recovery.read_runs(&runs)?;
         let top = recovery.with_runs(Top::empty(), last.map_or(u64::MAX, |last| last.restore));
         match last {
@@ -73,6 +73,14 @@ pub(crate) fn recover(
         let lost_root = last.map(|last| last.root).filter(|root| *root != writer.stored.top.hash);
         Ok((writer, lost_root.and_then(|root| Fragment::verify(&crown, NodeId::root(root)).ok())))
     })
+}
+
+/// How many segments are in memory at once. A range is viewed beside another store, so its segments may take
+/// only a quarter of the memory that that store leaves.
+fn segments_a_wave(config: Config, range: Position) -> usize {
+    let fitting = config.page_cache_bytes / 4 / config.file_bytes;
+    let most = SEGMENTS_A_WAVE as u64;
+    (if range == Position::ROOT { most } else { fitting.clamp(1, most) }) as usize
 }
 
 fn overlap(a: Position, b: Position) -> bool {
@@ -139,7 +147,7 @@ impl Recovery<'_> {
         // The tree, until the oldest version is reached and the writer takes over.
         let (mut bulk, mut next) = (Some(top), last.start);
         let mut height = None;
-        let mut waves = segments.chunks(SEGMENTS_A_WAVE).peekable();
+        let mut waves = segments.chunks(segments_a_wave(self.config, self.range)).peekable();
         while let Some(wave) = waves.next() {
             let frames = self.read(wave, last.start)?;
             self.prefetch(waves.peek().copied())?;

@@ -28,7 +28,7 @@ use kestrel_work::{Job, blocking};
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use super::params::{CHECK_ASIDE, READ_SLICE_BYTES, REST_AFTER_READING_ASIDE};
+use super::params::{CHECK_ASIDE, MEND_TIME, READ_SLICE_BYTES, REST_AFTER_READING_ASIDE};
 use super::room::{self, Kept};
 use super::standstill::Standstill;
 use super::{State, is_whole};
@@ -612,12 +612,14 @@ impl State {
         if matches!(damaged, Ok(None)) {
             return false;
         }
+        let reading = began.elapsed();
         if !self.store.is_complete() || self.is_behind() {
             warn!(?damaged, "does not put the kept state back while it has new bad sectors");
             self.borrow_from(kept, job).await;
         }
         if !self.store.is_complete() {
-            sleep(began.elapsed() * REST_AFTER_READING_ASIDE).await;
+            // An attempt that took hours must not put the next look at the sectors off for a day.
+            sleep(began.elapsed().min(reading + MEND_TIME) * REST_AFTER_READING_ASIDE).await;
         }
         true
     }

@@ -7,22 +7,25 @@
 
 use std::convert::Infallible;
 use std::fs;
+use std::future::ready;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kestrel_ledger::{Fees, Transfer};
 use kestrel_store::{Config, Error, Limit, Store, Version, is_own_file};
-use kestrel_trie::{NodeId, Position};
+use kestrel_trie::{Fragment, Fringe, Hash, NodeId, Position};
 use kestrel_work::{Job, blocking};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::State;
-use super::mend::over_kept;
+use super::mend::{Notes, Source, mend_kept, over_kept};
 use super::params::{
-    BORROW_HOLES, BORROW_LEAVES, BORROW_LEVELS, CHECK_ASIDE, DISK_BYTES_A_BYTE_OF_INDEX,
-    SEGMENTS_OF_AN_OPENING,
+    BORROW_HOLES, BORROW_LEAVES, BORROW_LEVELS, BORROW_ROUNDS, BYTES_A_MEND_ENTRY, CHECK_ASIDE,
+    DISK_BYTES_A_BYTE_OF_INDEX, MEND_BLOCKS, MEND_ENTRIES,
 };
+use super::rewound::DORMANT;
 use super::standstill::Standstill;
 
 /// Whether the index of a state of so many bytes fits in memory beside the store that has this `config`.
@@ -35,7 +38,7 @@ fn fits(bytes: u64, config: Config) -> bool {
 /// half of what the whole could, and the log that is being read the other half.
 fn depth_of_ranges(bytes: u64, config: Config) -> Option<usize> {
     let (index, room) = (bytes / DISK_BYTES_A_BYTE_OF_INDEX, config.page_cache_bytes / 4);
-    let does_log_fit = SEGMENTS_OF_AN_OPENING * config.file_bytes <= room;
+    let does_log_fit = config.file_bytes <= room;
     let in_ranges = (1..=BORROW_LEVELS).find(|depth| does_log_fit && index >> depth <= room);
     fits(bytes, config).then_some(0).or(in_ranges)
 }
@@ -69,30 +72,100 @@ fn open(
     Ok(Some(version))
 }
 
-/// Takes what the `kept` state has of the holes of the `store`, in ranges of this `depth`. Returns how many
-/// pieces that were.
+/// The height of the state from which the `kept` one has jumped, if it has an anchor.
+fn anchor_of(kept: &Path) -> Option<u64> {
+    let height = |file: PathBuf| {
+        file.extension().filter(|it| *it == "anchor" || *it == DORMANT)?;
+        u64::from_str_radix(file.file_name()?.to_str()?.split('-').nth(1)?, 16).ok()
+    };
+    fs::read_dir(kept).ok()?.flatten().filter_map(|it| height(it.path())).min()
+}
+
+/// Takes what the `kept` state has of the holes of the `store`, in ranges of this `depth`. For the accounts below
+/// its own holes it tries at least so many `ages`. Returns how many pieces it took.
 async fn borrow<F: Future<Output = Option<Vec<Transfer>>>>(
     store: &Store,
     (kept, config, depth): (&Path, Config, usize),
-    fees: Fees,
+    (fees, ages): (Fees, u64),
     block: impl Fn(u64) -> F,
     job: &Job,
 ) -> Result<usize, Error> {
-    let (mut pieces, mut next) = (0, Some(Position::ROOT));
-    while let Some(range) = next.map(|it| Position::of(&it.first_key(), depth)) {
-        next = range.next();
-        let (shared, path) = (store.clone(), kept.to_owned());
-        let Some(source) = blocking(move || open(&shared, &path, config, range)).await? else {
-            continue;
-        };
-        pieces += Pass::new(store, &source, range).run(job).await?;
-        if let changed @ 1.. = over_kept(store, (&source, range), fees, &block).await? {
-            pieces += changed + Pass::new(store, &source, range).run(job).await?;
+    // They take the room that the log had while it was read.
+    let entries = MEND_ENTRIES.min((config.page_cache_bytes / 4 / BYTES_A_MEND_ENTRY) as usize);
+    let path = kept.to_owned();
+    let (anchor, bytes) = blocking(move || (anchor_of(&path), bytes_in(&path))).await;
+    let source = |kept, range| Source { kept, range, fees, entries, ages, anchor };
+    let from_disk = |range| {
+        let (store, path) = (store.clone(), kept.to_owned());
+        let opened = blocking(move || open(&store, &path, config, range));
+        async move { Ok(opened.await?.map(|kept| source(kept, range))) }
+    };
+    let (mut pieces, has_stale_left) = in_rounds(store, depth, from_disk, &block, job).await?;
+
+    // What is worked out in a view stays in memory, and a merge may copy all of the rest there.
+    if has_stale_left && !store.is_complete() && bytes? <= config.page_cache_bytes / 4 {
+        let path = kept.to_owned();
+        let view = blocking(move || Store::view_of(&path, config)).await?;
+        let whole = || view.head().map(|head| source(head, Position::ROOT));
+        if let Some(before) = whole()
+            && mend_kept(&view, &before, &block).await? > 0
+        {
+            pieces += in_rounds(store, 0, |_| ready(Ok(whole())), &block, job).await?.0;
         }
-        // It takes time to free an index.
-        blocking(move || drop(source)).await;
+        blocking(move || drop(view)).await;
     }
     Ok(pieces)
+}
+
+/// Goes through the ranges of this `depth` for as long as that may help. Returns how many pieces it took, and whether a
+/// hole is left of which the kept state has stale accounts.
+async fn in_rounds<S, F>(
+    store: &Store,
+    depth: usize,
+    open: impl Fn(Position) -> S,
+    block: impl Fn(u64) -> F,
+    job: &Job,
+) -> Result<(usize, bool), Error>
+where
+    S: Future<Output = Result<Option<Source>, Error>>,
+    F: Future<Output = Option<Vec<Transfer>>>,
+{
+    let (mut pieces, mut notes) = (0, Notes::default());
+    for round in 0..BORROW_ROUNDS {
+        let mut next = Some(Position::ROOT);
+        while let Some(range) = next.map(|it| Position::of(&it.first_key(), depth)) {
+            next = range.next();
+            let Some(source) = open(range).await? else { continue };
+            pieces += Pass::new(store, &source.kept, range).run(job).await?;
+            if let changed @ 1.. = over_kept(store, &source, &mut notes, &block).await? {
+                pieces += changed + Pass::new(store, &source.kept, range).run(job).await?;
+            }
+            // It takes time to free an index.
+            blocking(move || drop(source)).await;
+        }
+        let shared = store.clone();
+        let joined;
+        (joined, notes) = blocking(move || notes.join(&shared).map(|it| (it, notes))).await?;
+        pieces += joined;
+        // Only now does each range know the new accounts of the others.
+        let knows_more = round == 0 && depth > 0 && notes.new_accounts() > 0;
+        if joined == 0 && !knows_more {
+            break;
+        }
+    }
+    Ok((pieces, notes.has_stale_left))
+}
+
+/// The subtree that the `source` has at this `position` below a hole of its own, or the top of it.
+fn stale_subtree(source: &Version, position: Position) -> Result<Option<Fragment>, Error> {
+    let Some(region) = source.region(position) else { return Ok(None) };
+    if let Some(leaves) = region.leaves(&[position], usize::MAX)? {
+        return Ok(Fragment::from_leaves(position, &leaves).ok());
+    }
+    let stub = |(position, hash): (_, Option<Hash>)| Some(NodeId { position, hash: hash? });
+    let stubs = region.parts(1).into_iter().filter_map(stub);
+    let stubs = Vec::from_iter(stubs.filter(|it| it.hash != Hash::EMPTY));
+    Ok(Fragment::from_fringe(position, Fringe { leaves: &[], stubs: &stubs }))
 }
 
 /// One pass over the holes of a store that lie in a range.
@@ -139,6 +212,10 @@ impl Pass {
         for _ in 0..BORROW_HOLES {
             let Some(hole) = self.holes.pop_if(|_| leaves < BORROW_LEAVES) else { break };
             let piece = source.subtree(hole.position, Limit::Leaves(BORROW_LEAVES))?;
+            let piece = match piece.filter(|it| !it.root().is_stub()) {
+                None => stale_subtree(source, hole.position)?,
+                held => held,
+            };
             let Some(piece) = piece.filter(|it| !it.root().is_stub()) else { continue };
             leaves += piece.root().leaves().len();
             if piece.hash() == hole.hash {
@@ -176,6 +253,7 @@ impl State {
             }
             if repair.lasted() >= self.waits.borrow().max(2 * tried_at) {
                 tried_at = repair.lasted();
+                let _borrowing = self.borrowing.read().await;
                 for kept in blocking(list.clone()).await {
                     self.borrow_from(kept, job).await;
                 }
@@ -193,7 +271,9 @@ impl State {
                 return Ok(0);
             };
             let (fees, block) = (self.chain.genesis().fees(), |height| self.transfers_at(height));
-            borrow(&self.store, (&kept, config, depth), fees, block, job).await
+            // It looks further back each time, so that no account is too old in the end.
+            let ages = MEND_BLOCKS * (1 + self.borrow_attempts.fetch_add(1, Relaxed));
+            borrow(&self.store, (&kept, config, depth), (fees, ages), block, job).await
         };
         if self.store.is_complete() || self.store.is_opening() {
             return;

@@ -15,6 +15,7 @@ mod effects;
 mod evidence;
 mod gaps;
 mod history;
+mod kept;
 mod marks;
 mod narrow;
 mod overlay;
@@ -28,7 +29,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use kestrel_ledger::{Fees, Transfer};
-use kestrel_store::{Anchor, Error, Store, Version};
+use kestrel_store::{Anchor, Error, Store};
 use kestrel_trie::Position;
 use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -37,6 +38,7 @@ use tracing::{info, warn};
 use self::attempt::{Attempt, Scope};
 use self::gaps::Hints;
 use self::history::History;
+pub(super) use self::kept::{Notes, Source, mend_kept, over_kept};
 use self::narrow::Narrow;
 use self::reading::Reading;
 use self::search::Search;
@@ -120,33 +122,6 @@ async fn sweep<F: Future<Output = Option<Vec<Transfer>>>>(
         mended.holes += Narrow::new(store, fees, scope, &block).run(reached, lowest).await?;
     }
     Ok(mended)
-}
-
-/// Tries the holes in one `range` of a `kept` state, with its accounts and the blocks since. Returns how many it
-/// has worked out. What has not changed in those is left as smaller holes, whose hashes the kept state has.
-pub(super) async fn over_kept<F: Future<Output = Option<Vec<Transfer>>>>(
-    store: &Store,
-    (kept, range): (&Version, Position),
-    fees: Fees,
-    block: impl Fn(u64) -> F,
-) -> Result<usize, Error> {
-    let (holes, entries) = (MEND_HOLES, MEND_ENTRIES);
-    let scope = Scope { holes, entries, takes_large: true, search: 0, narrow: Duration::ZERO };
-    let is_older = store.head().is_some_and(|head| kept.height() < head.height());
-    let (mut filled, mut next) = (0, is_older.then_some(range));
-    let until = Instant::now() + MEND_TIME;
-    while let Some(from) = next {
-        let (store, below) = (store.clone(), Some((kept.clone(), range)));
-        let begin = move || Attempt::begin_over(below, store, fees, from, scope);
-        let Some(mut attempt) = blocking(begin).await? else { break };
-        while !attempt.is_over() && attempt.height > kept.height() {
-            let transfers = block(attempt.height).await.filter(|_| Instant::now() < until);
-            let Some(transfers) = transfers else { return Ok(filled) };
-            attempt = blocking(move || attempt.step(&transfers).map(|()| attempt)).await?;
-        }
-        (filled, next) = (filled + attempt.filled, attempt.next);
-    }
-    Ok(filled)
 }
 
 /// Whether the store has holes, and anything that may lie below them. It need not have jumped, since a

@@ -17,7 +17,7 @@ use tracing::warn;
 
 use super::mend::Mended;
 use super::params::{BARE_SHARE, CHECK_REPAIR, LEAST_PROGRESS, MEND_TIME, NEARLY_WHOLE, PATIENCE};
-use super::{State, rewound};
+use super::{State, rewound, room};
 use crate::Error;
 
 /// The height above which `store` may have to execute every block, after a rewind or a power cut, if
@@ -128,7 +128,8 @@ impl State {
                 && (has_waited || self.may_hasten(repair).await)
                 && is_worth_going_back(anchor.held(), held)
                 // Reports can be forged, so they only put it off.
-                && (repair.stalled >= self.waits.promised_repair() || !self.has_holders().await);
+                && (repair.stalled >= self.waits.promised_repair() || !self.has_holders().await)
+                && !self.would_cut_borrowing_short(folder.clone(), anchor).await;
             if is_due && self.has_blocks_since(&mut repair.held_blocks).await {
                 let mended =
                     timeout(MEND_TIME, self.mend(anchor.height())).await.ok().transpose()?;
@@ -146,6 +147,14 @@ impl State {
                 }
             }
         }
+    }
+
+    /// Whether the node is taking accounts from the kept states, of which a rewind would delete one.
+    async fn would_cut_borrowing_short(&self, folder: PathBuf, anchor: Anchor) -> bool {
+        let deletes =
+            move || rewound::would_delete_any(&folder, anchor, room::for_repeats(&folder));
+        let is_borrowing = self.borrowing.try_write().is_err();
+        is_borrowing && blocking(deletes).await
     }
 
     /// Whether to go back without the longer wait that follows a rewind which was cut short.

@@ -16,7 +16,7 @@ use super::room;
 
 const UNFINISHED: &str = "rewound.part";
 /// An anchor has this name in a kept state, so that one which an operator puts back is not rewound again.
-const DORMANT: &str = "dormant";
+pub(super) const DORMANT: &str = "dormant";
 
 /// The heights and folders of the states that are kept in the store's `folder`, oldest first.
 pub(super) fn list(folder: &Path) -> Vec<(u64, PathBuf)> {
@@ -35,6 +35,17 @@ fn has_anchor_like(kept: &Path, anchor: Anchor) -> bool {
     let names = fs::read_dir(kept).into_iter().flatten().flatten().map(|it| it.file_name());
     let mut names = names.filter_map(|name| name.into_string().ok());
     names.any(|name| name.ends_with(DORMANT) && name.split('-').nth(1) == Some(&height))
+}
+
+/// Those of the `older` kept states that one more rewind to this `anchor` deletes, if they have so much `room`.
+fn in_the_way(older: &[(u64, PathBuf)], anchor: Anchor, room: u64) -> Vec<&PathBuf> {
+    let between = older.iter().filter(|it| has_anchor_like(&it.1, anchor)).skip(1);
+    room::beyond(room, between.map(|it| &it.1).collect())
+}
+
+/// Whether a rewind to this `anchor` would delete one of the states that are kept in the store's `folder`.
+pub(super) fn would_delete_any(folder: &Path, anchor: Anchor, room: u64) -> bool {
+    !in_the_way(&list(folder), anchor, room).is_empty()
 }
 
 /// Keeps the head of the `store` in `folder`, and then asks for the rewind, provided that at `least`
@@ -69,8 +80,7 @@ fn keep_and_rewind_within(
     let number = older.last().map_or(0, |(last, _)| last + 1).max(head.height());
     fs::rename(&part, folder.join(format!("{REWOUND}{number}")))?;
     File::open(folder)?.sync_all()?;
-    let between = older.iter().filter(|it| has_anchor_like(&it.1, anchor)).skip(1);
-    for path in room::beyond(room, between.map(|it| &it.1).collect()) {
+    for path in in_the_way(&older, anchor, room) {
         warn!(?path, "deletes a kept state: rewinds repeat, and the disk has no room for all");
         // No crash may leave a part of it under its name, which `undo` would put back.
         fs::rename(path, &part)?;
@@ -120,6 +130,20 @@ mod tests {
     fn fetch_and_rewind(folder: &Path, height: u8, key: Key) {
         let (store, least) = fetch(folder, height, key);
         assert!(keep_and_rewind_within(&store, folder, least, 0).unwrap());
+    }
+
+    #[test]
+    fn it_is_known_beforehand_which_rewind_deletes_a_kept_state() {
+        let home = tempfile::tempdir().unwrap();
+        Store::open(home.path(), Config::default()).unwrap().load(leaves(0)).unwrap();
+        for (height, deletes) in [(10, false), (100, false), (200, true)] {
+            let (store, least) = fetch(home.path(), height, Key([height; 32]));
+            let (anchor, before) = (store.anchor().unwrap(), list(home.path()).len());
+            assert!(!would_delete_any(home.path(), anchor, u64::MAX));
+            assert_eq!(would_delete_any(home.path(), anchor, 0), deletes);
+            assert!(keep_and_rewind_within(&store, home.path(), least, 0).unwrap());
+            assert_eq!(list(home.path()).len() == before, deletes);
+        }
     }
 
     /// Each of three jumps fetches another account.

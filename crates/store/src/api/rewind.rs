@@ -86,7 +86,7 @@ impl Store {
     }
 
     /// The same for one `range` of its head, which takes only that share of the memory. It still reads all of
-    /// the log, and the outline of every run.
+    /// the log, in pieces of at most a quarter of `page_cache_bytes` or one segment, and the outline of every run.
     ///
     /// The version's hashes above the range mean nothing. The true top levels come with it, if they differ and the log
     /// has them. Nothing has checked the range against them. If the log has no head, the height is `u64::MAX`.

@@ -1,5 +1,7 @@
 //! Kept states in real folders, which no attempt may change.
 
+mod changed;
+
 use std::collections::BTreeSet;
 
 use kestrel_ledger::testing::account_key;
@@ -40,13 +42,12 @@ fn borrow(store: &Store, kept: &Path) {
 /// In ranges of this `depth`, and with these `blocks` from height 1 on.
 fn borrow_with(store: &Store, kept: &Path, depth: usize, blocks: &[Vec<Transfer>]) {
     let block = |height: u64| std::future::ready(blocks.get(height as usize - 1).cloned());
-    borrow_by(store, kept, depth, block);
+    borrow_by(store, (kept, SMALL_FILES, depth), block);
 }
 
 fn borrow_by<F: Future<Output = Option<Vec<Transfer>>>>(
     store: &Store,
-    kept: &Path,
-    depth: usize,
+    (kept, config, depth): (&Path, Config, usize),
     block: impl Fn(u64) -> F,
 ) {
     let files = || {
@@ -57,7 +58,7 @@ fn borrow_by<F: Future<Output = Option<Vec<Transfer>>>>(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         let job = Background::default().job(1);
-        super::borrow(store, (kept, SMALL_FILES, depth), FEES, block, &job).await.unwrap();
+        super::borrow(store, (kept, config, depth), (FEES, 100), block, &job).await.unwrap();
     });
     assert!(files() == before, "the kept state has changed");
 }
@@ -121,9 +122,14 @@ struct Chain {
 
 impl Chain {
     fn new() -> Self {
+        Self::paying(|number| number * 7919 % (ACCOUNTS / 2 * 3))
+    }
+
+    /// The same with this `payee` for the payment of each number.
+    fn paying(payee: impl Fn(usize) -> usize) -> Self {
         let block = |nonce: usize| {
             let pay = |from: usize| {
-                let to = address((SENDERS * nonce + from) * 7919 % (ACCOUNTS / 2 * 3));
+                let to = address(payee(SENDERS * nonce + from));
                 account_key(from).transfer(&ChainId([0; 32]), to, 5, nonce as u64)
             };
             Vec::from_iter((0..SENDERS).map(pay))
@@ -148,7 +154,9 @@ impl Chain {
             (store, roots)
         };
         grown(Store::open(kept.path(), SMALL_FILES).unwrap(), &blocks[..30]);
-        let (peer, roots) = grown(Store::open_on(MemoryDisk::new(), SMALL_FILES).unwrap(), &blocks);
+        let all_versions = Config { retain: 40, ..SMALL_FILES };
+        let (peer, roots) =
+            grown(Store::open_on(MemoryDisk::new(), all_versions).unwrap(), &blocks);
         Self { kept, blocks, peer, roots }
     }
 
@@ -219,9 +227,7 @@ fn a_hole_that_has_changed_is_filled_without_the_blocks() {
     assert!(store.progress() > 0.5, "its accounts stay unavailable");
 }
 
-/// A known issue, in the same entry.
 #[test]
-#[should_panic(expected = "its accounts stay unavailable")]
 fn a_hole_that_has_changed_is_filled_although_it_is_larger_than_a_range() {
     let chain = Chain::new();
     let store = chain.blank_at_40(0);
@@ -229,9 +235,8 @@ fn a_hole_that_has_changed_is_filled_although_it_is_larger_than_a_range() {
     chain.assert_whole(&store);
 }
 
-/// A known issue, in the same entry. Which payments made an account, and so paid its fee, shows only in the other ranges.
+/// Which payments made an account, and so paid its fee, shows only in the other ranges.
 #[test]
-#[should_panic(expected = "its accounts stay unavailable")]
 fn large_holes_that_have_changed_are_filled_although_they_have_made_accounts_in_each_other() {
     let chain = Chain::new();
     let store = chain.blank_at_40(4);
@@ -239,26 +244,23 @@ fn large_holes_that_have_changed_are_filled_although_they_have_made_accounts_in_
     chain.assert_whole(&store);
 }
 
-/// A known issue, in the same entry. The hole has not changed. A small state stands in for one of 12 GB.
+/// A small state stands in for one of 12 GB. Its segments are 256 times smaller, and so is the room for them.
 #[test]
-#[should_panic(expected = "its accounts stay unavailable")]
 fn a_large_kept_state_is_borrowed_from_with_little_memory_to_spare() {
     let chain = Chain::new();
-    let with_spare = |megabytes: u64| {
+    for megabytes in [2200, 2000, 64] {
         let config = Config { page_cache_bytes: megabytes << 20, ..Config::default() };
+        assert!(depth_of_ranges(60_000_000_000, config).is_some(), "with {megabytes} MB");
+        let depth = depth_of_ranges(12_000_000_000, config).unwrap();
+        let config = Config { page_cache_bytes: megabytes << 12, ..SMALL_FILES };
         let store = chain.blank_at_30();
-        if let Some(depth) = depth_of_ranges(12_000_000_000, config) {
-            borrow_with(&store, chain.kept.path(), depth, &[]);
-        }
-        store
-    };
-    assert!(with_spare(2200).is_complete(), "it fails with enough memory too");
-    chain.assert_whole(&with_spare(2000));
+        borrow_by(&store, (chain.kept.path(), config, depth.min(5)), |_| std::future::ready(None));
+        assert!(store.is_complete() && store.check().unwrap().is_sound());
+    }
 }
 
-/// A known issue, in the same entry. The kept state has all accounts of height 30, below a hole of height 35.
+/// The kept state has all accounts of height 30, below a hole of height 35.
 #[test]
-#[should_panic(expected = "its accounts stay unavailable")]
 fn the_stale_accounts_of_a_kept_state_that_had_jumped_are_brought_up_to_date() {
     let chain = Chain::new();
     let kept = Store::open(chain.kept.path(), SMALL_FILES).unwrap();
@@ -273,9 +275,8 @@ fn the_stale_accounts_of_a_kept_state_that_had_jumped_are_brought_up_to_date() {
     chain.assert_whole(&store);
 }
 
-/// A known issue, in the same entry. The blocks between the two would have to be undone.
+/// The blocks between the two are undone.
 #[test]
-#[should_panic(expected = "its accounts stay unavailable")]
 fn a_hole_that_has_changed_is_filled_from_a_kept_state_that_is_newer_than_the_head() {
     let chain = Chain::new();
     let store = chain.blank_at(29);
@@ -283,9 +284,8 @@ fn a_hole_that_has_changed_is_filled_from_a_kept_state_that_is_newer_than_the_he
     assert!(store.is_complete(), "its accounts stay unavailable: {}", store.progress());
 }
 
-/// A known issue, in the same entry. Each of the ten blocks puts the clock forward.
+/// Each of the ten blocks puts the clock forward.
 #[test]
-#[should_panic(expected = "its accounts stay unavailable")]
 fn a_hole_that_has_changed_is_filled_although_the_blocks_take_over_ten_minutes_to_read() {
     let chain = &Chain::new();
     let with_seconds_a_block = |seconds: u64| {
@@ -296,7 +296,7 @@ fn a_hole_that_has_changed_is_filled_although_the_blocks_take_over_ten_minutes_t
             chain.blocks.get(height as usize - 1).cloned()
         };
         let store = chain.blank_at_40(0);
-        borrow_by(&store, chain.kept.path(), 0, block);
+        borrow_by(&store, (chain.kept.path(), SMALL_FILES, 0), block);
         store
     };
     assert!(with_seconds_a_block(1).is_complete(), "it fails with quick blocks too");

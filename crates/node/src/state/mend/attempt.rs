@@ -9,7 +9,7 @@ use kestrel_trie::{Fragment, Key, Lookup, NodeId, Position};
 
 use super::ages::Ages;
 use super::effects::{Effect, Effects, Stored};
-use super::overlay::{Overlay, subtree};
+use super::overlay::{Changes, Overlay};
 use crate::state::params::{MEND_GUESSES, MEND_HASHED_LEAVES, MEND_LEAVES};
 
 /// What one pass takes on.
@@ -41,10 +41,6 @@ pub struct Attempt {
     store: Store,
     head: Version,
     overlay: Overlay<Effects>,
-    /// Nothing is known of the stale accounts outside it.
-    range: Position,
-    /// The age of the stale accounts, if that is known. It then tries no other.
-    age: Option<u64>,
     most_effects: usize,
     /// It follows every account, in order to tell which transfers paid for a new one.
     follows_all: bool,
@@ -67,30 +63,15 @@ impl Attempt {
         from: Position,
         scope: Scope,
     ) -> Result<Option<Self>, Error> {
-        Self::begin_over(None, store, fees, from, scope)
-    }
-
-    /// The same, but if a `kept` state is given, its accounts are the stale ones. Then it takes only the holes within
-    /// that range of it, and of those it stores only what has changed, and the hashes of the rest.
-    pub fn begin_over(
-        kept: Option<(Version, Position)>,
-        store: Store,
-        fees: Fees,
-        from: Position,
-        scope: Scope,
-    ) -> Result<Option<Self>, Error> {
         let Some(missing) = store.missing(from, Position::MAX_DEPTH, scope.holes)? else {
             return Ok(None);
         };
-        let (head, age) = (missing.head, kept.as_ref().map(|(kept, _)| kept.height()));
-        let (below, range) = kept.unwrap_or_else(|| (head.clone(), Position::ROOT));
-        let (height, mut listed) = (head.height(), missing.subtrees);
+        let (head, listed) = (missing.head, missing.subtrees);
+        let height = head.height();
         let last = listed.last().filter(|_| listed.len() >= scope.holes);
         let next = last.and_then(|last| last.position.next());
-        let next = next.filter(|next| range.covers(&next.first_key()));
-        listed.retain(|id| range.contains(&id.position));
         let (overlay, mut holes) =
-            (Overlay::new(below, Effects::new(fees), scope.entries), Vec::new());
+            (Overlay::new(head.clone(), Effects::new(fees), scope.entries), Vec::new());
         for &id in &listed {
             let stale = overlay.stale(id.position, MEND_LEAVES)?;
             let allowance = if stale.is_some() { MEND_HASHED_LEAVES / listed.len() } else { 0 };
@@ -101,17 +82,14 @@ impl Attempt {
                     is_due: false,
                     has_stale,
                     allowance,
-                    ages: Ages::new(if age.is_some() { 0 } else { allowance }),
+                    ages: Ages::new(allowance),
                 });
             }
         }
-        holes.retain(|hole| hole.has_stale || age.is_none());
         Ok(Some(Self {
             store,
             head,
             overlay,
-            range,
-            age,
             most_effects: scope.entries,
             follows_all: fees.account > 0,
             has_given_up: holes.len() < listed.len(),
@@ -139,10 +117,6 @@ impl Attempt {
         self.prepend(transfers)?;
         while self.overlay.effects.len() > self.most_effects {
             self.make_room();
-        }
-        if self.age.is_some_and(|age| self.height - 1 > age) {
-            self.height -= 1;
-            return Ok(());
         }
         let (mut found, mut at) = (Vec::new(), 0);
         while let Some(&Hole { id, is_due, .. }) = self.holes.get(at) {
@@ -193,7 +167,6 @@ impl Attempt {
                 Lookup::Present(value) => {
                     Account::from_value(&value).map_or(Stored::Stale, Stored::Held)
                 }
-                _ if !self.range.covers(&key) => Stored::Stale,
                 _ => match self.overlay.stale(Position::of(&key, Position::MAX_DEPTH), 0)? {
                     Some(_) => Stored::Nothing,
                     None => Stored::Stale,
@@ -204,34 +177,9 @@ impl Attempt {
         keys.into_iter().map(stored).collect()
     }
 
-    /// Tries other ages for the accounts of a small hole, and then the other ways in which its senders
-    /// may have made accounts. The digits of each such guess say how many each has.
     fn guess(&mut self, at: usize) -> Result<Option<Fragment>, Error> {
-        let (Hole { id, allowance, ages, .. }, overlay) = (&mut self.holes[at], &self.overlay);
-        let guesses_fees = overlay.effects.fees.account > 0 && *allowance > 0;
-        if ages.is_spent() && !guesses_fees {
-            return Ok(None);
-        }
-        let Some(stale) = overlay.stale(id.position, MEND_LEAVES)? else { return Ok(None) };
-        let found = ages.guess(*id, &stale, &overlay.effects);
-        if found.is_some() || !guesses_fees {
-            return Ok(found);
-        }
-        let counts = Vec::from_iter(overlay.effects.below(id.position).map(|(_, it)| it.sent + 1));
-        let guesses = counts.iter().copied().fold(1, u64::saturating_mul).min(MEND_GUESSES);
-        let may_try = |_: &u64| {
-            *allowance = allowance.saturating_sub(stale.len() + counts.len());
-            *allowance > 0
-        };
-        Ok((0..guesses).take_while(may_try).find_map(|mut guess| {
-            let digit = |effect: &Effect| {
-                let made = guess % (effect.sent + 1);
-                guess /= effect.sent + 1;
-                made
-            };
-            let changed = overlay.effects.leaves_if(id.position, &stale, digit)?;
-            subtree(id.position, &stale, &changed).filter(|subtree| subtree.id() == *id)
-        }))
+        let Hole { id, allowance, ages, .. } = &mut self.holes[at];
+        guess(*id, allowance, ages, &self.overlay)
     }
 
     fn make_room(&mut self) {
@@ -254,6 +202,40 @@ impl Attempt {
         self.overlay.retain_hashes(in_hole);
         self.overlay.effects.retain(|key| self.follows_all || in_hole(key));
     }
+}
+
+/// Tries other ages for the accounts of a small hole, and then the other ways in which its senders
+/// may have made accounts. The digits of each such guess say how many each has.
+pub fn guess(
+    id: NodeId,
+    allowance: &mut usize,
+    ages: &mut Ages,
+    overlay: &Overlay<Effects>,
+) -> Result<Option<Fragment>, Error> {
+    let guesses_fees = overlay.effects.fees.account > 0 && *allowance > 0;
+    if ages.is_spent() && !guesses_fees {
+        return Ok(None);
+    }
+    let Some(stale) = overlay.stale(id.position, MEND_LEAVES)? else { return Ok(None) };
+    let found = ages.guess(id, &stale, &overlay.effects);
+    if found.is_some() || !guesses_fees {
+        return Ok(found);
+    }
+    let counts = Vec::from_iter(overlay.effects.below(id.position).map(|(_, it)| it.sent + 1));
+    let guesses = counts.iter().copied().fold(1, u64::saturating_mul).min(MEND_GUESSES);
+    let may_try = |_: &u64| {
+        *allowance = allowance.saturating_sub(stale.len() + counts.len());
+        *allowance > 0
+    };
+    Ok((0..guesses).take_while(may_try).find_map(|mut guess| {
+        let digit = |effect: &Effect| {
+            let made = guess % (effect.sent + 1);
+            guess /= effect.sent + 1;
+            made
+        };
+        let changed = overlay.effects.leaves_if(id.position, &stale, digit)?;
+        overlay.effects.subtree(id.position, &stale, &changed).filter(|subtree| subtree.id() == id)
+    }))
 }
 
 fn hole_of(holes: &[Hole], key: &Key) -> Option<usize> {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_ledger::{Account, Fees, Transfer};
-use kestrel_trie::{Key, Leaf, Position};
+use kestrel_trie::{Fragment, Key, Leaf, Position};
 
 use super::overlay::Changes;
 
@@ -15,6 +15,8 @@ use super::overlay::Changes;
 #[derive(Clone, Copy)]
 pub enum Stored {
     Held(Account),
+    /// The same, but the accounts that it has made itself are not counted.
+    HeldButForFees(Account),
     Stale,
     Nothing,
 }
@@ -32,20 +34,35 @@ pub struct Effect {
     paid_first: Option<(Key, Stored)>,
     /// That sender's `made` counts it.
     is_counted: bool,
+    /// It is to be taken back from an account that has had those blocks.
+    is_undone: bool,
 }
 
 impl Effect {
     /// What becomes of the `old` account, if it has `made` so many others.
     pub fn on(&self, old: Account, made: u64, fees: Fees) -> Option<Account> {
         let burned = i128::from(made).checked_mul(fees.account.into())?;
+        if self.is_undone {
+            let balance = u64::try_from((i128::from(old.balance) - self.gain).checked_add(burned)?);
+            let nonce = old.nonce.checked_sub(self.sent)?;
+            return Some(Account { balance: balance.ok()?, nonce });
+        }
         let balance = u64::try_from((i128::from(old.balance) + self.gain).checked_sub(burned)?);
         Some(Account { balance: balance.ok()?, nonce: old.nonce.checked_add(self.sent)? })
     }
 
     fn seems_new(&self, fees: Fees) -> bool {
+        if self.is_undone {
+            return Self { is_undone: false, ..*self }.seems_new(fees);
+        }
         match self.paid_first {
             Some((_, Stored::Held(now))) => {
                 self.on(Account::default(), self.made, fees) == Some(now)
+            }
+            Some((_, Stored::HeldButForFees(now))) => {
+                let made = (self.gain - i128::from(now.balance)).checked_div(fees.account.into());
+                let made = made.and_then(|it| u64::try_from(it).ok()).filter(|it| *it <= self.sent);
+                made.is_some_and(|made| self.on(Account::default(), made, fees) == Some(now))
             }
             Some((_, Stored::Nothing)) => true,
             Some((_, Stored::Stale)) | None => false,
@@ -53,9 +70,11 @@ impl Effect {
     }
 }
 
+#[derive(Clone)]
 pub struct Effects {
     pub fees: Fees,
     all: BTreeMap<Key, Effect>,
+    has_undone: bool,
 }
 
 impl Changes for Effects {
@@ -66,11 +85,27 @@ impl Changes for Effects {
     fn leaves(&self, position: Position, stale: &[Leaf]) -> Option<Vec<Leaf>> {
         self.leaves_if(position, stale, |effect| effect.made)
     }
+
+    /// An account of which nothing is left was made by the blocks that are undone.
+    fn subtree(&self, position: Position, stale: &[Leaf], changed: &[Leaf]) -> Option<Fragment> {
+        let mut leaves = [stale, changed].concat();
+        if self.has_undone {
+            let nothing = Account::default().to_value();
+            let changed =
+                |key| changed.binary_search_by_key(&key, |it| it.key).map(|at| &changed[at]);
+            leaves.retain(|leaf| !changed(leaf.key).is_ok_and(|it| it.value == nothing));
+        }
+        Fragment::from_leaves(position, &leaves).ok()
+    }
+
+    fn removes(&self) -> bool {
+        self.has_undone
+    }
 }
 
 impl Effects {
     pub fn new(fees: Fees) -> Self {
-        Self { fees, all: BTreeMap::new() }
+        Self { fees, all: BTreeMap::new(), has_undone: false }
     }
 
     pub fn len(&self) -> usize {
@@ -100,6 +135,40 @@ impl Effects {
 
     pub fn retain(&mut self, is_kept: impl Fn(&Key) -> bool) {
         self.all.retain(|key, _| is_kept(key));
+    }
+
+    /// What becomes of the `old` account with this `key`.
+    pub fn on(&self, key: &Key, old: Account) -> Option<Account> {
+        self.all.get(key).map_or(Some(old), |effect| effect.on(old, effect.made, self.fees))
+    }
+
+    /// Whether the blocks seem to have made this account. That is known only if accounts have a fee.
+    pub fn is_new(&self, key: &Key) -> bool {
+        self.all.get(key).is_some_and(|effect| effect.is_counted)
+    }
+
+    /// This account was there before the blocks. It lists the senders whose fees that has `changed`.
+    pub fn count_as_old(&mut self, key: Key, changed: &mut Vec<Key>) {
+        self.recount(key, Some(false), changed);
+        self.all.entry(key).and_modify(|effect| effect.paid_first = None);
+    }
+
+    /// Gives one account the effect that it has in the `other`.
+    pub fn copy(&mut self, key: &Key, other: &Self) {
+        if let Some(&Effect { gain, sent, nonce, made, .. }) = other.all.get(key) {
+            let own = self.all.entry(*key).or_default();
+            *own = Effect { gain, sent, nonce, made, is_undone: false, ..*own };
+        }
+    }
+
+    /// Turns them all around, so that they lead from after the blocks to before. The `spared` accounts stay as they
+    /// are. It must be given no more transfers.
+    pub fn undo(&mut self, spared: &[Key]) {
+        self.has_undone = true;
+        self.all.values_mut().for_each(|it| (it.nonce, it.is_undone) = (None, true));
+        for key in spared {
+            self.all.entry(*key).and_modify(|it| (it.gain, it.sent, it.made) = (0, 0, 0));
+        }
     }
 
     /// Adds a transfer that came before all the others, for those of its accounts that are followed.

@@ -3,7 +3,7 @@
 //! The store has the hash of every stale cell in memory. So only the cells that the blocks changed are
 //! read, and one more block costs only the paths of its own accounts, however large a hole is.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use kestrel_store::{Error, Version};
 use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, NodeId, Position};
@@ -25,11 +25,16 @@ pub trait Changes {
 
     /// The changed leaves at `position`, where those are the `stale` ones. `None` if they do not fit.
     fn leaves(&self, position: Position, stale: &[Leaf]) -> Option<Vec<Leaf>>;
-}
 
-/// The subtree of the `stale` leaves, with the `changed` ones in their places.
-pub fn subtree(position: Position, stale: &[Leaf], changed: &[Leaf]) -> Option<Fragment> {
-    Fragment::from_leaves(position, &[stale, changed].concat()).ok()
+    /// The subtree of the `stale` leaves, with the `changed` ones in their places.
+    fn subtree(&self, position: Position, stale: &[Leaf], changed: &[Leaf]) -> Option<Fragment> {
+        Fragment::from_leaves(position, &[stale, changed].concat()).ok()
+    }
+
+    /// Whether it may remove accounts, so that a branch can become a single leaf.
+    fn removes(&self) -> bool {
+        false
+    }
 }
 
 pub struct Overlay<C> {
@@ -42,6 +47,8 @@ pub struct Overlay<C> {
     most_hashes: usize,
     /// Hashes below this depth did not fit in memory, and are computed again whenever they are needed.
     floor: usize,
+    /// Branches of which one side has lost all its accounts. Each is taken as one cell.
+    shrunk: HashSet<Position>,
 }
 
 impl<C: Changes> Overlay<C> {
@@ -53,6 +60,7 @@ impl<C: Changes> Overlay<C> {
             deepest: 0,
             most_hashes,
             floor: Position::MAX_DEPTH,
+            shrunk: HashSet::new(),
         }
     }
 
@@ -83,7 +91,13 @@ impl<C: Changes> Overlay<C> {
         }
         let hash = match self.part(position) {
             Part::Unchanged(hash) => return Ok(hash),
-            Part::Branch(left, right) => Hash::of_branch(&self.hash(left)?, &self.hash(right)?),
+            Part::Branch(left, right) => match [self.hash(left)?, self.hash(right)?] {
+                sides if self.effects.removes() && sides.contains(&Hash::EMPTY) => {
+                    self.shrunk.insert(position);
+                    return self.hash(position);
+                }
+                [left, right] => Hash::of_branch(&left, &right),
+            },
             // No hole is empty, so this makes a try fail.
             Part::Cell => self.cell(position)?.map_or(Hash::EMPTY, |cell| cell.hash()),
         };
@@ -138,11 +152,12 @@ impl<C: Changes> Overlay<C> {
 
     fn cell(&self, position: Position) -> Result<Option<Fragment>, Error> {
         let stale = self.stale(position, usize::MAX)?;
-        Ok(stale
-            .and_then(|stale| subtree(position, &stale, &self.effects.leaves(position, &stale)?)))
+        Ok(stale.and_then(|stale| {
+            self.effects.subtree(position, &stale, &self.effects.leaves(position, &stale)?)
+        }))
     }
 
-    /// No account is ever deleted, so what was once stored as a branch is still one.
+    /// No block deletes an account, so what was once stored as a branch is still one, unless blocks are undone.
     fn part(&self, position: Position) -> Part {
         let Some(region) = self.head.region(position) else { return Part::Cell };
         if !self.effects.has_any(position)
@@ -151,7 +166,9 @@ impl<C: Changes> Overlay<C> {
             return Part::Unchanged(hash);
         }
         match region.parts(1)[..] {
-            [(left, _), (right, _)] => Part::Branch(left, right),
+            [(left, _), (right, _)] if !self.shrunk.contains(&position) => {
+                Part::Branch(left, right)
+            }
             _ => Part::Cell,
         }
     }

@@ -1,0 +1,365 @@
+//! One pass backwards through the blocks, for as many holes as fit in memory. All of it blocks.
+//!
+//! It first reads the blocks between the kept state and the head, down to the *turn*, which is the lower of their
+//! heights. It goes on below that only for the stale accounts of the kept state.
+
+use std::collections::BTreeMap;
+
+use kestrel_ledger::{Account, Transfer};
+use kestrel_store::{Error, Store, Version};
+use kestrel_trie::{Fragment, Key, Lookup, Position};
+
+use super::{Hashes, Notes, Part, Source, short};
+use crate::state::mend::ages::Ages;
+use crate::state::mend::attempt::guess;
+use crate::state::mend::effects::{Effects, Stored};
+use crate::state::mend::overlay::Overlay;
+use crate::state::params::{MEND_HASHED_LEAVES, MEND_LEAVES};
+
+/// Whom the senders of the targets have paid, each with the first of those senders by key.
+type Payees = BTreeMap<Key, Key>;
+
+/// How many of the first parts a pass is to try again, and their payees.
+pub type Repeat = (usize, Payees);
+
+struct Target {
+    part: Part,
+    /// The effects have changed since the last try.
+    is_due: bool,
+    /// Some of it lies below a hole of the kept state.
+    is_stale: bool,
+    /// How many more leaves it may hash to guess fees.
+    allowance: usize,
+    ages: Ages,
+    /// Only a part of a hole has any.
+    hashes: Hashes,
+}
+
+pub struct Pass {
+    store: Store,
+    source: Source,
+    notes: Notes,
+    /// It tells which payees are new. A pass that takes long goes on without it.
+    head: Option<Version>,
+    /// What each account of the kept state lacks.
+    overlay: Overlay<Effects>,
+    /// Below the turn, the effects of all blocks from the head down to here.
+    older: Option<Effects>,
+    /// With a fee for accounts it follows every account, until memory is short. Then it follows the payees.
+    follows_all: bool,
+    payees: Payees,
+    /// A pass before this one has listed those.
+    is_repeated: bool,
+    /// It has judged a payee whose later transfers it may have missed.
+    has_doubts: bool,
+    /// In order, and so are the parts that are left for another pass.
+    targets: Vec<Target>,
+    left: Vec<Part>,
+    /// That of the block which it needs next.
+    height: u64,
+    turn: u64,
+    /// How many holes it has filled.
+    pub filled: usize,
+}
+
+impl Pass {
+    pub fn begin(
+        store: Store,
+        source: Source,
+        mut parts: Vec<Part>,
+        repeat: Option<Repeat>,
+        notes: Notes,
+    ) -> Result<Self, Error> {
+        let (kept, head, has_fees) = (&source.kept, store.head(), source.fees.account > 0);
+        let overlay = Overlay::new(kept.clone(), Effects::new(source.fees), source.entries);
+        let (count, payees) = repeat.unzip();
+        let left = parts.split_off(count.unwrap_or(parts.len()));
+        let (share, mut targets) = (MEND_HASHED_LEAVES / parts.len().max(1), Vec::new());
+        for part in parts {
+            // A small hole may have only new accounts, so the rest of its cell counts too.
+            let around = cell_or_more(kept, part.position);
+            let stale = overlay.stale(around, MEND_LEAVES)?;
+            if part.is_whole() && stale.as_ref().is_some_and(Vec::is_empty) {
+                continue;
+            }
+            let allowance = if part.is_whole() && stale.is_some() { share } else { 0 };
+            let is_stale = has_holes(kept, around)?;
+            let ages = Ages::new(if is_stale { allowance } else { 0 });
+            targets.push(Target { part, is_due: true, is_stale, allowance, ages, hashes: vec![] });
+        }
+        let heights = (kept.height(), head.as_ref().map_or(0, Version::height));
+        let mut pass = Self {
+            store,
+            source,
+            notes,
+            head: head.filter(|_| has_fees),
+            overlay,
+            older: None,
+            follows_all: has_fees && payees.is_none(),
+            is_repeated: payees.is_some(),
+            payees: payees.unwrap_or_default(),
+            has_doubts: false,
+            targets,
+            left,
+            height: heights.0.max(heights.1),
+            turn: heights.0.min(heights.1),
+            filled: 0,
+        };
+        pass.try_due().map(|()| pass)
+    }
+
+    /// The height of the block that it is to be given next, if any.
+    pub fn wanted(&self) -> Option<u64> {
+        let lowest = self.source.lowest(self.turn);
+        let is_needed = !self.targets.is_empty() && !self.store.is_complete();
+        (is_needed && self.height > lowest).then_some(self.height)
+    }
+
+    /// Whether it has yet to try anything, for want of blocks that every pass needs.
+    pub fn lacks_a_block(&self) -> bool {
+        self.store.is_complete() || (!self.targets.is_empty() && self.height > self.turn)
+    }
+
+    /// A version that is held keeps memory and files that the store would give up.
+    pub fn release_head(&mut self) {
+        self.head = None;
+    }
+
+    /// Returns the parts for the next pass, which may have to repeat this one.
+    pub fn finish(mut self) -> (Vec<Part>, Option<Repeat>, Notes) {
+        self.notes.has_stale_left |= self.targets.iter().any(|it| it.is_stale);
+        if self.has_doubts && !self.is_repeated && !self.targets.is_empty() {
+            let parts = self.targets.iter().map(|it| it.part).chain(self.left).collect();
+            return (parts, Some((self.targets.len(), self.payees)), self.notes);
+        }
+        for Target { part: Part { position, hole }, hashes, .. } in self.targets {
+            if !hashes.is_empty() {
+                let parts =
+                    self.notes.parts.entry(hole.position).or_insert((hole, BTreeMap::new()));
+                parts.1.insert(position, hashes);
+            }
+        }
+        (self.left, None, self.notes)
+    }
+
+    /// Takes in the block that is wanted, and stores the holes that then have their hashes.
+    pub fn step(&mut self, transfers: &[Transfer]) -> Result<(), Error> {
+        self.prepend(transfers)?;
+        self.height -= 1;
+        while self.entries() > self.source.entries && !self.targets.is_empty() {
+            self.make_room();
+        }
+        self.try_due()
+    }
+
+    fn entries(&self) -> usize {
+        // A payee takes about a quarter of the room of an effect.
+        let older = self.older.as_ref().map_or(0, Effects::len);
+        self.overlay.effects.len().max(older) + self.payees.len() / 4
+    }
+
+    fn prepend(&mut self, transfers: &[Transfer]) -> Result<(), Error> {
+        for transfer in transfers.iter().filter(|_| self.source.fees.account > 0) {
+            let from = transfer.from.key();
+            if target_of(&self.targets, &from).is_some() {
+                let payer = self.payees.entry(transfer.to.key()).or_insert(from);
+                *payer = from.min(*payer);
+            }
+        }
+        let (recipients, mut changed) = (self.recipients(transfers)?, Vec::new());
+        let is_followed = |key: &Key| self.follows_all || follows(&self.targets, &self.payees, key);
+        let effects = self.older.as_mut().unwrap_or(&mut self.overlay.effects);
+        for transfer in transfers.iter().rev() {
+            let recipient = recipients.get(&transfer.to.key()).copied();
+            effects.prepend(transfer, recipient, is_followed, &mut changed);
+        }
+        if let Some(older) = &self.older {
+            let mut refunded = Vec::new();
+            for key in transfers.iter().flat_map(|it| [it.from.key(), it.to.key()]) {
+                self.overlay.effects.count_as_old(key, &mut refunded);
+            }
+            for key in recipients.keys().filter(|key| older.is_new(key)) {
+                if target_of(&self.targets, key).is_some() {
+                    self.notes.add_new(key, true, self.source.entries);
+                }
+            }
+            changed.extend(&refunded);
+            changed.retain(|key| target_of(&self.targets, key).is_some());
+            changed = stale_keys(&self.source.kept, &changed)?;
+            changed.iter().for_each(|key| self.overlay.effects.copy(key, older));
+            changed.extend(refunded);
+        }
+        for key in changed {
+            if let Some(at) = target_of(&self.targets, &key) {
+                self.targets[at].is_due = true;
+                self.overlay.touch(&key, self.targets[at].part.position);
+            }
+        }
+        Ok(())
+    }
+
+    /// What tells of each recipient whether it is new, unless that is of no use.
+    fn recipients(&mut self, transfers: &[Transfer]) -> Result<BTreeMap<Key, Stored>, Error> {
+        let transfers = transfers.iter().filter(|_| self.source.fees.account > 0);
+        let mut keys = Vec::from_iter(transfers.map(|transfer| transfer.to.key()));
+        keys.retain(|key| self.follows_all || follows(&self.targets, &self.payees, key));
+        let head = self.head.clone().or_else(|| self.store.head());
+        let Some(head) = head.filter(|_| !keys.is_empty()) else { return Ok(BTreeMap::new()) };
+        let in_range =
+            Vec::from_iter(keys.iter().copied().filter(|it| self.source.range.covers(it)));
+        let proofs = (head.prove(&keys)?, self.source.kept.prove(&in_range)?);
+        let stored = |key| self.recipient(&key, &proofs.0, &proofs.1).map(|it| (key, it));
+        let stored: BTreeMap<_, _> = keys.into_iter().map(stored).collect::<Result<_, _>>()?;
+        self.has_doubts |= stored.values().any(|it| matches!(it, Stored::HeldButForFees(_)));
+        Ok(stored)
+    }
+
+    fn recipient(&self, key: &Key, head: &Fragment, kept: &Fragment) -> Result<Stored, Error> {
+        let held = |account: Option<Account>| match self.follows_all {
+            true => account.map_or(Stored::Stale, Stored::Held),
+            false => account.map_or(Stored::Stale, Stored::HeldButForFees),
+        };
+        let account = |value| Account::from_value(&value).ok();
+        let (is_in_range, is_below) = (self.source.range.covers(key), self.older.is_some());
+        let (head, kept) =
+            (head.get(key), if is_in_range { kept.get(key) } else { Lookup::Missing });
+        let noted = || match self.notes.new.get(&short(key)) {
+            Some(&is_older) if is_below || !is_older => Stored::Nothing,
+            _ => Stored::Stale,
+        };
+        let deepest = Position::of(key, Position::MAX_DEPTH);
+        let has_no_leaf = || self.overlay.stale(deepest, 0).map(|none| none.is_some());
+        if self.height > self.turn && self.source.kept.height() > self.turn {
+            // These blocks come after the head.
+            return Ok(match (head, kept) {
+                (Lookup::Absent, _) => Stored::Nothing,
+                (Lookup::Present(_), _) if self.head.is_some() => Stored::Stale,
+                (_, Lookup::Present(value)) => held(account(value)),
+                (Lookup::Missing, _) if is_in_range && has_no_leaf()? => Stored::Nothing,
+                _ => noted(),
+            });
+        }
+        Ok(match (head, kept) {
+            // A kept state that has lost a run takes its accounts for absent, so the head comes first if it is exact.
+            (Lookup::Present(now), _) if self.follows_all && self.head.is_some() => {
+                held(account(now))
+            }
+            (_, Lookup::Absent) => Stored::Nothing,
+            (_, Lookup::Present(old)) if is_below => {
+                held(account(old).and_then(|old| self.overlay.effects.on(key, old)))
+            }
+            (_, Lookup::Present(_)) => Stored::Stale,
+            _ if is_in_range && !has_no_leaf()? => Stored::Stale,
+            (Lookup::Present(now), _) => held(account(now)),
+            _ if is_in_range => Stored::Nothing,
+            _ => noted(),
+        })
+    }
+
+    fn try_due(&mut self) -> Result<(), Error> {
+        if self.height > self.turn {
+            return Ok(());
+        }
+        if self.height == self.turn {
+            self.take_turn()?;
+        }
+        let (mut found, mut unfilled) = (Vec::new(), Vec::new());
+        for mut target in std::mem::take(&mut self.targets) {
+            let Target { part: Part { position, hole }, allowance, ages, is_due, .. } = &mut target;
+            if !std::mem::take(is_due) {
+                unfilled.push(target);
+                continue;
+            }
+            let hash = self.overlay.hash(*position)?;
+            if *position != hole.position {
+                target.hashes.push((self.height, hash));
+                unfilled.push(target);
+            } else if hash == hole.hash {
+                self.overlay.reveal(*position, &mut found, &|it| self.store.import(it))?;
+                self.filled += 1;
+            } else if let Some(subtree) = guess(*hole, allowance, ages, &self.overlay)? {
+                found.push(subtree);
+                self.filled += 1;
+            } else {
+                unfilled.push(target);
+            }
+        }
+        self.targets = unfilled;
+        if self.height == self.turn && !self.targets.iter().any(|it| it.is_stale) {
+            // No older block is wanted.
+            (self.source.ages, self.source.anchor) = (0, None);
+        }
+        if found.is_empty() { Ok(()) } else { self.store.import(&found) }
+    }
+
+    fn take_turn(&mut self) -> Result<(), Error> {
+        let (effects, is_newer) =
+            (&mut self.overlay.effects, self.source.kept.height() > self.turn);
+        for (key, _) in self.targets.iter().flat_map(|it| effects.below(it.part.position)) {
+            if effects.is_new(key) {
+                self.notes.add_new(key, false, self.source.entries);
+            }
+        }
+        if is_newer {
+            let changed = self.targets.iter().flat_map(|it| effects.below(it.part.position));
+            let keys = Vec::from_iter(changed.map(|(key, _)| *key));
+            effects.undo(&stale_keys(&self.source.kept, &keys)?);
+        }
+        if self.targets.iter().any(|it| it.is_stale) {
+            self.older = Some(if is_newer { Effects::new(effects.fees) } else { effects.clone() });
+        }
+        Ok(())
+    }
+
+    /// Leaves the later targets to another pass. A single one is halved, or given up if it has a single account.
+    fn make_room(&mut self) {
+        if !std::mem::take(&mut self.follows_all) {
+            let later = self.targets.split_off(self.targets.len() / 2);
+            let mut left = Vec::from_iter(later.into_iter().map(|it| it.part));
+            if let ([], &[Part { position, hole }]) = (&self.targets[..], &left[..]) {
+                let effects = self.older.as_ref().unwrap_or(&self.overlay.effects);
+                let halves = effects.below(position).nth(1).map(|_| position.children());
+                let halves = halves.into_iter().flat_map(<[_; 2]>::from);
+                left = halves.map(|position| Part { position, hole }).collect();
+            }
+            self.left.splice(0..0, left);
+        }
+        self.payees.retain(|_, payer| target_of(&self.targets, payer).is_some());
+        self.overlay.retain_hashes(|key| target_of(&self.targets, key).is_some());
+        for effects in self.older.iter_mut().chain([&mut self.overlay.effects]) {
+            effects.retain(|key| follows(&self.targets, &self.payees, key));
+        }
+    }
+}
+
+impl Part {
+    fn is_whole(&self) -> bool {
+        self.position == self.hole.position
+    }
+}
+
+fn follows(targets: &[Target], payees: &Payees, key: &Key) -> bool {
+    target_of(targets, key).is_some() || payees.contains_key(key)
+}
+
+fn target_of(targets: &[Target], key: &Key) -> Option<usize> {
+    let after = targets.partition_point(|it| it.part.position.first_key() <= *key);
+    after.checked_sub(1).filter(|at| targets[*at].part.position.covers(key))
+}
+
+/// Those of the `keys` that lie below holes of the `kept` state, in order.
+fn stale_keys(kept: &Version, keys: &[Key]) -> Result<Vec<Key>, Error> {
+    Ok(kept.holes(keys)?.into_iter().flat_map(|hole| hole.keys).collect())
+}
+
+/// The cell of the `kept` state in which this `position` lies, or the position if it is larger.
+fn cell_or_more(kept: &Version, position: Position) -> Position {
+    let cell = kept.region(position).map(|it| it.cell_of(&position.first_key()));
+    cell.filter(|cell| cell.contains(&position)).unwrap_or(position)
+}
+
+/// Whether the `kept` state has a hole above this `position` or within it.
+fn has_holes(kept: &Version, position: Position) -> Result<bool, Error> {
+    let parts = kept.region(position).map(|it| it.parts(0)).unwrap_or_default();
+    Ok(!matches!(parts[..], [(_, Some(_))]) || !kept.holes(&[position.first_key()])?.is_empty())
+}
