@@ -33,6 +33,8 @@ export interface Account {
 
 /** Throws unless the answer is what its proof shows. Whether it is recent is for the caller. */
 export function verifyAccount(trust: Trust, address: Address, answer: AccountAnswer): Account {
+  // An answer for height 0 has no certificate, whose check would do this.
+  trust.checkAge();
   check(answer?.proof, "the answer has no proof");
   const { path, headers, certificate } = answer.proof;
   const { height, timestamp, stateRoot } = certificate

@@ -36,7 +36,7 @@ type Forgery = {
 };
 
 /** A genesis of four validators whose keys are known here. No node runs it. */
-export function forgeGenesis(periodS: number): Genesis {
+export function forgeGenesis(periodS: number, state_root = hash()): Genesis {
   const validators = [...secrets.keys()].slice(0, 4).map((vote_key, node) => {
     const places = { mesh_address: `a:${node + 1}`, state_address: `b:${node + 1}` };
     const mesh_key = toHex(ed25519.getPublicKey(fromHex(derive("mesh", node))));
@@ -45,11 +45,11 @@ export function forgeGenesis(periodS: number): Genesis {
   const governance = { threshold: 1, keys: [hash()] };
   const trusting = { period_s: periodS, since_ms: Date.now() };
   const chain_id = hash(
-    ...[text("kestrel/genesis/v1"), fromHex(hash()), uint(8, 4), encodeGovernance(governance)],
+    ...[text("kestrel/genesis/v1"), fromHex(state_root), uint(8, 4), encodeGovernance(governance)],
     list(validators.map((it) => join(encodeValidator(it), fromHex(it.possession)))),
     ...[uint(1, 2), uint(8, trusting.period_s), uint(8, trusting.since_ms)],
   );
-  return { chain_id, state_root: hash(), epoch_blocks: 4, governance, validators, trusting };
+  return { chain_id, state_root, epoch_blocks: 4, governance, validators, trusting };
 }
 
 /** An answer that `address` holds 127. `nonce` must be below 128. */

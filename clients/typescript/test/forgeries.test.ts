@@ -198,6 +198,25 @@ test("a time that retired keys made up does not keep them trusted", (t) => {
   assert.ok(!trust.canVerify(2));
 });
 
+test("expired trust believes no answer for height 0, though that has no certificate", async (t) => {
+  const answer = forge(genesis, customer, { ...byFounders, height: 0 });
+  answer.proof = { ...answer.proof, headers: [], certificate: null };
+  const first = forgeGenesis(DAY_MS / 1000, answer.state_root);
+  const fetch = async (url: unknown) => {
+    const nonce = `${url}`.match(/nonce=(\w+)/)?.[1];
+    if (!nonce) return Response.json(answer);
+    const attestations = [0, 1, 2].map((node) => attest(first, node, nonce, 0));
+    return Response.json({ levels: [], attestations });
+  };
+  const client = new Client({ url: "http://a", genesis: first, fetch });
+  assert.equal((await client.recentAccount(customer)).balance, 127n);
+
+  const later = Date.now() + 2 * DAY_MS;
+  t.mock.method(Date, "now", () => later);
+  await assert.rejects(client.recentAccount(customer), { code: "expired" });
+  await assert.rejects(client.account(customer), { code: "expired" });
+});
+
 test("an old answer does not hide that the client's trust has expired", async (t) => {
   let now = Date.now();
   t.mock.method(Date, "now", () => now);
