@@ -55,6 +55,21 @@ fn the_earlier_of_two_rivals_comes_first_when_the_nonce_before_them_is_late() {
 }
 
 #[test]
+fn an_equal_payment_with_another_signature_does_not_replace_one_that_is_parked() {
+    let mut pool = Pool::new(CONFIG);
+    let earlier = pay(1, 9, 5, 1);
+    let mut later = earlier;
+    later.1.signature.0[0] = 1;
+    pool.submit(&[earlier]).unwrap();
+    pool.pass(STUCK_BLOCKS);
+    pool.review_all(1000, 0);
+    assert_eq!(pool.fates(&[earlier]), [Fate::Parked]);
+    pool.submit(&[later]).unwrap();
+    pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
+    assert!(pool.forwards(&earlier));
+}
+
+#[test]
 fn a_peer_cannot_keep_a_transfer_out_with_a_twin_that_does_not_apply() {
     for (honest, twin) in pairs() {
         let mut pool = Pool::new(CONFIG);
