@@ -1,0 +1,54 @@
+//! What an operator has copied into a home is on the disk before the node reports it as held.
+
+use std::fs;
+
+use crate::{shell::Shell, slow_disk::start_with};
+
+/// Notes in `synced` through which file each file system is synced.
+const NOTED_SYNCS: &str = r#"
+    #include <stdio.h>
+    #include <unistd.h>
+    int syncfs(int file) {
+        char link[64], path[4096] = {0};
+        snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+        FILE *notes = fopen("synced", "a");
+        if (readlink(link, path, sizeof path - 1) > 0) fprintf(notes, "%s\n", path);
+        return fclose(notes);
+    }"#;
+
+/// What a follower has synced by the time that it gives its status.
+fn synced_by_follower(shell: &mut Shell) -> String {
+    shell.write("synced", "");
+    let _follower = start_with(shell, NOTED_SYNCS, "net/node4", "");
+    shell.await_status("net/node4", |_| true);
+    shell.read("synced")
+}
+
+#[test]
+fn a_follower_syncs_the_state_that_it_finds() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    fs::create_dir_all(shell.path("net/node4/data")).unwrap();
+    let state = shell.path("net/node4/data/state");
+    let _ = fs::remove_dir_all(&state);
+    fs::rename(shell.path("net/node0/data/state"), state).unwrap();
+    assert!(synced_by_follower(&mut shell).ends_with("node4/data/state\n"));
+}
+
+#[test]
+fn a_blank_follower_syncs_only_a_checkpoint() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    let data = shell.path("net/node4/data");
+    let _ = fs::remove_dir_all(&data);
+    assert_eq!(synced_by_follower(&mut shell), "");
+
+    let _validators = [0, 1, 2].map(|at| shell.start_node(&format!("net/node{at}"), ""));
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    shell.write(
+        "net/node4/checkpoint.json",
+        shell.ok("validator checkpoint --stale --home net/node0"),
+    );
+    let config = shell.read("net/node4/config.toml").replace("#checkpoint =", "checkpoint =");
+    shell.write("net/node4/config.toml", config);
+    fs::remove_dir_all(&data).unwrap();
+    assert!(synced_by_follower(&mut shell).ends_with("node4/checkpoint.json\n"));
+}
