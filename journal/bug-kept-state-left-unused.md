@@ -76,6 +76,19 @@ balance of zero would be removed wrongly, and the hash would then refuse its hol
 **The cost** is that of reading those blocks. **The test** is `a_hole_that_has_changed_is_filled_from_a_kept_state_that_is_newer_than_the_head`. New ones add ranges, a jump over the head, and
 branches that only the newer state has.
 
+## A kept state whose log has rotted
+
+**How it showed.** The developer of these fixes let kept states rot at random. Holes stayed whose accounts had only lost changes that the blocks have.
+
+**The cause.** The cells that lack such changes were not holes of the kept state, since nothing had looked for them. And a kept state whose log had no head was used only for holes that had not changed.
+
+**The fix.** If all of the kept state fits in a quarter of the spare memory, the node looks for those cells, and works them out as it would its own. In a kept state without a head, every account counts as stale.
+
+**The cost.** An attempt that leaves a hole opens such a small state once more, and reads all of it if its log has rotted.
+
+**The tests** are new: `a_kept_state_whose_log_has_lost_changes_gives_its_accounts` and `so_does_one_that_has_lost_all_of_its_log`. With three places of rot in the log, random chains still often kept
+holes. We have not established how many of those accounts were on the disk at all.
+
 ## On real nodes
 
 We ran the tester's two cases again, on four validators with 100,000 accounts, and the jump once more with fees, ranges and 500 MB to spare. In each run all four were complete 14 s after their start, with a

@@ -151,6 +151,10 @@ changed is still not filled in the following cases.
 - The kept state had jumped from a height above the head, so that its stale accounts are newer than the head too. The search for their age goes only downwards from the head.
   It filled 95% of a state with small holes, which were those whose stale accounts had not changed. Working out the kept state's own holes fills the rest, within the same limit of
   memory. The expected failure is `a_large_kept_state_that_had_jumped_from_above_the_head_gives_its_stale_accounts`.
+- The kept state's log has lost changes to rot. Working out its own holes fills them, within that limit of memory too. Without it 99.2% of a state came back. The expected failure is
+  `a_large_kept_state_whose_log_has_lost_changes_gives_its_accounts`. Within the limit, the node can fail [as it can for its own holes](bug-missed-changes.md#what-remains).
+- The kept state has lost its head, and a hole of over 1,024 accounts covers runs that were merged at different heights. We tried one age for all of them, which fills the holes within one run.
+  The name of a run gives its frame in the log, but not its height. The expected failure is `a_kept_state_that_has_lost_all_of_its_log_gives_large_holes`.
 - The genesis sets a fee for accounts, and one sender of the hole has paid more different accounts than a pass can follow, which is 800,000 with 1.6 GB to spare. Halving
   the hole, which is the fix for many changes, ends at that sender. The expected failure is `a_hole_is_filled_although_the_payees_of_one_sender_do_not_fit_in_memory`.
 

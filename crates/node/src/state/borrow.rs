@@ -103,11 +103,11 @@ async fn borrow<F: Future<Output = Option<Vec<Transfer>>>>(
     let (mut pieces, has_stale_left) = in_rounds(store, depth, from_disk, &block, job).await?;
 
     // What is worked out in a view stays in memory, and a merge may copy all of the rest there.
-    if has_stale_left && !store.is_complete() && bytes? <= config.page_cache_bytes / 4 {
+    if !store.is_complete() && bytes? <= config.page_cache_bytes / 4 {
         let path = kept.to_owned();
-        let view = blocking(move || Store::view_of(&path, config)).await?;
+        let (view, has_rot) = blocking(move || with_rot_as_holes(&path, config)).await?;
         let whole = || view.head().map(|head| source(head, Position::ROOT));
-        if let Some(before) = whole()
+        if let Some(before) = whole().filter(|_| has_stale_left || has_rot)
             && mend_kept(&view, &before, &block).await? > 0
         {
             pieces += in_rounds(store, 0, |_| ready(Ok(whole())), &block, job).await?.0;
@@ -115,6 +115,14 @@ async fn borrow<F: Future<Output = Option<Vec<Transfer>>>>(
         blocking(move || drop(view)).await;
     }
     Ok(pieces)
+}
+
+/// A view of the `kept` state, and whether its log had lost changes. The cells that lack those are then holes.
+fn with_rot_as_holes(kept: &Path, config: Config) -> Result<(Store, bool), Error> {
+    let view = Store::view_of(kept, config)?;
+    let has_rot = view.is_suspect();
+    while view.is_suspect() && view.maintain()? {}
+    Ok((view, has_rot))
 }
 
 /// Goes through the ranges of this `depth` for as long as that may help. Returns how many pieces it took, and whether a

@@ -42,6 +42,19 @@ pub struct Source {
 }
 
 impl Source {
+    /// `None` if the kept state has lost its head. All its accounts then count as stale.
+    fn height(&self) -> Option<u64> {
+        Some(self.kept.height()).filter(|it| *it < u64::MAX)
+    }
+
+    /// Those of the `keys` that lie below holes of the kept state.
+    fn stale_keys(&self, keys: Vec<Key>) -> Result<Vec<Key>, Error> {
+        if self.height().is_none() {
+            return Ok(keys);
+        }
+        Ok(self.kept.holes(&keys)?.into_iter().flat_map(|hole| hole.keys).collect())
+    }
+
     /// The oldest age that is tried, where this `height` is the newest.
     fn lowest(&self, height: u64) -> u64 {
         let lowest = height.saturating_sub(self.ages);
@@ -116,8 +129,7 @@ pub async fn over_kept<F: Future<Output = Option<Vec<Transfer>>>>(
     notes: &mut Notes,
     block: impl Fn(u64) -> F,
 ) -> Result<usize, Error> {
-    // A kept state without a head has no age.
-    let (mut filled, mut next) = (0, (source.kept.height() < u64::MAX).then_some(source.range));
+    let (mut filled, mut next) = (0, Some(source.range));
     while let Some(from) = next {
         let (shared, range) = (store.clone(), source.range);
         let mut left;

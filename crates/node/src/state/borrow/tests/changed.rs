@@ -44,6 +44,14 @@ impl Chain {
         assert!(!kept.is_complete());
     }
 
+    /// Rot takes a block or two from the kept state's log.
+    fn rot_kept_log(&self) {
+        let logs = self.files("log");
+        let (file, mut bytes) = (&logs[logs.len() - 2], fs::read(&logs[logs.len() - 2]).unwrap());
+        bytes[5000..20_000].fill(0xa5);
+        fs::write(file, bytes).unwrap();
+    }
+
     /// For a head at this `height` that has so many levels, with ranges of that depth.
     fn assert_filled(&self, height: u64, config: Config, cases: &[(usize, usize)]) {
         for &(levels, depth) in cases {
@@ -115,6 +123,21 @@ fn so_does_one_that_had_jumped_from_above_the_head() {
     chain.assert_filled(25, SMALL_FILES, &[(0, 0), (11, 0)]);
 }
 
+#[test]
+fn a_kept_state_whose_log_has_lost_changes_gives_its_accounts() {
+    let chain = Chain::busy();
+    chain.rot_kept_log();
+    chain.assert_filled(40, SMALL_FILES, &[(0, 0), (7, 0)]);
+}
+
+/// Its runs are of different ages, and each of these holes lies within one.
+#[test]
+fn so_does_one_that_has_lost_all_of_its_log() {
+    let chain = Chain::busy();
+    chain.files("log").into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    chain.assert_filled(40, LARGE_STATE, &[(11, 0), (7, 2)]);
+}
+
 /// A known issue: see `journal/bug-state-put-back-with-new-damage.md`.
 #[test]
 #[should_panic(expected = "its accounts stay unavailable")]
@@ -132,6 +155,24 @@ fn a_large_kept_state_that_had_jumped_from_above_the_head_gives_its_stale_accoun
     let chain = Chain::busy();
     chain.jump_kept(36..=38);
     chain.assert_filled(25, LARGE_STATE, &[(11, 0)]);
+}
+
+/// A known issue, in the same entry.
+#[test]
+#[should_panic(expected = "its accounts stay unavailable")]
+fn a_large_kept_state_whose_log_has_lost_changes_gives_its_accounts() {
+    let chain = Chain::busy();
+    chain.rot_kept_log();
+    chain.assert_filled(40, LARGE_STATE, &[(7, 0)]);
+}
+
+/// A known issue, in the same entry. The hole covers runs of different ages.
+#[test]
+#[should_panic(expected = "its accounts stay unavailable")]
+fn a_kept_state_that_has_lost_all_of_its_log_gives_large_holes() {
+    let chain = Chain::busy();
+    chain.files("log").into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    chain.assert_filled(40, SMALL_FILES, &[(0, 0)]);
 }
 
 /// A known issue, in the same entry. Each sender pays ten accounts, and there is room for eight.

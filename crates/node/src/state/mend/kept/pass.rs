@@ -83,11 +83,12 @@ impl Pass {
                 continue;
             }
             let allowance = if part.is_whole() && stale.is_some() { share } else { 0 };
-            let is_stale = has_holes(kept, around)?;
+            let is_stale = source.height().is_none() || has_holes(kept, around)?;
             let ages = Ages::new(if is_stale { allowance } else { 0 });
             targets.push(Target { part, is_due: true, is_stale, allowance, ages, hashes: vec![] });
         }
-        let heights = (kept.height(), head.as_ref().map_or(0, Version::height));
+        let top = head.as_ref().map_or(0, Version::height);
+        let heights = (source.height().unwrap_or(top), top);
         let mut pass = Self {
             store,
             source,
@@ -185,7 +186,7 @@ impl Pass {
             }
             changed.extend(&refunded);
             changed.retain(|key| target_of(&self.targets, key).is_some());
-            changed = stale_keys(&self.source.kept, &changed)?;
+            changed = self.source.stale_keys(changed)?;
             changed.iter().for_each(|key| self.overlay.effects.copy(key, older));
             changed.extend(refunded);
         }
@@ -221,15 +222,21 @@ impl Pass {
         };
         let account = |value| Account::from_value(&value).ok();
         let (is_in_range, is_below) = (self.source.range.covers(key), self.older.is_some());
-        let (head, kept) =
-            (head.get(key), if is_in_range { kept.get(key) } else { Lookup::Missing });
+        let (head, kept) = (
+            head.get(key),
+            if is_in_range && self.source.height().is_some() {
+                kept.get(key)
+            } else {
+                Lookup::Missing
+            },
+        );
         let noted = || match self.notes.new.get(&short(key)) {
             Some(&is_older) if is_below || !is_older => Stored::Nothing,
             _ => Stored::Stale,
         };
         let deepest = Position::of(key, Position::MAX_DEPTH);
         let has_no_leaf = || self.overlay.stale(deepest, 0).map(|none| none.is_some());
-        if self.height > self.turn && self.source.kept.height() > self.turn {
+        if self.height > self.turn && self.source.height() > Some(self.turn) {
             // These blocks come after the head.
             return Ok(match (head, kept) {
                 (Lookup::Absent, _) => Stored::Nothing,
@@ -294,7 +301,7 @@ impl Pass {
 
     fn take_turn(&mut self) -> Result<(), Error> {
         let (effects, is_newer) =
-            (&mut self.overlay.effects, self.source.kept.height() > self.turn);
+            (&mut self.overlay.effects, self.source.height() > Some(self.turn));
         for (key, _) in self.targets.iter().flat_map(|it| effects.below(it.part.position)) {
             if effects.is_new(key) {
                 self.notes.add_new(key, false, self.source.entries);
@@ -303,7 +310,7 @@ impl Pass {
         if is_newer {
             let changed = self.targets.iter().flat_map(|it| effects.below(it.part.position));
             let keys = Vec::from_iter(changed.map(|(key, _)| *key));
-            effects.undo(&stale_keys(&self.source.kept, &keys)?);
+            effects.undo(&self.source.stale_keys(keys)?);
         }
         if self.targets.iter().any(|it| it.is_stale) {
             self.older = Some(if is_newer { Effects::new(effects.fees) } else { effects.clone() });
@@ -345,11 +352,6 @@ fn follows(targets: &[Target], payees: &Payees, key: &Key) -> bool {
 fn target_of(targets: &[Target], key: &Key) -> Option<usize> {
     let after = targets.partition_point(|it| it.part.position.first_key() <= *key);
     after.checked_sub(1).filter(|at| targets[*at].part.position.covers(key))
-}
-
-/// Those of the `keys` that lie below holes of the `kept` state, in order.
-fn stale_keys(kept: &Version, keys: &[Key]) -> Result<Vec<Key>, Error> {
-    Ok(kept.holes(keys)?.into_iter().flat_map(|hole| hole.keys).collect())
 }
 
 /// The cell of the `kept` state in which this `position` lies, or the position if it is larger.
