@@ -4,8 +4,8 @@ A node that had missed some changes of a range, and had got later ones, could no
 this, and so did two jumps in a row. It now searches for the stretch of changes that it has missed, and stores the result
 only if that has the range's hash. Later fixes added [any number of stretches](#noting-the-gaps), [older and larger
 holes](#older-and-larger-holes), [cells whose division is lost](#a-lost-division), [holes that do not fit in
-memory](#holes-that-do-not-fit-in-memory) and [gaps that nobody noted](#gaps-that-nobody-noted). Two narrow cases [remain](#what-remains),
-and the fix for [two jumps after rot](#two-jumps-after-rot) could not be confirmed on real nodes.
+memory](#holes-that-do-not-fit-in-memory), [gaps that nobody noted](#gaps-that-nobody-noted) and [any number of jumps after
+rot](#any-number-of-jumps-after-rot). Two narrow cases [remain](#what-remains).
 
 **Who found it.** The developers of [pooling](bug-ranges-that-no-disk-could-confirm.md) and of
 [mending](bug-changed-cells-lost-after-a-jump.md), who each left one half of it open.
@@ -150,43 +150,44 @@ block that changed it. This too has run only in tests, with the limit of memory 
 **The tests** are `so_is_one_whose_inner_holes_do_not_fit_either`, `large_inner_holes_of_three_jumps_are_worked_out` and
 `large_inner_holes_store_nothing_that_the_outer_hash_does_not_bear_out`.
 
-## A jump after rot
+## Any number of jumps after rot
 
-**The cause.** An inner hole that rot left lacks no single stretch of whole blocks. The guess of the noted gaps failed too, because it took the
-skipped blocks for kept ones, which would have made up for the lost changes.
+**How it showed.** Two earlier fixes (`db6a2ad` and `e947819`) each added one guess at a large hole, for one jump after rot and for two. A tester could not
+confirm the second on real nodes. One node had rotted and had jumped twice, over 624,000 transfers among 150,000 accounts, and the other three had no state. One run
+held 11% of the state after 7 minutes, and another 0% after 6. Three jumps failed even in a test.
 
-**The fix** (`narrow/inner.rs`) is one more guess at the outer hole, after all others have failed. It ends the noted gaps at the height from which the
-store jumped, and adds all later blocks. Nothing is stored until the parts combine to the hole's hash. Two earlier forms of it failed.
+**The cause.** The data was not gone. We made such disks again, and they stayed at 0% for 17 minutes on busy cores. Then we lifted the limit of time. The guess for two
+jumps was right, and took 31 s. But it came last, after 207 s of guesses that could not be right. That attempt was allowed 128 s, and each later one
+begins anew, with twice the time.
 
-- The first took that height from the anchor. But the rotten store held under 1% of the state, so it had made none. The guess now tries four heights,
-  from that of the last transfer which the stored nonces show.
-- The second got 5 of 59 parts wrong. It worked out inner holes of several cells, and then added some of their lost changes again. The guess now
-  leaves such inner holes alone. The guess for a store that has not jumped is unchanged.
+Those guesses also knew only two ages. They took the height of the first jump from the nonces, and took the noted gaps to be exact.
 
-**The cost.** An attempt that fails in a store with noted gaps reads each part up to five more times, within the same limit of time. This has
-run only in one test, with the limit of memory scaled down.
+**The fix** (`layers.rs`, `jumps.rs` and `narrow/jumped.rs`) takes the place of both guesses. It is a fourth round with its own limit of time, and in a store with
+noted gaps it runs before the third.
 
-**The test** is `large_inner_holes_that_rot_left_before_a_jump_are_worked_out`.
+- It works out the inner holes from the deepest up. A guess names the age of a hole's accounts and the height of its hash. An account also lacks
+  its last changes before that age, for as long as those lie in a noted gap.
+- Both heights are ones from which the store has jumped, and all holes share those. A small hole is cheap to search, and narrows them down for the larger ones.
+  So the number of jumps does not matter, and no sender is needed.
+- If the noted gaps fail, it takes every block for lost of which another hole has lacked a change. It then tries one stretch of blocks more or less, and last
+  gives up to three accounts another age.
+- A hole that does not fit in memory is cut into parts. Each gives a hash for every pair of the likeliest heights, and those show what each larger inner hole lacks.
 
-## Two jumps after rot
+Nothing is stored until the parts combine to the hole's hash, and each part is stored against its own hash.
 
-**The cause.** That guess gives the skipped blocks to every account. But a store that has executed blocks between two jumps has some accounts
-from that time, which lack neither the lost changes nor the first skipped blocks.
+Our first form of it failed in five of eight stores with one jump. It took a damaged cell to be as new as
+the end of the guess that gave its hash, but later ends can give the same hash. A hole now counts as only as new as the last change that it lacked.
 
-**The fix** (`narrow/inner.rs`) tells the two kinds apart by the inner holes, since the store knew every account that lay below none. Those below one
-get the earlier guess. The others lack only the blocks of the second jump, and one pass gives a hash for every height of that. As before, nothing is
-stored until the parts combine to the hole's hash. We made 15 stores, with five seeds and 1, 30 or 250 payments between the jumps, and gave the search
-1,000 changes. None became whole without the fix, and all did with it.
+**On real nodes** those same disks became whole 197 s after their start, of which 128 s were the wait before the first search. So did disks with three jumps and
+627,000 transfers, after 205 s. The node that did the work took at most 690 MB in all. Disks with three jumps, fees and only 47,000 transfers became whole after 46 s, with a
+`repair_patience_s` of 20. Without the fix they held 0% after four minutes, so the bug did not take a million changes, as we had said. In each of
+those three runs with the fix, 5,000 accounts agreed with a ledger that we had kept from the blocks.
 
-**The cost.** It comes after all other guesses. An attempt that fails in a store with noted gaps reads each part up to five more times, within the same limit of
-time. This has worked only in tests, with the limit of memory scaled down.
+**The cost.** An attempt that fails can take as long again as the repair has stood still, on one core, also in a store that has not rotted. No format changes.
 
-**On real nodes** a tester could not confirm this fix, which is `e947819`. With 624,000 transfers, on shared cores, one run held 11% of the state after
-7 minutes, and another 0% after 6. `d659a5b`, which lacks the fix, did no better. It is not known whether those runs reached the new guess.
-
-**The tests** are `large_inner_holes_that_rot_left_before_two_jumps_are_worked_out`, which was an expected failure,
-`so_are_those_that_many_payments_between_the_two_jumps_have_cut_up` and
-`nothing_is_stored_after_rot_and_two_jumps_that_the_holes_hash_does_not_bear_out`.
+**The tests** are `large_inner_holes_that_rot_left_before_three_jumps_are_worked_out`, which was an expected failure, `a_first_jump_that_no_sender_shows_is_worked_out`,
+`rot_and_two_jumps_are_worked_out_before_hopeless_guesses_have_used_up_the_time` and the others beside them in `mend/tests/gaps.rs`. Four of those have noted gaps that are wrong or
+missing. Four planted bugs fail these tests.
 
 ## Gaps that nobody noted
 
@@ -218,14 +219,11 @@ Each of these loses a range only if it holds for every node, and pooling fails t
 - No file notes the gaps, as after a merge by an earlier build, three or more stretches are missed, and hardly any account shows where.
   A recipient's balance does not tell whether it has had a payment, so only the hole's hash can judge a guess, and the guesses are too many.
   `lost_stretches_that_neither_files_nor_accounts_show_are_worked_out` is expected to fail.
-- One hole has over a million changes, the node has jumped after rot, and the guesses for [one jump](#a-jump-after-rot) and [two](#two-jumps-after-rot) are wrong.
-  We ran them on two stores that had executed blocks between three jumps. They worked out the one with one payment and then 250, but not the one with
-  250 and then one. The guess knows two ages, and takes the accounts from between the first two jumps for ones from before the rot. The nesting of the
-  inner holes does not give a third age, since rot leaves inner holes too, and a later hole replaces an earlier one of its size. The guesses can also be
-  wrong if no sender in the hole shows a height near the first jump, or if the noted gaps are not exactly what the hole lacks. We have built nothing for those two.
-  `large_inner_holes_that_rot_left_before_three_jumps_are_worked_out` is expected to fail.
-
-The guess for two jumps is itself [unconfirmed on real nodes](#two-jumps-after-rot), so the second case may be wider than this says.
+- The node has jumped after rot, its notes on the gaps are missing or wrong, and a hole that the rot left has over 500,000 changes, so that it does not fit in memory.
+  We [infer the gaps](#any-number-of-jumps-after-rot) from the small holes, but only as up to eight stretches of whole blocks. That worked out the stores whose gaps took whole
+  blocks, and one of two whose gaps began and ended within blocks. A hole in which such a gap ends needs a guess at the key too, and each guess at a hole of that size
+  hashes all its changes. We have built no search for that key. A smaller hole gets up to three exceptions, so it can fail too if more of its accounts lie beyond that key.
+  `large_inner_holes_are_worked_out_although_gaps_that_nobody_noted_end_within_blocks` is expected to fail.
 
 An account that has rotted on every disk, and that no block since its making shows from the start, cannot be had by any
 code. Only a hash of it is left, and its key alone has 256 unknown bits.

@@ -7,7 +7,8 @@
 //!
 //! A first round of passes takes the holes whose stale accounts have one age, or are few ([`attempt`]).
 //! A second looks for the changes that the store has missed in the others ([`search`]). A third takes
-//! those whose changes were too many for that ([`narrow`]).
+//! those whose changes were too many for that ([`narrow`]). A fourth takes those of a store that has jumped after
+//! rot, whatever their size ([`layers`]).
 
 mod ages;
 mod attempt;
@@ -15,7 +16,9 @@ mod effects;
 mod evidence;
 mod gaps;
 mod history;
+mod jumps;
 mod kept;
+mod layers;
 mod marks;
 mod narrow;
 mod overlay;
@@ -118,8 +121,18 @@ async fn sweep<F: Future<Output = Option<Vec<Transfer>>>>(
             reached = reached.max(height);
         }
     }
+    // After rot and a jump the third round can seldom succeed, and would take all its time first.
+    let (has_rotted, narrow) =
+        (!store.gaps().is_empty(), || Narrow::new(store, fees, scope, &block));
+    let takes_layers = scope.search > 0 && !scope.narrow.is_zero();
+    if takes_layers && has_rotted {
+        mended.holes += narrow().after_rot_and_jumps(lowest).await?;
+    }
     if reached > lowest {
-        mended.holes += Narrow::new(store, fees, scope, &block).run(reached, lowest).await?;
+        mended.holes += narrow().run(reached, lowest).await?;
+    }
+    if takes_layers && !has_rotted {
+        mended.holes += narrow().after_rot_and_jumps(lowest).await?;
     }
     Ok(mended)
 }

@@ -25,6 +25,10 @@ impl Step {
         (self.gain, self.sent) == (0, 0)
     }
 
+    pub fn sends(&self) -> bool {
+        self.sent > 0
+    }
+
     pub fn place(&self) -> Place {
         Place::of(self.height, &self.key)
     }
@@ -125,16 +129,6 @@ impl History {
     pub fn retain(&mut self, is_kept: impl Fn(&Key) -> bool) {
         self.tracks.retain(|key, _| is_kept(key));
         self.steps = self.tracks.values().map(|track| track.steps.len()).sum();
-    }
-
-    /// Removes the steps above this `height` of the accounts that are wanted, and gives them in the order of
-    /// their keys. Those accounts stay.
-    pub fn take_above(&mut self, height: u64, is_wanted: impl Fn(&Key) -> bool) -> Vec<Step> {
-        let tracks = self.tracks.iter_mut().filter(|it| is_wanted(it.0)).map(|it| it.1);
-        let taken = tracks.flat_map(|it| it.steps.extract_if(.., move |step| step.height > height));
-        let taken = Vec::from_iter(taken);
-        self.steps -= taken.len();
-        taken
     }
 
     /// Charges the senders for the accounts that they made. Call it once, after the last block.

@@ -9,23 +9,24 @@
 //! It holds no version of the state while it reads. A hole that changes meanwhile is not worked out.
 
 mod inner;
+mod jumped;
 
 use std::collections::BTreeMap;
 
 use kestrel_ledger::{Fees, Transfer};
 use kestrel_store::{Error, Store, Version};
-use kestrel_trie::{Fragment, Fringe, Hash, Key, NodeId, Position};
+use kestrel_trie::{Fragment, Fringe, Hash, NodeId, Position};
 use kestrel_work::blocking;
 use tokio::time::Instant;
 
-use self::inner::{Inner, Outermost};
+use self::inner::Inner;
 use super::attempt::Scope;
 use super::gaps::{Hints, Values, set};
 use super::history::{History, Step, advanced};
 use super::overlay::Overlay;
 use super::payees::Payees;
 use super::reading::Reading;
-use super::search::{Search, stored};
+use super::search::Search;
 
 /// Each try looks back over so many times the blocks of the last.
 const DEEPER: u64 = 4;
@@ -41,11 +42,6 @@ struct Lack {
 enum Guesses {
     /// They lack the changes in the noted gaps of the log, which is one guess.
     Noted,
-    /// They lack those too, and all changes above the height that the store has jumped `from`.
-    NotedAndSkipped { from: u64 },
-    /// The same for those below an inner hole, which that jump has left. The store has had the others since,
-    /// and has jumped again. They lack all changes above some age, with a guess for each as in [`Self::Ages`].
-    TwoJumps { from: u64, oldest: u64, newest: u64 },
     /// They lack all changes above some age. There is a guess for each, from the newest down to the oldest.
     Ages { oldest: u64, newest: u64 },
     /// They lack the changes above this `age` up to some height. There is a guess for each, up to the `top`.
@@ -78,8 +74,6 @@ pub struct Narrow<'a, B> {
     left: Vec<(NodeId, Vec<NodeId>, u64)>,
     /// The large inner holes that it has worked out in the hole at hand, from the deepest up.
     inner: Vec<Inner>,
-    /// The inner holes of the hole at hand that take up whole parts. To store the parts' hashes ends them.
-    around_parts: Vec<Position>,
     /// Whether it has stored the hash of a part, and then failed to work that part out.
     has_left_parts: bool,
 }
@@ -98,7 +92,6 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
             filled: 0,
             left: Vec::new(),
             inner: Vec::new(),
-            around_parts: Vec::new(),
             has_left_parts: false,
         }
     }
@@ -121,27 +114,16 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
             self.try_all(reached).await?;
         }
         // These come last, so that they take no time from any other hole.
-        let mut unfilled = Vec::new();
         for (hole, parts, lowest) in std::mem::take(&mut self.left) {
-            let is_filled = self.work_out_inner_holes(hole, &parts, lowest).await?
-                && self.in_parts(hole, lowest).await?;
-            self.filled += usize::from(is_filled);
-            unfilled.extend((!is_filled).then_some((hole, parts, lowest)));
+            if self.work_out_inner_holes(hole, &parts, lowest).await? {
+                let is_filled = self.in_parts(hole, lowest).await?;
+                self.filled += usize::from(is_filled);
+            }
         }
         self.inner.clear();
         // A part's hash takes the place of that of an inner hole of its size, which then needs an age of its own.
         if self.has_left_parts {
             self.try_all(lowest).await?;
-        }
-        let mut still_unfilled = Vec::new();
-        for (hole, parts, lowest) in unfilled {
-            let is_filled = self.after_rot_and_a_jump(hole, &parts, lowest).await?;
-            self.filled += usize::from(is_filled);
-            still_unfilled.extend((!is_filled).then_some((hole, parts, lowest)));
-        }
-        for (hole, parts, lowest) in still_unfilled {
-            let is_filled = self.after_rot_and_two_jumps(hole, &parts, lowest).await?;
-            self.filled += usize::from(is_filled);
         }
         Ok(())
     }
@@ -175,8 +157,12 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
 
     /// Returns whether it has worked this hole out.
     async fn in_parts(&mut self, hole: NodeId, lowest: u64) -> Result<bool, Stop> {
-        if let Some(is_filled) = self.with_noted_gaps(hole, Guesses::Noted, lowest).await? {
-            return Ok(is_filled);
+        if !self.store.gaps().is_empty() {
+            let (lack, mut parts) =
+                (Lack { hole: hole.position, guesses: Guesses::Noted }, Vec::new());
+            if self.hashes(hole.position, lack, lowest, &mut parts).await? == [hole.hash] {
+                return self.store_parts(hole, parts, lack, lowest).await;
+            }
         }
         let (top, mut parts) = (self.head()?.height(), Vec::new());
         let each =
@@ -194,22 +180,6 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
             self.hashes(hole.position, lack, lowest, &mut parts).await?;
         }
         self.store_parts(hole, parts, lack, lowest).await
-    }
-
-    /// Returns whether it has stored all parts of this hole. `None` if that one guess does not give its hash.
-    async fn with_noted_gaps(
-        &mut self,
-        hole: NodeId,
-        guesses: Guesses,
-        lowest: u64,
-    ) -> Result<Option<bool>, Stop> {
-        let (lack, mut parts) = (Lack { hole: hole.position, guesses }, Vec::new());
-        if self.store.gaps().is_empty()
-            || self.hashes(hole.position, lack, lowest, &mut parts).await? != [hole.hash]
-        {
-            return Ok(None);
-        }
-        self.store_parts(hole, parts, lack, lowest).await.map(Some)
     }
 
     async fn store_parts(
@@ -267,8 +237,8 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
         let guess = move |mut overlay: Overlay<Values>, history: &History| {
             let steps = history.steps(position);
             let hashes = match lack.guesses {
-                Guesses::Noted | Guesses::NotedAndSkipped { .. } => vec![overlay.hash(position)?],
-                Guesses::Ages { oldest, newest } | Guesses::TwoJumps { oldest, newest, .. } => {
+                Guesses::Noted => vec![overlay.hash(position)?],
+                Guesses::Ages { oldest, newest } => {
                     let is_missed = |step: &Step, age| step.height > age;
                     let ages = (oldest..=newest).rev();
                     aged(&mut overlay, steps.iter().rev(), position, ages, is_missed)?
@@ -300,36 +270,9 @@ impl<'a, B: Fn(u64) -> F, F: Future<Output = Option<Vec<Transfer>>>> Narrow<'a, 
         reading.history = self.with_fees(reading.history, lowest).await?;
         let (store, head, scope) = (self.store.clone(), self.head()?, self.scope);
         let around = Vec::from_iter(self.inner.iter().filter(|it| it.contains(position)).copied());
-        let whole = self.around_parts.iter().copied().find(|it| it.contains(&position));
         let done = blocking(move || {
-            let first_jump = match lack.guesses {
-                Guesses::TwoJumps { .. } => {
-                    let keys = Vec::from_iter(reading.history.keys(position).copied());
-                    Some(Outermost::find(&head, lack.hole, whole, &keys)?)
-                }
-                _ => None,
-            };
-            let is_old = |key: &Key| first_jump.as_ref().is_none_or(|it| it.cover(key));
-            // The search would take skipped changes for kept ones, which make up for those that rot took.
-            let (are_exact, skipped) = match lack.guesses {
-                Guesses::NotedAndSkipped { from } | Guesses::TwoJumps { from, .. } => {
-                    (true, reading.history.take_above(from, is_old))
-                }
-                guesses => (guesses == Guesses::Noted, Vec::new()),
-            };
-            let mut search = Search::new(store, head, reading, scope);
-            search.only_cells = are_exact && lack.guesses != Guesses::Noted;
-            search.left_alone.extend(first_jump.iter().flat_map(|it| &it.0));
-            let mut overlay = search.part(lack.hole, part, are_exact)?;
-            // These lack nothing that rot took.
-            for key in search.history().keys(position).filter(|key| !is_old(key)) {
-                let value = stored(overlay.head(), key)?;
-                set(&mut overlay, key, value);
-            }
-            for steps in skipped.chunk_by(|a, b| a.key == b.key) {
-                let old = overlay.effects.0.get(&steps[0].key).copied();
-                set(&mut overlay, &steps[0].key, advanced(old, steps.iter()));
-            }
+            let search = Search::new(store, head, reading, scope);
+            let mut overlay = search.part(lack.hole, part, lack.guesses == Guesses::Noted)?;
             around.iter().for_each(|it| it.make_up(&mut overlay, search.history(), position));
             work(overlay, search.history())
         });

@@ -32,29 +32,13 @@ pub struct Search {
     holes: Vec<NodeId>,
     /// While it has any, they take the place of the noted gaps.
     inferred: Vec<Border>,
-    /// Whether it leaves the inner holes of several cells alone. The hash of such a one can include lost
-    /// changes that no later change of their cell made up for, which the noted gaps would then add again.
-    pub only_cells: bool,
-    /// Inner holes whose hashes are newer than the history. They show nothing, and nor do the cells that they lie in.
-    pub left_alone: BTreeSet<Position>,
 }
 
 impl Search {
     pub fn new(store: Store, head: Version, reading: Reading, scope: Scope) -> Self {
         let (Reading { history, holes, .. }, noted) = (reading, store.gaps());
         let rewrites = if holes.is_empty() { Rewrites::default() } else { store.rewrites() };
-        Self {
-            store,
-            head,
-            scope,
-            history,
-            noted,
-            rewrites,
-            holes,
-            inferred: Vec::new(),
-            only_cells: false,
-            left_alone: BTreeSet::new(),
-        }
+        Self { store, head, scope, history, noted, rewrites, holes, inferred: Vec::new() }
     }
 
     pub fn history(&self) -> &History {
@@ -168,14 +152,6 @@ impl Search {
 
         let (mut inner, mut unsound) = (region.inner_holes(&keys)?, BTreeSet::new());
         inner.retain(|id| position.contains(&id.position));
-        inner.retain(|id| !self.left_alone.contains(&id.position));
-        for hole in &self.left_alone {
-            let cell = region.cell_of(&hole.first_key());
-            unsound.extend(cell.contains(hole).then_some(cell));
-        }
-        inner.retain(|NodeId { position, .. }| {
-            !self.only_cells || region.cell_of(&position.first_key()).depth() <= position.depth()
-        });
         inner.sort_by_key(|id| std::cmp::Reverse(id.position.depth()));
         for (at, id) in inner.iter().enumerate() {
             let sharers = 2 * (inner.len() - at);
@@ -256,7 +232,7 @@ fn sound_cell(
 }
 
 /// Gives `work` an equal share of what is `left`, so that a hopeless hole starves no other.
-fn with_share<T>(left: &mut usize, sharers: usize, work: impl FnOnce(&mut usize) -> T) -> T {
+pub fn with_share<T>(left: &mut usize, sharers: usize, work: impl FnOnce(&mut usize) -> T) -> T {
     let mut share = *left / sharers;
     *left -= share;
     let outcome = work(&mut share);

@@ -480,30 +480,57 @@ fn large_inner_holes_store_nothing_that_the_outer_hash_does_not_bear_out() {
     assert_eq!((mended.holes, store.progress()), (0, 0.0));
 }
 
-/// The store rots, and then skips the last two blocks.
-#[test]
-fn large_inner_holes_that_rot_left_before_a_jump_are_worked_out() {
-    let mut blocks = busy_blocks(0, 8, 300, ALL / 2..ALL + ALL / 10);
+/// A store that has had this `rot`, and has then skipped the last two blocks.
+fn after_rot_and_a_jump(seed: u64, rot: impl Fn(&Logged) -> Store) -> (Logged, Store) {
+    let mut blocks = busy_blocks(seed, 8, 300, ALL / 2..ALL + ALL / 10);
     let skipped = blocks.split_off(6);
     let mut logged = Logged::new(blocks);
-    let store = logged.without(&[logged.frames(1..2), logged.frames(3..5)]);
+    let store = rot(&logged);
     logged.blocks.resize(store.head().unwrap().height() as usize, Vec::new());
     skipped.iter().for_each(|block| apply(&logged.store, block));
     logged.blocks.extend(skipped);
     store.jump(logged.blocks.len() as u64, logged.store.head().unwrap().root()).unwrap();
+    (logged, store)
+}
+
+#[test]
+fn large_inner_holes_that_rot_left_before_a_jump_are_worked_out() {
+    let (logged, store) = after_rot_and_a_jump(0, |logged| opened(with_two_gaps(logged)));
     logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
+}
+
+/// A guess that ends after the jump gives the hash of one damaged cell, which lacks a later lost change too.
+#[test]
+fn a_damaged_cell_is_not_taken_to_be_as_new_as_the_guess_that_gave_its_hash() {
+    let (logged, store) = after_rot_and_a_jump(1, |logged| opened(with_two_gaps(logged)));
+    logged.assert_mended_within(&store, Scope { entries: 100, search: 12_000, ..USUAL });
 }
 
 /// A store that has rotted, and has jumped before and after each block of so many `payments`, which it has executed.
 fn after_rot_and_jumps(seed: u64, payments: &[usize]) -> (Logged, Store) {
+    after_rot_of(seed, 0, payments, |logged| opened(with_two_gaps(logged)))
+}
+
+fn with_two_gaps(logged: &Logged) -> MemoryDisk {
+    logged.rotten(&[logged.frames(1..2), logged.frames(3..5)])
+}
+
+/// The same for any `rot`. Before the first jump come so many `quiet` blocks, whose only sender pays again later.
+fn after_rot_of(
+    seed: u64,
+    quiet: usize,
+    payments: &[usize],
+    rot: impl Fn(&Logged) -> Store,
+) -> (Logged, Store) {
     let mut blocks = busy_blocks(seed, 7 + payments.len(), 60, ALL / 2..ALL + ALL / 10);
     let (mut later, mut nonces) = (blocks.split_off(6), 0..);
+    let payment = |nonce: usize| pay(0, SENDERS + 211 * nonce, 5, nonce as u64);
+    blocks.extend((0..quiet).map(|_| nonces.by_ref().take(3).map(payment).collect()));
     for (at, count) in payments.iter().enumerate() {
-        let payment = |nonce: usize| pay(0, SENDERS + 211 * nonce, 5, nonce as u64);
         later.insert(2 * at + 1, nonces.by_ref().take(*count).map(payment).collect());
     }
     let mut logged = Logged::new(blocks);
-    let store = logged.without(&[logged.frames(1..2), logged.frames(3..5)]);
+    let store = rot(&logged);
     logged.blocks.resize(store.head().unwrap().height() as usize, Vec::new());
     for (at, block) in later.into_iter().enumerate() {
         if at % 2 == 1 {
@@ -542,12 +569,88 @@ fn nothing_is_stored_after_rot_and_two_jumps_that_the_holes_hash_does_not_bear_o
     assert_eq!((mended.holes, store.progress()), (0, 0.0));
 }
 
-/// A known issue: see `journal/bug-missed-changes.md`.
 #[test]
-#[should_panic(expected = "the state is lost")]
 fn large_inner_holes_that_rot_left_before_three_jumps_are_worked_out() {
     let (logged, store) = after_rot_and_jumps(0, &[250, 1]);
     logged.assert_mended_within(&store, Scope { entries: 100, search: 1000, ..USUAL });
+}
+
+/// No nonce below an inner hole is from the last twelve blocks before the first jump.
+#[test]
+fn a_first_jump_that_no_sender_shows_is_worked_out() {
+    let (logged, store) = after_rot_of(0, 12, &[1], |logged| opened(with_two_gaps(logged)));
+    logged.assert_mended_within(&store, Scope { entries: 100, search: 1000, ..USUAL });
+}
+
+/// A third block could not be read at one start, and could at the next.
+#[test]
+fn rot_and_two_jumps_are_worked_out_although_a_noted_gap_has_lost_nothing() {
+    let (logged, store) = after_rot_of(0, 0, &[1], |logged| {
+        let other = merged(logged.rotten(&[logged.frames(4..5)]));
+        let disk = logged.rotten(&[logged.frames(1..3)]);
+        files(&other, ".gap").iter().for_each(|name| drop(disk.create(name).unwrap()));
+        opened(disk)
+    });
+    assert_eq!(store.gaps().len(), 2);
+    logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
+}
+
+/// It has only the first so many of the files that note its gaps.
+fn with_notes(count: usize, disk: MemoryDisk) -> Store {
+    let disk = merged(disk);
+    let mut notes = files(&disk, ".gap");
+    notes.sort();
+    notes[count..].iter().for_each(|name| disk.remove(name).unwrap());
+    let store = opened(disk);
+    assert_eq!(store.gaps().len(), count);
+    store
+}
+
+#[test]
+fn rot_and_two_jumps_are_worked_out_although_one_gap_is_not_noted() {
+    let (logged, store) = after_rot_of(0, 0, &[1], |logged| with_notes(1, with_two_gaps(logged)));
+    logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
+}
+
+/// No guess at one more stretch would do.
+#[test]
+fn so_they_are_although_two_gaps_are_not_noted() {
+    let (logged, store) = after_rot_of(0, 0, &[1], |logged| {
+        with_notes(1, logged.rotten(&[0..1, 2..3, 4..5].map(|blocks| logged.frames(blocks))))
+    });
+    logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
+}
+
+#[test]
+fn rot_and_a_jump_are_worked_out_although_no_gap_is_noted() {
+    let (logged, store) = after_rot_of(0, 0, &[], |logged| with_notes(0, with_two_gaps(logged)));
+    logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
+}
+
+/// A known issue: see `journal/bug-missed-changes.md`.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn large_inner_holes_are_worked_out_although_gaps_that_nobody_noted_end_within_blocks() {
+    let (logged, store) = after_rot_and_a_jump(1, |logged| {
+        let mut random = StdRng::seed_from_u64(1);
+        let starts = [1..2, 3..4].map(|blocks| random.random_range(logged.frames(blocks)));
+        with_notes(0, logged.rotten(&starts.map(|start| start..start + 15_000)))
+    });
+    logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
+}
+
+/// An attempt has a limit of time, and the next begins anew. A count of the blocks that it reads stands for that.
+#[test]
+fn rot_and_two_jumps_are_worked_out_before_hopeless_guesses_have_used_up_the_time() {
+    let (logged, store) = after_rot_and_jumps(0, &[30]);
+    let reads = AtomicI64::new(0);
+    mend_with(&store, Scope { entries: 100, search: 1000, ..USUAL }, |height| {
+        reads.fetch_add(1, Relaxed);
+        logged.blocks[height as usize - 1].clone()
+    });
+    let passes = reads.into_inner() as usize / logged.blocks.len();
+    assert!(store.is_complete(), "the state is lost");
+    assert!(passes < 200, "it has read all blocks {passes} times");
 }
 
 /// Blocks that are not the chain's stand for any mistake in the parts.
