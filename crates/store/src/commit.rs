@@ -235,10 +235,14 @@ impl Writer {
 
     /// Nothing is merged while a part of the state may be lost, or there is no head.
     pub fn merge_due(&mut self, files: &Files) -> Option<Aim> {
-        if self.is_suspect || self.restorable.is_empty() {
+        if !self.may_merge() {
             return None;
         }
         self.merges.due(&self.stored.top, &self.log, files, &self.config)
+    }
+
+    pub fn may_merge(&self) -> bool {
+        !self.is_suspect && !self.restorable.is_empty()
     }
 
     /// Puts a run that was made from the watch's snapshot into the head, with what has changed there

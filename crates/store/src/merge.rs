@@ -38,6 +38,7 @@ impl Unit {
             let goes_right = match aim {
                 Aim::Log => right.unmerged < left.unmerged,
                 Aim::Memory => density(right) > density(left),
+                Aim::Rescue(key) => position.children().1.covers(&key),
             };
             let at = position.children();
             (top, position) = if goes_right { (right, at.1) } else { (left, at.0) };

@@ -122,6 +122,11 @@ impl Outline {
         Ok(is_sound.then(|| Self { file: file.clone(), bytes, lengths, has_sound_hashes }))
     }
 
+    /// Where in the file it is.
+    pub fn place(&self) -> std::ops::Range<u64> {
+        self.lengths[0] as u64..self.file.bytes()
+    }
+
     /// Its subtree. `None` if it is malformed.
     pub fn decode(&self, config: &Config) -> Result<Option<Run>> {
         let Name::Run { sequence, .. } = self.file.name else { return Ok(None) };

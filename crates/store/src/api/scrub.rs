@@ -20,7 +20,7 @@ use crate::files::{CellFile, Name};
 use crate::gap::Gap;
 use crate::log::Segment;
 use crate::params::SCRUB_SLICE_BYTES;
-use crate::read::audit::{Report, audit};
+use crate::read::audit::{Report, audit, slice_of};
 use crate::rewrites::Rewrites;
 use crate::run::Outline;
 use crate::tree::{CellRef, Reach, Shape, Snapshot};
@@ -77,9 +77,12 @@ impl Store {
     /// Hashes about so many bytes of the head's cells, starting at the key `from`, and checks one
     /// of the files that a restart would read. So rot is found where nobody else reads. Returns
     /// where to go on next time, which wraps round at the end.
+    ///
+    /// It looks at the device too, and writes anew the cells that only the page cache still has.
     pub fn scrub(&self, from: Key, bytes: usize) -> Result<Key> {
         let Some(head) = self.snapshot() else { return Ok(from) };
         let next = audit(&self.0.cells, &head, from, bytes, &mut Report::default())?;
+        self.rescue(&slice_of(&head, from, bytes).0)?;
 
         let _maintenance = self.0.maintenance.lock();
         let (needed, turn) = (self.needed(), self.0.scrub.scrubbed_files.fetch_add(1, Relaxed));
@@ -100,14 +103,28 @@ impl Store {
         while let Some(from) = next {
             next = audit(&self.0.cells, &head, from, 16 * SCRUB_SLICE_BYTES, &mut report)?;
         }
+        drop(head);
+        let mut damaged = self.rescue_all()?;
         let _maintenance = self.0.maintenance.lock();
         for file in self.needed() {
-            report.damaged_files.extend(self.damage_in(&file)?.map(|name| name.to_string()));
+            damaged.extend(self.damage_in(&file)?);
         }
+        report.damaged_files = damaged.iter().map(Name::to_string).collect();
         if !report.damaged_files.is_empty() {
             self.rewrite_all(true);
         }
         Ok(report)
+    }
+
+    /// Each slice is of the newest head, so that what was just saved is not saved again.
+    fn rescue_all(&self) -> Result<BTreeSet<Name>> {
+        let (mut rotten, mut next) = (BTreeSet::new(), Some(Position::ROOT.first_key()));
+        while let Some((from, head)) = next.zip(self.snapshot()) {
+            let (cell_refs, after) = slice_of(&head, from, 16 * SCRUB_SLICE_BYTES);
+            rotten.extend(self.rescue(&cell_refs)?);
+            next = after;
+        }
+        Ok(rotten)
     }
 
     fn rewrite_all(&self, is_urgent: bool) {
@@ -129,6 +146,7 @@ impl Store {
     }
 
     fn damage_in(&self, file: &Needed) -> Result<Option<Name>> {
+        let hides_rot = |name: Name, bytes| self.0.files.disk.hides_rot(&name.to_string(), bytes);
         Ok(match file {
             Needed::Segment(segment, start) => {
                 let frames = segment.read(&self.0.files)?;
@@ -137,12 +155,16 @@ impl Store {
                     .filter(|it| it.is_whole)
                     .map(|it| it.header.sequence)
                     .filter(|it| it >= start);
-                (!found.eq(segment.first.max(*start)..segment.end))
-                    .then_some(Name::Segment(segment.first))
+                let name = Name::Segment(segment.first);
+                let is_whole = found.eq(segment.first.max(*start)..segment.end);
+                (!is_whole || hides_rot(name, 0..segment.bytes)?).then_some(name)
             }
-            Needed::Run(run) => {
-                Outline::read(run)?.is_none_or(|it| !it.has_sound_hashes).then_some(run.name)
-            }
+            Needed::Run(run) => match Outline::read(run)?.filter(|it| it.has_sound_hashes) {
+                // It has just been read from the device.
+                Some(_) if run.handle.alignment() > 1 => None,
+                Some(outline) => hides_rot(run.name, outline.place())?.then_some(run.name),
+                None => Some(run.name),
+            },
         })
     }
 

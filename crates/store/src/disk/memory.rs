@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,7 +36,8 @@ type Shared = Arc<Mutex<Content>>;
 struct Content {
     bytes: Vec<u8>,
     synced: Vec<u8>,
-    /// The sectors whose sync has failed. As on Linux, only a new write gets one to the disk.
+    /// The sectors whose sync has failed, or that have rotted under the cache. As on Linux, only a
+    /// new write gets one to the disk.
     stranded: BTreeSet<usize>,
 }
 
@@ -133,6 +135,15 @@ impl MemoryDisk {
         }
     }
 
+    /// Flips a bit of this synced byte on the device alone. Reads give the old byte until the power
+    /// is lost, or the file is dropped from the cache.
+    pub fn rot_under_cache(&self, name: &str, offset: usize) {
+        let state = self.0.lock();
+        let mut content = state.files[name].lock();
+        content.synced[offset] ^= 1;
+        content.stranded.insert(offset / SECTOR);
+    }
+
     fn change(&self) -> io::Result<parking_lot::MutexGuard<'_, State>> {
         let mut state = self.0.lock();
         match &mut state.changes_left {
@@ -181,6 +192,13 @@ impl Disk for MemoryDisk {
         let mut state = self.change()?;
         state.synced_files = state.files.clone();
         Ok(())
+    }
+
+    fn hides_rot(&self, name: &str, bytes: Range<u64>) -> io::Result<bool> {
+        let Some(content) = self.0.lock().files.get(name).cloned() else { return Ok(false) };
+        let (content, bytes) = (content.lock(), bytes.start as usize..bytes.end as usize);
+        Ok(!content.stranded.is_empty()
+            && content.written().get(bytes.clone()) != content.bytes.get(bytes))
     }
 }
 

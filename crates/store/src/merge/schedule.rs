@@ -1,6 +1,8 @@
 //! When a merge is due, and who has to wait for one. The rules are the same for a complete store
 //! and a partial one.
 
+use kestrel_trie::Key;
+
 use crate::config::Config;
 use crate::files::Files;
 use crate::log::Log;
@@ -14,6 +16,8 @@ pub(crate) enum Aim {
     Log,
     /// To free memory: the subtree with the most edits for its size.
     Memory,
+    /// To save a cell that only the page cache still has: the subtree with this key.
+    Rescue(Key),
 }
 
 /// Spreads merging evenly over the blocks.

@@ -22,7 +22,8 @@ pub struct Report {
     pub damaged_cells: u64,
     /// The first of those.
     pub damaged: Vec<NodeId>,
-    /// Files in which a part that a restart needs is damaged. Merging replaces them.
+    /// Files in which a part that a restart needs is damaged, or that have rotted under the page cache.
+    /// Merging replaces them.
     pub damaged_files: Vec<String>,
 }
 
@@ -58,6 +59,17 @@ pub(crate) fn audit(
         }
     })?;
     Ok(slice.next)
+}
+
+/// The cells that [`audit`] would hash, and where it would go on.
+pub(crate) fn slice_of(
+    snapshot: &Snapshot,
+    from: Key,
+    bytes: usize,
+) -> (Vec<CellRef>, Option<Key>) {
+    let mut slice = Slice::new(from, bytes);
+    slice.add(snapshot.root(), true);
+    (slice.cell_refs, slice.next)
 }
 
 struct Slice {

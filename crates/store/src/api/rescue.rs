@@ -1,0 +1,65 @@
+//! Cells that have rotted on the device, while the page cache still has them as they were.
+//!
+//! No ordinary read meets such rot before the next boot. Dropping the pages would show it, but they
+//! may be the last good copy on any node, and the blocks would have to wait for the disk. So the
+//! device is compared with the cache, and what differs is merged from the cache into a new run.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use kestrel_trie::{Key, Position};
+
+use super::Store;
+use crate::error::Result;
+use crate::files::Name;
+use crate::merge::Aim;
+use crate::tree::{Base, CellRef};
+
+impl Store {
+    /// Saves those of the cells that only the cache has, and returns the files that have rotted.
+    /// It saves none while the store is suspect from its opening, since it may not merge then.
+    pub(super) fn rescue(&self, cell_refs: &[CellRef]) -> Result<BTreeSet<Name>> {
+        let cells = cell_refs.iter().filter_map(|it| Some((it.id.position, it.base.as_ref()?)));
+        // The others are always read from the device.
+        let cells = Vec::from_iter(cells.filter(|(_, base)| base.file.handle.alignment() == 1));
+        let (mut rotten, mut merged) = (BTreeSet::new(), None::<Position>);
+        let end = |base: &Base| u64::from(base.offset) + u64::from(base.length);
+        for adjacent in cells
+            .chunk_by(|(_, a), (_, b)| a.file.name == b.file.name && end(a) == u64::from(b.offset))
+        {
+            let (first, last) = (adjacent[0].1, adjacent[adjacent.len() - 1].1);
+            let name = first.file.name;
+            if !self.0.files.disk.hides_rot(&name.to_string(), first.offset.into()..end(last))? {
+                continue;
+            }
+            if rotten.insert(name) {
+                tracing::warn!(
+                    file = %name,
+                    "the disk has lost part of the state, which is written anew from memory; check the disk"
+                );
+            }
+            for (position, _) in adjacent {
+                if !merged.is_some_and(|it| it.contains(position)) {
+                    merged = self.merge_around(position.first_key())?;
+                }
+            }
+        }
+        Ok(rotten)
+    }
+
+    fn merge_around(&self, key: Key) -> Result<Option<Position>> {
+        let _maintenance = self.0.maintenance.lock();
+        // The first try may meet cells that the cache has lost too, which must become holes.
+        for _ in 0..2 {
+            self.damage_to_holes()?;
+            let writer = self.0.writer.lock();
+            if !writer.may_merge() {
+                return Ok(None);
+            }
+            if let Some(merged) = self.merge_for(Aim::Rescue(key), writer)? {
+                return Ok(Some(merged));
+            }
+        }
+        Err(io::Error::other("a part of the state that has rotted cannot be written anew").into())
+    }
+}

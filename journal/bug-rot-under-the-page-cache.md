@@ -1,0 +1,30 @@
+# Rot under the page cache
+
+**The scrub and `kestrel db verify` now compare the device with the page cache, and write anew from the cache what the device has lost.**
+Before, they read only the cache, and so called a rotten state sound until the next boot, unless it was larger than memory.
+
+**How it showed.** A tester of the operator's tools overwrote ten sectors under a mounted ext4, on `ae96608`. `db verify` said `sound`,
+`db snapshot` succeeded, and the scrub saw nothing in six laps. After a reboot about 1,270 of 30,000 accounts were gone. With the same sector
+rotten on two validators, the runbook allowed the third copy to be deleted, and 110 accounts were lost. The read that comes before a kept state is deleted is the same scrub.
+
+**The cause.** The checks used ordinary reads, and so themselves kept the good pages in the cache.
+
+**The fix.** After hashing a slice of cells, in runs or heaps, the store reads the same bytes directly from the device (`store/api/rescue.rs`).
+Segments of the log and the outlines of runs are compared too. No page is dropped. That would make votes wait for the disk, and a cached page
+may be the last good copy on any node.
+
+| What differs | What the node does |
+|---|---|
+| Cells | It warns, and merges their subtree from the cache into a new, synced run before the scrub goes on. It stays complete, and needs no peer |
+| Cells, and the new run cannot be written | The scrub fails and tries that slice again. The cache is left alone, and no kept state is deleted on the word of that read |
+| A segment or an outline | It writes the state anew at the usual pace, as for any damaged file |
+
+`db verify` and `db snapshot` save the cells in the same way, and fail. The archive, the handovers and the votes already dropped their pages before they were checked.
+
+**The cost.** A state that fits in memory is now read from the disk twice a day, and once for each check. A small one is read at about 64 KB a second.
+One segment or outline is read from the disk every 4 s, and a sync of the state waits for that. None of this was measured. No format changes.
+
+**The limits.** A reboot before the scrub has come by still turns the rot into damage that peers must repair. Nothing is compared outside Linux, or on a file system
+without direct reads. The trial of a rewind still reads through the cache.
+
+**The tests** are in `crates/store/tests/store/hidden_rot.rs`.
