@@ -63,6 +63,8 @@ fn hang_a_sync(shell: &mut Shell) -> (Running, [Running; 4]) {
     let follower = start_with(shell, include_str!("hung_sync.c"), &home(4), "");
     let validators = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
     shell.await_status(&home(4), |it| it["complete"] == true && it["height"].as_u64() > Some(3));
+    // The sync that hangs must be that of a new block, and not that of an old one.
+    shell.await_status(&home(4), |it| it["history_blocks_left"] == 0);
     shell.write("hang", "");
     eventually(|| shell.path("hung").exists());
     let height = || shell.get(4, "/v1/status").1["height"].as_u64().unwrap();
