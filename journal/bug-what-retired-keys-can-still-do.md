@@ -55,7 +55,7 @@ The tests are `a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_
 As an expected failure the first allowed 20 s. A busy machine must not fail CI, so that limit is in
 `timed_handovers_that_pass_through_a_made_up_set_are_given_up_within_20_seconds`.
 
-**The fix for a node that fetches no old blocks,** as with `history_blocks`, is in `chain/history/rival_lists.rs`. While the backfill is allowed, every node compares
+**The fix for a node that fetches no old blocks,** as with `history_blocks`, is in `chain/history/rival_lists.rs`. Every node, [complete or not](bug-forged-handovers-with-the-fill-off.md), compares
 its list with those of four peers, with pauses that grow to an hour. If one differs, keys have leaked. The node takes that list only if each handover
 in which it differs is a true block. It asks the validators which block they hold at that height, and believes f + 1. If too few say, it follows the
 hashes down from a block that its newest set has certified, and keeps none of the blocks. A true list is never replaced, since a list of true blocks is the same list.

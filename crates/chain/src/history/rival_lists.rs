@@ -40,7 +40,6 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     let (mut pause, mut descent) = (SEARCH_RETRY.start, None);
     loop {
         sleep(pause).await;
-        let _ = shared.may_backfill.subscribe().wait_for(|is_allowed| *is_allowed).await;
         let (lineage, mut peers) = (shared.lineage(), shared.peers());
         peers.retain(|info| info.connected);
         if peers.is_empty() || !lineage.reaches_genesis() || lineage.since(0).is_empty() {
@@ -107,7 +106,6 @@ async fn true_block(
     }
     let descent = descent.as_mut()?;
     while descent.height >= height {
-        shared.may_backfill.borrow().then_some(())?;
         for header in next_headers(shared, descent.height, descent.digest, height).await? {
             if shared.genesis.epochs().is_last(header.height) && !header.changes.is_empty() {
                 descent.handovers.insert(descent.height, descent.digest);

@@ -448,7 +448,7 @@ async fn started_beside_true_lists(
     (world, node, validators)
 }
 
-/// The same once the node has caught up, and may compare its list.
+/// The same once the node has caught up, and may fetch old blocks.
 async fn beside_true_lists(validators: usize, lost: Range<u64>) -> (World, Node, Vec<Node>) {
     let (world, node, validators) = started_beside_true_lists(validators, lost).await;
     node.reaches(world.height()).await;
@@ -479,6 +479,13 @@ async fn timed_a_node_that_keeps_no_old_blocks_gives_up_forged_handovers_within_
     node.chain.allow_backfill(true);
     let is_mended = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
     assert!(is_mended == Ok(true), "the forged handover is served as final");
+}
+
+/// Such a node, as one with the fill off, is never allowed to fetch old blocks.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_a_node_whose_state_is_never_complete() {
+    let (world, node, _validators) = started_beside_true_lists(1, 0..0).await;
+    assert!(gets_the_true_list(&node, &world).await, "the forged handover is served as final");
 }
 
 /// Blocks 11 to 13 are lost everywhere, so no hashes lead down to the first handover.
