@@ -16,10 +16,10 @@ const NOTED_SYNCS: &str = r#"
         return fclose(notes);
     }"#;
 
-/// What a follower has synced by the time that it gives its status.
-fn synced_by_follower(shell: &mut Shell) -> String {
+/// What a follower has synced with `call` by the time that it gives its status.
+fn synced_by_follower(shell: &mut Shell, call: &str) -> String {
     shell.write("synced", "");
-    let _follower = start_with(shell, NOTED_SYNCS, "net/node4", "");
+    let _follower = start_with(shell, &NOTED_SYNCS.replace("syncfs", call), "net/node4", "");
     shell.await_status("net/node4", |_| true);
     shell.read("synced")
 }
@@ -31,7 +31,7 @@ fn a_follower_syncs_the_state_that_it_finds() {
     let state = shell.path("net/node4/data/state");
     let _ = fs::remove_dir_all(&state);
     fs::rename(shell.path("net/node0/data/state"), state).unwrap();
-    assert!(synced_by_follower(&mut shell).ends_with("node4/data/state\n"));
+    assert!(synced_by_follower(&mut shell, "syncfs").ends_with("node4/data/state\n"));
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn a_blank_follower_syncs_only_a_checkpoint() {
     let mut shell = Shell::with_testnet("--followers 1");
     let data = shell.path("net/node4/data");
     let _ = fs::remove_dir_all(&data);
-    assert_eq!(synced_by_follower(&mut shell), "");
+    assert_eq!(synced_by_follower(&mut shell, "syncfs"), "");
 
     let _validators = [0, 1, 2].map(|at| shell.start_node(&format!("net/node{at}"), ""));
     shell.await_status("net/node0", |status| status["ready"] == true);
@@ -50,5 +50,13 @@ fn a_blank_follower_syncs_only_a_checkpoint() {
     let config = shell.read("net/node4/config.toml").replace("#checkpoint =", "checkpoint =");
     shell.write("net/node4/config.toml", config);
     fs::remove_dir_all(&data).unwrap();
-    assert!(synced_by_follower(&mut shell).ends_with("node4/checkpoint.json\n"));
+    assert!(synced_by_follower(&mut shell, "syncfs").ends_with("node4/checkpoint.json\n"));
+}
+
+#[test]
+fn a_blank_follower_syncs_the_names_of_the_folders_that_it_makes() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    let _ = fs::remove_dir_all(shell.path("net/node4/data"));
+    let synced = synced_by_follower(&mut shell, "fsync");
+    assert!(synced.contains("node4/data\n") && synced.contains("node4\n"), "{synced}");
 }
