@@ -1,7 +1,7 @@
 //! The consensus engine panics when its files fail it. That deserves a better end.
 //!
-//! On a full or failing disk the process exits with an error, as after any other write. On a damaged
-//! file it is replaced with one that sets those files aside. In neither case does the task that
+//! On a full or failing disk, or at the limit of open files, the process exits with an error. On a
+//! damaged file it is replaced with one that sets those files aside. In neither case does the task that
 //! panicked go on, so it signs nothing that it could not record.
 
 use std::{
@@ -14,6 +14,7 @@ use std::{
 };
 
 use kestrel_node::{Disk, home::Home};
+use rustix::io::Errno;
 
 /// Counts the new processes, so that a bad disk cannot make a loop.
 const RESTARTED: &str = "KESTREL_RESTARTED";
@@ -27,6 +28,9 @@ pub fn install_hook(home: &Home) {
         let why = panic.payload_as_str().unwrap_or_default();
         if let Err(full) = disk.check_room_after(why) {
             fail(full);
+        }
+        if [Errno::MFILE, Errno::NFILE].into_iter().any(|errno| names(why, errno)) {
+            fail(format!("no more files can be opened; raise the limit (LimitNOFILE): {why}"));
         }
         let disk_works = || kestrel_chain::durable::probe(&consensus).is_ok();
         let found = kestrel_consensus::find_damage(panic, &consensus, disk_works);
@@ -45,6 +49,12 @@ pub fn install_hook(home: &Home) {
             let _ = Command::new(program).args(arguments).env(RESTARTED, restarts).exec();
         }
     }));
+}
+
+/// A panic keeps the system's error only as text, in one of two forms.
+fn names(message: &str, errno: Errno) -> bool {
+    let error = io::Error::from(errno);
+    message.contains(&error.to_string()) || message.contains(&format!("{error:?}"))
 }
 
 fn fail(error: impl Display) -> ! {

@@ -11,6 +11,31 @@ use crate::{
 const LIMIT_FILES: &str = "#include <sys/resource.h>
 __attribute__((constructor)) static void limit(void) { setrlimit(RLIMIT_NOFILE, &(struct rlimit){512, 512}); }";
 
+/// The engine's runtime finds no file left, as on a follower that is at its limit when it joins the set.
+const NO_FILE_FOR_CONSENSUS: &str = r#"
+    #include <errno.h>
+    #include <string.h>
+    #include <sys/prctl.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int epoll_create1(int flags) {
+        char thread[16] = {0};
+        prctl(PR_GET_NAME, thread);
+        if (strcmp(thread, "consensus")) return syscall(SYS_epoll_create1, flags);
+        errno = EMFILE;
+        return -1;
+    }"#;
+
+#[test]
+fn a_node_with_no_file_left_for_consensus_says_so_and_does_not_panic() {
+    let mut shell = Shell::with_testnet("");
+    let node = start_with(&mut shell, NO_FILE_FOR_CONSENSUS, "net/node0", "");
+    assert_eq!(node.wait().code(), Some(1));
+    let log = shell.read("net/node0.log");
+    assert!(!log.contains("panicked"), "{log}");
+    assert!(log.lines().last().unwrap().contains("raise the limit"), "{log}");
+}
+
 #[test]
 fn idle_connections_to_every_port_do_not_end_a_validator() {
     let own = getrlimit(Resource::Nofile);
