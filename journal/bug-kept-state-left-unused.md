@@ -58,7 +58,8 @@ rewind doubles. But from the third on, a rewind [deletes a kept state](bug-rewou
 **The fix.** The node takes such a hole in parts, and notes the hash of each. Only if those combine to the hole's hash does it store them. Each part is then a hole of its own, which a further round fills.
 
 A sender pays a fee for each account that it makes, if the genesis sets one. So the ranges note which accounts of their holes are new, and tell each other in a second round. And a
-pass that cannot follow all accounts follows those that its senders have paid, and reads the blocks twice if it must.
+pass that cannot follow all accounts follows those that its senders have paid, and reads the blocks twice if it must. At first it gave up a sender whose
+payees did not fit either, which was [a new bug](bug-too-many-payees.md).
 
 **The cost.** An attempt opens each range with a hole up to four times, and each part reads the blocks up to twice in each round. The notes take up to about 100 MB.
 This has run only in tests, with the limit of memory scaled down.

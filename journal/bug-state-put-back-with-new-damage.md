@@ -140,7 +140,8 @@ about 30 s. One of those runs had not yet said `complete` after 80 s, and we hav
 
 ## What remains
 
-That tester found two more cases on `5a405c8`, and the developer of the fixes listed five. Those [are fixed since](bug-kept-state-left-unused.md). A hole that has
+That tester found two more cases on `5a405c8`, and the developer of the fixes listed five. Those [are fixed since](bug-kept-state-left-unused.md), and so is
+[a bug that came with those fixes](bug-too-many-payees.md). A hole that has
 changed is still not filled in the following cases.
 
 - The blocks since the state was kept are gone. The hole's hash then says nothing of any one account, and no code can tell those that have changed from the others.
@@ -148,14 +149,15 @@ changed is still not filled in the following cases.
 - The kept state had jumped twice, so that its stale accounts have two ages, and the hole has over 1,024 accounts. We tried one age for all of them, which filled 5 of 16 such
   holes. We then had the node work out the kept state's own holes first, which filled all. But that keeps its results in memory, so it runs only if the whole kept state fits in a
   quarter of the spare memory. The expected failure is `a_large_kept_state_that_had_jumped_twice_gives_large_holes`.
-- The kept state had jumped from a height above the head, so that its stale accounts are newer than the head too. The search for their age goes only downwards from the head.
-  It filled 95% of a state with small holes, which were those whose stale accounts had not changed. Working out the kept state's own holes fills the rest, within the same limit of
-  memory. The expected failure is `a_large_kept_state_that_had_jumped_from_above_the_head_gives_its_stale_accounts`.
+- The kept state had jumped from a height above the head, so that its stale accounts are newer than the head too, and it has no anchor that [tells their age](bug-too-many-payees.md#a-jump-from-above-the-head).
+  The search for that age goes only downwards from the head, and so fills only the holes whose stale accounts have not changed. Working out the kept state's own holes fills the rest, within the same limit of
+  memory. The expected failure is `a_large_kept_state_that_had_jumped_from_above_the_head_needs_no_anchor`.
 - The kept state's log has lost changes to rot. Working out its own holes fills them, within that limit of memory too. Without it 99.2% of a state came back. The expected failure is
   `a_large_kept_state_whose_log_has_lost_changes_gives_its_accounts`. Within the limit, the node can fail [as it can for its own holes](bug-missed-changes.md#what-remains).
 - The kept state has lost its head, and a hole of over 1,024 accounts covers runs that were merged at different heights. We tried one age for all of them, which fills the holes within one run.
   The name of a run gives its frame in the log, but not its height. The expected failure is `a_kept_state_that_has_lost_all_of_its_log_gives_large_holes`.
-- The genesis sets a fee for accounts, and one sender of the hole has paid more different accounts than a pass can follow, which is 800,000 with 1.6 GB to spare. Halving
-  the hole, which is the fix for many changes, ends at that sender. The expected failure is `a_hole_is_filled_although_the_payees_of_one_sender_do_not_fit_in_memory`.
+- The genesis sets a fee for accounts, the kept state is opened in ranges, and the blocks have made more accounts in the holes than the ranges can tell each other of. That is 4 million with 1.6 GB
+  to spare, and 80,000 with 32 MB. It matters only if the payer and the new account lie in one hole, or in holes that wait for each other. The expected failure is
+  `a_hole_over_several_ranges_is_filled_however_many_accounts_it_has_made`.
 
 With under 32 MB beside `memory_mb`, a kept state that does not fit gives nothing, and the node says so. The default settings always leave over half of the machine's memory.

@@ -94,13 +94,24 @@ async fn borrow<F: Future<Output = Option<Vec<Transfer>>>>(
     let entries = MEND_ENTRIES.min((config.page_cache_bytes / 4 / BYTES_A_MEND_ENTRY) as usize);
     let path = kept.to_owned();
     let (anchor, bytes) = blocking(move || (anchor_of(&path), bytes_in(&path))).await;
-    let source = |kept, range| Source { kept, range, fees, entries, ages, anchor };
+    let source =
+        |kept, range| Source { kept, range, fees, entries, ages, anchor, is_anchor_undone: false };
     let from_disk = |range| {
         let (store, path) = (store.clone(), kept.to_owned());
         let opened = blocking(move || open(&store, &path, config, range));
         async move { Ok(opened.await?.map(|kept| source(kept, range))) }
     };
     let (mut pieces, has_stale_left) = in_rounds(store, depth, from_disk, &block, job).await?;
+
+    // The search for the age of stale accounts goes only downwards from the head.
+    if has_stale_left && anchor > store.head().map(|head| head.height()) {
+        let undone = |source| Source { ages: 0, is_anchor_undone: true, ..source };
+        let open = |range| {
+            let opened = from_disk(range);
+            async move { Ok(opened.await?.map(undone)) }
+        };
+        pieces += in_rounds(store, depth, open, &block, job).await?.0;
+    }
 
     // What is worked out in a view stays in memory, and a merge may copy all of the rest there.
     if !store.is_complete() && bytes? <= config.page_cache_bytes / 4 {
@@ -139,8 +150,8 @@ where
     F: Future<Output = Option<Vec<Transfer>>>,
 {
     let (mut pieces, mut notes) = (0, Notes::default());
-    for round in 0..BORROW_ROUNDS {
-        let mut next = Some(Position::ROOT);
+    for _ in 0..BORROW_ROUNDS {
+        let (mut next, known) = (Some(Position::ROOT), notes.new_accounts());
         while let Some(range) = next.map(|it| Position::of(&it.first_key(), depth)) {
             next = range.next();
             let Some(source) = open(range).await? else { continue };
@@ -155,8 +166,8 @@ where
         let joined;
         (joined, notes) = blocking(move || notes.join(&shared).map(|it| (it, notes))).await?;
         pieces += joined;
-        // Only now does each range know the new accounts of the others.
-        let knows_more = round == 0 && depth > 0 && notes.new_accounts() > 0;
+        // Only now does each range know the new accounts of the others. That can show who has made them to be new too.
+        let knows_more = depth > 0 && notes.new_accounts() > known;
         if joined == 0 && !knows_more {
             break;
         }

@@ -122,19 +122,23 @@ struct Chain {
 
 impl Chain {
     fn new() -> Self {
-        Self::paying(|number| number * 7919 % (ACCOUNTS / 2 * 3))
+        Self::of(SENDERS, |number| number * 7919 % (ACCOUNTS / 2 * 3))
     }
 
-    /// The same with this `payee` for the payment of each number.
-    fn paying(payee: impl Fn(usize) -> usize) -> Self {
-        let block = |nonce: usize| {
-            let pay = |from: usize| {
-                let to = address(payee(SENDERS * nonce + from));
-                account_key(from).transfer(&ChainId([0; 32]), to, 5, nonce as u64)
+    /// The same with so many `senders`, who take turns, and this `payee` for the payment of each number.
+    fn of(senders: usize, payee: impl Fn(usize) -> usize) -> Self {
+        let block = |block: usize| {
+            let pay = |number: usize| {
+                let (to, nonce) = (address(payee(number)), (number / senders) as u64);
+                account_key(number % senders).transfer(&ChainId([0; 32]), to, 5, nonce)
             };
-            Vec::from_iter((0..SENDERS).map(pay))
+            Vec::from_iter((SENDERS * block..SENDERS * (block + 1)).map(pay))
         };
-        let (kept, blocks) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..40).map(block)));
+        Self::with((0..40).map(block).collect())
+    }
+
+    fn with(blocks: Vec<Vec<Transfer>>) -> Self {
+        let kept = tempfile::tempdir().unwrap();
         let value = Account { balance: 1_000_000, nonce: 0 }.to_value();
         let mut leaves =
             Vec::from_iter((0..ACCOUNTS).map(|it| Leaf { key: address(it).key(), value }));

@@ -153,11 +153,34 @@ impl Effects {
         self.all.entry(key).and_modify(|effect| effect.paid_first = None);
     }
 
+    /// How many accounts this one seems to have made.
+    pub fn made(&self, key: &Key) -> u64 {
+        self.all.get(key).map_or(0, |effect| effect.made)
+    }
+
+    /// This account has made so many `more` among payees that are not followed.
+    pub fn add_made(&mut self, key: Key, more: i64) {
+        self.all.entry(key).and_modify(|it| it.made = it.made.saturating_add_signed(more));
+    }
+
     /// Gives one account the effect that it has in the `other`.
     pub fn copy(&mut self, key: &Key, other: &Self) {
         if let Some(&Effect { gain, sent, nonce, made, .. }) = other.all.get(key) {
             let own = self.all.entry(*key).or_default();
             *own = Effect { gain, sent, nonce, made, is_undone: false, ..*own };
+        }
+    }
+
+    /// The accounts in this sorted list have had none of the transfers so far, and have paid for no new account.
+    pub fn leave_out(&mut self, keys: &[Key]) {
+        let is_listed = |key: &Key| keys.binary_search(key).is_ok();
+        for (key, effect) in &mut self.all {
+            if is_listed(key) {
+                (effect.gain, effect.sent, effect.made) = (0, 0, 0);
+            }
+            if effect.paid_first.is_some_and(|(payer, _)| is_listed(&payer)) {
+                (effect.paid_first, effect.is_counted) = (None, false);
+            }
         }
     }
 

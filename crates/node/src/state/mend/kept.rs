@@ -6,8 +6,9 @@
 //!
 //! A hole that is larger than the open range, or whose changes do not fit in memory, is taken in *parts*. Each part
 //! gives a hash for every age. Only if those of one age combine to the hole's hash are they stored, which makes
-//! each part a hole of its own.
+//! each part a hole of its own. If it is the payees of its senders that do not fit, they are [`count`]ed a range at a time.
 
+mod count;
 mod pass;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -39,6 +40,8 @@ pub struct Source {
     /// For the accounts below the kept state's holes, it tries so many ages, and all down to that of its `anchor`.
     pub ages: u64,
     pub anchor: Option<u64>,
+    /// It takes those accounts for as old as the anchor instead, which is newer than the head.
+    pub is_anchor_undone: bool,
 }
 
 impl Source {

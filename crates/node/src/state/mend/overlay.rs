@@ -11,6 +11,12 @@ use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, NodeId, Position};
 /// So many cells are stored at a time.
 const CELLS_AN_IMPORT: usize = 1024;
 
+/// The hash of a cell that its changes do not fit. No subtree has it, so the try fails. The empty hash would not do,
+/// since the branches above would pass for shrunk, up to one that is too large to be read as a cell.
+fn unfit() -> Hash {
+    Hash::of_branch(&Hash::EMPTY, &Hash::EMPTY)
+}
+
 /// How a subtree is put together.
 enum Part {
     /// The store has all of it, and no block changed it.
@@ -47,7 +53,7 @@ pub struct Overlay<C> {
     most_hashes: usize,
     /// Hashes below this depth did not fit in memory, and are computed again whenever they are needed.
     floor: usize,
-    /// Branches of which one side has lost all its accounts. Each is taken as one cell.
+    /// Branches of which one side has lost all its accounts. Each is taken as one cell, which is right at any age.
     shrunk: HashSet<Position>,
 }
 
@@ -78,6 +84,7 @@ impl<C: Changes> Overlay<C> {
     /// Forgets the hashes of subtrees whose keys are not kept.
     pub fn retain_hashes(&mut self, is_kept: impl Fn(&Key) -> bool) {
         self.hashes.retain(|position, _| is_kept(&position.first_key()));
+        self.shrunk.retain(|position| is_kept(&position.first_key()));
     }
 
     /// The accounts that are stored at `position`. `None` if there are more than `most`.
@@ -98,8 +105,7 @@ impl<C: Changes> Overlay<C> {
                 }
                 [left, right] => Hash::of_branch(&left, &right),
             },
-            // No hole is empty, so this makes a try fail.
-            Part::Cell => self.cell(position)?.map_or(Hash::EMPTY, |cell| cell.hash()),
+            Part::Cell => self.cell(position)?.map_or_else(unfit, |cell| cell.hash()),
         };
         if position.depth() <= self.floor {
             self.deepest = self.deepest.max(position.depth());

@@ -9,14 +9,16 @@ const LITTLE_MEMORY: Config =
 /// Room for all changed accounts, but not for a copy of the kept state.
 const LARGE_STATE: Config = Config { page_cache_bytes: 4 << 20, ..SMALL_FILES };
 
+/// Half of these payments go to 300 accounts again and again, of which half are new.
+fn mixed(number: usize) -> usize {
+    let random = Key::of(&number.to_be_bytes()).0;
+    let random = usize::from(u16::from_le_bytes([random[0], random[1]]));
+    if number.is_multiple_of(2) { ACCOUNTS - 150 + random % 300 } else { random }
+}
+
 impl Chain {
-    /// Half of its payments go to 300 accounts again and again, of which half are new.
     fn busy() -> Self {
-        Self::paying(|number| {
-            let random = Key::of(&number.to_be_bytes()).0;
-            let random = usize::from(u16::from_le_bytes([random[0], random[1]]));
-            if number % 2 == 0 { ACCOUNTS - 150 + random % 300 } else { random }
-        })
+        Self::of(SENDERS, mixed)
     }
 
     fn at(&self, height: u64) -> Version {
@@ -29,6 +31,29 @@ impl Chain {
         let top = self.at(height).subtree(Position::ROOT, Limit::Levels(levels)).unwrap();
         store.import(top.filter(|_| levels > 0).as_slice()).unwrap();
         store
+    }
+
+    /// A store that lacks only the subtree of the first sender at this `depth`.
+    fn without_the_sender(&self, height: u64, depth: usize) -> Store {
+        let (store, sender) = (self.top_at(height, depth), address(0).key());
+        for depth in 1..=depth {
+            let (left, right) = Position::of(&sender, depth - 1).children();
+            let other = if left.covers(&sender) { right } else { left };
+            let piece = self.at(height).subtree(other, Limit::Leaves(usize::MAX)).unwrap();
+            store.import(piece.as_slice()).unwrap();
+        }
+        store
+    }
+
+    /// For a head at each height, with ranges of that depth.
+    fn assert_sender_filled(&self, cases: &[(u64, usize)]) {
+        for &(height, depth) in cases {
+            let store = self.without_the_sender(height, 4);
+            let block = |at: u64| std::future::ready(self.blocks.get(at as usize - 1).cloned());
+            borrow_by(&store, (self.kept.path(), FEW_PAYEES, depth), block);
+            assert!(store.is_complete(), "its accounts stay unavailable: {height} {depth}");
+            assert!(store.check().unwrap().is_sound());
+        }
     }
 
     /// The kept state jumps to the first of these `heights`, and executes the other blocks from their witnesses.
@@ -116,8 +141,19 @@ fn so_does_one_that_had_jumped_over_the_head() {
     chain.assert_filled(33, LARGE_STATE, &ALL_SIZES);
 }
 
+/// An account is made in block 31 and pays in block 33. So it is overdrawn at age 32, which is tried before the true one.
 #[test]
-fn so_does_one_that_had_jumped_from_above_the_head() {
+fn a_wrong_age_at_which_an_account_is_overdrawn_does_not_spoil_the_right_one() {
+    let (mut blocks, id, poor) = (Chain::busy().blocks, ChainId([0; 32]), account_key(SENDERS));
+    blocks[30][0] = account_key(0).transfer(&id, poor.address(), 100, 30);
+    blocks[32].push(poor.transfer(&id, address(1), 5, 0));
+    let chain = Chain::with(blocks);
+    chain.jump_kept(36..=38);
+    chain.assert_filled(33, LARGE_STATE, &[(0, 0)]);
+}
+
+#[test]
+fn a_kept_state_that_had_jumped_from_above_the_head_gives_its_accounts() {
     let chain = Chain::busy();
     chain.jump_kept(36..=38);
     chain.assert_filled(25, SMALL_FILES, &[(0, 0), (11, 0)]);
@@ -148,12 +184,21 @@ fn a_large_kept_state_that_had_jumped_twice_gives_large_holes() {
     chain.assert_filled(40, LARGE_STATE, &[(4, 0)]);
 }
 
-/// A known issue, in the same entry.
 #[test]
-#[should_panic(expected = "its accounts stay unavailable")]
 fn a_large_kept_state_that_had_jumped_from_above_the_head_gives_its_stale_accounts() {
     let chain = Chain::busy();
     chain.jump_kept(36..=38);
+    chain.assert_filled(25, LARGE_STATE, &ALL_SIZES);
+    chain.assert_filled(25, LITTLE_MEMORY, &[(0, 0), (0, 2)]);
+}
+
+/// A known issue, in the same entry.
+#[test]
+#[should_panic(expected = "its accounts stay unavailable")]
+fn a_large_kept_state_that_had_jumped_from_above_the_head_needs_no_anchor() {
+    let chain = Chain::busy();
+    chain.jump_kept(36..=38);
+    Store::open(chain.kept.path(), SMALL_FILES).unwrap().drop_anchor().unwrap();
     chain.assert_filled(25, LARGE_STATE, &[(11, 0)]);
 }
 
@@ -175,12 +220,83 @@ fn a_kept_state_that_has_lost_all_of_its_log_gives_large_holes() {
     chain.assert_filled(40, SMALL_FILES, &[(0, 0)]);
 }
 
-/// A known issue, in the same entry. Each sender pays ten accounts, and there is room for eight.
+/// A known issue, in the same entry. The blocks make 400 accounts, and the ranges can tell each other of 160.
 #[test]
 #[should_panic(expected = "its accounts stay unavailable")]
+fn a_hole_over_several_ranges_is_filled_however_many_accounts_it_has_made() {
+    Chain::of(1, |number| ACCOUNTS + number).assert_filled(40, FEW_PAYEES, &[(0, 2)]);
+}
+
+/// Block 21 makes an account that makes others in block 22. It shows as new only once the ranges know that those are.
+#[test]
+fn ranges_tell_each_other_of_new_accounts_that_have_made_new_accounts() {
+    let (mut blocks, id) = (Chain::busy().blocks, ChainId([0; 32]));
+    for from in 0..SENDERS {
+        let new = account_key(SENDERS + from);
+        blocks[20][from] = account_key(from).transfer(&id, new.address(), 100, 20);
+        blocks[21].push(new.transfer(&id, address(2 * ACCOUNTS + from), 5, 0));
+    }
+    Chain::with(blocks).assert_filled(20, LARGE_STATE, &[(0, 2)]);
+}
+
+/// Each sender pays ten accounts, and there is room for eight.
+#[test]
 fn a_hole_is_filled_although_the_payees_of_one_sender_do_not_fit_in_memory() {
     let config = Config { page_cache_bytes: 4 * 10 * BYTES_A_MEND_ENTRY, ..SMALL_FILES };
     Chain::new().assert_filled(40, config, &[(11, 0)]);
+}
+
+/// Each of the last ten blocks has 40 payees of one sender, and there is room for 30.
+const FEW_PAYEES: Config = Config { page_cache_bytes: 4 * 40 * BYTES_A_MEND_ENTRY, ..SMALL_FILES };
+
+#[test]
+fn a_sender_whose_payees_are_all_old_takes_no_pass_to_count_them() {
+    let chain = Chain::of(1, |number| 100 + number);
+    let (store, reads) = (chain.without_the_sender(40, 4), std::cell::Cell::new(0));
+    borrow_by(&store, (chain.kept.path(), FEW_PAYEES, 0), |at| {
+        reads.set(reads.get() + usize::from(at == 40));
+        std::future::ready(chain.blocks.get(at as usize - 1).cloned())
+    });
+    chain.assert_whole(&store);
+    assert_eq!(reads.get(), 2);
+}
+
+/// The hole is too large for its fees to be guessed. In ranges it is also taken in parts.
+#[test]
+fn the_accounts_that_one_sender_has_made_are_counted_a_range_at_a_time() {
+    let chain = Chain::of(1, mixed);
+    chain.assert_sender_filled(&[(40, 0), (40, 2), (40, 6), (20, 0), (20, 2)]);
+}
+
+/// Its count differs from age to age. Some senders are stale, and others are not.
+#[test]
+fn so_they_are_if_the_kept_state_had_jumped() {
+    for heights in [33..=33, 33..=36] {
+        let chain = Chain::of(1, mixed);
+        chain.jump_kept(heights);
+        chain.assert_sender_filled(&[(40, 0), (40, 2), (33, 0), (32, 0)]);
+    }
+}
+
+/// A range of the kept state takes the accounts of that run for absent, but the head has them.
+#[test]
+fn payees_in_a_run_that_the_kept_state_has_lost_do_not_pass_for_new() {
+    let (chain, sender) = (Chain::of(1, mixed), address(0).key());
+    let (range, hole) = (Position::of(&sender, 1), Position::of(&sender, 4));
+    let is_beside_the_hole = |run: &PathBuf| {
+        let bytes = fs::read(run).unwrap();
+        fs::remove_file(run).unwrap();
+        let kept = Store::view_of(chain.kept.path(), SMALL_FILES).unwrap().head().unwrap();
+        let holes = kept.holes(&keys(&chain.blocks[30..].concat())).unwrap();
+        let lost = Vec::from_iter(holes.into_iter().flat_map(|it| it.keys));
+        fs::write(run, bytes).unwrap();
+        !lost.is_empty() && lost.iter().all(|key| range.covers(key) && !hole.covers(key))
+    };
+    fs::remove_file(chain.files("run").into_iter().find(is_beside_the_hole).unwrap()).unwrap();
+    let store = chain.without_the_sender(40, 4);
+    let block = |at: u64| std::future::ready(chain.blocks.get(at as usize - 1).cloned());
+    borrow_by(&store, (chain.kept.path(), FEW_PAYEES, 1), block);
+    chain.assert_whole(&store);
 }
 
 /// The blocks make nearly all accounts, so that most branches were not there before them.

@@ -9,6 +9,7 @@ use kestrel_ledger::{Account, Transfer};
 use kestrel_store::{Error, Store, Version};
 use kestrel_trie::{Fragment, Key, Lookup, Position};
 
+use super::count::{Count, TURN};
 use super::{Hashes, Notes, Part, Source, short};
 use crate::state::mend::ages::Ages;
 use crate::state::mend::attempt::guess;
@@ -19,8 +20,12 @@ use crate::state::params::{MEND_HASHED_LEAVES, MEND_LEAVES};
 /// Whom the senders of the targets have paid, each with the first of those senders by key.
 type Payees = BTreeMap<Key, Key>;
 
-/// How many of the first parts a pass is to try again, and their payees.
-pub type Repeat = (usize, Payees);
+/// What a pass takes over from the one before, if it is to try the first parts again.
+pub struct Repeat {
+    parts: usize,
+    payees: Option<Payees>,
+    count: Option<Count>,
+}
 
 struct Target {
     part: Part,
@@ -52,6 +57,10 @@ pub struct Pass {
     is_repeated: bool,
     /// It has judged a payee whose later transfers it may have missed.
     has_doubts: bool,
+    /// Only if it has a single part, whose payees do not fit in memory.
+    count: Option<Count>,
+    /// It has run out of memory, and the first part that is left is to be tried with this.
+    retry: Option<Count>,
     /// In order, and so are the parts that are left for another pass.
     targets: Vec<Target>,
     left: Vec<Part>,
@@ -72,8 +81,10 @@ impl Pass {
     ) -> Result<Self, Error> {
         let (kept, head, has_fees) = (&source.kept, store.head(), source.fees.account > 0);
         let overlay = Overlay::new(kept.clone(), Effects::new(source.fees), source.entries);
-        let (count, payees) = repeat.unzip();
-        let left = parts.split_off(count.unwrap_or(parts.len()));
+        let follows_all = has_fees && repeat.is_none();
+        let Repeat { parts: taken, payees, count } =
+            repeat.unwrap_or(Repeat { parts: parts.len(), payees: None, count: None });
+        let left = parts.split_off(taken);
         let (share, mut targets) = (MEND_HASHED_LEAVES / parts.len().max(1), Vec::new());
         for part in parts {
             // A small hole may have only new accounts, so the rest of its cell counts too.
@@ -96,10 +107,12 @@ impl Pass {
             head: head.filter(|_| has_fees),
             overlay,
             older: None,
-            follows_all: has_fees && payees.is_none(),
+            follows_all,
             is_repeated: payees.is_some(),
             payees: payees.unwrap_or_default(),
             has_doubts: false,
+            count: count.filter(|_| !targets.is_empty()),
+            retry: None,
             targets,
             left,
             height: heights.0.max(heights.1),
@@ -129,9 +142,13 @@ impl Pass {
     /// Returns the parts for the next pass, which may have to repeat this one.
     pub fn finish(mut self) -> (Vec<Part>, Option<Repeat>, Notes) {
         self.notes.has_stale_left |= self.targets.iter().any(|it| it.is_stale);
-        if self.has_doubts && !self.is_repeated && !self.targets.is_empty() {
+        let (payees, count) = match self.has_doubts && !self.is_repeated {
+            true => (Some(self.payees), self.count.map(Count::again)),
+            false => (None, self.count.and_then(Count::next)),
+        };
+        if !self.targets.is_empty() && (payees.is_some() || count.is_some()) {
             let parts = self.targets.iter().map(|it| it.part).chain(self.left).collect();
-            return (parts, Some((self.targets.len(), self.payees)), self.notes);
+            return (parts, Some(Repeat { parts: self.targets.len(), payees, count }), self.notes);
         }
         for Target { part: Part { position, hole }, hashes, .. } in self.targets {
             if !hashes.is_empty() {
@@ -140,11 +157,18 @@ impl Pass {
                 parts.1.insert(position, hashes);
             }
         }
-        (self.left, None, self.notes)
+        let repeat = self.retry.map(|count| Repeat { parts: 1, payees: None, count: Some(count) });
+        (self.left, repeat, self.notes)
     }
 
     /// Takes in the block that is wanted, and stores the holes that then have their hashes.
     pub fn step(&mut self, transfers: &[Transfer]) -> Result<(), Error> {
+        if self.source.is_anchor_undone && self.source.anchor == Some(self.height) {
+            let changed = self.overlay.effects.below(Position::ROOT).map(|(key, _)| *key);
+            let mut stale = self.source.stale_keys(changed.collect())?;
+            stale.sort_unstable();
+            self.overlay.effects.leave_out(&stale);
+        }
         self.prepend(transfers)?;
         self.height -= 1;
         while self.entries() > self.source.entries && !self.targets.is_empty() {
@@ -156,14 +180,21 @@ impl Pass {
     fn entries(&self) -> usize {
         // A payee takes about a quarter of the room of an effect.
         let older = self.older.as_ref().map_or(0, Effects::len);
-        self.overlay.effects.len().max(older) + self.payees.len() / 4
+        let count = self.count.as_ref().map_or(0, Count::entries);
+        self.overlay.effects.len().max(older) + self.payees.len() / 4 + count
+    }
+
+    /// Whether this pass finds out who has made that account.
+    fn counts(&self, payee: &Key) -> bool {
+        let is_in_range = |count: &Count| count.range().is_some_and(|it| it.covers(payee));
+        self.source.fees.account > 0 && self.count.as_ref().is_none_or(is_in_range)
     }
 
     fn prepend(&mut self, transfers: &[Transfer]) -> Result<(), Error> {
         for transfer in transfers.iter().filter(|_| self.source.fees.account > 0) {
-            let from = transfer.from.key();
-            if target_of(&self.targets, &from).is_some() {
-                let payer = self.payees.entry(transfer.to.key()).or_insert(from);
+            let (from, to) = (transfer.from.key(), transfer.to.key());
+            if target_of(&self.targets, &from).is_some() && self.counts(&to) {
+                let payer = self.payees.entry(to).or_insert(from);
                 *payer = from.min(*payer);
             }
         }
@@ -189,6 +220,7 @@ impl Pass {
             changed = self.source.stale_keys(changed)?;
             changed.iter().for_each(|key| self.overlay.effects.copy(key, older));
             changed.extend(refunded);
+            self.settle_count(self.height - 1, &mut changed);
         }
         for key in changed {
             if let Some(at) = target_of(&self.targets, &key) {
@@ -199,11 +231,30 @@ impl Pass {
         Ok(())
     }
 
+    /// Notes how many accounts the `changed` ones have made at this `height`, or else charges the senders for
+    /// those that the passes before have noted, and adds them to the list.
+    fn settle_count(&mut self, height: u64, changed: &mut Vec<Key>) {
+        let Some(count) = &mut self.count else { return };
+        if count.range().is_some() {
+            for key in changed.iter().filter(|key| target_of(&self.targets, key).is_some()) {
+                count.note(height, *key, self.overlay.effects.made(key));
+            }
+            return;
+        }
+        for (sender, more) in count.steps_at(height) {
+            for effects in self.older.iter_mut().chain([&mut self.overlay.effects]) {
+                effects.add_made(sender, more);
+            }
+            changed.push(sender);
+        }
+    }
+
     /// What tells of each recipient whether it is new, unless that is of no use.
     fn recipients(&mut self, transfers: &[Transfer]) -> Result<BTreeMap<Key, Stored>, Error> {
         let transfers = transfers.iter().filter(|_| self.source.fees.account > 0);
         let mut keys = Vec::from_iter(transfers.map(|transfer| transfer.to.key()));
         keys.retain(|key| self.follows_all || follows(&self.targets, &self.payees, key));
+        keys.retain(|key| self.counts(key));
         let head = self.head.clone().or_else(|| self.store.head());
         let Some(head) = head.filter(|_| !keys.is_empty()) else { return Ok(BTreeMap::new()) };
         let in_range =
@@ -243,6 +294,10 @@ impl Pass {
                 (Lookup::Present(_), _) if self.head.is_some() => Stored::Stale,
                 (_, Lookup::Present(value)) => held(account(value)),
                 (Lookup::Missing, _) if is_in_range && has_no_leaf()? => Stored::Nothing,
+                _ if is_in_range && self.has_reached_anchor() => {
+                    let leaf = self.overlay.stale(deepest, 1)?.and_then(|mut it| it.pop());
+                    held(leaf.and_then(|leaf| account(leaf.value)))
+                }
                 _ => noted(),
             });
         }
@@ -251,6 +306,7 @@ impl Pass {
             (Lookup::Present(now), _) if self.follows_all && self.head.is_some() => {
                 held(account(now))
             }
+            (Lookup::Present(now), Lookup::Absent) if self.head.is_some() => held(account(now)),
             (_, Lookup::Absent) => Stored::Nothing,
             (_, Lookup::Present(old)) if is_below => {
                 held(account(old).and_then(|old| self.overlay.effects.on(key, old)))
@@ -263,6 +319,11 @@ impl Pass {
         })
     }
 
+    /// Whether the stale accounts have had the block that is wanted, so that it is to be taken back from them too.
+    fn has_reached_anchor(&self) -> bool {
+        self.source.is_anchor_undone && self.source.anchor >= Some(self.height)
+    }
+
     fn try_due(&mut self) -> Result<(), Error> {
         if self.height > self.turn {
             return Ok(());
@@ -271,9 +332,10 @@ impl Pass {
             self.take_turn()?;
         }
         let (mut found, mut unfilled) = (Vec::new(), Vec::new());
+        let only_counts = self.count.as_ref().and_then(Count::range).is_some();
         for mut target in std::mem::take(&mut self.targets) {
             let Target { part: Part { position, hole }, allowance, ages, is_due, .. } = &mut target;
-            if !std::mem::take(is_due) {
+            if !std::mem::take(is_due) || only_counts {
                 unfilled.push(target);
                 continue;
             }
@@ -310,24 +372,28 @@ impl Pass {
         if is_newer {
             let changed = self.targets.iter().flat_map(|it| effects.below(it.part.position));
             let keys = Vec::from_iter(changed.map(|(key, _)| *key));
-            effects.undo(&self.source.stale_keys(keys)?);
+            let is_undone = self.source.is_anchor_undone && self.source.anchor > Some(self.turn);
+            effects.undo(&if is_undone { Vec::new() } else { self.source.stale_keys(keys)? });
         }
         if self.targets.iter().any(|it| it.is_stale) {
             self.older = Some(if is_newer { Effects::new(effects.fees) } else { effects.clone() });
         }
+        if self.count.is_some() {
+            let own =
+                self.targets.iter().flat_map(|it| self.overlay.effects.below(it.part.position));
+            let mut keys = Vec::from_iter(own.map(|(key, _)| *key));
+            self.settle_count(TURN, &mut keys);
+        }
         Ok(())
     }
 
-    /// Leaves the later targets to another pass. A single one is halved, or given up if it has a single account.
+    /// Leaves the later targets to another pass. A single one is divided.
     fn make_room(&mut self) {
         if !std::mem::take(&mut self.follows_all) {
             let later = self.targets.split_off(self.targets.len() / 2);
             let mut left = Vec::from_iter(later.into_iter().map(|it| it.part));
-            if let ([], &[Part { position, hole }]) = (&self.targets[..], &left[..]) {
-                let effects = self.older.as_ref().unwrap_or(&self.overlay.effects);
-                let halves = effects.below(position).nth(1).map(|_| position.children());
-                let halves = halves.into_iter().flat_map(<[_; 2]>::from);
-                left = halves.map(|position| Part { position, hole }).collect();
+            if let ([], &[part]) = (&self.targets[..], &left[..]) {
+                left = self.divide(part);
             }
             self.left.splice(0..0, left);
         }
@@ -336,6 +402,21 @@ impl Pass {
         for effects in self.older.iter_mut().chain([&mut self.overlay.effects]) {
             effects.retain(|key| follows(&self.targets, &self.payees, key));
         }
+    }
+
+    /// What is to be tried for a `part` that does not fit even alone: the same with fewer payees at a time, or its
+    /// halves if its own accounts take most of the room. It is given up only if there is no room for two accounts.
+    fn divide(&mut self, part @ Part { position, hole }: Part) -> Vec<Part> {
+        let count = self.count.take();
+        let effects = self.older.iter().chain([&self.overlay.effects]);
+        let own = effects.map(|it| it.below(position).count()).max().unwrap_or(0);
+        let room = own + count.as_ref().map_or(0, Count::entries);
+        if self.payees.len() > 1 && (own <= 1 || 2 * room <= self.source.entries) {
+            self.retry = Some(count.map_or_else(|| Count::new(part.is_whole()), Count::narrower));
+            return vec![part];
+        }
+        let halves = (own > 1).then(|| position.children()).into_iter().flat_map(<[_; 2]>::from);
+        halves.map(|position| Part { position, hole }).collect()
     }
 }
 
