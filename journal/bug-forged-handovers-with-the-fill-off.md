@@ -15,5 +15,5 @@ If retired keys have leaked, it can also download blocks at up to 4 MB a second 
 
 **The test** is `forgeries::so_does_a_node_whose_state_is_never_complete` in `crates/chain`, which failed without the fix.
 
-**A planted bug had survived.** `forged-handover-stays` turned off only the older of the two ways in which a node gives up a forged handover, and
-the comparison then made its test pass. It now turns off both.
+**Two planted bugs survived.** `forged-handover-stays` and `made-up-set-stays` turned off only an older way in which a node gives up a forged handover, and
+the comparison then made their tests pass. They now turn off the comparison too.
