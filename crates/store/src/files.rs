@@ -9,9 +9,9 @@ mod anchors;
 mod gaps;
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{fmt, io};
 
 use kestrel_trie::Position;
 use parking_lot::Mutex;
@@ -160,6 +160,16 @@ pub(crate) enum Lifetime {
     Long,
 }
 
+/// What shows that the device has a new file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// Its sync has succeeded.
+    Sync,
+    /// The device also gives it back. Otherwise it is deleted before it has its name, since a run
+    /// keeps its room until later blocks have come, even if another has replaced it.
+    ReadBack,
+}
+
 /// Cells that were written to a heap together.
 #[derive(Clone)]
 pub(crate) struct Extent {
@@ -303,22 +313,33 @@ impl Files {
     }
 
     /// Writes a run durably. It gets its name last, so a run that has one is whole.
-    pub fn write_run(&self, sequence: u64, bytes: &[u8]) -> Result<Arc<CellFile>> {
+    pub fn write_run(&self, sequence: u64, bytes: &[u8], trust: Trust) -> Result<Arc<CellFile>> {
         let number = self.list.lock().next_number();
         let name = Name::Run { sequence, number };
-        let handle = self.write_whole(number, name, bytes)?;
+        let handle = self.write_whole(number, name, bytes, trust)?;
         let run = self.list.lock().add(name, bytes.len() as u64, handle);
         self.disk.sync()?;
         Ok(run)
     }
 
     /// Writes and syncs the draft with this `number`, and then gives it the `name`.
-    fn write_whole(&self, number: u32, name: Name, bytes: &[u8]) -> Result<Arc<dyn File>> {
+    fn write_whole(
+        &self,
+        number: u32,
+        name: Name,
+        bytes: &[u8],
+        trust: Trust,
+    ) -> Result<Arc<dyn File>> {
         let draft = Name::Draft(number).to_string();
         let write = || -> Result<_> {
             let handle = self.disk.create(&draft)?;
             self.write(&*handle, 0, bytes)?;
             handle.sync()?;
+            if trust == Trust::ReadBack && self.disk.hides_rot(&draft, 0..bytes.len() as u64)? {
+                return Err(
+                    io::Error::other("the disk does not give back what it has written").into()
+                );
+            }
             self.disk.rename(&draft, &name.to_string())?;
             Ok(handle)
         };

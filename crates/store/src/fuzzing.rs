@@ -9,7 +9,7 @@ use crate::cell::{Cell, Editor};
 use crate::cores::Cores;
 use crate::disk::Disk;
 use crate::draft::{Drafter, Target};
-use crate::files::Files;
+use crate::files::{Files, Trust};
 use crate::log::frame::{Frame, Header};
 use crate::log::record::{Batch, Change, Path};
 use crate::read::audit::{Report, audit};
@@ -120,7 +120,8 @@ fn decode_run(bytes: &[u8]) -> Option<Run> {
     let footer = bytes.last_chunk::<24>()?.as_chunks().0;
     let start = u32::from_le_bytes(footer[0]) as usize + u32::from_le_bytes(footer[1]) as usize;
     let bytes = [bytes, &XxHash3_64::oneshot(bytes.get(start..)?).to_le_bytes()].concat();
-    let file = Files::new(Arc::new(MemoryDisk::new()), &[]).write_run(1, &bytes).ok()?;
+    let file =
+        Files::new(Arc::new(MemoryDisk::new()), &[]).write_run(1, &bytes, Trust::Sync).ok()?;
     Outline::read(&file).ok()??.decode(&CONFIG).ok()?
 }
 

@@ -11,6 +11,7 @@ use crate::config::Config;
 use crate::cores::{Cores, pool};
 use crate::draft::{Draft, Target};
 use crate::error::{Error, Result};
+use crate::files::Trust;
 use crate::params::LEAF_BYTES;
 use crate::run::{Run, RunWriter};
 use crate::share::Share;
@@ -42,7 +43,7 @@ impl Store {
                 RunWriter::new(position, &vec![None; position.depth()], LEAF_BYTES * leaves.len());
             push(&mut run, config, subtree.root(), position);
             let unreadable = || io::Error::other("a file did not read back as it was written");
-            Ok(self.keep_run(sequence + 1, &run.finish())?.ok_or_else(unreadable)?)
+            Ok(self.keep_run(sequence + 1, &run.finish(), Trust::Sync)?.ok_or_else(unreadable)?)
         };
         let (sender, parts) = mpsc::sync_channel(0);
         let (mut runs, pool) = (Ok(Vec::new()), pool(usize::MAX)?);

@@ -3,6 +3,8 @@
 //! No ordinary read meets such rot before the next boot. Dropping the pages would show it, but they
 //! may be the last good copy on any node, and the blocks would have to wait for the disk. So the
 //! device is compared with the cache, and what differs is merged from the cache into a new run.
+//!
+//! A device that fails every read differs everywhere. So the new run counts only if it reads back.
 
 use std::collections::BTreeSet;
 use std::io;

@@ -28,6 +28,7 @@ struct State {
     read_time: Duration,
     changes_left: Option<u64>,
     stranding_sync: Option<u64>,
+    fails_device_reads: bool,
 }
 
 type Shared = Arc<Mutex<Content>>;
@@ -144,6 +145,11 @@ impl MemoryDisk {
         content.stranded.insert(offset / SECTOR);
     }
 
+    /// While this is set, the device takes writes and gives nothing back. The cache has every file.
+    pub fn fail_reads_under_cache(&self, fails: bool) {
+        self.0.lock().fails_device_reads = fails;
+    }
+
     fn change(&self) -> io::Result<parking_lot::MutexGuard<'_, State>> {
         let mut state = self.0.lock();
         match &mut state.changes_left {
@@ -195,6 +201,9 @@ impl Disk for MemoryDisk {
     }
 
     fn hides_rot(&self, name: &str, bytes: Range<u64>) -> io::Result<bool> {
+        if self.0.lock().fails_device_reads {
+            return Ok(true);
+        }
         let Some(content) = self.0.lock().files.get(name).cloned() else { return Ok(false) };
         let (content, bytes) = (content.lock(), bytes.start as usize..bytes.end as usize);
         Ok(!content.stranded.is_empty()

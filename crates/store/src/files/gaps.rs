@@ -107,7 +107,7 @@ impl Files {
         drop(lists);
         let number = self.list.lock().next_number();
         // A merge can make room, so it goes on even if the disk is full.
-        if let Err(error) = self.write_whole(number, name, &bytes) {
+        if let Err(error) = self.write_whole(number, name, &bytes, super::Trust::Sync) {
             pass_over(error);
             return Ok(());
         }

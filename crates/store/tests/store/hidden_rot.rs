@@ -125,3 +125,22 @@ fn a_scrub_that_cannot_save_a_cell_fails_and_keeps_the_cached_copy() {
     store.scrub(leaf(7777, 0).key, 1).unwrap();
     assert_eq!(accounts_after_a_boot(&disk), ACCOUNTS);
 }
+
+#[test]
+fn a_device_that_fails_every_read_is_not_filled_with_copies() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    (0..2).for_each(|_| drop(commit(&store, 10)));
+    store.flush().unwrap();
+    rot_account(&disk, "run", 7777);
+    let (used, key) = (disk.used_bytes(), leaf(7777, 0).key);
+
+    disk.fail_reads_under_cache(true);
+    let failures = (0..10).filter(|_| store.scrub(key, 1).is_err()).count();
+    maintain(&store);
+    assert_eq!((disk.used_bytes(), failures), (used, 10));
+
+    disk.fail_reads_under_cache(false);
+    store.scrub(key, 1).unwrap();
+    assert_eq!(accounts_after_a_boot(&disk), ACCOUNTS);
+}
