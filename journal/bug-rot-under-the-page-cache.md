@@ -24,7 +24,12 @@ may be the last good copy on any node.
 **The cost.** A state that fits in memory is now read from the disk twice a day, and once for each check. A small one is read at about 64 KB a second.
 One segment or outline is read from the disk every 4 s, and a sync of the state waits for that. None of this was measured. No format changes.
 
-**The limits.** A reboot before the scrub has come by still turns the rot into damage that peers must repair. Nothing is compared outside Linux, or on a file system
-without direct reads. The trial of a rewind still reads through the cache.
+**The limits.** A reboot before the scrub has come by still turns the rot into damage that peers must repair. Two more are known issues, with expected failures:
+
+- Nothing is compared outside Linux, or on a file system without direct reads, such as ext4 with `data=journal`. `db verify` then says `sound`, with no warning.
+  The only other way to the device is to drop the cached pages, which may be the last good copy. The test is `a_check_finds_hidden_rot_without_direct_reads`.
+- The trial of a rewind reads through the cache, so a node can go back to a state that the device has partly lost. Its scrub then saves the cached cells, and
+  the state that it gave up [stays until the device has them all](bug-kept-state-deleted-beside-a-damaged-file.md). To count those cells as lost would put off
+  a rewind that can still save them. The test is `trial::a_trial_sees_rot_that_the_page_cache_hides`.
 
 **The tests** are in `crates/store/tests/store/hidden_rot.rs`.

@@ -20,6 +20,6 @@ verify` still names the file for a while after a node is complete, and [the runb
 In the idle run above, the file is now gone after 24 s.
 
 **The cost.** After such rot, an idle node writes its state once, at one run a block. A halted chain makes no blocks, and so
-keeps the file until it goes on.
+keeps the file until it goes on, unless [a kept state waits for that](bug-kept-state-deleted-beside-a-damaged-file.md).
 
 **The test.** `a_rotten_file_that_the_scrub_has_found_is_replaced_though_the_blocks_are_empty` in `crates/store`.

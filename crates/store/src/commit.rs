@@ -257,15 +257,21 @@ impl Writer {
     }
 
     /// Has everything written anew, which is what repairs a rotten frame or a run's outline. It is
-    /// done at the usual pace unless it is urgent.
+    /// done at the usual pace unless it is urgent, and then only once for a frame: a second copy would free nothing.
     pub fn rewrite_all(&mut self, is_urgent: bool) {
-        if is_urgent || self.stored.top.unmerged > self.merges.rewrite_through {
+        if is_urgent
+            || self.stored.top.unmerged.min(*self.stored.sequence) > self.merges.rewrite_through
+        {
             self.merges.rewrite_through = *self.stored.sequence;
             self.replace_top(self.stored.top.all_unmerged(self.merges.rewrite_through));
         }
         if is_urgent {
             self.merges.hurry();
         }
+    }
+
+    pub fn pay_for_rewrite(&mut self) {
+        self.merges.earn(0, &self.config);
     }
 
     fn replace_top(&mut self, top: Arc<Top>) {

@@ -571,6 +571,23 @@ fn no_kept_state_is_deleted_over_rot_that_came_after_the_start() {
     }
 }
 
+/// A start makes up for rot in the hashes of a run's outline, so the state is complete. No block comes
+/// to pay for the new run.
+#[test]
+fn a_kept_state_goes_only_after_a_damaged_file_has_been_replaced_though_the_chain_is_halted() {
+    let (shell, kept) = with_a_kept_copy("rewound-0", "");
+    let (bytes, run) = largest(&shell, HOME, "run");
+    let (file, mut cells) = (fs::File::options().read(true).write(true).open(run).unwrap(), [0; 4]);
+    // The footer begins with the length of the cells, and the hashes follow those.
+    file.read_exact_at(&mut cells, bytes - 32).unwrap();
+    file.write_all_at(&[0x5a; 32], u32::from_le_bytes(cells).into()).unwrap();
+
+    let node = shell.start_node(HOME, "");
+    eventually(|| !kept.exists());
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(&shell);
+}
+
 fn largest_log(shell: &Shell, home: &str) -> u64 {
     let logs = files_of(shell, home).filter(|it| it.extension().is_some_and(|it| it == "log"));
     logs.filter_map(|it| it.metadata().ok()).map(|it| it.len()).max().unwrap_or(0)

@@ -490,8 +490,9 @@ impl State {
                 (least, held, repair) = (tip.max(1), 0, Standstill::default());
             }
             let due_at = spares.due_at(at_start).into_iter().chain(unread.as_ref().map(|_| least));
-            let deleted = if due_at.min().is_some_and(|height| self.is_whole_from(height)) {
-                let Some(height) = self.read_whole(job).await else { continue };
+            let is_due = due_at.min().is_some_and(|height| self.is_whole_from(height));
+            let whole_at = if is_due { self.read_whole(job).await } else { None };
+            let deleted = if let Some(height) = whole_at {
                 let needless = spares.take_up_to(height, at_start);
                 let unread = unread.filter(|_| least <= height);
                 blocking(move || {
@@ -500,11 +501,21 @@ impl State {
                     deleted.and(discard_unread(&store, &folder, &unread, || lacks_nothing(&store)))
                 })
                 .await
-            } else if unread.is_none() && spares.replaced.is_empty() && spares.others.is_empty() {
+            } else if is_due && space().is_none_or(|it| !it.low) {
+                self.help_rewrite(space(), job).await;
+                continue;
+            } else if !is_due
+                && unread.is_none()
+                && spares.replaced.is_empty()
+                && spares.others.is_empty()
+            {
                 continue;
             } else if !self.has_holders().await {
                 let replaced = spares.replaced.len();
-                if unread.is_some() && repair.observe(1.0 - self.store.progress(), replaced) {
+                if !is_due
+                    && unread.is_some()
+                    && repair.observe(1.0 - self.store.progress(), replaced)
+                {
                     turn += 1;
                     let may_retry = repair.lasted() >= retry_after;
                     self.take_back_any(folder, may_retry, turn, &mut held, job).await?;
@@ -529,10 +540,26 @@ impl State {
         self.store.head().is_some_and(|head| head.height() >= height) && is_whole(&self.store)
     }
 
-    /// Reads and hashes every cell, since a store knows only of the damage that a read has met. Returns
-    /// the height at which that began, if the state was whole throughout.
+    /// A halted chain has no blocks to pay for replacing a damaged file, nor to free what was replaced.
+    async fn help_rewrite(&self, space: Option<DiskSpace>, job: &Job) {
+        let store = self.store.clone();
+        if space.is_some_and(|it| it.free_bytes > store.stats().head_bytes) {
+            job.run(move || store.pay_for_rewrite()).await;
+        }
+    }
+
+    async fn has_sound_files(&self, job: &Job) -> bool {
+        let store = self.store.clone();
+        let read = job.run(move || store.has_sound_files()).await;
+        read.inspect_err(|error| warn!(%error, "cannot read all of the state")).unwrap_or(false)
+    }
+
+    /// Reads and hashes every cell and all else that a restart needs, since a store knows only of the damage
+    /// that a read has met. Returns the height at which that began, if the state was whole throughout.
     async fn read_whole(&self, job: &Job) -> Option<u64> {
         let (height, first) = (self.store.head()?.height(), Position::ROOT.first_key());
+        // This spares the cells a read at each turn while a file waits to be replaced.
+        self.has_sound_files(job).await.then_some(())?;
         let mut from = first;
         loop {
             let store = self.store.clone();
@@ -542,7 +569,8 @@ impl State {
                 return None;
             }
             if from == first {
-                return Some(height);
+                let is_sound = self.has_sound_files(job).await && lacks_nothing(&self.store);
+                return is_sound.then_some(height);
             }
         }
     }

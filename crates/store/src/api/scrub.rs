@@ -5,6 +5,7 @@
 //! damaged cell becomes a hole, which the fill then fetches like any other.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -15,7 +16,7 @@ use super::Store;
 use crate::cores::Cores;
 use crate::disk::keeper::Keeper;
 use crate::draft::{Target, collides};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::files::{CellFile, Name};
 use crate::gap::Gap;
 use crate::log::Segment;
@@ -32,6 +33,8 @@ pub(super) struct Scrub {
     lap: Mutex<Option<Lap>>,
     /// Counts the files that the slow scrub has read.
     scrubbed_files: AtomicUsize,
+    /// The file for which [`Store::has_sound_files`] last said no.
+    unsound: Mutex<Option<Name>>,
 }
 
 struct Lap {
@@ -44,6 +47,15 @@ enum Needed {
     /// With the first frame that is needed.
     Segment(Segment, u64),
     Run(Arc<CellFile>),
+}
+
+impl Needed {
+    fn name(&self) -> Name {
+        match self {
+            Self::Segment(segment, _) => Name::Segment(segment.first),
+            Self::Run(run) => run.name,
+        }
+    }
 }
 
 impl Store {
@@ -90,9 +102,54 @@ impl Store {
             && let Some(name) = self.damage_in(file)?
         {
             tracing::warn!(file = %name, "a file of the state is damaged, and will be replaced");
-            self.rewrite_all(false);
+            self.replace(name);
         }
         Ok(next.unwrap_or(Position::ROOT.first_key()))
+    }
+
+    /// Whether the device has all the segments and outlines without which a restart would lose part of
+    /// the head. If not, the state is written anew at the usual pace. It does not look at the cells.
+    pub fn has_sound_files(&self) -> Result<bool> {
+        let (mut needed, mut unsound) = (self.needed(), self.0.scrub.unsound.lock());
+        // An owner that waits for a rewrite asks again and again, which then reads only one file.
+        needed.sort_by_key(|file| Some(file.name()) != *unsound);
+        for file in needed {
+            let _maintenance = self.0.maintenance.lock();
+            if !self.is_merged(&file)
+                && let Some(name) = self.damage_in(&file)?
+            {
+                if unsound.replace(name) != Some(name) {
+                    tracing::warn!(file = %name, "a file of the state is damaged, so no kept state is deleted yet");
+                }
+                self.replace(name);
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Pays for one run of a pending rewrite, as a block does. What that run replaces keeps its room
+    /// until blocks come, so the owner must see to it that the disk has room.
+    pub fn pay_for_rewrite(&self) {
+        self.0.writer.lock().pay_for_rewrite();
+    }
+
+    /// Whether it is a segment whose changes are all in runs, and which a durable frame follows. Only older
+    /// versions need it then, and on a halted chain they do so for ever.
+    fn is_merged(&self, file: &Needed) -> bool {
+        let writer = self.0.writer.lock();
+        let merged = writer.stored.top.unmerged.min(writer.log.synced);
+        matches!(file, Needed::Segment(segment, _) if segment.end <= merged)
+    }
+
+    /// No later frame goes into a damaged segment.
+    fn replace(&self, damaged: Name) {
+        let mut writer = self.0.writer.lock();
+        if writer.log.segments.back().is_some_and(|it| Name::Segment(it.first) == damaged) {
+            writer.log.close_segment();
+        }
+        drop(writer);
+        self.rewrite_all(false);
     }
 
     /// Reads and hashes all of the head, and all else that a restart needs. What it finds damaged
@@ -149,13 +206,18 @@ impl Store {
         let hides_rot = |name: Name, bytes| self.0.files.disk.hides_rot(&name.to_string(), bytes);
         Ok(match file {
             Needed::Segment(segment, start) => {
-                let frames = segment.read(&self.0.files)?;
+                let name = file.name();
+                let frames = match segment.read(&self.0.files) {
+                    Err(Error::Io(it)) if it.kind() == io::ErrorKind::NotFound => {
+                        return Ok(Some(name));
+                    }
+                    frames => frames?,
+                };
                 let found = frames
                     .iter()
                     .filter(|it| it.is_whole)
                     .map(|it| it.header.sequence)
                     .filter(|it| it >= start);
-                let name = Name::Segment(segment.first);
                 let is_whole = found.eq(segment.first.max(*start)..segment.end);
                 (!is_whole || hides_rot(name, 0..segment.bytes)?).then_some(name)
             }

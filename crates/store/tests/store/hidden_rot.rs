@@ -1,6 +1,9 @@
 //! Rot on the device is found although the page cache hides it, and the cached copy is saved.
 
-use kestrel_store::Disk;
+use std::io;
+use std::sync::Arc;
+
+use kestrel_store::{Disk, File};
 
 use super::*;
 
@@ -143,4 +146,146 @@ fn a_device_that_fails_every_read_is_not_filled_with_copies() {
     disk.fail_reads_under_cache(false);
     store.scrub(key, 1).unwrap();
     assert_eq!(accounts_after_a_boot(&disk), ACCOUNTS);
+}
+
+/// A store whose scrub has come by since its newest segment was deleted.
+fn without_its_last_segment(disk: &MemoryDisk) -> Store {
+    let store = loaded_on(disk);
+    (0..3).for_each(|_| drop(commit(&store, 10)));
+    store.flush().unwrap();
+    disk.remove(&contents(disk, "log").pop().unwrap().0).unwrap();
+    disk.sync().unwrap();
+    for _ in 0..disk.list().unwrap().len() {
+        let _ = store.scrub(Position::ROOT.first_key(), 1);
+        maintain(&store);
+    }
+    store
+}
+
+fn assert_head_survives_a_boot(store: &Store, disk: &MemoryDisk) {
+    let booted = Store::open_on(disk.after_power_loss(0), CACHED).unwrap();
+    maintain(&booted);
+    let root = |store: &Store| store.head().map(|head| head.root());
+    assert!(root(&booted) == root(store) && booted.is_complete(), "the head is lost");
+    assert_eq!(booted.check().unwrap().leaves, ACCOUNTS);
+}
+
+#[test]
+fn a_segment_that_is_deleted_under_the_store_is_replaced() {
+    let disk = MemoryDisk::new();
+    let store = without_its_last_segment(&disk);
+    (0..30).for_each(|_| apply(&store, &[leaf(0, 0)]));
+    store.flush().unwrap();
+    assert_head_survives_a_boot(&store, &disk);
+    assert!(store.check().unwrap().is_sound());
+}
+
+/// A known issue: see `journal/bug-deleted-segment.md`.
+#[test]
+#[should_panic(expected = "the head is lost")]
+fn a_deleted_segment_is_replaced_while_the_chain_is_halted() {
+    let disk = MemoryDisk::new();
+    let store = without_its_last_segment(&disk);
+    store.flush().unwrap();
+    assert_head_survives_a_boot(&store, &disk);
+}
+
+/// What a node does while it waits to delete a kept state. Returns whether it may.
+fn is_repaired_without_blocks(store: &Store) -> bool {
+    (0..100).any(|_| {
+        store.pay_for_rewrite();
+        maintain(store);
+        store.has_sound_files().unwrap()
+    })
+}
+
+#[test]
+fn the_files_are_sound_only_once_a_boot_would_lose_nothing() {
+    let build = || {
+        let disk = MemoryDisk::new();
+        let store = loaded_on(&disk);
+        for height in 1..=6 {
+            apply(&store, &Vec::from_iter((0..200).map(|it| leaf(it * 7 + height, height))));
+            store.with_files_at_rest(|_| ()).unwrap();
+        }
+        store.flush().unwrap();
+        (disk, store)
+    };
+    let (disk, store) = build();
+    assert!(store.has_sound_files().unwrap());
+    let (segments, runs) = (contents(&disk, "log"), contents(&disk, "run"));
+    let mut refusals = 0;
+    for at in 0..segments.len() + runs.len() {
+        let (disk, store) = build();
+        let (name, content) = &[contents(&disk, "log"), contents(&disk, "run")].concat()[at];
+        let rotten = if name.ends_with("log") { 0 } else { content.len() - 16 };
+        (rotten..content.len()).for_each(|at| disk.rot_under_cache(name, at));
+        refusals += usize::from(!store.has_sound_files().unwrap());
+
+        // Only the last frame tells what the head is.
+        let is_last = *name == segments.last().unwrap().0;
+        assert_eq!(is_repaired_without_blocks(&store), !is_last, "{name}");
+        if is_last {
+            let merged = store.stats().merged_bytes;
+            assert!(!is_repaired_without_blocks(&store));
+            assert_eq!(store.stats().merged_bytes, merged, "the state is written again and again");
+            apply(&store, &[leaf(0, 9)]);
+            assert!(store.has_sound_files().unwrap());
+        }
+        assert_head_survives_a_boot(&store, &disk);
+    }
+    assert!(refusals > runs.len());
+}
+
+#[test]
+fn waiting_for_sound_files_on_a_device_that_fails_every_read_costs_one_copy() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let used = disk.used_bytes();
+    disk.fail_reads_under_cache(true);
+    assert!(!is_repaired_without_blocks(&store));
+    assert!(disk.used_bytes() < used * 5 / 2);
+
+    disk.fail_reads_under_cache(false);
+    assert!(store.has_sound_files().unwrap());
+}
+
+/// A file system that serves every read from its cache, as ext4 does with `data=journal`.
+struct WithoutDirectReads(MemoryDisk);
+
+impl Disk for WithoutDirectReads {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+/// A known issue: see `journal/bug-rot-under-the-page-cache.md`.
+#[test]
+#[should_panic(expected = "a rotten state is called sound")]
+fn a_check_finds_hidden_rot_without_direct_reads() {
+    let disk = MemoryDisk::new();
+    drop(loaded_on(&disk));
+    let store = Store::open_on(WithoutDirectReads(disk.clone()), CACHED).unwrap();
+    rot_account(&disk, "run", 7777);
+    assert!(!store.check().unwrap().is_sound(), "a rotten state is called sound");
 }

@@ -138,3 +138,14 @@ fn a_crash_at_any_step_leaves_the_head_or_the_anchor_and_nothing_between() {
         assert!(matches!(found, (1, false, false) | (3, true, false)), "{found:?} at {writes}");
     }
 }
+
+/// A known issue: see `journal/bug-rot-under-the-page-cache.md`.
+#[test]
+#[should_panic(expected = "went back to a state that the device has lost")]
+fn a_trial_sees_rot_that_the_page_cache_hides() {
+    let disk = asking_for(1.0);
+    let runs = disk.list().unwrap().into_iter().filter(|name| name.ends_with("run"));
+    runs.for_each(|name| disk.rot_under_cache(&name, 10));
+    let store = Store::open_on(disk, Config { page_cache_bytes: u64::MAX, ..SMALL }).unwrap();
+    assert!(!store.is_rewound(), "it went back to a state that the device has lost");
+}
