@@ -14,7 +14,8 @@ writing those pages. Later frames built on them, and said that they were durable
 
 **The fix.** Each such file is first dropped from the cache. That leaves the pages that still have to be written, and the
 sync that follows writes them or fails the start. A frame that the disk lacks now ends the log as after a power cut, and
-its block is executed again. The same case on ext4 then lost nothing.
+its block is executed again. The same case on ext4 then lost nothing. A start [has since come to drop](bug-cached-copy-dropped.md)
+only what it cannot see on the device.
 
 On that ext4 the bytes of a failed sync gave `EIO` until the next mount. At the end of the log that counts as torn, and
 not as [an outage](bug-outage-taken-for-lost-state.md).

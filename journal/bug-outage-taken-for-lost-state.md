@@ -22,7 +22,7 @@ The rule counts no time and no total of losses. A node that is restarted again a
 What a sync has failed to write [can be unreadable on a disk that works](bug-failed-sync-forgotten.md). So only runs
 vouch for other files, and a segment or the unsynced cells of a heap are no control for themselves.
 
-**The cost.** The first read of a bad sector takes 0.2 s longer, and more on a device that is slow to fail. It also drops up to
+**The cost.** The first read of a bad sector takes 0.2 s longer, and more on a device that is slow to fail. [Without direct reads](bug-cached-copy-dropped.md) it also drops up to
 nine files from the page cache. Nothing tells a file of which about half stays unreadable from an outage. One such file is
 [set aside](bug-bad-sector-taken-for-outage.md#keeping-the-state-aside), and more need an operator. No format changes.
 

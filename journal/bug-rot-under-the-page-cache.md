@@ -10,7 +10,7 @@ rotten on two validators, the runbook allowed the third copy to be deleted, and 
 **The cause.** The checks used ordinary reads, and so themselves kept the good pages in the cache.
 
 **The fix.** After hashing a slice of cells, in runs or heaps, the store reads the same bytes directly from the device (`store/api/rescue.rs`).
-Segments of the log and the outlines of runs are compared too. No page is dropped. That would make votes wait for the disk, and a cached page
+Segments of the log and the outlines of runs are compared too. The comparison drops no page, though [other reads did](bug-cached-copy-dropped.md). That would make votes wait for the disk, and a cached page
 may be the last good copy on any node.
 
 | What differs | What the node does |

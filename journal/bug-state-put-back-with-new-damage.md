@@ -20,7 +20,7 @@ tries again later. The line `kept` in the list of sectors marks that moment.
 A first attempt allowed every sector on the list, and the chain still halted. The state in use met the new bad sector
 within seconds and listed it, although blocks had used it before it failed.
 
-**The cost.** Putting a state back takes one more read of all of it, which also drops its files from the page cache. While
+**The cost.** Putting a state back takes one more read of all of it, which [without direct reads](bug-cached-copy-dropped.md) also drops its files from the page cache. While
 it is refused, those reads take up to a fifth of the time. The check cannot tell whether the replay needs a sector, or since
 when it has been bad. So one lasting bad sector that was found after the state was kept leaves the recovered accounts
 unavailable, unless a peer has them. The list gains one line, which earlier builds skip.

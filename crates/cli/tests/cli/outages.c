@@ -3,6 +3,8 @@
 // If BELOW is set, only reads that begin below that offset fail.
 // If FROM is set, only reads that reach that offset fail.
 // If INODES is set, only the files fail whose numbers it has between commas.
+// If CACHED is set, reads through the page cache that end by that offset do not fail.
+// If STRANDED is set, such reads of the log give zeros from that offset on, as after a failed sync.
 // If NO_MAPS is set, the file system also cannot say where the data of a file is.
 // While the file `no-links` exists, no hard link can be made.
 //
@@ -99,8 +101,17 @@ static int fails(int file) {
 ssize_t pread64(int file, void *buffer, size_t length, off64_t offset) {
     const char *below = getenv("BELOW"), *from = getenv("FROM");
     int reaches = !from || offset + (off64_t)length > atol(from);
+    int is_direct = fcntl(file, F_GETFL) & O_DIRECT;
+    const char *cached = getenv("CACHED");
+    if (cached && !is_direct && offset + (off64_t)length <= atol(cached)) reaches = 0;
     if (reaches && (!below || offset < atol(below)) && fails(file)) return errno = EIO, -1;
-    return ((typeof(&pread64))dlsym(RTLD_NEXT, "pread64"))(file, buffer, length, offset);
+    ssize_t got = ((typeof(&pread64))dlsym(RTLD_NEXT, "pread64"))(file, buffer, length, offset);
+    const char *stranded = getenv("STRANDED");
+    char path[4096] = {0};
+    if (stranded && is_direct && path_of(file, path) > 0 && strstr(path, ".log"))
+        for (ssize_t at = 0; at < got; at++)
+            if (offset + at >= atol(stranded)) ((char *)buffer)[at] = 0;
+    return got;
 }
 
 int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {

@@ -718,6 +718,33 @@ fn two_runs_that_stay_unreadable_count_as_damaged() {
     assert!(!is_refused, "lasting damage is taken for an outage");
 }
 
+/// Adds bytes that no sync is known to have written, and returns where they begin.
+fn append_to_the_log(shell: &Shell) -> u64 {
+    let log = fs::File::options().write(true).open(last_log(shell)).unwrap();
+    let end = log.metadata().unwrap().len();
+    log.write_all_at(&[1; 100], end).unwrap();
+    end
+}
+
+#[test]
+fn an_opening_leaves_a_synced_log_in_the_cache_but_hides_no_outage_behind_it() {
+    let mut shell = stopped();
+    let log = last_log(&shell).canonicalize().unwrap();
+    preload(&mut shell, LIBRARY);
+    let is_dropped = |shell: &Shell| {
+        shell.write("uncached", "");
+        shell.ok(&format!("db stats --home {HOME}"));
+        shell.read("uncached").lines().any(|line| log == *line)
+    };
+    assert!(!is_dropped(&shell));
+
+    // The device gives nothing of the segment, and its end is not in the cache.
+    let synced = append_to_the_log(&shell);
+    shell.write("outage", "");
+    shell.variables.extend([("ENDING", ".log".into()), ("CACHED", synced.to_string())]);
+    assert!(is_dropped(&shell));
+}
+
 /// After a failed sync the cache has bytes that the disk lacks. Only a real device can show that.
 #[test]
 fn a_start_reads_the_votes_and_the_end_of_the_log_from_the_disk() {
@@ -726,6 +753,8 @@ fn a_start_reads_the_votes_and_the_end_of_the_log_from_the_disk() {
     let files = votes.map(|entry| entry.unwrap().path()).chain([last_log(&shell)]);
     let files = Vec::from_iter(files.map(|file| file.canonicalize().unwrap()));
     assert!(files.len() > 1);
+    let synced = append_to_the_log(&shell);
+    shell.variables.push(("STRANDED", synced.to_string()));
 
     shell.write("uncached", "");
     let _node = start_with(&mut shell, LIBRARY, HOME, "");

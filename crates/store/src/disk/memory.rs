@@ -262,4 +262,14 @@ impl File for MemoryFile {
         content.bytes = content.written();
         content.stranded.clear();
     }
+
+    fn uncache_unwritten(&self, bytes: Range<u64>) {
+        let mut content = self.content.lock();
+        let (written, bytes) = (content.written(), bytes.start as usize..bytes.end as usize);
+        if written.get(bytes.clone()) != content.bytes.get(bytes.clone()) {
+            let first = bytes.start / SECTOR;
+            content.bytes[first * SECTOR..].copy_from_slice(&written[first * SECTOR..]);
+            content.stranded.retain(|sector| *sector < first);
+        }
+    }
 }

@@ -263,6 +263,8 @@ pub(crate) struct Found {
     pub is_usable: bool,
     /// Where its cells were written.
     pub spans: Vec<Span>,
+    /// Where in the segment its last intact slice ends.
+    pub end: u64,
     /// The segment, or a copy of the frame if slices are lost.
     bytes: Bytes,
     /// The parts of the bytes that are its records.
@@ -284,6 +286,7 @@ impl Found {
 
     fn of(segment: &Bytes, slices: &[(Slice, Range<usize>)]) -> Option<Self> {
         let Slice { header, count, spares, .. } = slices[0].0;
+        let end = slices[slices.len() - 1].1.end as u64;
         let is_whole = slices.len() as u64 == u64::from(count) + u64::from(spares);
         let after_parity = count + parity::groups(count);
         let (slices, crown) =
@@ -308,7 +311,18 @@ impl Found {
         records.first_mut().into_iter().for_each(|first| first.start += listed.len());
         let spans = listed.chunks(SPAN_BYTES).map(span).collect();
         let is_block = spares > 1 || (spares == 1 && count == 1 && crown.is_empty());
-        Some(Self { header, is_whole, is_usable, spans, bytes, records, breaks, is_block, crown })
+        Some(Self {
+            header,
+            is_whole,
+            is_usable,
+            spans,
+            end,
+            bytes,
+            records,
+            breaks,
+            is_block,
+            crown,
+        })
     }
 
     /// `None` if a record is malformed.

@@ -5,13 +5,14 @@
 //!
 //! What comes after that sync is read from the disk. The kernel keeps the pages of a sync that has
 //! failed, and never writes them, so frames that were built on those would be lost at the next boot.
+//! What comes before it stays in the cache, which may have the last good copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::frame::{Found, Header};
 use super::{Log, Segment};
 use crate::error::{Error, Result};
-use crate::files::{Files, Name, keep_if_lost};
+use crate::files::{Files, Name, Span, keep_if_lost};
 
 impl Log {
     /// The log among the sorted `names`, made durable. Segments after its end are deleted. Also
@@ -40,10 +41,16 @@ impl Log {
         let mut headers = BTreeMap::new();
         for segment in log.segments.iter().rev() {
             let file = files.disk.open(&Name::Segment(segment.first).to_string())?;
-            file.uncache();
-            for Found { header, is_whole, is_usable, spans, .. } in
-                segment.read_tail(files, synced)?
-            {
+            let (mut frames, is_all_read) = segment.read_tail(files, synced)?;
+            // What a frame says of earlier ones is true, even if it has not reached the disk itself.
+            let known = frames.iter().map(|it| it.header.synced).fold(synced, u64::max);
+            let durable = frames.iter().rfind(|it| it.header.sequence <= known);
+            let unsynced = durable.map_or(0, |it| it.end)..segment.bytes;
+            if !unsynced.is_empty() || !is_all_read {
+                file.uncache_unwritten(unsynced);
+                (frames, _) = segment.read_tail(files, synced)?;
+            }
+            for Found { header, is_whole, is_usable, spans, .. } in frames {
                 synced = synced.max(header.synced);
                 let found = (header.sequence, (header, spans, is_whole));
                 headers.extend(is_usable.then_some(found));
@@ -56,8 +63,7 @@ impl Log {
         }
         log.last = headers.range(..=synced).next_back().map(|(_, (header, ..))| *header);
         let spans = headers.range(synced + 1..).flat_map(|(_, (_, spans, _))| spans);
-        let unsynced = BTreeSet::from_iter(spans.map(|span| Name::Heap(span.heap)));
-        unsynced.into_iter().filter_map(|name| files.get(name)).for_each(|it| it.handle.uncache());
+        uncache_unwritten(files, spans);
         let mut heaps = BTreeMap::new();
         let whole = |sequence| headers.get(&sequence).filter(|(.., is_whole)| *is_whole);
         for (header, spans, _) in (synced + 1..).map_while(whole) {
@@ -98,5 +104,19 @@ impl Log {
         self.segments.back_mut().into_iter().for_each(|last| last.end = first);
         self.segments.push_back(Segment { first, end: first, bytes: 0 });
         Ok(())
+    }
+}
+
+/// Has those cells come from the disk. Each heap is asked once, from the first of them to its end.
+fn uncache_unwritten<'a>(files: &Files, spans: impl Iterator<Item = &'a Span>) {
+    let mut starts = BTreeMap::new();
+    for span in spans {
+        let start = starts.entry(span.heap).or_insert(span.offset);
+        *start = span.offset.min(*start);
+    }
+    for (heap, start) in starts {
+        if let Some(heap) = files.get(Name::Heap(heap)).filter(|it| u64::from(start) < it.bytes()) {
+            heap.handle.uncache_unwritten(start.into()..heap.bytes());
+        }
     }
 }

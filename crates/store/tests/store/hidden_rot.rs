@@ -253,13 +253,38 @@ fn waiting_for_sound_files_on_a_device_that_fails_every_read_costs_one_copy() {
 /// A file system that serves every read from its cache, as ext4 does with `data=journal`.
 struct WithoutDirectReads(MemoryDisk);
 
+/// One of its files, which can only be dropped from the cache as a whole.
+struct OnlyCached(Arc<dyn File>);
+
+impl File for OnlyCached {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        self.0.read(offset, buffer)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn uncache(&self) {
+        self.0.uncache();
+    }
+}
+
 impl Disk for WithoutDirectReads {
     fn list(&self) -> io::Result<Vec<String>> {
         self.0.list()
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.0.open(name)
+        Ok(Arc::new(OnlyCached(self.0.open(name)?)))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -288,4 +313,81 @@ fn a_check_finds_hidden_rot_without_direct_reads() {
     let store = Store::open_on(WithoutDirectReads(disk.clone()), CACHED).unwrap();
     rot_account(&disk, "run", 7777);
     assert!(!store.check().unwrap().is_sound(), "a rotten state is called sound");
+}
+
+/// The newest segment has nine synced blocks, of which the third has rotted under the cache.
+fn with_rot_in_the_log(disk: &MemoryDisk) -> (Store, String) {
+    let store = loaded_on(disk);
+    let roots = Vec::from_iter((0..9).map(|_| commit(&store, 10).root()));
+    store.maintain().unwrap();
+    (store, rot(disk, "log", &roots[2].0))
+}
+
+#[test]
+fn an_opening_keeps_the_cached_copy_of_the_synced_log() {
+    for end in ["stop", "kill", "failed sync"] {
+        let disk = MemoryDisk::new();
+        let (store, name) = with_rot_in_the_log(&disk);
+        // Only a frame says that this block was synced.
+        let rotten = commit(&store, 10).root();
+        commit(&store, 10);
+        store.maintain().unwrap();
+        assert_eq!(rot(&disk, "log", &rotten.0), name);
+        let synced = disk.open(&name).unwrap().size().unwrap() as usize;
+        let height = commit(&store, 10).height();
+        match end {
+            "stop" => store.flush().unwrap(),
+            "failed sync" => {
+                disk.fail_one_sync_after(0);
+                store.flush().unwrap_err();
+            }
+            _ => {}
+        }
+        let cached = || contents(&disk, &name).remove(0).1[..synced].to_vec();
+        let before = cached();
+        drop(store);
+
+        let store = Store::open_on(disk.clone(), CACHED).unwrap();
+        assert!(cached() == before, "{end}");
+        assert_eq!(store.head().unwrap().height(), height - u64::from(end == "failed sync"));
+        let report = store.check().unwrap();
+        assert_eq!((report.leaves, report.damaged_files), (ACCOUNTS, vec![name]), "{end}");
+    }
+}
+
+#[test]
+fn an_opening_keeps_the_cached_copy_of_the_synced_cells_of_a_heap() {
+    let (source, disk) = (loaded(5000), MemoryDisk::new());
+    let config = Config { file_bytes: 1 << 24, ..CACHED };
+    let store = Store::open_on(disk.clone(), config).unwrap();
+    let head = commit(&source, 1);
+    store.jump(head.height(), head.root()).unwrap();
+    store.import(&[head.subtree(Position::ROOT, Limit::Levels(5)).unwrap().unwrap()]).unwrap();
+    let import = |first_byte| {
+        let part = head.subtree(Position::of(&Key([first_byte; 32]), 5), ALL);
+        store.import(&[part.unwrap().unwrap()]).unwrap();
+    };
+    import(0);
+    store.flush().unwrap();
+    let (name, synced) = contents(&disk, "heap").into_iter().max_by_key(|it| it.1.len()).unwrap();
+    disk.rot_under_cache(&name, 100);
+    import(8);
+    drop(store);
+
+    let _store = Store::open_on(disk.clone(), config).unwrap();
+    let (_, cached) = contents(&disk, &name).remove(0);
+    assert!(cached.len() > synced.len() && cached.starts_with(&synced));
+}
+
+/// A known issue: see `journal/bug-cached-copy-dropped.md`.
+#[test]
+#[should_panic(expected = "the cached copy is dropped")]
+fn an_opening_after_a_crash_keeps_the_cached_copy_without_direct_reads() {
+    let disk = MemoryDisk::new();
+    let (store, name) = with_rot_in_the_log(&disk);
+    commit(&store, 10);
+    drop(store);
+    let before = contents(&disk, &name);
+    let _store = Store::open_on(WithoutDirectReads(disk.clone()), CACHED).unwrap();
+    assert!(contents(&disk, &name) == before, "the cached copy is dropped");
 }

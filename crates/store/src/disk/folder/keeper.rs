@@ -9,13 +9,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{fs, mem};
 
 use parking_lot::Mutex;
 
+use super::RealFile;
+use crate::disk::File;
 use crate::params::{CONTROL_READS, SECTOR_BYTES};
 
 /// The name of a kept state begins so.
@@ -181,8 +183,8 @@ pub fn newly_damaged(kept: &Path, count: impl Fn(&str) -> bool) -> io::Result<Op
         !within.any(|other| other != *line && other.2 <= line.2)
     };
     for name in names(kept)?.into_iter().filter(|name| count(name)) {
-        let file = open_uncached(&kept.join(&name))?;
-        let sectors = file.metadata()?.len().div_ceil(SECTOR_BYTES as u64);
+        let file = open_on_device(&kept.join(&name))?;
+        let sectors = file.size()?.div_ceil(SECTOR_BYTES as u64);
         let own = lines.iter().filter(|line| line.0 == name).filter(is_narrowest);
         let listed = BTreeSet::from_iter(own.flat_map(|line| line.1..line.2.min(sectors)));
         let is_new = |at: u64| !listed.contains(&at) && read_from(&file, at, at + 1).is_err();
@@ -202,23 +204,25 @@ fn parse(line: &str) -> Option<(&str, u64, u64)> {
     Some((name, first, after.parse().ok().filter(|after| first < *after)?))
 }
 
-/// From the disk and through the cache, as a store reads. That may fail more than a direct read does.
+/// From the device, as a store reads what the cache cannot give.
 fn read(path: &Path, first: u64, after: u64) -> io::Result<()> {
-    read_from(&open_uncached(path)?, first, after)
+    read_from(&open_on_device(path)?, first, after)
 }
 
-fn open_uncached(path: &Path) -> io::Result<fs::File> {
-    let file = fs::File::open(path)?;
+/// The state in use may have a link to the same file, and so shares its pages in the cache.
+fn open_on_device(path: &Path) -> io::Result<RealFile> {
+    let file = RealFile::new(fs::File::open(path)?, path.parent().unwrap_or(path), false);
     #[cfg(target_os = "linux")]
-    for advice in [rustix::fs::Advice::Random, rustix::fs::Advice::DontNeed] {
-        let _ = rustix::fs::fadvise(&file, 0, None, advice);
-    }
+    let _ = rustix::fs::fadvise(&file.file, 0, None, rustix::fs::Advice::Random);
+    file.ask_device();
     Ok(file)
 }
 
-fn read_from(file: &fs::File, first: u64, after: u64) -> io::Result<()> {
+fn read_from(file: &RealFile, first: u64, after: u64) -> io::Result<()> {
     let sector = SECTOR_BYTES as u64;
     let (start, end) = (first.saturating_mul(sector), after.saturating_mul(sector));
-    let length = end.min(file.metadata()?.len()).checked_sub(start).filter(|it| *it > 0);
-    file.read_exact_at(&mut vec![0; length.ok_or(ErrorKind::UnexpectedEof)? as usize], start)
+    let length = end.min(file.size()?).checked_sub(start).filter(|it| *it > 0);
+    let mut buffer = vec![0; length.ok_or(ErrorKind::UnexpectedEof)? as usize];
+    let is_read = file.read_once(start, &mut buffer)? == Some(true);
+    is_read.then_some(()).ok_or_else(|| ErrorKind::Other.into())
 }

@@ -43,6 +43,12 @@ pub(super) fn read_again(
     if lost.sectors.range((first, 0)..(after, 0)).any(|known| known.1 <= after) {
         return Ok(false);
     }
+    // The cache may read a large block as one, so that a bad sector fails its neighbours too.
+    if let Some(direct) = (file.alignment() == 1).then(|| file.direct_twin()).flatten()
+        && matches!(direct.read_once(offset, buffer), Ok(Some(true)))
+    {
+        return Ok(true);
+    }
     let controls = Controls::around(file, is_synced)?;
     // A long read that is lost is made again sector by sector, and need not wait for each.
     let is_known = lost.last.start <= offset && end <= lost.last.end;
@@ -76,8 +82,8 @@ struct Control {
 impl Control {
     /// The places that cannot be read now.
     fn failures(&self) -> io::Result<Vec<u64>> {
-        // Not every file system can bypass its cache.
-        self.file.uncache();
+        // The cache would answer for a disk that is away.
+        self.file.ask_device();
         let mut failures = Vec::new();
         for &place in &self.places {
             failures.extend(self.file.read_once(place, &mut [0])?.is_none().then_some(place));
@@ -110,8 +116,6 @@ impl Controls {
         let control = |(path, bytes): &(PathBuf, u64), count| -> io::Result<_> {
             let Some(file) = unless_deleted(fs::File::open(path))? else { return Ok(None) };
             let file = RealFile::new(file, &suspect.folder, suspect.is_in_memory);
-            // The cache would answer for a disk that is away.
-            file.bypass_cache();
             let sectors = bytes.div_ceil(SECTOR_BYTES as u64) as usize;
             let places = spread(sectors, count).map(|at| at as u64 * SECTOR_BYTES as u64).collect();
             Ok(Some(Control { path: path.clone(), file, places }))
@@ -153,7 +157,7 @@ impl Controls {
     }
 
     /// Fails unless the disk works, but for a few sectors.
-    fn check(&self) -> io::Result<()> {
+    pub fn check(&self) -> io::Result<()> {
         let (mut reads, mut failures) = (0, 0);
         for control in self.own.iter().chain(&self.runs) {
             reads += control.places.len();
@@ -169,7 +173,7 @@ impl Controls {
 }
 
 /// At `most` so many numbers below `count`, evenly apart.
-fn spread(count: usize, most: usize) -> impl Iterator<Item = usize> {
+pub(super) fn spread(count: usize, most: usize) -> impl Iterator<Item = usize> {
     let taken = count.min(most);
     (0..taken).map(move |number| (2 * number + 1) * count / (2 * taken))
 }

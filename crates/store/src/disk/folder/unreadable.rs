@@ -76,7 +76,7 @@ pub fn replace(folder: &Path, name: &str) -> io::Result<()> {
 
 fn open(folder: &Path, name: &str) -> io::Result<RealFile> {
     let file = RealFile::new(fs::File::open(folder.join(name))?, folder, false);
-    file.bypass_cache();
+    file.make_direct();
     Ok(file)
 }
 
