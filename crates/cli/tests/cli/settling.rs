@@ -2,6 +2,9 @@
 
 use std::{
     collections::HashMap,
+    net::Shutdown,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    process::Stdio,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -30,7 +33,6 @@ struct Scene {
     founded: Committee,
     /// The same chain after block 4.
     chain: Committee,
-    leaf: Leaf,
     transfer: Transfer,
     root: Hash,
     /// What the node replies, by the start of the path.
@@ -59,8 +61,7 @@ impl Scene {
         shell.write("checkpoint.json", json!(trust.checkpoint()).to_string());
         shell.variables.push(("KESTREL_CHECKPOINT", "checkpoint.json".into()));
 
-        let mut scene =
-            Self { shell, founded, chain, leaf, transfer, root, replies: HashMap::new() };
+        let mut scene = Self { shell, founded, chain, transfer, root, replies: HashMap::new() };
         scene.reply("/v1/transfers", json!({"accepted": 1, "rejected": []}));
         scene.reply(HANDOVERS, json!({"handovers": [tips[2].handover()]}));
         scene.reply("/v1/handovers?from_epoch=1", json!({"handovers": []}));
@@ -69,9 +70,14 @@ impl Scene {
         scene
     }
 
-    fn show_sender(&mut self, Tip { block, certificate, .. }: &Tip) {
-        let leaf = &self.leaf;
-        let mut account = json!(AccountAnswer::new(block.height(), self.root, Some(SENDER)));
+    fn show_sender(&mut self, tip: &Tip) {
+        self.show_account(tip, SENDER);
+    }
+
+    fn show_account(&mut self, Tip { block, certificate, .. }: &Tip, sender: Account) {
+        let leaf = Leaf { key: self.transfer.from.key(), value: sender.to_value() };
+        let root = Hash::of_leaf(&leaf);
+        let mut account = json!(AccountAnswer::new(block.height(), root, Some(sender)));
         let path = format!("40{}02{}", hex::encode(leaf.key.0), hex::encode(leaf.value.as_bytes()));
         account["proof"] =
             json!({"path": path, "headers": [block.header()], "certificate": certificate});
@@ -312,6 +318,73 @@ fn a_recent_rival_is_found_though_the_first_block_of_the_checkpoints_set_is_drop
 }
 
 #[test]
+fn a_payment_is_proven_though_the_first_block_of_the_checkpoints_set_is_in_a_nodes_gap() {
+    let mut scene = Scene::new();
+    scene.reply("/v1/blocks/4/", ApiError::not_yet("the block is not here yet"));
+    let _node = scene.serve();
+    assert!(scene.shell.ok(&send("--once invoice")).contains("final at 1"));
+}
+
+/// Makes the payment of `invoice` the key's last, as if its command had been killed.
+fn leave_unsettled(shell: &Shell) {
+    let record = json!({"payment": shell.json("invoice"), "stage": "named", "once": "invoice"});
+    shell.write("record", record.to_string());
+}
+
+#[test]
+fn a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_its_block_is_in_a_gap() {
+    let mut scene = Scene::new();
+    leave_unsettled(&scene.shell);
+    let (whole, invoice) = (scene.replies.clone(), scene.shell.read("invoice"));
+    scene.reply("/v1/blocks/1/", ApiError::not_yet("the block is not here yet"));
+    let _gap = scene.serve();
+    assert!(scene.shell.ok(&send("--record record --no-wait")).contains("nonce    1"));
+    assert_eq!(scene.shell.read("invoice"), invoice);
+    assert!(!scene.shell.path("invoice.kestrel-notes").exists(), "an outcome was noted");
+
+    scene.replies = whole;
+    let _whole = scene.serve();
+    assert!(scene.shell.ok(&send("--once invoice --record other")).contains("final at 1"));
+}
+
+/// Its block may well be there, and its file must be told before that is dropped.
+#[test]
+fn a_payment_whose_nonce_is_used_only_after_a_refusal_is_not_passed_over() {
+    let mut scene = Scene::new();
+    leave_unsettled(&scene.shell);
+    let record = scene.shell.read("record");
+    scene.reply("/v1/transfers", ApiError::new(ErrorCode::NotFound, "no such route"));
+    let unused = Account { nonce: 0, ..SENDER };
+    let root = Hash::of_leaf(&Leaf { key: scene.transfer.from.key(), value: unused.to_value() });
+    let tip = scene.chain.extend(root, Vec::new(), Vec::new());
+    scene.show_account(&tip, unused);
+    let earlier = scene.replies.clone();
+    let tip = scene.chain.extend(scene.root, vec![scene.transfer], Vec::new());
+    scene.show_sender(&tip);
+
+    let (later, is_sent) = (scene.replies, Arc::new(AtomicBool::new(false)));
+    let _node = serve(&mut scene.shell, &scene.founded, move |path| {
+        is_sent.fetch_or(path == "/v1/transfers", SeqCst);
+        let replies = if is_sent.load(SeqCst) { &later } else { &earlier };
+        replies.iter().find(|(start, _)| path.starts_with(*start)).map(|it| it.1.clone())
+    });
+    scene.shell.fails(&send("--record record --no-wait"), "nothing new was sent");
+    assert_eq!(scene.shell.read("record"), record);
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "the block is not here yet")]
+fn a_payment_without_a_file_holds_up_its_key_only_once_while_its_block_is_in_a_gap() {
+    let mut scene = Scene::new();
+    scene.reply("/v1/blocks/1/", ApiError::not_yet("the block is not here yet"));
+    let _gap = scene.serve();
+    let next = send("--record record --no-wait");
+    scene.shell.fails(&next, "run this again only to make another payment");
+    assert!(scene.shell.ok(&next).contains("nonce    1"));
+}
+
+#[test]
 fn an_older_payment_does_not_displace_one_whose_outcome_is_unproven() {
     let mut scene = Scene::new();
     let key = Secret::read(&scene.shell.path("my.key")).unwrap().account_key();
@@ -352,4 +425,23 @@ fn a_payment_that_got_into_the_record_is_named_though_its_folder_could_not_be_sy
     // Nor may a later command send it, since a power cut could leave no trace of it.
     scene.shell.fails(&send("--record new"), "nothing new was sent: cannot sync the folder");
     scene.shell.fails(&send("--record other --once invoice"), "cannot sync the folder");
+}
+
+/// The next command would send it, so this one must not fail as if nothing had happened.
+#[test]
+fn a_payment_that_cannot_be_printed_is_named_in_the_error() {
+    let mut scene = Scene::new();
+    let _node = scene.serve();
+    let full = Stdio::from(std::fs::File::create("/dev/full").unwrap());
+    // Unlike a closed pipe, it stays broken while another test's child holds a copy of the other end.
+    let (socket, _reader) = UnixStream::pair().unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    let unread = Stdio::from(OwnedFd::from(socket));
+    for (record, stdout) in [("full", full), ("unread", unread)] {
+        let mut command = scene.shell.command(&send(&format!("--record {record}")));
+        let output = command.stdout(stdout).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(scene.shell.path(record).exists() && !output.status.success(), "{said}");
+        assert!(said.contains("may or may not be paid") && said.contains("--resume"), "{said}");
+    }
 }
