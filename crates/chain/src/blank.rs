@@ -55,6 +55,8 @@ pub(crate) struct Blank {
     is_set: AtomicBool,
     /// Whether the start found the mark, or made it.
     was_marked: bool,
+    /// Whether the start found a block.
+    pub(crate) had_blocks: bool,
     /// Held while the files are changed.
     disk: Mutex<OnDisk>,
     /// Set once the node may vote, and no later start will be blank unless something is lost.
@@ -85,6 +87,7 @@ impl Blank {
             dir: dir.into(),
             is_set: is_set.into(),
             was_marked,
+            had_blocks: has_blocks,
             disk,
             is_over: <_>::default(),
         };

@@ -76,3 +76,34 @@ fn a_stale_note_of_no_block_yet_does_not_hide_the_loss_of_all_blocks() {
     shell.await_status(&home(0), |status| status["height"].is_u64());
     assert!(in_chain("blank").exists(), "the loss is hidden");
 }
+
+/// Starts a validator alone on a marked backup, whose state is that of genesis once it has been opened.
+fn a_marked_backup_stays_blank(prepare: fn(&Shell)) {
+    let shell = Shell::with_testnet("--copy-state");
+    prepare(&shell);
+    fs::create_dir_all(shell.path("net/node0/data/chain")).unwrap();
+    shell.write("net/node0/data/chain/blank", "");
+    let _alone = shell.start_node(&home(0), "");
+    eventually(|| shell.read("net/node0.log").contains("started"));
+    assert!(shell.path("net/node0/data/chain/blank").exists(), "the mark is gone");
+}
+
+#[test]
+fn a_marked_backup_that_goes_back_to_genesis_stays_blank() {
+    a_marked_backup_stays_blank(|shell| {
+        fs::create_dir(shell.path("net/node0/data/state/rewound-9")).unwrap();
+        crate::db::jump_and_ask_for_a_rewind(shell);
+    });
+}
+
+#[test]
+fn so_does_one_that_has_blocks_and_the_state_of_genesis() {
+    a_marked_backup_stays_blank(|shell| {
+        shell.ok("db snapshot --home net/node0 first");
+        let nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+        shell.await_status(&home(0), |status| status["height"].as_u64() > Some(2));
+        nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+        shell.ok("db reset --home net/node0");
+        fs::rename(shell.path("first"), shell.path("net/node0/data/state")).unwrap();
+    });
+}

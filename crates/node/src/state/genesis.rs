@@ -15,14 +15,15 @@ use kestrel_ledger::Block;
 use kestrel_work::blocking;
 use tokio::time::sleep;
 
-use super::State;
 use super::params::AWAIT_A_BLOCK;
+use super::{State, rewound};
 
 const MARK: &str = "fetched-genesis";
 
-/// Whether the state in `folder` may be that of genesis although the chain has begun.
-pub fn is_fetched(folder: &Path) -> bool {
-    folder.join(MARK).try_exists().unwrap_or(true)
+/// Whether the state in `folder` may be that of genesis although the chain has begun: it was fetched, or
+/// the node has gone back to it.
+pub fn may_be_outdated(folder: &Path) -> bool {
+    folder.join(MARK).try_exists().unwrap_or(true) || !rewound::list(folder).is_empty()
 }
 
 impl State {

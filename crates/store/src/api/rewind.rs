@@ -98,6 +98,13 @@ impl Store {
         Self::begin_open(view(folder)?, config)?.1.finish_range(range)
     }
 
+    /// Whether the closed store in `folder` has been asked to go back to its anchor at its next opening.
+    pub fn is_asked_to_rewind(folder: &Path) -> Result<bool> {
+        let is_request =
+            |name: &String| matches!(Name::parse(name), Some(Name::Rewind(_) | Name::Trial(..)));
+        Ok(Folder::unlocked(folder)?.list()?.iter().any(is_request))
+    }
+
     /// Whether this store went back to its anchor when it was opened.
     pub fn is_rewound(&self) -> bool {
         self.0.status.lock().is_rewound
