@@ -6,7 +6,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Write},
+    io::{self, BufRead, Write},
     path::{self, Path, PathBuf},
 };
 
@@ -181,7 +181,10 @@ fn notes_of(path: &Path) -> Result<PathBuf> {
 /// The JSON in a file, if there is such a file.
 fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     let Some(file) = open(path)? else { return Ok(None) };
-    let contents = serde_json::from_reader(io::BufReader::new(file));
+    let mut file = io::BufReader::new(file);
+    // The parser meets any error again.
+    kestrel_node::home::refuse_key(path, file.fill_buf().unwrap_or_default())?;
+    let contents = serde_json::from_reader(file);
     contents.map(Some).with_context(|| format!("cannot read {}", path.display()))
 }
 

@@ -113,3 +113,20 @@ fn a_home_that_is_typed_wins_over_the_environment() {
     shell.fails("status --home net/node1", &format!("no answer from {}", shell.api(1)));
     shell.ok(&format!("validator checkpoint --stale --home net/node1 --api {}", shell.api(0)));
 }
+
+#[test]
+fn no_digit_of_a_key_that_is_given_in_place_of_json_is_shown() {
+    let shell = Shell::with_testnet("");
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    shell.write("secret", format!("31415926535{}\n", "a".repeat(53)));
+    let friend = shell.ok("keygen friend.key");
+    for line in [
+        "init --home new --genesis secret",
+        &format!("balance {friend} --home net/node0 --checkpoint secret"),
+        &format!("send --home net/node0 --key friend.key --to {friend} --amount 5 --once secret"),
+    ] {
+        let said = String::from_utf8(shell.output(line).stderr).unwrap();
+        assert!(!said.contains("31415") && said.contains("a key file"), "{line}: {said}");
+    }
+}
