@@ -21,6 +21,8 @@ const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const CHECK_COMPLETE: Duration = Duration::from_millis(500);
+/// A fill that has gained nothing for so long does not need the link.
+const FILL_STANDS_STILL: Duration = Duration::from_secs(20);
 
 /// Watches how close this node's votes and blocks come to their deadlines.
 pub struct Duty {
@@ -78,8 +80,9 @@ impl Duty {
         self.server.report_pressure(pressure);
     }
 
-    /// Lets the fill go once the node is on duty, and the history whenever the state is complete.
-    pub async fn release_background_work(&self, state: &State, own: MeshKey) {
+    /// Lets the fill go once the node is on duty, and the history whenever the state is complete, or the
+    /// `fill` is on and stands still.
+    pub async fn release_background_work(&self, state: &State, own: MeshKey, fill: bool) {
         let started = Instant::now();
         let on_duty = async {
             state.ready().await;
@@ -91,13 +94,28 @@ impl Duty {
             info!(after = ?started.elapsed(), "on duty");
         }
         state.syncer.release_fill();
-        state.syncer.completed().await;
-        info!(after = ?started.elapsed(), "the state is complete");
-        // A jump or damage makes it incomplete again, and the fill then has the link to itself.
-        loop {
-            state.chain.allow_backfill(state.store.is_complete());
-            sleep(CHECK_COMPLETE).await;
+        tokio::select! {
+            biased;
+            () = state.syncer.completed() => {}
+            never = allow_history(state, fill) => never,
         }
+        info!(after = ?started.elapsed(), "the state is complete");
+        allow_history(state, fill).await
+    }
+}
+
+/// A jump or damage makes the state incomplete again, and the fill then has the link to itself. But if
+/// nobody supplies the state, a snapshot may need the old blocks, and peers may be about to delete them.
+async fn allow_history(state: &State, fill: bool) -> ! {
+    let (mut held, mut moved) = (state.store.progress(), Instant::now());
+    loop {
+        let before = std::mem::replace(&mut held, state.store.progress());
+        if held != before || state.store.is_opening() {
+            moved = Instant::now();
+        }
+        let stands_still = fill && moved.elapsed() >= FILL_STANDS_STILL;
+        state.chain.allow_backfill(state.store.is_complete() || stands_still);
+        sleep(CHECK_COMPLETE).await;
     }
 }
 

@@ -332,3 +332,18 @@ fn validators_that_are_wiped_in_turn_each_once_the_last_votes_become_complete_ag
     shell.await_status("net/node0", |it| it["complete"] == true || it["state_unavailable"] == true);
     assert_eq!(shell.get(0, "/v1/status").1["complete"], true, "the state is lost");
 }
+
+/// Its peers may keep only recent blocks, and a snapshot needs all since its height.
+#[test]
+fn a_node_fetches_the_blocks_that_it_lacks_while_nobody_supplies_the_state() {
+    let shell = Shell::with_testnet("--followers 1");
+    let nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(20));
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    (0..3).for_each(|node| drop(shell.ok(&format!("db reset --home {}", home(node)))));
+
+    let _nodes = [0, 1, 2, 4].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status("net/node4", |status| status["history_blocks_left"].as_u64() > Some(10));
+    shell.await_status("net/node4", |status| status["history_blocks_left"] == 0);
+    assert_eq!(shell.get(4, "/v1/status").1["complete"], false);
+}
