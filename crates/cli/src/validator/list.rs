@@ -63,7 +63,11 @@ impl Args {
         let (count, quorum) = (current.len(), current.quorum());
         say!("{when}: {count} validators, of which {quorum} must sign");
         let Overview { status, missing, .. } = client.overview().await?;
-        let tip = tip.or(status.height).unwrap_or(0);
+        // A node that is out of touch may be behind itself. One who claims too much only makes others
+        // look old, which deletes no data.
+        let claims = reports.iter().flatten().map(|it| it.health.height);
+        let is_in_touch = tip.is_some();
+        let tip = tip.or(claims.chain(status.height).max()).unwrap_or(0);
         for (row, validator) in all.into_iter().enumerate() {
             let Validator { mesh_key, mesh_address, state_address, .. } = validator;
             let index = current.index_of(mesh_key);
@@ -92,6 +96,11 @@ impl Args {
             let index = index.map_or_else(String::new, |index| index.to_string());
             say!(
                 "{index:>4}  {mesh_key}  {mesh_address}  {state_address}{attendance}{report}{fate}"
+            );
+        }
+        if self.ask && !is_in_touch {
+            say!(
+                "the chain may have gone beyond height {tip}: delete no data on the word of this list"
             );
         }
         say!("membership {} after {} changes", next.membership(), next.serial());

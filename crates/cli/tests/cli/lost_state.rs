@@ -347,3 +347,19 @@ fn a_node_fetches_the_blocks_that_it_lacks_while_nobody_supplies_the_state() {
     shell.await_status("net/node4", |status| status["history_blocks_left"] == 0);
     assert_eq!(shell.get(4, "/v1/status").1["complete"], false);
 }
+
+#[test]
+fn an_old_state_is_listed_as_behind_though_the_node_that_is_asked_is_as_old() {
+    let shell = Shell::with_testnet("--copy-state");
+    let store = Store::open(shell.path("net/node1/data/state"), Config::default()).unwrap();
+    store.jump(100, store.head().unwrap().root()).unwrap();
+    store.flush().unwrap();
+    drop(store);
+
+    // Two make no quorum, and neither has a block for the other.
+    let _nodes = [0, 1].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status("net/node0", |status| status["complete"] == true);
+    shell.await_status("net/node1", |status| status["height"] == 100);
+    let list = shell.ok("validator list --ask --home net/node0");
+    assert!(list.contains("behind, at height 0") && list.contains("delete no data"), "{list}");
+}
