@@ -14,7 +14,28 @@ Before, it went on appending to the deleted file, and had no head at its next st
 
 **The test** is `hidden_rot::a_segment_that_is_deleted_under_the_store_is_replaced` in `crates/store`.
 
+## On a halted chain
+
+**A segment that is deleted, or has rotted under the page cache, is now also copied at once to a new file.** The rewrite and the new segment
+[take blocks](bug-rotten-file-stays-on-an-idle-chain.md), so a node that stopped before they had come lacked the changes of that segment. We rotted the newest
+segment of a halted node on ext4, waited 25 s and cut the power. On `cf9b86c` it fell from height 6 to 0. It now keeps its head, as it does with every segment deleted.
+
+The store keeps its newest 256 segments open, so that it can read one that has no name. It closes the damaged segment to new frames, and reads it through that
+handle and the cache. It writes those bytes as a draft, and renames the draft to the segment's name (`store/api/rescue.rs`). `db verify` and `db snapshot` do so too.
+
+| If | Then |
+|---|---|
+| A needed frame is not whole, or a sector cannot be read | Nothing is copied |
+| The node crashes midway | The name has the old file or the whole copy. The next start deletes the draft |
+| A kept state or a snapshot has a link to the old file | It keeps that file, which is never written to. So its own rot stays |
+| The disk is full, or does not give the copy back | The draft is deleted, the node warns, and the scrub tries again when it next comes to that segment |
+
+**The cost** is up to 256 more open files, and one write of about 8 MB for each try, for which a sync of the state waits. That was not measured. No format changes.
+
+**The tests** are `a_deleted_segment_is_replaced_while_the_chain_is_halted` and the four that follow it in `crates/store/tests/store/hidden_rot.rs`.
+
 ## What remains
 
-The rewrite and the new segment [take blocks](bug-rotten-file-stays-on-an-idle-chain.md). A node that stops before they have come, as on a halted chain,
-lacks the changes of that segment, and needs its peers. The expected failure is `a_deleted_segment_is_replaced_while_the_chain_is_halted`.
+The scrub comes to one file every 4 s, and a node that stops before it has come needs its peers. So does one that stops before the rewrite is done, if there was nothing
+to copy: the cache has lost the segment too, or the deleted one is older than the newest 256. The expected failure is
+`a_segment_that_the_cache_has_lost_too_is_replaced_while_the_chain_is_halted`.

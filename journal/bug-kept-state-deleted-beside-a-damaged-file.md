@@ -18,7 +18,7 @@ starts a rewrite, which takes blocks.
 | The disk is all but full | It gives up kept states if f + 1 other validators are complete, as an incomplete node does. Before, a read that kept failing prevented that |
 
 A damaged segment no longer counts once its changes are all in runs and a durable frame follows it. If it has the last frame, which alone tells
-what the head is, the kept states stay until the next block. The damaged file itself stays until 16 blocks have come, so `db verify` can fail
+what the head is, and [cannot be copied](bug-deleted-segment.md#on-a-halted-chain), the kept states stay until the next block. The damaged file itself stays until 16 blocks have come, so `db verify` can fail
 until then, although it counts every account.
 
 **The cost.** The log and the outlines are read twice more before a deletion, and a damaged file once every 2 s. A kept state holds its room until the rewrite

@@ -17,7 +17,7 @@ may be the last good copy on any node.
 |---|---|
 | Cells | It warns, and merges their subtree from the cache into a new, synced run before the scrub goes on. It stays complete, and needs no peer |
 | Cells, and the new run cannot be written | The scrub fails and tries that slice again. The cache is left alone, and no kept state is deleted on the word of that read |
-| A segment or an outline | It writes the state anew at the usual pace, as for any damaged file |
+| A segment or an outline | It writes the state anew at the usual pace, as for any damaged file. A segment is also [copied from the cache](bug-deleted-segment.md#on-a-halted-chain) at once |
 
 `db verify` and `db snapshot` save the cells in the same way, and fail. The archive, the handovers and the votes already dropped their pages before they were checked.
 

@@ -41,7 +41,7 @@ pub(crate) enum Name {
         number: u32,
     },
     Heap(u32),
-    /// A run, or a list of rewrites, that is not finished.
+    /// A run, a list of rewrites or a copy of a segment that is not finished.
     Draft(u32),
     /// An empty file. The log was durable up to this frame, so a loss before it is no torn end.
     Synced(u64),
@@ -320,6 +320,15 @@ impl Files {
         let run = self.list.lock().add(name, bytes.len() as u64, handle);
         self.disk.sync()?;
         Ok(run)
+    }
+
+    /// Puts a new file in the place of a segment, in one step. Other links to the old file keep it. The
+    /// change is durable after [`Self::sync_names`].
+    pub fn replace_segment(&self, first: u64, bytes: &[u8]) -> Result<Arc<dyn File>> {
+        let number = self.list.lock().next_number();
+        let handle = self.write_whole(number, Name::Segment(first), bytes, Trust::ReadBack)?;
+        self.has_new_names.store(true, Relaxed);
+        Ok(handle)
     }
 
     /// Writes and syncs the draft with this `number`, and then gives it the `name`.

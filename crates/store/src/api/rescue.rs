@@ -5,10 +5,13 @@
 //! device is compared with the cache, and what differs is merged from the cache into a new run.
 //!
 //! A device that fails every read differs everywhere. So the new run counts only if it reads back.
+//!
+//! A segment of the log is saved in the same way, as a copy that takes its name.
 
 use std::collections::BTreeSet;
 use std::io;
 
+use bytes::Bytes;
 use kestrel_trie::{Key, Position};
 
 use super::Store;
@@ -47,6 +50,33 @@ impl Store {
             }
         }
         Ok(rotten)
+    }
+
+    /// Copies the segment that begins with the frame `first` to a new file, if the cache or an open handle
+    /// still has every frame that is needed. The caller holds the lock of maintenance, and has closed it.
+    pub(super) fn rescue_segment(&self, first: u64) -> Result<()> {
+        let (files, writer) = (&self.0.files, self.0.writer.lock());
+        let (log, is_poisoned) = (&writer.log, writer.is_poisoned);
+        // An empty one cannot be closed.
+        let segment = log.segments.iter().find(|it| it.first == first && it.end > first).copied();
+        let (held, start) = (log.held(first), log.last.map_or(0, |last| last.start));
+        drop(writer);
+        let Some(segment) = segment.filter(|_| !is_poisoned && !self.is_opening()) else {
+            return Ok(());
+        };
+
+        let file = held.map_or_else(|| files.disk.open(&Name::Segment(first).to_string()), Ok)?;
+        let mut bytes = vec![0; segment.bytes as usize];
+        if !file.read_unsynced(0, &mut bytes)? {
+            return Ok(());
+        }
+        let bytes = Bytes::from(bytes);
+        if !segment.is_whole(&segment.frames_in(bytes.clone()), start) {
+            return Ok(());
+        }
+        let copy = files.replace_segment(first, &bytes)?;
+        self.0.writer.lock().log.hold(first, copy);
+        self.sync()
     }
 
     fn merge_around(&self, key: Key) -> Result<Option<Position>> {

@@ -142,14 +142,23 @@ impl Store {
         matches!(file, Needed::Segment(segment, _) if segment.end <= merged)
     }
 
-    /// No later frame goes into a damaged segment.
     fn replace(&self, damaged: Name) {
+        self.save_segment(damaged);
+        self.rewrite_all(false);
+    }
+
+    /// No later frame goes into a damaged segment. It is copied at once if it can be, since a rewrite
+    /// takes blocks. Any other file is left alone.
+    fn save_segment(&self, damaged: Name) {
+        let Name::Segment(first) = damaged else { return };
         let mut writer = self.0.writer.lock();
-        if writer.log.segments.back().is_some_and(|it| Name::Segment(it.first) == damaged) {
+        if writer.log.segments.back().is_some_and(|it| it.first == first) {
             writer.log.close_segment();
         }
         drop(writer);
-        self.rewrite_all(false);
+        if let Err(error) = self.rescue_segment(first) {
+            tracing::warn!(file = %damaged, %error, "cannot copy a damaged segment of the log");
+        }
     }
 
     /// Reads and hashes all of the head, and all else that a restart needs. What it finds damaged
@@ -166,6 +175,7 @@ impl Store {
         for file in self.needed() {
             damaged.extend(self.damage_in(&file)?);
         }
+        damaged.iter().for_each(|name| self.save_segment(*name));
         report.damaged_files = damaged.iter().map(Name::to_string).collect();
         if !report.damaged_files.is_empty() {
             self.rewrite_all(true);
@@ -213,12 +223,7 @@ impl Store {
                     }
                     frames => frames?,
                 };
-                let found = frames
-                    .iter()
-                    .filter(|it| it.is_whole)
-                    .map(|it| it.header.sequence)
-                    .filter(|it| it >= start);
-                let is_whole = found.eq(segment.first.max(*start)..segment.end);
+                let is_whole = segment.is_whole(&frames, *start);
                 (!is_whole || hides_rot(name, 0..segment.bytes)?).then_some(name)
             }
             Needed::Run(run) => match Outline::read(run)?.filter(|it| it.has_sound_hashes) {

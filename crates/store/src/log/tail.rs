@@ -87,6 +87,9 @@ impl Log {
         }
         first_lost.map_or(Ok(()), |first| log.end_before(files, first))?;
         log.segments.back_mut().into_iter().for_each(|last| last.end = log.synced + 1);
+        for Segment { first, .. } in log.segments.clone() {
+            log.hold(first, files.disk.open(&Name::Segment(first).to_string())?);
+        }
         Ok((log, has_lost_its_end))
     }
 

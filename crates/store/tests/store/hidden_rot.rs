@@ -180,12 +180,124 @@ fn a_segment_that_is_deleted_under_the_store_is_replaced() {
     assert!(store.check().unwrap().is_sound());
 }
 
-/// A known issue: see `journal/bug-deleted-segment.md`.
 #[test]
-#[should_panic(expected = "the head is lost")]
 fn a_deleted_segment_is_replaced_while_the_chain_is_halted() {
     let disk = MemoryDisk::new();
     let store = without_its_last_segment(&disk);
+    store.flush().unwrap();
+    assert_head_survives_a_boot(&store, &disk);
+}
+
+/// A store whose every block has a segment of its own, and the names of those.
+fn with_many_segments(disk: &MemoryDisk) -> (Store, Vec<String>) {
+    let store = loaded_on(disk);
+    for height in 1..=4 {
+        store.with_files_at_rest(|_| ()).unwrap();
+        apply(&store, &Vec::from_iter((0..200).map(|it| leaf(it * 7 + height, height))));
+    }
+    store.flush().unwrap();
+    (store, contents(disk, "log").into_iter().map(|(name, _)| name).collect())
+}
+
+fn scrub_every_file(store: &Store, disk: &MemoryDisk) {
+    for _ in 0..2 * disk.list().unwrap().len() {
+        let _ = store.scrub(Position::ROOT.first_key(), 1);
+    }
+}
+
+/// Rots all of a file on the device alone.
+fn rot_whole(disk: &MemoryDisk, name: &str) {
+    let bytes = disk.open(name).unwrap().size().unwrap() as usize;
+    (0..bytes).for_each(|at| disk.rot_under_cache(name, at));
+}
+
+#[test]
+fn segments_from_before_a_restart_are_copied_without_blocks_and_other_links_are_left_alone() {
+    for (is_deleted, is_checked) in [(true, false), (false, false), (true, true), (false, true)] {
+        let disk = MemoryDisk::new();
+        let (_, names) = with_many_segments(&disk);
+        let (store, before) =
+            (Store::open_on(disk.clone(), CACHED).unwrap(), contents(&disk, "log"));
+        let link = disk.open(names.last().unwrap()).unwrap();
+        // The copies must be held open in their turn.
+        for _ in 0..2 {
+            for name in &names {
+                if is_deleted { disk.remove(name).unwrap() } else { rot_whole(&disk, name) }
+            }
+            disk.sync().unwrap();
+            match is_checked {
+                true => assert!(!store.check().unwrap().is_sound()),
+                false => scrub_every_file(&store, &disk),
+            }
+            assert_head_survives_a_boot(&store, &disk);
+        }
+        apply(&store, &[leaf(0, 9)]);
+        store.flush().unwrap();
+        assert_head_survives_a_boot(&store, &disk);
+        assert_eq!(link.size().unwrap() as usize, before.last().unwrap().1.len());
+    }
+}
+
+/// The old file has lost only spare bytes, so any loss is the copy's doing.
+#[test]
+fn a_crash_at_any_step_of_copying_a_segment_loses_nothing() {
+    for (changes, seed) in (0..7).flat_map(|changes| (0..6).map(move |seed| (changes, seed))) {
+        let disk = MemoryDisk::new();
+        let (store, names) = with_many_segments(&disk);
+        let (name, content) = contents(&disk, "log").pop().unwrap();
+        disk.rot_under_cache(&name, content.len() - 1);
+        disk.fail_after(Some(changes));
+        assert!(!store.has_sound_files().unwrap());
+        let booted = disk.after_power_loss(seed);
+        assert!(names.iter().all(|name| booted.open(name).is_ok()));
+        assert_head_survives_a_boot(&store, &booted);
+    }
+}
+
+#[test]
+fn a_copy_of_a_segment_that_cannot_be_kept_takes_no_room_and_is_tried_again() {
+    for is_full in [true, false] {
+        let disk = MemoryDisk::new();
+        let (store, names) = with_many_segments(&disk);
+        disk.remove(names.last().unwrap()).unwrap();
+        disk.sync().unwrap();
+        let used = disk.used_bytes();
+        disk.set_capacity(is_full.then_some(used + 100));
+        disk.fail_reads_under_cache(!is_full);
+        (0..10).for_each(|_| assert!(!store.has_sound_files().unwrap()));
+        assert_eq!(disk.used_bytes(), used);
+
+        disk.set_capacity(None);
+        disk.fail_reads_under_cache(false);
+        scrub_every_file(&store, &disk);
+        assert_head_survives_a_boot(&store, &disk);
+    }
+}
+
+#[test]
+fn a_copy_of_a_segment_has_the_frames_that_were_not_synced_and_later_ones_follow_it() {
+    let disk = MemoryDisk::new();
+    let (store, names) = with_many_segments(&disk);
+    disk.remove(names.last().unwrap()).unwrap();
+    disk.sync().unwrap();
+    apply(&store, &[leaf(0, 8)]);
+    assert!(!store.has_sound_files().unwrap());
+    apply(&store, &[leaf(1, 9)]);
+    store.flush().unwrap();
+    assert!(store.has_sound_files().unwrap());
+    assert_head_survives_a_boot(&store, &disk);
+}
+
+/// A known issue: see `journal/bug-deleted-segment.md`.
+#[test]
+#[should_panic(expected = "the head is lost")]
+fn a_segment_that_the_cache_has_lost_too_is_replaced_while_the_chain_is_halted() {
+    let disk = MemoryDisk::new();
+    let (store, names) = with_many_segments(&disk);
+    rot_whole(&disk, names.last().unwrap());
+    disk.open(names.last().unwrap()).unwrap().uncache();
+    scrub_every_file(&store, &disk);
+    maintain(&store);
     store.flush().unwrap();
     assert_head_survives_a_boot(&store, &disk);
 }
@@ -215,17 +327,21 @@ fn the_files_are_sound_only_once_a_boot_would_lose_nothing() {
     assert!(store.has_sound_files().unwrap());
     let (segments, runs) = (contents(&disk, "log"), contents(&disk, "run"));
     let mut refusals = 0;
-    for at in 0..segments.len() + runs.len() {
+    let hidden = (0..segments.len() + runs.len()).map(|at| (at, true));
+    for (at, is_cached) in hidden.chain((0..segments.len()).map(|at| (at, false))) {
         let (disk, store) = build();
         let (name, content) = &[contents(&disk, "log"), contents(&disk, "run")].concat()[at];
         let rotten = if name.ends_with("log") { 0 } else { content.len() - 16 };
         (rotten..content.len()).for_each(|at| disk.rot_under_cache(name, at));
-        refusals += usize::from(!store.has_sound_files().unwrap());
+        if !is_cached {
+            disk.open(name).unwrap().uncache();
+        }
+        refusals += usize::from(!store.has_sound_files().unwrap() && is_cached);
 
         // Only the last frame tells what the head is.
-        let is_last = *name == segments.last().unwrap().0;
-        assert_eq!(is_repaired_without_blocks(&store), !is_last, "{name}");
-        if is_last {
+        let is_lost = !is_cached && *name == segments.last().unwrap().0;
+        assert_eq!(is_repaired_without_blocks(&store), !is_lost, "{name}");
+        if is_lost {
             let merged = store.stats().merged_bytes;
             assert!(!is_repaired_without_blocks(&store));
             assert_eq!(store.stats().merged_bytes, merged, "the state is written again and again");
