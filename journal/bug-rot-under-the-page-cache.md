@@ -32,4 +32,22 @@ One segment or outline is read from the disk every 4 s, and a sync of the state 
   the state that it gave up [stays until the device has them all](bug-kept-state-deleted-beside-a-damaged-file.md). To count those cells as lost would put off
   a rewind that can still save them. The test is `trial::a_trial_sees_rot_that_the_page_cache_hides`.
 
+**What we tried for the trial.** An anchor had 100,000 accounts on a simulated disk, and each of its runs had one rotten cell under the cache. The table has
+the accounts that were left after a power cut. The figures in brackets are for rot in every outline instead.
+
+| The trial | The power is cut at once | A check of the whole state comes first, and then the cache is dropped |
+|---|---|---|
+| goes back, as it does today | 99,545 (0) | 100,000 (100,000) |
+| counts the rot as lost, and so goes back at the second request | 99,545 (0) | 99,545 (0), if the cache is dropped between the requests |
+| goes back, and the opening saves the cached cells | 100,000 (0) | 100,000 (100,000) |
+
+The second passes the test, but saves nothing and can lose more. Rot puts a rewind off only once, and until then no scrub reads the anchor.
+The third saves no outline, and a halted chain would wait while every cached cell is read from the disk. We kept neither. To save the outlines too takes a rewrite of
+the whole state just after the rewind, beside the state that was given up. We have not tried that on a disk that is short of room.
+
+**What we tried without direct reads.** On ext4 with `data=journal`, a direct read succeeded and gave the cached bytes. Dropping the page did show the rot. So we let the
+check read, drop the pages and read again, on a simulated disk. That passes the test, but the check itself then destroys the good copy: a running store fell from 20,000 accounts to 19,986.
+If peers lack those too, that is worse than the bug. It would be safe only if each file were first copied to the disk, at every lap of the scrub. That copy
+could not be trusted either until its own pages had been dropped. We have not built that.
+
 **The tests** are in `crates/store/tests/store/hidden_rot.rs`.
