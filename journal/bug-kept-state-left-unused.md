@@ -32,7 +32,7 @@ read stale accounts that had not changed at all.
 least 4,096 blocks further at each attempt. For a small hole it also tries different ages. If stale accounts are left, and all of the kept state fits in a quarter of the spare
 memory, the node works out that state's own holes in memory, as it would for the state in use, and tries again.
 
-**The cost.** An attempt in vain reads those blocks too, and may search for about 30 s in each pass. Below the kept state's height a pass holds two lists of changes, so by calculation up to 600 MB.
+**The cost.** An attempt in vain reads those blocks too, and may search for about 30 s in each pass, and [longer in a long standstill](bug-rot-after-a-jump.md#a-kept-state-that-needs-a-longer-search). Below the kept state's height a pass holds two lists of changes, so by calculation up to 600 MB.
 
 **The test** is `the_stale_accounts_of_a_kept_state_that_had_jumped_are_brought_up_to_date`. New ones add large holes, ranges, blocks after the jump, and a second jump.
 

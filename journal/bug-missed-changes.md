@@ -214,7 +214,7 @@ cell](bug-repeated-leaves.md#a-full-cell) or [a forgotten gap](#a-gap-that-a-sec
 
 ## What remains
 
-Each of these loses a range only if it holds for every node, and pooling fails too.
+Each of these loses a range only if it holds for every node, and pooling fails too. [Rot after a jump](bug-rot-after-a-jump.md#what-remains) has an entry of its own.
 
 - No file notes the gaps, as after a merge by an earlier build, three or more stretches are missed, and hardly any account shows where.
   A recipient's balance does not tell whether it has had a payment, so only the hole's hash can judge a guess, and the guesses are too many.

@@ -17,6 +17,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::time::Instant;
 
 use kestrel_chain::Chain;
@@ -643,7 +644,7 @@ impl State {
         let reading = began.elapsed();
         if !self.store.is_complete() || self.is_behind() {
             warn!(?damaged, "does not put the kept state back while it has new bad sectors");
-            self.borrow_from(kept, job).await;
+            self.borrow_from(kept, Duration::ZERO, job).await;
         }
         if !self.store.is_complete() {
             // An attempt that took hours must not put the next look at the sectors off for a day.

@@ -82,11 +82,12 @@ fn anchor_of(kept: &Path) -> Option<u64> {
 }
 
 /// Takes what the `kept` state has of the holes of the `store`, in ranges of this `depth`. For the accounts below
-/// its own holes it tries at least so many `ages`. Returns how many pieces it took.
+/// its own holes it tries at least so many `ages`, and searches longer the longer the repair has `stalled`. Returns how
+/// many pieces it took.
 async fn borrow<F: Future<Output = Option<Vec<Transfer>>>>(
     store: &Store,
     (kept, config, depth): (&Path, Config, usize),
-    (fees, ages): (Fees, u64),
+    (fees, ages, stalled): (Fees, u64, Duration),
     block: impl Fn(u64) -> F,
     job: &Job,
 ) -> Result<usize, Error> {
@@ -119,7 +120,7 @@ async fn borrow<F: Future<Output = Option<Vec<Transfer>>>>(
         let (view, has_rot) = blocking(move || with_rot_as_holes(&path, config)).await?;
         let whole = || view.head().map(|head| source(head, Position::ROOT));
         if let Some(before) = whole().filter(|_| has_stale_left || has_rot)
-            && mend_kept(&view, &before, &block).await? > 0
+            && mend_kept(&view, &before, stalled, &block).await? > 0
         {
             pieces += in_rounds(store, 0, |_| ready(Ok(whole())), &block, job).await?.0;
         }
@@ -274,14 +275,14 @@ impl State {
                 tried_at = repair.lasted();
                 let _borrowing = self.borrowing.read().await;
                 for kept in blocking(list.clone()).await {
-                    self.borrow_from(kept, job).await;
+                    self.borrow_from(kept, tried_at, job).await;
                 }
             }
         }
     }
 
-    /// One attempt. An error of the store in use shows again at its next write.
-    pub(super) async fn borrow_from(&self, kept: PathBuf, job: &Job) {
+    /// One attempt, once the repair has `stalled` for so long. An error of the store in use shows again at its next write.
+    pub(super) async fn borrow_from(&self, kept: PathBuf, stalled: Duration, job: &Job) {
         let attempt = async {
             let (path, config) = (kept.clone(), self.store_config);
             let Some(depth) = depth_of_ranges(blocking(move || bytes_in(&path)).await?, config)
@@ -292,7 +293,7 @@ impl State {
             let (fees, block) = (self.chain.genesis().fees(), |height| self.transfers_at(height));
             // It looks further back each time, so that no account is too old in the end.
             let ages = MEND_BLOCKS * (1 + self.borrow_attempts.fetch_add(1, Relaxed));
-            borrow(&self.store, (&kept, config, depth), (fees, ages), block, job).await
+            borrow(&self.store, (&kept, config, depth), (fees, ages, stalled), block, job).await
         };
         if self.store.is_complete() || self.store.is_opening() {
             return;

@@ -58,7 +58,9 @@ fn borrow_by<F: Future<Output = Option<Vec<Transfer>>>>(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         let job = Background::default().job(1);
-        super::borrow(store, (kept, config, depth), (FEES, 100), block, &job).await.unwrap();
+        super::borrow(store, (kept, config, depth), (FEES, 100, Duration::ZERO), block, &job)
+            .await
+            .unwrap();
     });
     assert!(files() == before, "the kept state has changed");
 }

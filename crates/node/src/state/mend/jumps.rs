@@ -41,6 +41,15 @@ impl Correction {
         Self { stretches, are_lost }
     }
 
+    /// One that takes the blocks from the first to the last height of each of the first `rows` for lost.
+    fn losing<'a>(rows: impl Iterator<Item = &'a [u64]>) -> Self {
+        let mut correction = Self::of(0, 0, true);
+        for (stretch, row) in correction.stretches.iter_mut().zip(rows) {
+            *stretch = (row[0], row[row.len() - 1]);
+        }
+        correction
+    }
+
     pub fn is_lost(&self, height: u64, is_noted: bool) -> bool {
         let has = |(first, last): &(u64, u64)| (first..=last).contains(&&height);
         if self.stretches.iter().any(has) { self.are_lost } else { is_noted }
@@ -69,6 +78,12 @@ pub struct Jumps {
     corrections: Vec<Correction>,
     /// The heights of the changes that holes have lacked, whether by rot or by a jump.
     missed: BTreeSet<u64>,
+    /// Those of them that no noted gap explains, so that a jump must have skipped them.
+    skipped: BTreeSet<u64>,
+    /// The heights at which any account has changed.
+    changed: BTreeSet<u64>,
+    /// The height at which the last noted gap ends.
+    after_rot: u64,
 }
 
 impl Jumps {
@@ -90,33 +105,52 @@ impl Jumps {
     }
 
     pub fn add_correction(&mut self, correction: Correction) {
-        if ![Correction::NONE, Correction::NO_ROT, self.inferred()].contains(&correction) {
+        if ![Correction::NONE, Correction::NO_ROT, self.inferred()].contains(&correction)
+            && self.with_skipped() != Some(correction)
+        {
             self.corrections.retain(|it| *it != correction);
             self.corrections.insert(0, correction);
             self.corrections.truncate(MOST_CORRECTIONS);
         }
     }
 
+    pub fn add_changes(&mut self, heights: impl Iterator<Item = u64>, after_rot: u64) {
+        self.changed.extend(heights);
+        self.after_rot = after_rot;
+    }
+
     pub fn add_missed(&mut self, height: u64) {
         self.missed.insert(height);
+    }
+
+    pub fn add_skipped(&mut self, height: u64) {
+        self.skipped.insert(height);
     }
 
     /// The two that need no search, and those that other holes suggest.
     pub fn corrections(&self) -> Vec<Correction> {
         let mut all = [&[Correction::NONE, Correction::NO_ROT], &self.corrections[..]].concat();
         all.extend(Some(self.inferred()).filter(|it| !all.contains(it)));
+        all.extend(self.with_skipped().filter(|it| !all.contains(it)));
         all
+    }
+
+    /// The one that adds the blocks which jumps have skipped to the noted gaps. `None` unless one came before a gap.
+    ///
+    /// A damaged cell keeps its leaves, but not its holes. So no hash tells its stale accounts from those that were
+    /// fetched after the jump. But a block is executed only with all its accounts, so each lacks just what came after
+    /// its last change that was neither skipped nor lost.
+    fn with_skipped(&self) -> Option<Correction> {
+        self.skipped.first().filter(|first| **first < self.after_rot)?;
+        let skipped = Vec::from_iter(self.skipped.iter().copied());
+        let are_in_a_row = |a: &u64, b: &u64| self.changed.range(a + 1..*b).next().is_none();
+        Some(Correction::losing(skipped.chunk_by(are_in_a_row)))
     }
 
     /// The one that takes each block for lost of which some hole has lacked a change.
     fn inferred(&self) -> Correction {
-        let (mut inferred, missed) = (Correction::of(0, 0, true), Vec::from_iter(&self.missed));
-        for (stretch, row) in
-            inferred.stretches.iter_mut().zip(missed.chunk_by(|a, b| **a + 1 == **b))
-        {
-            *stretch = (*row[0], *row[row.len() - 1]);
-        }
-        inferred
+        let missed = Vec::from_iter(self.missed.iter().copied());
+        Correction::losing(missed.chunk_by(|a, b| a + 1 == *b))
     }
 
     /// The `heights` at which a hole has changed, with the likelier for a jump first. They are sorted and begin

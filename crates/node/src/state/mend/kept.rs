@@ -12,6 +12,7 @@ mod count;
 mod pass;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 use kestrel_ledger::{Fees, Transfer};
 use kestrel_store::{Error, Store, Version};
@@ -23,7 +24,7 @@ use self::pass::Pass;
 use super::attempt::Scope;
 use super::sweep;
 use crate::state::params::{
-    BORROW_SEARCH_TIME, MEND_HOLES, MEND_SEARCH_A_SECOND, MEND_TIME, RETRY,
+    BORROW_SEARCH_SHARE, BORROW_SEARCH_TIME, MEND_HOLES, MEND_SEARCH_A_SECOND, MEND_TIME, RETRY,
 };
 
 /// Each entry of a pass may be matched by so many new accounts in the [`Notes`], which are far smaller.
@@ -162,14 +163,17 @@ pub async fn over_kept<F: Future<Output = Option<Vec<Transfer>>>>(
 
 /// Works out the holes of a kept state as if it were in use, and returns how many. That also mends stale accounts of
 /// several ages. The `source` is the head of this `view`, which keeps what it is given in memory.
+/// So each attempt begins anew, and gets more time the longer the repair has `stalled`.
 pub async fn mend_kept<F: Future<Output = Option<Vec<Transfer>>>>(
     view: &Store,
     source: &Source,
+    stalled: Duration,
     block: impl Fn(u64) -> F,
 ) -> Result<usize, Error> {
     let (holes, entries) = (MEND_HOLES, source.entries);
-    let search = (BORROW_SEARCH_TIME.as_secs_f64() * MEND_SEARCH_A_SECOND) as usize;
-    let scope = Scope { holes, entries, takes_large: true, search, narrow: BORROW_SEARCH_TIME };
+    let time = BORROW_SEARCH_TIME.max(stalled / BORROW_SEARCH_SHARE);
+    let search = (time.min(MEND_TIME).as_secs_f64() * MEND_SEARCH_A_SECOND) as usize;
+    let scope = Scope { holes, entries, takes_large: true, search, narrow: time };
     Ok(sweep(view, source.fees, scope, source.lowest(source.kept.height()), block).await?.holes)
 }
 

@@ -84,7 +84,7 @@ impl Layers {
         store: &Store,
         overlay: Overlay<Values>,
         history: History,
-        jumps: Jumps,
+        mut jumps: Jumps,
         (allowance, until): (usize, Instant),
     ) -> Result<Self, Error> {
         let (mut overlay, gaps) = (overlay, store.gaps());
@@ -94,6 +94,10 @@ impl Layers {
         }
         let accounts = accounts(store, overlay.head(), &overlay.effects, &history, &gaps)?;
         let after_rot = gaps.iter().map(|gap| gap.end.height()).max().unwrap_or(0);
+        jumps.add_changes(
+            accounts.iter().flat_map(|it| &it.steps).map(|(step, _)| step.height),
+            after_rot,
+        );
         Ok(Self { overlay, jumps, history, accounts, after_rot, allowance, until })
     }
 
@@ -368,6 +372,11 @@ impl Layers {
             if it.at(first, guess.end) != value {
                 it.has = guess.end;
             } else if let Some(lacked) = it.steps.get(first..it.up_to(guess.end)) {
+                // An account whose making is lost also lacks the later changes that the log has kept.
+                let skipped = lacked.iter().take_while(|(_, is_noted)| !is_noted);
+                for (step, _) in skipped.filter(|(step, _)| !step.is_empty()) {
+                    self.jumps.add_skipped(step.height);
+                }
                 for (step, _) in lacked.iter().filter(|(step, _)| !step.is_empty()) {
                     newest = newest.max(step.height);
                     self.jumps.add_missed(step.height);
@@ -412,7 +421,8 @@ fn accounts(
 }
 
 /// A cell that has lost a change and got a later one fails its check, unless that repeated the first. So in a sound
-/// cell, an account gets an empty step at the cell's first kept change after each lost one of its own.
+/// cell, an account gets an empty step at the cell's first kept change after each lost one of its own. That says
+/// nothing of the stale accounts below the cell's own holes, which its hash does not cover.
 fn in_sound_cells(
     head: &Version,
     history: &History,
@@ -420,21 +430,39 @@ fn in_sound_cells(
 ) -> Result<Vec<Step>, Error> {
     let Some(region) = head.region(Position::ROOT) else { return Ok(Vec::new()) };
     let hit = history.keys(Position::ROOT).filter(|key| history.steps_of(key).iter().any(is_noted));
+    let hit = Vec::from_iter(hit.map(|key| (region.cell_of(key), *key)));
     let mut repeated = Vec::new();
-    for cell in BTreeSet::from_iter(hit.map(|key| region.cell_of(key))) {
-        let parts = head.region(cell).map(|it| it.parts(0)).unwrap_or_default();
-        let [(_, Some(hash))] = parts[..] else { continue };
-        let leaves = region.leaves(&[cell], usize::MAX)?.unwrap_or_default();
-        if Fragment::from_leaves(cell, &leaves).is_ok_and(|it| it.hash() == hash) {
-            let (lost, kept): (Vec<_>, Vec<_>) =
-                history.steps(cell).into_iter().partition(is_noted);
-            repeated.extend(lost.iter().filter_map(|step| {
-                let next = kept.get(kept.partition_point(|it| it.height <= step.height))?;
-                Some(Step::empty(next.height, step.key))
-            }));
-        }
+    for hit in hit.chunk_by(|a, b| a.0 == b.0) {
+        let (cell, keys) = (hit[0].0, Vec::from_iter(hit.iter().map(|(_, key)| *key)));
+        let Some(holes) = holes_if_sound(head, cell, &keys)? else { continue };
+        let (mut lost, kept): (Vec<_>, Vec<_>) =
+            history.steps(cell).into_iter().partition(is_noted);
+        lost.retain(|step| !holes.iter().any(|hole| hole.position.covers(&step.key)));
+        repeated.extend(lost.iter().filter_map(|step| {
+            let next = kept.get(kept.partition_point(|it| it.height <= step.height))?;
+            Some(Step::empty(next.height, step.key))
+        }));
     }
     Ok(repeated)
+}
+
+/// The holes in a `cell` that cover any of the sorted `keys`. `None` if it fails its check, or is all one hole.
+fn holes_if_sound(
+    head: &Version,
+    cell: Position,
+    keys: &[Key],
+) -> Result<Option<Vec<NodeId>>, Error> {
+    let Some(region) = head.region(cell) else { return Ok(None) };
+    if let [(_, Some(hash))] = region.parts(0)[..] {
+        let leaves = region.leaves(&[cell], usize::MAX)?.unwrap_or_default();
+        return Ok(Fragment::from_leaves(cell, &leaves)
+            .is_ok_and(|it| it.hash() == hash)
+            .then(Vec::new));
+    }
+    // The store checks a cell before it gives the hash of a part of it.
+    let is_sound =
+        cell.depth() < Position::MAX_DEPTH && region.hashes(&[cell.children().0])?[0].is_some();
+    is_sound.then(|| region.inner_holes(keys)).transpose()
 }
 
 fn ages_of(history: &History, key: &Key, value: Option<Account>) -> RangeInclusive<u64> {

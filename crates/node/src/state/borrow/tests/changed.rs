@@ -320,7 +320,9 @@ fn branches_that_only_the_newer_state_has_are_undone() {
     runtime.block_on(async {
         let (job, fees) = (Background::default().job(1), Fees { account: 0, ..FEES });
         let (kept, block) = ((kept.path(), SMALL_FILES, 0), |_| async { Some(block.clone()) });
-        crate::state::borrow::borrow(&store, kept, (fees, 0), block, &job).await.unwrap();
+        crate::state::borrow::borrow(&store, kept, (fees, 0, Duration::ZERO), block, &job)
+            .await
+            .unwrap();
     });
     assert!(store.is_complete() && store.check().unwrap().leaves == 9);
 }

@@ -653,6 +653,105 @@ fn rot_and_two_jumps_are_worked_out_before_hopeless_guesses_have_used_up_the_tim
     assert!(passes < 200, "it has read all blocks {passes} times");
 }
 
+/// The store on this `disk` skips some of the `later` blocks, and executes the others from their witnesses. It then
+/// loses the frames of the one with the number `lost`, and jumps once more.
+fn with_rot_after_jumps(
+    mut logged: Logged,
+    disk: MemoryDisk,
+    later: Vec<Vec<Transfer>>,
+    is_skipped: impl Fn(usize) -> bool,
+    lost: usize,
+) -> (Logged, Store) {
+    let (store, mut frames) = (opened(disk.clone()), None);
+    logged.blocks.resize(store.head().unwrap().height() as usize, Vec::new());
+    for (at, block) in later.into_iter().enumerate() {
+        let head = logged.store.head().unwrap();
+        if !is_skipped(at) {
+            if store.head().unwrap().height() < head.height() {
+                store.jump(head.height(), head.root()).unwrap();
+            }
+            let name = files(&disk, ".log").into_iter().max().unwrap();
+            let start = disk.open(&name).unwrap().size().unwrap();
+            store.import(&[head.prove(&keys(&block)).unwrap()]).unwrap();
+            apply(&store, &block);
+            store.flush().unwrap();
+            if at == lost {
+                frames = Some((start..disk.open(&name).unwrap().size().unwrap(), name));
+            }
+        }
+        apply(&logged.store, &block);
+        logged.blocks.push(block);
+    }
+    let (disk, (Range { start, end }, name)) = (disk.after_power_loss(0), frames.unwrap());
+    disk.open(&name).unwrap().write(start, &vec![0; (end - start) as usize]).unwrap();
+    let store = opened(disk);
+    store.jump(logged.blocks.len() as u64, logged.store.head().unwrap().root()).unwrap();
+    (logged, store)
+}
+
+/// After its first rot it skips four blocks, executes six and loses the third of those, and skips two more.
+fn after_rot_before_and_after_a_jump(seed: u64) -> (Logged, Store) {
+    let mut blocks = busy_blocks(seed, 18, 500, ALL / 2..ALL + ALL / 10);
+    let mut later = blocks.split_off(6);
+    later.splice(10..10, vec![Vec::new(); 30]);
+    let logged = Logged::new(blocks);
+    let disk = with_two_gaps(&logged);
+    with_rot_after_jumps(logged, disk, later, |at| !(4..40).contains(&at), 6)
+}
+
+/// Some cells with holes have been written anew since the second rot. Others are damaged, and have lost their holes.
+#[test]
+fn rot_before_and_after_a_jump_is_worked_out() {
+    let (logged, store) = after_rot_before_and_after_a_jump(0);
+    logged.assert_mended_within(&store, Scope { search: 20_000, ..USUAL });
+}
+
+/// A known issue: see `journal/bug-rot-after-a-jump.md`. It takes the third block for skipped.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn a_block_between_two_gaps_is_not_taken_for_skipped() {
+    let (logged, store) = after_rot_before_and_after_a_jump(2);
+    logged.assert_mended_within(&store, Scope { search: 20_000, ..USUAL });
+}
+
+/// A known issue, in the same entry.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn rot_after_many_jumps_is_worked_out() {
+    let mut later = busy_blocks(0, 25, 300, ALL / 2..ALL);
+    later.splice(24..24, vec![Vec::new(); 30]);
+    let logged = Logged::new(Vec::new());
+    let (disk, is_skipped) = (logged.rotten(&[]), |at| at == 54 || (at < 20 && at % 2 == 0));
+    let (logged, store) = with_rot_after_jumps(logged, disk, later, is_skipped, 21);
+    logged.assert_mended_within(&store, Scope { search: 20_000, ..USUAL });
+}
+
+/// Each block takes two seconds to read, and the changes do not fit in memory, so that all are read many times.
+#[tokio::test(start_paused = true)]
+async fn a_kept_state_gets_a_longer_search_once_the_repair_has_stood_still_for_long() {
+    for (stalled, is_enough) in [(Duration::ZERO, false), (Duration::from_secs(86_400), true)] {
+        let blocks = &busy_blocks(0, 3, 4, 0..ALL);
+        let (peer, view) = (large_genesis(MemoryDisk::new()), large_genesis(MemoryDisk::new()));
+        blocks.iter().for_each(|block| apply(&peer, block));
+        view.jump(3, peer.head().unwrap().root()).unwrap();
+        let source = Source {
+            kept: view.head().unwrap(),
+            range: Position::ROOT,
+            fees: FEES,
+            entries: 6,
+            ages: MEND_BLOCKS,
+            anchor: None,
+            is_anchor_undone: false,
+        };
+        let block = |height| async move {
+            sleep(Duration::from_secs(2)).await;
+            blocks.get(height as usize - 1).cloned()
+        };
+        mend_kept(&view, &source, stalled, block).await.unwrap();
+        assert_eq!(view.is_complete(), is_enough, "after a standstill of {stalled:?}");
+    }
+}
+
 /// Blocks that are not the chain's stand for any mistake in the parts.
 #[test]
 fn no_part_is_stored_that_the_holes_hash_does_not_bear_out() {
