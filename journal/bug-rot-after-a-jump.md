@@ -24,6 +24,8 @@ As before, nothing is stored that the hole's hash does not bear out. With a smal
 the fix, 55% and 21% with one half of it, and 94% with both. Two accounts were left, which a lost block had fetched without
 changing them. The search for exceptions finds those with the allowance that a standstill of 20 s gives. Three new disks
 with the same schedule became whole in one attempt too. We ran the search on those disks directly, without a network.
+Four real nodes that began with the tester's disk were all whole after 57 s, on a debug build with a `repair_patience_s` of 20.
+All 1,900 answers that we checked agreed with a ledger kept from the blocks.
 
 Our first form of the second half took a block for skipped as soon as one hole had lacked a change of it. That failed if an
 account's making was lost, since its later changes are then lost too. Those no longer count.
