@@ -34,5 +34,6 @@ the log be dropped after a clean stop. It now gives the log an end that the devi
 
 Only dropping a whole file is sure to reach the device without direct reads, since the kernel passes over a cached block that reaches outside the range to be dropped.
 So a bad sector, or an opening after a crash, still drops whole files on such a file system, and on Linux before 6.1, which does not say how to align a direct read.
+There, [every opening drops the newest segment](bug-four-after-the-cached-copy.md).
 An opening after a crash also drops the newest segment if the device gives nothing of it, or if its end differs and shares a cached block with the synced part. The two guarantees
 matter more than the cached copy. The expected failure is `an_opening_after_a_crash_keeps_the_cached_copy_without_direct_reads`.

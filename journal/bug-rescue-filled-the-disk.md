@@ -13,7 +13,7 @@ took each new run for rotten too. A run that has been replaced keeps its room un
 and tries the same slice at its next turn. The cached copy stays, so real rot is still saved once the disk works. We did not use the control reads that
 [tell a bad sector from an outage](bug-bad-sector-taken-for-outage.md): they would refuse to save a file that the device has lost altogether.
 
-**The cost.** Each rescue reads its run once, about 16 MB. While reads fail, a draft of that size is still written and deleted every 4 s, and `db verify` ends
+**The cost.** Each rescue reads its run once, about 16 MB. While reads fail, [three drafts](bug-four-after-the-cached-copy.md) of that size are still written and deleted every 4 s, and `db verify` ends
 with an error. An outage that ends between the two reads leaves one needless run. No format changes.
 
 **The test** is `hidden_rot::a_device_that_fails_every_read_is_not_filled_with_copies` in `crates/store`.

@@ -65,6 +65,12 @@ pub(crate) struct Writer {
     crowned: u64,
     /// The frame that is to repeat the crown, unless the root changes first.
     crown_again: u64,
+    /// The last frame at the time when a damaged file was last found. The device may lack it.
+    pub doubted: Option<u64>,
+    /// It does lack it. Merging waits for a later frame, or until a damaged file is found again.
+    pub is_doubt_proven: bool,
+    /// A check has found a damaged file, so the disk is not trusted with a run that it does not give back.
+    pub reads_back: bool,
     /// Recovery found a frame or a run missing, and not every cell has been hashed since.
     pub is_suspect: bool,
     pub is_poisoned: bool,
@@ -84,6 +90,9 @@ impl Writer {
             has_stale_state: false,
             crowned: 0,
             crown_again: 0,
+            doubted: None,
+            is_doubt_proven: false,
+            reads_back: false,
             is_suspect: false,
             is_poisoned: false,
         }
@@ -259,6 +268,7 @@ impl Writer {
     /// Has everything written anew, which is what repairs a rotten frame or a run's outline. It is
     /// done at the usual pace unless it is urgent, and then only once for a frame: a second copy would free nothing.
     pub fn rewrite_all(&mut self, is_urgent: bool) {
+        (self.doubted, self.is_doubt_proven) = (Some(*self.stored.sequence), false);
         if is_urgent
             || self.stored.top.unmerged.min(*self.stored.sequence) > self.merges.rewrite_through
         {
@@ -267,6 +277,7 @@ impl Writer {
         }
         if is_urgent {
             self.merges.hurry();
+            self.reads_back = true;
         }
     }
 

@@ -25,7 +25,7 @@ use crate::config::Config;
 use crate::disk::{Disk, File};
 use crate::error::{Error, Result};
 use crate::gap::Gap;
-use crate::params::MAX_STRIPE_LEVELS;
+use crate::params::{DRAFTS_A_RESCUE, MAX_STRIPE_LEVELS};
 use crate::share::Share;
 
 /// The name of a file. Runs sort from the oldest to the newest.
@@ -341,16 +341,20 @@ impl Files {
     ) -> Result<Arc<dyn File>> {
         let draft = Name::Draft(number).to_string();
         let write = || -> Result<_> {
-            let handle = self.disk.create(&draft)?;
-            self.write(&*handle, 0, bytes)?;
-            handle.sync()?;
-            if trust == Trust::ReadBack && self.disk.hides_rot(&draft, 0..bytes.len() as u64)? {
-                return Err(
-                    io::Error::other("the disk does not give back what it has written").into()
-                );
+            // One that is still open keeps its sectors, so that the next does not get the same bad one.
+            let mut refused = Vec::new();
+            while refused.len() < DRAFTS_A_RESCUE {
+                let handle = self.disk.create(&draft)?;
+                self.write(&*handle, 0, bytes)?;
+                handle.sync()?;
+                if trust == Trust::ReadBack && self.disk.hides_rot(&draft, 0..bytes.len() as u64)? {
+                    refused.push(handle);
+                    continue;
+                }
+                self.disk.rename(&draft, &name.to_string())?;
+                return Ok(handle);
             }
-            self.disk.rename(&draft, &name.to_string())?;
-            Ok(handle)
+            Err(io::Error::other("the disk does not give back what it has written").into())
         };
         write().inspect_err(|_| drop(self.disk.remove(&draft)))
     }

@@ -13,6 +13,7 @@ use std::io;
 
 use bytes::Bytes;
 use kestrel_trie::{Key, Position};
+use parking_lot::MutexGuard;
 
 use super::Store;
 use crate::error::Result;
@@ -79,14 +80,31 @@ impl Store {
         self.sync()
     }
 
+    /// Whether the device has the log's last frame, if need be after a copy of its segment. If not, a
+    /// boot goes back to an earlier root, which a run written now would not fit. The caller holds the
+    /// lock of maintenance.
+    pub(super) fn secure_last_frame(&self) -> bool {
+        // An opening that found the end lost has put an empty segment after the last frame.
+        let last = self.0.writer.lock().log.segments.iter().rfind(|it| it.bytes > 0).copied();
+        let Some(last) = last else { return true };
+        let is_on_device = || last.has_its_end_on_the_device(&self.0.files).unwrap_or(false);
+        is_on_device() || {
+            self.save_segment(Name::Segment(last.first));
+            is_on_device()
+        }
+    }
+
     fn merge_around(&self, key: Key) -> Result<Option<Position>> {
         let _maintenance = self.0.maintenance.lock();
         // The first try may meet cells that the cache has lost too, which must become holes.
         for _ in 0..2 {
             self.damage_to_holes()?;
-            let writer = self.0.writer.lock();
+            let mut writer = self.0.writer.lock();
             if !writer.may_merge() {
                 return Ok(None);
+            }
+            if !MutexGuard::unlocked(&mut writer, || self.secure_last_frame()) {
+                break;
             }
             if let Some(merged) = self.merge_for(Aim::Rescue(key), writer)? {
                 return Ok(Some(merged));

@@ -144,12 +144,20 @@ impl Store {
 
     fn replace(&self, damaged: Name) {
         self.save_segment(damaged);
-        self.rewrite_all(false);
+        let writer = self.0.writer.lock();
+        let mut merged =
+            writer.log.segments.iter().filter(|it| it.end <= writer.stored.top.unmerged);
+        // Another copy would free nothing, and on a halted chain each start would write one.
+        let is_in_runs = merged.any(|it| Name::Segment(it.first) == damaged);
+        drop(writer);
+        if !is_in_runs {
+            self.rewrite_all(false);
+        }
     }
 
     /// No later frame goes into a damaged segment. It is copied at once if it can be, since a rewrite
     /// takes blocks. Any other file is left alone.
-    fn save_segment(&self, damaged: Name) {
+    pub(super) fn save_segment(&self, damaged: Name) {
         let Name::Segment(first) = damaged else { return };
         let mut writer = self.0.writer.lock();
         if writer.log.segments.back().is_some_and(|it| it.first == first) {

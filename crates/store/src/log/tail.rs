@@ -5,7 +5,8 @@
 //!
 //! What comes after that sync is read from the disk. The kernel keeps the pages of a sync that has
 //! failed, and never writes them, so frames that were built on those would be lost at the next boot.
-//! What comes before it stays in the cache, which may have the last good copy.
+//! What comes before it stays in the cache, which may have the last good copy, unless nothing else
+//! could show that it has rotted.
 
 use std::collections::BTreeMap;
 
@@ -46,7 +47,7 @@ impl Log {
             let known = frames.iter().map(|it| it.header.synced).fold(synced, u64::max);
             let durable = frames.iter().rfind(|it| it.header.sequence <= known);
             let unsynced = durable.map_or(0, |it| it.end)..segment.bytes;
-            if !unsynced.is_empty() || !is_all_read {
+            if !unsynced.is_empty() || !is_all_read || file.lacks_direct_reads() {
                 file.uncache_unwritten(unsynced);
                 (frames, _) = segment.read_tail(files, synced)?;
             }

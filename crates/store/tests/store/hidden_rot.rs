@@ -1,7 +1,9 @@
 //! Rot on the device is found although the page cache hides it, and the cached copy is saved.
 
 use std::io;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
 
 use kestrel_store::{Disk, File};
 
@@ -302,6 +304,75 @@ fn a_segment_that_the_cache_has_lost_too_is_replaced_while_the_chain_is_halted()
     assert_head_survives_a_boot(&store, &disk);
 }
 
+/// Rots the last of six blocks in one segment, on the device alone. Returns the segment's name.
+fn without_its_last_frame(disk: &MemoryDisk) -> (Store, String) {
+    let store = loaded_on(disk);
+    let mut before = 0;
+    for height in 1..=6 {
+        before = contents(disk, "log").pop().unwrap().1.len();
+        apply(&store, &Vec::from_iter((0..20).map(|it| leaf(it * 7 + height, height))));
+    }
+    store.flush().unwrap();
+    let (name, content) = contents(disk, "log").pop().unwrap();
+    (before..content.len()).for_each(|at| disk.rot_under_cache(&name, at));
+    (store, name)
+}
+
+/// The height of the head, and how many accounts it has.
+fn left_after_a_boot(disk: &MemoryDisk) -> (u64, u64) {
+    let booted = Store::open_on(disk.after_power_loss(0), CACHED).unwrap();
+    (booted.head().unwrap().height(), booted.check().unwrap().leaves)
+}
+
+#[test]
+fn no_repair_writes_a_run_as_of_a_frame_that_the_device_lacks() {
+    for repair in ["check", "wait", "rescue"] {
+        for obstacle in ["lost by the cache", "full", "failing reads"] {
+            let disk = MemoryDisk::new();
+            let (store, name) = without_its_last_frame(&disk);
+            if repair == "rescue" {
+                // This account is one that the lost frame has changed.
+                rot_account(&disk, "run", 13);
+            }
+            let left = left_after_a_boot(&disk);
+            assert!(left.0 == 5 && left.1 > ACCOUNTS * 9 / 10, "{left:?}");
+            match obstacle {
+                "lost by the cache" => disk.open(&name).unwrap().uncache(),
+                "full" => disk.set_capacity(Some(disk.used_bytes())),
+                _ => disk.fail_reads_under_cache(true),
+            }
+            match repair {
+                "check" => drop(store.check()),
+                "wait" => assert!(!store.has_sound_files().unwrap()),
+                _ => drop(store.scrub(leaf(13, 0).key, 1)),
+            }
+            disk.set_capacity(None);
+            disk.fail_reads_under_cache(false);
+            for _ in 0..100 {
+                store.pay_for_rewrite();
+                maintain(&store);
+            }
+            let now = left_after_a_boot(&disk);
+            assert!(now.0 >= left.0 && now.1 >= left.1, "{repair}, {obstacle}: {now:?}");
+
+            // The repair goes on once there is a later frame.
+            apply(&store, &[leaf(0, 9)]);
+            scrub_a_lap(&store);
+            assert!(is_repaired_without_blocks(&store), "{repair}, {obstacle}");
+            assert_head_survives_a_boot(&store, &disk);
+        }
+    }
+}
+
+#[test]
+fn a_rescue_of_cells_first_copies_a_last_frame_that_only_the_cache_has() {
+    let disk = MemoryDisk::new();
+    let (store, _) = without_its_last_frame(&disk);
+    rot_account(&disk, "run", 13);
+    store.scrub(leaf(13, 0).key, 1).unwrap();
+    assert_head_survives_a_boot(&store, &disk);
+}
+
 /// What a node does while it waits to delete a kept state. Returns whether it may.
 fn is_repaired_without_blocks(store: &Store) -> bool {
     (0..100).any(|_| {
@@ -391,6 +462,10 @@ impl File for OnlyCached {
 
     fn uncache(&self) {
         self.0.uncache();
+    }
+
+    fn lacks_direct_reads(&self) -> bool {
+        true
     }
 }
 
@@ -506,4 +581,124 @@ fn an_opening_after_a_crash_keeps_the_cached_copy_without_direct_reads() {
     let before = contents(&disk, &name);
     let _store = Store::open_on(WithoutDirectReads(disk.clone()), CACHED).unwrap();
     assert!(contents(&disk, &name) == before, "the cached copy is dropped");
+}
+
+#[test]
+fn an_opening_without_direct_reads_sees_rot_in_the_newest_segment() {
+    let disk = MemoryDisk::new();
+    let (store, name) = with_rot_in_the_log(&disk);
+    store.flush().unwrap();
+    drop(store);
+    let store = Store::open_on(WithoutDirectReads(disk), CACHED).unwrap();
+    assert_eq!(store.check().unwrap().damaged_files, [name]);
+}
+
+#[test]
+fn restarts_on_a_halted_chain_write_the_state_only_once_for_a_rotten_segment() {
+    let disk = MemoryDisk::new();
+    let (store, names) = with_many_segments(&disk);
+    drop(store);
+    // Parity makes up for the loss, so the head stays.
+    let name = names.last().unwrap();
+    disk.rot_under_cache(name, 100);
+    disk.open(name).unwrap().uncache();
+    let used = [(); 3].map(|()| {
+        let store = Store::open_on(disk.clone(), CACHED).unwrap();
+        assert!(!is_repaired_without_blocks(&store));
+        contents(&disk, "run").len()
+    });
+    assert_eq!(used, [used[0]; 3]);
+}
+
+/// A disk with one of two faults.
+#[derive(Default)]
+struct Faulty {
+    disk: MemoryDisk,
+    /// The device gives nothing of this file, whose first sector is cached.
+    away: String,
+    /// The draft that lies on a bad sector, and whether it is the newest. A new one takes that sector if it is free.
+    on_bad_sector: Mutex<(Option<Weak<dyn File>>, bool)>,
+}
+
+/// With whether its first sector is still cached.
+struct Away(Arc<dyn File>, AtomicBool);
+
+impl File for Away {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let is_cached = self.1.load(Relaxed) && offset as usize + buffer.len() <= 4096;
+        Ok(is_cached && self.0.read(offset, buffer)?)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn uncache(&self) {
+        self.1.store(false, Relaxed);
+    }
+}
+
+impl Disk for Faulty {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = self.disk.open(name)?;
+        Ok(if name == self.away { Arc::new(Away(file, true.into())) } else { file })
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let (file, mut bad) = (self.disk.create(name)?, self.on_bad_sector.lock().unwrap());
+        bad.1 = name.ends_with("draft") && bad.0.as_ref().and_then(Weak::upgrade).is_none();
+        if bad.1 {
+            bad.0 = Some(Arc::downgrade(&file));
+        }
+        Ok(file)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        assert!(!self.on_bad_sector.lock().unwrap().1, "{to} lies on the bad sector");
+        self.disk.rename(from, to)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.disk.sync()
+    }
+
+    fn hides_rot(&self, name: &str, bytes: Range<u64>) -> io::Result<bool> {
+        let is_bad = name.ends_with("draft") && self.on_bad_sector.lock().unwrap().1;
+        Ok(is_bad || self.disk.hides_rot(name, bytes)?)
+    }
+}
+
+#[test]
+fn a_bad_sector_in_the_free_space_does_not_stop_a_rescue() {
+    let disk = MemoryDisk::new();
+    drop(loaded_on(&disk));
+    let store = Store::open_on(Faulty { disk: disk.clone(), ..Faulty::default() }, CACHED).unwrap();
+    rot_account(&disk, "run", 7777);
+    store.check().unwrap();
+    maintain(&store);
+    assert_eq!(accounts_after_a_boot(&disk), ACCOUNTS);
+}
+
+#[test]
+fn a_cached_sector_of_an_older_segment_does_not_make_an_outage_pass_for_rot() {
+    let disk = MemoryDisk::new();
+    let (_, names) = with_many_segments(&disk);
+    let away = names[names.len() - 2].clone();
+    assert!(Store::open_on(Faulty { disk, away, ..Faulty::default() }, CACHED).is_err());
 }
