@@ -1,7 +1,7 @@
 # A payment that could not be printed was paid by the next command
 
 **If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.** The error now says that the
-payment may or may not be paid, and gives its id.
+payment may or may not be paid, and how to find out.
 
 **How it showed.** A reader of the code found it. With the output on a full disk, the whole error was `No space left on device`. With a pipe whose reader had left, the code printed no
 error at all. Somebody who took either for a refusal might have paid in another way.

@@ -50,11 +50,14 @@ pub struct Saved {
     /// How it is proven to have lost its nonce.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost: Option<Outcome>,
+    /// Whether it is in a file of `--once`, by which its own command can find out about it.
+    #[serde(skip)]
+    pub has_file: bool,
 }
 
 impl Saved {
     fn bare(payment: Payment) -> Self {
-        Self { payment, checkpoint: None, paid_at: None, lost: None }
+        Self { payment, checkpoint: None, paid_at: None, lost: None, has_file: false }
     }
 
     /// Notes repeat their payment, so that those of another are never taken for its own.
@@ -102,9 +105,23 @@ impl Record {
     }
 
     pub fn load(&self) -> Result<Option<(Saved, Stage)>> {
-        Ok(read(&self.path)?.map(|Contents { payment, stage, notes, unproven, .. }| {
-            (payment.with_notes(notes), unproven.map_or(stage, Stage::Unproven))
+        Ok(read(&self.path)?.map(|Contents { payment, stage, notes, unproven, once }| {
+            let stage = unproven.map_or(stage, Stage::Unproven);
+            let has_file = match once {
+                // Another user's file may be out of sight, and still serve that user.
+                Some(file) => fs::exists(file).unwrap_or(true),
+                // An earlier build did not record the file's name.
+                None => matches!(stage, Stage::Named),
+            };
+            (Saved { has_file, ..payment.with_notes(notes) }, stage)
         }))
+    }
+
+    /// Whether the record is of another payment with this one's id, which is paid in its place.
+    pub fn holds_paid_twin(&self, Payment { transfer, .. }: &Payment) -> bool {
+        let Ok(Some((last, Stage::Settled(outcome)))) = self.load() else { return false };
+        let last = last.payment.transfer;
+        outcome.paid && last.id() == transfer.id() && last != *transfer
     }
 
     /// False only if the record can be read, and is not of this payment.

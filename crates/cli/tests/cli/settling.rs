@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     net::Shutdown,
     os::{fd::OwnedFd, unix::net::UnixStream},
-    process::Stdio,
+    process::{Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -444,4 +444,70 @@ fn a_payment_that_cannot_be_printed_is_named_in_the_error() {
         assert!(scene.shell.path(record).exists() && !output.status.success(), "{said}");
         assert!(said.contains("may or may not be paid") && said.contains("--resume"), "{said}");
     }
+}
+
+/// `--resume` goes by the id, which an equal payment with the same nonce shares.
+#[test]
+fn no_error_about_a_payment_with_a_file_advises_its_id() {
+    let mut scene = Scene::new();
+    let advises_the_file = |mut command: Command| {
+        let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(said.contains("send --once") && !said.contains("--resume"), "{said}");
+    };
+    let _node = scene.serve();
+    let mut unprinted = scene.shell.command(&send("--once invoice"));
+    unprinted.stdout(std::fs::File::create("/dev/full").unwrap());
+    advises_the_file(unprinted);
+
+    for code in [ErrorCode::Gone, ErrorCode::NotFound] {
+        scene.reply("/v1/blocks/1/", ApiError::new(code, "no such block"));
+        let _node = scene.serve();
+        advises_the_file(scene.shell.command(&send("--once invoice --record other")));
+    }
+
+    // Nor does the error of the key's next command.
+    leave_unsettled(&scene.shell);
+    scene.replies.remove("/v1/accounts/");
+    let _node = scene.serve();
+    advises_the_file(scene.shell.command(&send("--record record")));
+}
+
+/// The command of `invoice` was killed before it had written the record, and the twin came next.
+#[test]
+fn a_payment_is_not_shown_with_the_id_of_an_equal_one_that_is_paid_in_its_place() {
+    let mut scene = Scene::new();
+    let key = Secret::read(&scene.shell.path("my.key")).unwrap().account_key();
+    let transfer = key.unique_transfer(scene.founded.genesis().chain_id(), FRIEND, 10, 0);
+    let stage = json!({"settled": {"paid": true, "height": 1}});
+    let record = json!({"payment": Payment { transfer, unused_at: 0 }, "stage": stage});
+    scene.shell.write("record", record.to_string());
+    scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
+    let _pruned = scene.serve();
+    let output = scene.shell.output(&send("--record record --once invoice"));
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(said.contains("may or may not be paid"), "{said}");
+    assert!(!said.contains(&transfer.id().to_string()), "{said}");
+
+    scene.show(&scene.founded.clone().extend(scene.root, vec![transfer], Vec::new()));
+    let _whole = scene.serve();
+    let again = send("--record record --once invoice --nonce 7");
+    scene.shell.fails(&again, "the sender's next nonce is 1");
+}
+
+/// The record is then its only copy, and its own command would sign a new one.
+#[test]
+fn a_payment_whose_file_is_gone_is_not_passed_over_in_silence() {
+    let mut scene = Scene::new();
+    leave_unsettled(&scene.shell);
+    std::fs::remove_file(scene.shell.path("invoice")).unwrap();
+    let (record, next) = (scene.shell.read("record"), send("--record record --no-wait"));
+    scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::NotFound, "no such route"));
+    let _refusing = scene.serve();
+    scene.shell.fails(&next, "--resume");
+    assert_eq!(scene.shell.read("record"), record);
+
+    scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
+    let _pruned = scene.serve();
+    scene.shell.fails(&next, "run this again only to make another payment");
+    assert!(scene.shell.ok(&next).contains("nonce    1"));
 }
