@@ -26,9 +26,17 @@ that then ends, its file learns the outcome only from its own command, which mus
 `a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_its_block_is_in_a_gap`. Both failed without the fix.
 `a_payment_whose_nonce_is_used_only_after_a_refusal_is_not_passed_over` guards against going on too early.
 
+## A node that gives junk
+
+A tester then had one node answer 200 with a web page, and the other 410 `gone`. Every later `send` of the key failed at once, because a call reports a false answer in preference to
+a refusal, and only a refusal let `send` go on. An answer that cannot be read or does not verify now counts as a refusal there. That gives a liar no new power, since it could as well refuse, and it
+costs nothing. A proven fork still stops the command. The test is
+`a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_a_node_gives_junk_for_its_block`, which failed without the fix.
+
 ## What remains
 
 A payment that was made without `--once` still holds up its key in the second case. A gap looks the same as an outage of a minute, and the key's record is the only copy of
 such a payment. If the record gave way, a script that retries the command would pay a second time during the outage, and `--resume` could no longer find out about the first.
-So the operator decides, by [leaving that node out](../docs/runbook.md#make-a-payment). The expected failure is
-`a_payment_without_a_file_holds_up_its_key_only_once_while_its_block_is_in_a_gap`.
+So the operator decides, by [leaving that node out](../docs/runbook.md#make-a-payment). The same holds for junk, which may be the page of a proxy whose node is down for a minute.
+The expected failures are `a_payment_without_a_file_holds_up_its_key_only_once_while_its_block_is_in_a_gap` and
+`a_payment_without_a_file_holds_up_its_key_only_once_while_a_node_gives_junk_for_its_block`.

@@ -384,6 +384,42 @@ fn a_payment_without_a_file_holds_up_its_key_only_once_while_its_block_is_in_a_g
     assert!(scene.shell.ok(&next).contains("nonce    1"));
 }
 
+/// Serves two nodes. One has dropped the payment's block, and the other gives `junk` for it.
+fn serve_junk_beside_a_pruned_node(scene: &mut Scene, junk: Vec<u8>) -> [Proxy; 2] {
+    scene.replies.insert("/v1/blocks/1/".into(), junk);
+    let liar = scene.serve();
+    scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
+    let pruned = scene.serve();
+    scene.shell.variables.push(("KESTREL_API", format!("{},{}", liar.url, pruned.url)));
+    [liar, pruned]
+}
+
+#[test]
+fn a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_a_node_gives_junk_for_its_block()
+{
+    for is_a_block in [false, true] {
+        let mut scene = Scene::new();
+        leave_unsettled(&scene.shell);
+        let other_block = scene.replies["/v1/blocks/2/"].clone();
+        let junk = if is_a_block { other_block } else { b"<html>hello</html>".into() };
+        let _nodes = serve_junk_beside_a_pruned_node(&mut scene, junk);
+        assert!(scene.shell.ok(&send("--record record --no-wait")).contains("nonce    1"));
+        assert!(!scene.shell.path("invoice.kestrel-notes").exists(), "an outcome was noted");
+        is_refused(&scene.shell, "--once invoice --record other", "may or may not be paid");
+    }
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "the node's reply cannot be read")]
+fn a_payment_without_a_file_holds_up_its_key_only_once_while_a_node_gives_junk_for_its_block() {
+    let mut scene = Scene::new();
+    let _nodes = serve_junk_beside_a_pruned_node(&mut scene, b"<html>hello</html>".into());
+    let next = send("--record record --no-wait");
+    assert!(!scene.shell.output(&next).status.success());
+    assert!(scene.shell.ok(&next).contains("nonce    1"));
+}
+
 #[test]
 fn an_older_payment_does_not_displace_one_whose_outcome_is_unproven() {
     let mut scene = Scene::new();
