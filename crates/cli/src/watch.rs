@@ -4,6 +4,7 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::Address;
+use kestrel_node::home::Secret;
 
 use crate::{params::RETRY_TIMEOUT, remote::Remote};
 
@@ -31,6 +32,12 @@ impl Args {
         if let Some(file) = &self.addresses_file {
             let name = file.display();
             let text = fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+            // Only its mode tells a key from one address in hex. A pipe has that mode too.
+            ensure!(
+                !(file.is_file() && Secret::read(file).is_ok()),
+                "{name} looks like a key file: `kestrel address {name}` prints its address. If it \
+                 holds an address, give that as an argument"
+            );
             for (line, address) in (1..).zip(text.lines()).filter(|(_, it)| !it.trim().is_empty()) {
                 let address = address.trim().parse();
                 self.addresses.push(address.with_context(|| format!("{name}, line {line}"))?);

@@ -1,5 +1,7 @@
 //! Mistakes that could not be undone are refused.
 
+use std::{fs, os::unix::fs::PermissionsExt};
+
 use kestrel_ledger::Address;
 
 use crate::{shell::Shell, testnet::records};
@@ -128,5 +130,35 @@ fn no_digit_of_a_key_that_is_given_in_place_of_json_is_shown() {
     ] {
         let said = String::from_utf8(shell.output(line).stderr).unwrap();
         assert!(!said.contains("31415") && said.contains("a key file"), "{line}: {said}");
+    }
+}
+
+#[test]
+fn no_error_advises_to_edit_a_key_file() {
+    let shell = Shell::new();
+    shell.ok("keygen my.key");
+    shell.write("cut.key", &shell.read("my.key")[..63]);
+    shell.fails("address cut.key", "restore the key from its backup");
+    shell.fails("init --home new --genesis my.key", "keep it, and name another file");
+}
+
+/// The error of a watch of the addresses in `file`. One that accepts them stops at the heights.
+fn refusal_to_watch(shell: &Shell, file: &str) -> String {
+    let watch = format!("watch --addresses-file {file} --from-height 2 --to-height 1");
+    String::from_utf8(shell.output(&watch).stderr).unwrap()
+}
+
+#[test]
+fn a_key_file_is_not_taken_for_a_list_of_addresses() {
+    let shell = Shell::new();
+    let address = shell.ok("keygen my.key");
+    let said = refusal_to_watch(&shell, "my.key");
+    assert!(said.contains("a key file") && !said.contains(&shell.read("my.key")[..8]), "{said}");
+
+    let hex = shell.ok("address my.key --hex");
+    for (list, mode) in [(address, 0o600), (format!("{hex}\n{hex}"), 0o600), (hex, 0o644)] {
+        shell.write("list", list);
+        fs::set_permissions(shell.path("list"), fs::Permissions::from_mode(mode)).unwrap();
+        assert!(refusal_to_watch(&shell, "list").contains("below the first block"));
     }
 }
