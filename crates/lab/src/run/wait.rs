@@ -40,6 +40,13 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
             sleep(POLL).await;
         }
     }
+    for node in nodes.iter().filter(|_| wait.repaired) {
+        let client = &lab.nodes[*node].client;
+        while !client.status().await.is_ok_and(|it| it.complete && it.fill_bytes > 0) {
+            ensure!(lab.now() < deadline, "node {node} has not repaired its state");
+            sleep(POLL).await;
+        }
+    }
     let mut behind =
         if wait.until.is_some() || wait.fill.is_some() { nodes.to_vec() } else { vec![] };
     loop {
