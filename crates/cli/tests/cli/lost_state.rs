@@ -2,12 +2,15 @@
 
 use std::fs;
 
-use kestrel_ledger::Population;
+use kestrel_client::Client;
+use kestrel_ledger::{Block, Fees, Population, Transition};
 use kestrel_node::home::read_json;
 use kestrel_store::{Config, Limit, Store, Version};
 use kestrel_trie::{Key, Position};
 use rustix::process::Signal;
+use tokio::runtime::Runtime;
 
+use crate::load::Load;
 use crate::runbook::Machine;
 use crate::shell::{Shell, eventually};
 
@@ -67,6 +70,60 @@ fn fetch_all_but(store: &Store, version: &Version, depth: u8, lost: &[Key]) {
     }
     store.import(&pieces).unwrap();
     store.flush().unwrap();
+}
+
+/// Stops the chain at a block that has transfers, and returns all blocks.
+fn halt_under_load(shell: &Shell) -> Vec<Block> {
+    let (runtime, client) = (Runtime::new().unwrap(), Client::new(&shell.api(0)).unwrap());
+    let (_load, mut blocks) = (Load::start(shell, 0, 5), Vec::<Block>::new());
+    while blocks.last().is_none_or(|tip| tip.transfers().is_empty()) {
+        let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+        let known = blocks.len() as u64;
+        shell.await_status(&home(0), |it| it["height"].as_u64() > Some(known + 2));
+        nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+
+        let _alone = shell.start_node(&home(0), "");
+        shell.await_status(&home(0), |it| it["height"].is_u64() && it["lag"] == 0);
+        let tip = shell.get(0, "/v1/status").1["height"].as_u64().unwrap();
+        blocks.extend((known + 1..=tip).map(|at| runtime.block_on(client.raw_block(at)).unwrap()));
+    }
+    blocks
+}
+
+#[test]
+fn a_node_that_cannot_replay_the_one_block_that_it_missed_still_holds_what_it_held() {
+    let shell = Shell::with_testnet("--followers 1 --copy-state");
+    shell.ok("db snapshot --home net/node0 whole");
+    let blocks = halt_under_load(&shell);
+    let (tip, earlier) = blocks.split_last().unwrap();
+
+    let open = |folder: &str| Store::open(shell.path(folder), Config::default()).unwrap();
+    let whole = open("whole");
+    let execute = |block: &Block| {
+        let head = whole.head().unwrap();
+        let before = head.prove(&block.keys()).unwrap();
+        let (_, update) = Transition::compute(before, block.transfers(), Fees::default()).unwrap();
+        whole.finalize(&whole.stage(&head, update).unwrap()).unwrap();
+    };
+    // The follower lacks a sender of the tip, and its only peer has no state from before the tip.
+    earlier.iter().for_each(execute);
+    fs::create_dir_all(shell.path("net/node4/data")).unwrap();
+    let sender = tip.transfers()[0].from.key();
+    fetch_all_but(&open("net/node4/data/state"), &whole.head().unwrap(), 2, &[sender]);
+    execute(tip);
+    fs::remove_dir_all(shell.path("net/node0/data/state")).unwrap();
+    fetch_all_but(&open("net/node0/data/state"), &whole.head().unwrap(), 2, &[]);
+
+    let _follower = shell.start_node(&home(4), "--fill off");
+    let fill = || shell.get(4, "/v1/status").1["fill"].as_f64().unwrap();
+    shell.await_status(&home(4), |it| it["height"] == tip.height() - 1 && it["opening"] == false);
+    let held = fill();
+    assert!(held > 0.5, "{held}");
+
+    let _peer = shell.start_node(&home(0), "");
+    shell.await_status(&home(4), |it| it["height"] == tip.height());
+    assert!(has_said(&shell, 4, "jumping to the head"));
+    assert!(fill() >= held, "it went from holding {held} to {}", fill());
 }
 
 /// Four stopped validators, and a payment that their heads allow. Every anchor lacks the sender of an

@@ -80,7 +80,11 @@ impl State {
     }
 
     /// The paths under `tip` of all keys that the blocks `from` that height on have changed.
-    async fn paths_since(&self, from: u64, tip: &Block) -> Result<Vec<Arc<Fragment>>, Stuck> {
+    pub(super) async fn paths_since(
+        &self,
+        from: u64,
+        tip: &Block,
+    ) -> Result<Vec<Arc<Fragment>>, Stuck> {
         let blocks = self.chain.fetch(from..=tip.height()).await.map_err(|_| Stuck::NoBlocks)?;
         let keys = blocking(move || keys_of(&blocks)).await;
         let version = self.store.bare(tip.height(), tip.header().state_root);
