@@ -96,11 +96,16 @@ class Evidence:
 
     def has_held_state(self, node: int, time: float) -> bool:
         """Whether the disk that the node has then had ever been complete."""
-        condition = self.timeline.at(time).nodes[node]
-        if condition.harmed == -inf and self.timeline.periods[0].nodes[node].data == "own":
+        since = self.timeline.at(time).nodes[node].harmed
+        if self.timeline.at(time).nodes[node].data in ("old", "flipped"):
+            # Rot leaves it the same disk, and a copy may be of any disk that the node has had.
+            since = -inf
+            for period in self.timeline.between(-inf, time):
+                condition = period.nodes[node]
+                since = {"blank": condition.harmed, "old": -inf}.get(condition.data, since)
+        if since == -inf and self.timeline.periods[0].nodes[node].data == "own":
             return True
-        since = (x for x in self._statuses[node] if condition.harmed < x["t"] <= time)
-        return condition.data in ("old", "flipped") or any(x["status"]["complete"] for x in since)
+        return any(x["status"]["complete"] for x in self._statuses[node] if since < x["t"] <= time)
 
     def vote_key(self, node: int, time: float) -> bytes | None:
         """The key that a node had then, unless it is new and has never been seen to vote."""
