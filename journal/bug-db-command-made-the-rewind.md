@@ -1,6 +1,6 @@
 # A `db` command made a rewind in the place of the node
 
-**`kestrel db stats` and `db verify` now leave a request for a rewind alone, and `db snapshot` refuses while there is one.**
+**`kestrel db stats` now leaves a request for a rewind alone, and `db verify` and `db snapshot` refuse while there is one.**
 
 **How it showed.** In a test, a store had been asked to go back to its anchor. After `db stats` it had done so, and its next opening did not say that it was rewound.
 A node needs that word. Without it, it [says `complete` of the older state unread](bug-rewound-state-passed-for-whole.md), and may jump again sooner. The state that was given up stayed on the disk.
@@ -9,7 +9,7 @@ A node needs that word. Without it, it [says `complete` of the older state unrea
 
 **The cause.** Whoever opens the store next makes the rewind, and only that opening knows of it.
 
-**The fix.** While a request is there, the two commands read the newer state through a view that changes nothing.
+**The fix.** While a request is there, `db stats` reads the newer state through a view that changes nothing. At first `db verify` did so too, which [was a bug](bug-verify-before-a-rewind.md).
 
 **The cost.** To check or copy the older state, the operator must first start the node.
 
