@@ -53,12 +53,15 @@ impl Store {
         Ok(rotten)
     }
 
-    /// Copies the segment that begins with the frame `first` to a new file, if the cache or an open handle
-    /// still has every frame that is needed. The caller holds the lock of maintenance, and has closed it.
+    /// Closes the segment that begins with the frame `first`, and copies it to a new file if the cache or an
+    /// open handle still has every frame that is needed. The caller holds the lock of maintenance.
     pub(super) fn rescue_segment(&self, first: u64) -> Result<()> {
-        let (files, writer) = (&self.0.files, self.0.writer.lock());
+        let (files, mut writer) = (&self.0.files, self.0.writer.lock());
+        // Under the lock that reads its size, or a frame could follow in the file that the copy replaces.
+        if writer.log.segments.back().is_some_and(|it| it.first == first) {
+            writer.log.seal();
+        }
         let (log, is_poisoned) = (&writer.log, writer.is_poisoned);
-        // An empty one cannot be closed.
         let segment = log.segments.iter().find(|it| it.first == first && it.end > first).copied();
         let (held, start) = (log.held(first), log.last.map_or(0, |last| last.start));
         drop(writer);
@@ -111,5 +114,57 @@ impl Store {
             }
         }
         Err(io::Error::other("a part of the state that has rotted cannot be written anew").into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_trie::Hash;
+
+    use super::*;
+    use crate::{Config, Disk, MemoryDisk};
+
+    /// A jump that keeps the root writes nothing but a frame.
+    const ROOT: Hash = Hash([1; 32]);
+
+    /// A store whose open segment a full disk has left empty, and that has then been deleted.
+    fn without_its_empty_segment(disk: &MemoryDisk) -> (Store, u64) {
+        let store = Store::open_on(disk.clone(), Config::default()).unwrap();
+        store.jump(1, ROOT).unwrap();
+        store.with_files_at_rest(|_| ()).unwrap();
+        disk.set_capacity(Some(disk.used_bytes()));
+        store.jump(2, ROOT).unwrap_err();
+        disk.set_capacity(None);
+        let empty = *store.0.writer.lock().log.segments.back().unwrap();
+        assert_eq!(empty.first, empty.end);
+        disk.remove(&Name::Segment(empty.first).to_string()).unwrap();
+        (store, empty.first)
+    }
+
+    fn height_after_a_boot(store: &Store, disk: &MemoryDisk) -> Option<u64> {
+        store.flush().unwrap();
+        let booted = Store::open_on(disk.after_power_loss(0), Config::default()).unwrap();
+        booted.head().map(|head| head.height())
+    }
+
+    /// A frame comes after the segment was seen to be empty, and before it is copied.
+    #[test]
+    fn no_frame_goes_into_a_segment_that_a_copy_has_replaced() {
+        let disk = MemoryDisk::new();
+        let (store, first) = without_its_empty_segment(&disk);
+        store.save_segment(Name::Segment(first));
+        store.jump(2, ROOT).unwrap();
+        store.rescue_segment(first).unwrap();
+        store.jump(3, ROOT).unwrap();
+        assert_eq!(height_after_a_boot(&store, &disk), Some(3));
+    }
+
+    #[test]
+    fn no_frame_goes_into_an_empty_segment_that_was_found_deleted() {
+        let disk = MemoryDisk::new();
+        let (store, _) = without_its_empty_segment(&disk);
+        assert!(!store.has_sound_files().unwrap());
+        store.jump(2, ROOT).unwrap();
+        assert_eq!(height_after_a_boot(&store, &disk), Some(2));
     }
 }

@@ -159,11 +159,6 @@ impl Store {
     /// takes blocks. Any other file is left alone.
     pub(super) fn save_segment(&self, damaged: Name) {
         let Name::Segment(first) = damaged else { return };
-        let mut writer = self.0.writer.lock();
-        if writer.log.segments.back().is_some_and(|it| it.first == first) {
-            writer.log.close_segment();
-        }
-        drop(writer);
         if let Err(error) = self.rescue_segment(first) {
             tracing::warn!(file = %damaged, %error, "cannot copy a damaged segment of the log");
         }
