@@ -19,7 +19,7 @@ The test is `a_bad_sector_in_the_free_space_does_not_stop_a_rescue`.
 ## Each start on a halted chain wrote one more copy of the state
 
 With a kept state and a rotten newest segment, 12 starts took 145 of 161 MB. Only memory said that [the state had been written anew](bug-kept-state-deleted-beside-a-damaged-file.md).
-The scrub and the wait for sound files now start no rewrite for a segment whose changes are all in runs. `db verify` still writes a copy each time that it finds a damaged file.
+The scrub and the wait for sound files now start no rewrite for a segment whose changes are all in runs. [Nor does `db verify`](bug-each-verify-wrote-a-copy.md).
 The test is `restarts_on_a_halted_chain_write_the_state_only_once_for_a_rotten_segment`.
 
 ## An outage passed for rot in a state without runs

@@ -144,15 +144,18 @@ impl Store {
 
     fn replace(&self, damaged: Name) {
         self.save_segment(damaged);
+        if !self.is_in_runs(damaged) {
+            self.rewrite_all(false);
+        }
+    }
+
+    /// Whether it is a segment whose changes are all in runs. Another copy of the state would then free
+    /// nothing, and until blocks come each start or check would write one.
+    fn is_in_runs(&self, name: Name) -> bool {
         let writer = self.0.writer.lock();
         let mut merged =
             writer.log.segments.iter().filter(|it| it.end <= writer.stored.top.unmerged);
-        // Another copy would free nothing, and on a halted chain each start would write one.
-        let is_in_runs = merged.any(|it| Name::Segment(it.first) == damaged);
-        drop(writer);
-        if !is_in_runs {
-            self.rewrite_all(false);
-        }
+        merged.any(|it| Name::Segment(it.first) == name)
     }
 
     /// No later frame goes into a damaged segment. It is copied at once if it can be, since a rewrite
@@ -180,7 +183,7 @@ impl Store {
         }
         damaged.iter().for_each(|name| self.save_segment(*name));
         report.damaged_files = damaged.iter().map(Name::to_string).collect();
-        if !report.damaged_files.is_empty() {
+        if !damaged.iter().all(|name| self.is_in_runs(*name)) {
             self.rewrite_all(true);
         }
         Ok(report)

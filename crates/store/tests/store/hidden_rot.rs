@@ -610,6 +610,34 @@ fn restarts_on_a_halted_chain_write_the_state_only_once_for_a_rotten_segment() {
     assert_eq!(used, [used[0]; 3]);
 }
 
+#[test]
+fn repeated_checks_write_the_state_only_once_for_a_damaged_file() {
+    for damage in ["parity", "older segment", "last frame", "outline", "cell"] {
+        let disk = MemoryDisk::new();
+        let (store, names) = with_many_segments(&disk);
+        drop(store);
+        let (run, content) = contents(&disk, "run").remove(0);
+        let (last, older) = (&names[names.len() - 1], &names[names.len() - 2]);
+        match damage {
+            "parity" => disk.rot_under_cache(last, 100),
+            "older segment" => rot_whole(&disk, older),
+            "last frame" => rot_whole(&disk, last),
+            "outline" => disk.rot_under_cache(&run, content.len() - 16),
+            _ => drop(rot_account(&disk, "run", 7777)),
+        }
+        let disk = disk.after_power_loss(0);
+        // What `kestrel db verify` does.
+        let checks = [(); 4].map(|()| {
+            let store = Store::open_on(disk.clone(), CACHED).unwrap();
+            let report = store.check().unwrap();
+            maintain(&store);
+            store.flush().unwrap();
+            (store.stats().merged_bytes, report.leaves)
+        });
+        assert_eq!(checks[1..], [(0, checks[0].1); 3], "{damage}");
+    }
+}
+
 /// A disk with one of two faults.
 #[derive(Default)]
 struct Faulty {
