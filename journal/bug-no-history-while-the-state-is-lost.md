@@ -11,6 +11,6 @@ The chain goes on with empty blocks in such an outage. So validators with `histo
 
 **The fix** is `allow_history` in `crates/node/src/duty.rs`. A node with the fill off fetches no history while it is incomplete, as before.
 
-**The cost.** An incomplete node whose fill stands still uses the link and the disk for old blocks, at the low rate of a complete one.
+**The cost.** An incomplete node whose fill stands still uses the link and the disk for old blocks, at the low rate of a complete one. It [stops once half of the free room is gone](bug-history-took-the-room-of-the-state.md).
 
 **The test** is `a_node_fetches_the_blocks_that_it_lacks_while_nobody_supplies_the_state` in `crates/cli`. It failed without the fix.

@@ -178,7 +178,7 @@ fn history(status: &Status) -> String {
         Some(0) => "nothing to fetch".into(),
         Some(blocks) => {
             let gigabytes = status.history_bytes_left as f64 / 1e9;
-            let when = if status.complete { "being fetched" } else { "to fetch after the state" };
+            let when = if status.complete { "being fetched" } else { "to fetch" };
             format!("{blocks} old blocks {when}, about {gigabytes:.1} GB")
         }
     }

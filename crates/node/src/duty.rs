@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 use kestrel_client::{Event, Stage, Stages, Step};
 use kestrel_ledger::MeshKey;
 use kestrel_sync::{Server, Syncer};
-use kestrel_work::Throttle;
+use kestrel_work::{Throttle, blocking};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
+use crate::monitor::disk::Disk;
 use crate::params::{BLOCK_DEADLINE, MANY_UNWRITTEN, USUAL_WAIT, VOTE_DEADLINE};
 use crate::state::State;
 
@@ -82,7 +83,13 @@ impl Duty {
 
     /// Lets the fill go once the node is on duty, and the history whenever the state is complete, or the
     /// `fill` is on and stands still.
-    pub async fn release_background_work(&self, state: &State, own: MeshKey, fill: bool) {
+    pub async fn release_background_work(
+        &self,
+        state: &State,
+        disk: &Disk,
+        own: MeshKey,
+        fill: bool,
+    ) {
         let started = Instant::now();
         let on_duty = async {
             state.ready().await;
@@ -97,25 +104,45 @@ impl Duty {
         tokio::select! {
             biased;
             () = state.syncer.completed() => {}
-            never = allow_history(state, fill) => never,
+            never = allow_history(state, disk, fill) => never,
         }
         info!(after = ?started.elapsed(), "the state is complete");
-        allow_history(state, fill).await
+        allow_history(state, disk, fill).await
     }
 }
 
 /// A jump or damage makes the state incomplete again, and the fill then has the link to itself. But if
 /// nobody supplies the state, a snapshot may need the old blocks, and peers may be about to delete them.
-async fn allow_history(state: &State, fill: bool) -> ! {
+async fn allow_history(state: &State, disk: &Disk, fill: bool) -> ! {
     let (mut held, mut moved) = (state.store.progress(), Instant::now());
+    let mut room = Room::default();
     loop {
         let before = std::mem::replace(&mut held, state.store.progress());
         if held != before || state.store.is_opening() {
             moved = Instant::now();
         }
         let stands_still = fill && moved.elapsed() >= FILL_STANDS_STILL;
-        state.chain.allow_backfill(state.store.is_complete() || stands_still);
+        let is_allowed = if state.store.is_complete() || !stands_still {
+            room = Room::default();
+            state.store.is_complete()
+        } else {
+            let disk = disk.clone();
+            blocking(move || disk.free_bytes()).await.is_none_or(|free| room.is_spare(free))
+        };
+        state.chain.allow_backfill(is_allowed);
         sleep(CHECK_COMPLETE).await;
+    }
+}
+
+/// The most bytes that were free since the fill began to stand still. Nobody can say how large a state
+/// is that nobody supplies, so the history leaves it half of them.
+#[derive(Default)]
+struct Room(u64);
+
+impl Room {
+    fn is_spare(&mut self, free_bytes: u64) -> bool {
+        self.0 = self.0.max(free_bytes);
+        free_bytes > self.0 / 2
     }
 }
 
@@ -157,6 +184,25 @@ mod tests {
     fn leaders_that_keep_their_blocks_back_do_not_slow_background_work() {
         let votes = [(2000, 100), (2000, 100), (100, 100), (2000, 100)];
         assert_eq!(pressures(votes), [400, 400, 200, 400]);
+    }
+
+    /// The megabytes that are left of 24 once the history has taken all that it may.
+    fn left_by_the_history(room: &mut Room) -> u64 {
+        (0..=24).rev().find(|free| !room.is_spare(*free)).unwrap()
+    }
+
+    #[test]
+    fn the_history_leaves_half_of_the_room_to_the_state_and_goes_on_once_room_is_added() {
+        let mut room = Room::default();
+        assert_eq!(left_by_the_history(&mut room), 12);
+        assert!(room.is_spare(100) && !room.is_spare(50));
+    }
+
+    /// A known issue: see `journal/bug-history-took-the-room-of-the-state.md`.
+    #[test]
+    #[should_panic(expected = "the state no longer fits")]
+    fn the_history_leaves_room_for_a_state_that_needs_most_of_the_disk() {
+        assert!(left_by_the_history(&mut Room::default()) >= 18, "the state no longer fits");
     }
 
     #[test]

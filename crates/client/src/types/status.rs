@@ -69,7 +69,7 @@ pub struct Status {
     pub fill_rate: f64,
     /// When the state is expected to be complete. Null unless it is growing.
     pub fill_seconds_left: Option<f64>,
-    /// Old blocks that it will fetch, at up to 4 MB a second, while its state is complete.
+    /// Old blocks that it will fetch, at up to 4 MB a second, while its state is complete or its fill stands still.
     /// `history_blocks` in its settings bounds them. It is 0 only on a node that is in touch with the
     /// chain, and has written or read every block since its start. Until then it may be null.
     #[serde(default)]
