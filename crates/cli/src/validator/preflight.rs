@@ -101,6 +101,23 @@ impl<'a> Survey<'a> {
     }
 }
 
+/// Fails if `action` gives a validator a new key, and with it an address in the mesh where nothing listens. No survey
+/// shows that, since the old key still answers for the node. Nor does the margin, since the node dials out.
+pub async fn ensure_rotation_stays_in_reach(action: &Action, before: &ValidatorSet) -> Result<()> {
+    let Action::Replace { old, new } = action else { return Ok(()) };
+    let new = &new.validator;
+    let stays = |it: &&Validator| it.mesh_key == *old && it.state_address == new.state_address;
+    let Some(old) = before.iter().find(stays) else { return Ok(()) };
+    ensure!(
+        old.mesh_address == new.mesh_address || census::reaches_mesh(new).await,
+        "this would also move the validator in the mesh, from {0} to {1}, where nothing listens. \
+         Nothing was sent; make the candidate again with --mesh-address {0}, or pass --force",
+        old.mesh_address,
+        new.mesh_address
+    );
+    Ok(())
+}
+
 /// Whether a node holds the whole of a state that is too old to count.
 pub fn is_behind(health: &Health, tip: u64) -> bool {
     health.complete && tip.saturating_sub(health.height) > OLDEST_COPY_BLOCKS

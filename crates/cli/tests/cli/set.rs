@@ -169,6 +169,19 @@ fn a_key_is_rotated_as_the_runbook_says() {
 }
 
 #[test]
+fn a_rotation_does_not_move_a_validator_to_where_nothing_listens() {
+    let (shell, _machines) = network(4, 0);
+    let old = mesh_key(&shell, 3);
+    shell.ok("keygen new.key");
+    let candidate = "validator candidate --home net/node3 --key new.key --mesh-address 127.0.0.1:1";
+    shell.write("new.json", shell.ok(candidate));
+    let replace = format!("validator replace {old} new.json {GOVERNORS}");
+    shell.fails(&replace, "to 127.0.0.1:1, where nothing listens");
+    assert_eq!(changes_so_far(&shell), 0);
+    shell.ok(&format!("{replace} --force"));
+}
+
+#[test]
 fn the_governors_are_replaced_as_the_runbook_says() {
     let (mut shell, mut machines) = network(4, 0);
     let [x, y, z] = ["x", "y", "z"].map(|name| shell.ok(&format!("keygen {name}.key")));

@@ -1,0 +1,17 @@
+# A key's rotation moved the validator's mesh address
+
+**`kestrel validator replace` now refuses a new key that keeps the validator's state address and has another mesh address, where nothing listens.**
+
+**How it showed.** A tester found it on `bfc7f81`. Four validators had their mesh on a private address, and rotated their keys in turn as the runbook says. Each rotation
+put the public host in the set. The first two did no visible harm, since such a node still dials out and votes. The third halted the chain in two runs of two, until the
+nodes listened on the public address too. Nothing was lost.
+
+**The cause.** `validator candidate` takes the mesh address from the advertised host. `replace` tries a newcomer's mesh port only once the newcomer has answered at its
+state address. In a rotation the old key still answers there, so the port was never tried, and the only warning was the one that the runbook calls right.
+
+**The fix.** The command tries the port if a rotation changes it. An address that stays is not tried, since the governors need not be able to reach a private network.
+The runbook says to pass the addresses that the set has.
+
+**The cost.** A rotation that is meant to move the mesh to a port that is not yet open needs `--force`.
+
+**The test** is `a_rotation_does_not_move_a_validator_to_where_nothing_listens` in `crates/cli`, which failed without the fix.
