@@ -40,15 +40,8 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
             sleep(POLL).await;
         }
     }
-    for node in nodes.iter().filter(|_| wait.repaired) {
-        let client = &lab.nodes[*node].client;
-        while !client.status().await.is_ok_and(|it| it.complete && it.fill_bytes > 0) {
-            ensure!(lab.now() < deadline, "node {node} has not repaired its state");
-            sleep(POLL).await;
-        }
-    }
-    let mut behind =
-        if wait.until.is_some() || wait.fill.is_some() { nodes.to_vec() } else { vec![] };
+    let is_for_nodes = wait.until.is_some() || wait.fill.is_some() || wait.repaired;
+    let mut behind = if is_for_nodes { nodes.to_vec() } else { vec![] };
     loop {
         {
             let facts = lab.facts.read();
@@ -115,7 +108,9 @@ fn has_reached(facts: &Facts, uptimes: &[Uptime], node: Node, wait: &Wait) -> bo
             facts.nodes[node].statuses.last().filter(|_| wait.until == Some(Milestone::Complete));
         return uptimes.iter().all(|it| it.node != node) && said.is_some_and(|(_, it)| it.complete);
     };
+    let has_fetched = progress.statuses.last().is_some_and(|(_, said)| said.filled > 0);
     wait.fill.is_none_or(|share| progress.fill() >= share)
+        && (!wait.repaired || (has_fetched && progress.complete().is_some()))
         && wait.until.is_none_or(|milestone| match milestone {
             Milestone::Working => progress.is_working(),
             Milestone::Duty => progress.duty().is_some(),
