@@ -129,8 +129,8 @@ impl Record {
         !self.load().is_ok_and(|last| last.is_none_or(|(last, _)| last.payment != *payment))
     }
 
-    /// Replaces the record. A settled payment gives way only to one with a later nonce, and an unproven
-    /// one never to an earlier nonce.
+    /// Replaces the record. A settled payment gives way only to one with a later nonce, and so does an
+    /// unproven one, except to itself.
     pub fn save(&self, saved: &Saved, stage: Stage) -> Result<()> {
         let same = read::<Contents>(&self.path)?.filter(|it| it.payment.payment == saved.payment);
         let once = same.and_then(|it| it.once).map(PathBuf::from);
@@ -151,10 +151,14 @@ impl Record {
     pub fn save_of(&self, once: Option<&Path>, saved: &Saved, stage: Stage) -> Result<()> {
         let once = once.map(path::absolute).transpose()?.and_then(|it| Some(it.to_str()?.into()));
         let nonce = saved.payment.transfer.nonce;
-        match self.load()?.map(|(last, stage)| (last.payment.transfer.nonce, stage)) {
-            Some((last, Stage::Settled(_))) if last >= nonce => return Ok(()),
-            Some((last, Stage::Unproven(_))) if last > nonce => return Ok(()),
-            _ => {}
+        if let Some((Saved { payment: last, .. }, stage)) = self.load()?
+            && last.transfer.nonce >= nonce
+        {
+            match stage {
+                Stage::Settled(_) => return Ok(()),
+                Stage::Unproven(_) if last != saved.payment => return Ok(()),
+                _ => {}
+            }
         }
         let (stage, unproven) = match stage {
             Stage::Unproven(height) => (Stage::Named, Some(height)),

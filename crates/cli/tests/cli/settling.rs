@@ -547,3 +547,29 @@ fn a_payment_whose_file_is_gone_is_not_passed_over_in_silence() {
     scene.shell.fails(&next, "run this again only to make another payment");
     assert!(scene.shell.ok(&next).contains("nonce    1"));
 }
+
+#[test]
+fn a_payment_whose_file_is_gone_is_not_settled_in_silence() {
+    let mut scene = Scene::new();
+    leave_unsettled(&scene.shell);
+    std::fs::remove_file(scene.shell.path("invoice")).unwrap();
+    let _node = scene.serve();
+    scene.shell.fails(&send("--record record --no-wait"), "did not finish, is paid in block 1");
+    assert!(scene.shell.ok(&send("--record record --no-wait")).contains("nonce    1"));
+}
+
+/// The record is of an equal payment with the same nonce, which lost it to that of `invoice`.
+#[test]
+fn an_equal_payment_does_not_displace_one_whose_outcome_is_unproven() {
+    let mut scene = Scene::new();
+    let key = Secret::read(&scene.shell.path("my.key")).unwrap().account_key();
+    let transfer = key.unique_transfer(scene.founded.genesis().chain_id(), FRIEND, 10, 0);
+    let mut payment = scene.shell.json("invoice");
+    payment["transfer"] = json!(transfer);
+    let record = json!({"payment": payment, "stage": "named", "unproven": 4});
+    scene.shell.write("record", record.to_string());
+    let _node = scene.serve();
+    assert!(scene.shell.ok(&send("--record record --once invoice")).contains("final at 1"));
+    let resume = format!("send --key my.key --record record --resume {}", transfer.id());
+    scene.shell.fails(&resume, "not paid by this command");
+}
