@@ -30,12 +30,17 @@ handle and the cache. It writes those bytes as a draft, and renames the draft to
 | A kept state or a snapshot has a link to the old file | It keeps that file, which is never written to. So its own rot stays |
 | The disk is full, or does not give the copy back | The draft is deleted, the node warns, and the scrub tries again when it next comes to that segment |
 
-**The cost** is up to 256 more open files, and one write of about 8 MB for each try, for which a sync of the state waits. That was not measured. No format changes.
+**The cost** is up to 256 more open files, and one write of about 8 MB for each try, for which a sync of the state waits. That write was not timed. No format changes.
+We restarted a follower with 2 million accounts on ext4 until it had 270 segments, and saw these costs:
+
+- It had 322 files open, where `1f2308f` had 67. Its start failed with `Too many open files` under a hard limit of 300, and worked under 384 and 512. The unit's limit is 65,536.
+- Deleting the newest 256 segments under the running node freed no room, since it has them open and then writes them again.
+- The scrub brought back one of them every 4 s. A lap over 256 so takes 17 minutes, and longer by 4 s for each run. We watched the first 18 come back.
 
 **The tests** are `a_deleted_segment_is_replaced_while_the_chain_is_halted` and the four that follow it in `crates/store/tests/store/hidden_rot.rs`.
 
 ## What remains
 
-The scrub comes to one file every 4 s, and a node that stops before it has come needs its peers. So does one that stops before the rewrite is done, if there was nothing
+The scrub comes to one file every 4 s, which with 256 segments is a lap of 17 minutes, and a node that stops before it has come needs its peers. So does one that stops before the rewrite is done, if there was nothing
 to copy: the cache has lost the segment too, or the deleted one is older than the newest 256. The expected failure is
 `a_segment_that_the_cache_has_lost_too_is_replaced_while_the_chain_is_halted`.
