@@ -24,3 +24,4 @@ checker see a jump that lowers no `fill`, so it would report a later rewind as o
 
 **The test** is `a_node_that_cannot_replay_the_one_block_that_it_missed_still_holds_what_it_held`. Without the fix, and
 with the planted bug `bare-jump-over-one-block`, the node goes from 75% to none.
+The drawn run passed when it was run once more on the fix, but node 4 made no such jump in it, so only the test shows the fix.
