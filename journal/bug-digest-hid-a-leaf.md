@@ -15,6 +15,7 @@ in it. That costs a repair one chunk. But pooling can check only the whole hole,
 **The fix.** A peer that sends any leaf for a chunk is asked again with another salt. A leaf is then hidden about once in a billion times,
 unless it is the only one that differs in its chunk.
 
-**The cost.** Such chunks take twice the round trips and bytes. The protocol is the same.
+**The cost.** Such chunks take twice the round trips. They also took twice the bytes, until [a later fix](bug-salvage-fetched-accounts-many-times.md).
+The protocol is the same.
 
 **The test** is `stores_that_differ_in_very_many_leaves_of_one_hole_complete_each_other`, which a planted bug fails.

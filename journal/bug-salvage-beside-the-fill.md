@@ -81,5 +81,6 @@ An attempt still runs beside the fill in three cases, each while at most f other
 - The fill works, but gains less than a twentieth of what is missing in 5 s.
 
 `a_salvage_that_a_jump_overtakes_fetches_little_twice` in `crates/sync/tests/sim/fill.rs` shows what an attempt costs that a jump does
-not end: 1.84 times the state. It is expected to fail. `a_stalled_fill_that_jumps_fetches_little_twice` is the same without the
+not end: 1.44 times the state, and 1.84 before [a later fix](bug-salvage-fetched-accounts-many-times.md). It is expected to fail.
+`a_stalled_fill_that_jumps_fetches_little_twice` is the same without the
 salvage, and passes with 1.01.

@@ -47,7 +47,7 @@ impl Salvager for State {
 /// The time that the fill has to itself after a jump.
 ///
 /// A jump makes the whole state one hole, and usually gives the fill a root that peers can serve. An
-/// attempt would then fetch the same accounts as the fill, and each of them twice.
+/// attempt would then fetch the same accounts as the fill.
 struct HeadStart {
     /// The share that was missing when the fill last gained, counting only from the jump.
     missing: f64,

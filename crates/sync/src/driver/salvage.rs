@@ -10,6 +10,9 @@
 //!
 //! One false leaf spoils a hole, and the hash does not tell whose it was. So smaller groups of peers
 //! are tried next, drawn at random from those that had anything to add.
+//!
+//! Peers that are still filling hold whole runs of holes, and each of them would send all the leaves.
+//! So a peer that has helped with one small hole is first asked alone for the next.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +21,7 @@ use futures::future::join_all;
 use kestrel_store::{Error, Store};
 use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, NodeId, Position};
 use kestrel_work::busy_time;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
@@ -46,6 +49,8 @@ pub(super) struct Salvage<T: Transport> {
     sources: Group,
     /// The last smaller group whose leaves were right.
     proven: Option<Group>,
+    /// A peer that added a leaf to the last hole, if that was stored.
+    favourite: Option<usize>,
     recency: Recency,
     /// No chunk lies higher. This store may have nothing where its peers have much.
     least_depth: usize,
@@ -57,7 +62,7 @@ impl<T: Transport> Salvage<T> {
         let least_depth = (shared.store.stats().head_bytes / CHUNK_BYTES).max(1).ilog2() as usize;
         let (alive, sources, proven) = ((0..peers.len()).collect(), Group::new(), None);
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self { shared, peers, alive, sources, proven, recency, least_depth, rng }
+        Self { shared, peers, alive, sources, proven, favourite: None, recency, least_depth, rng }
     }
 
     /// Goes once round the keys from a random place, so that an attempt that is cut short does not
@@ -85,8 +90,17 @@ impl<T: Transport> Salvage<T> {
 
     /// Returns whether it stored anything.
     async fn salvage(&mut self, hole: NodeId) -> Result<bool, Error> {
+        // For a large hole, a further try could take longer than the attempt may.
+        let is_small = hole.position.depth() >= self.least_depth;
+        if let Some(peer) = self.favourite.take().filter(|_| is_small)
+            && self.try_group(hole, &Group::from([peer])).await?
+        {
+            self.favourite = Some(peer);
+            return Ok(true);
+        }
         self.sources.clear();
         if self.try_group(hole, &self.alive.clone()).await? {
+            self.favourite = self.sources.iter().copied().choose(&mut self.rng);
             return Ok(true);
         }
         for group in self.smaller_groups() {
@@ -159,11 +173,15 @@ impl<T: Transport> Salvage<T> {
         group: &Group,
     ) -> Option<Fragment> {
         let mut asked = Vec::from_iter(group.intersection(&self.alive).copied());
-        let mut offers = Vec::new();
+        let mut offers: Vec<(usize, Vec<Leaf>)> = Vec::new();
         for _ in 0..DIGESTS {
-            let digest = Digest::new(self.rng.random(), &own);
-            let request = Request::Remains { position, digest };
-            let replies = asked.iter().map(|peer| ask(&self.peers[*peer], &request, position));
+            let salt = self.rng.random();
+            let replies = asked.iter().map(|peer| {
+                // Only what this peer has sent is left out, so that it still counts as a source.
+                let sent = offers.iter().filter(|(from, _)| from == peer).flat_map(|it| &it.1);
+                let digest = Digest::new(salt, &Vec::from_iter(own.iter().chain(sent).copied()));
+                ask(&self.peers[*peer], Request::Remains { position, digest }, position)
+            });
             let replies = join_all(replies).await;
             for (peer, reply) in std::mem::take(&mut asked).into_iter().zip(replies) {
                 match reply {
@@ -206,12 +224,12 @@ fn reaches(position: Position, end: Position) -> bool {
 
 async fn ask<T: Transport>(
     peer: &Remote<T>,
-    request: &Request,
+    request: Request,
     position: Position,
 ) -> Result<Vec<Leaf>, Failure> {
     let patiently = async {
         loop {
-            match check::remains(peer.ask(request).await?.body, position) {
+            match check::remains(peer.ask(&request).await?.body, position) {
                 Err(Failure::Refused(Refusal::Busy { retry_after })) => {
                     sleep(retry_after.max(RETRY)).await;
                 }
