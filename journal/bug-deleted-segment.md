@@ -25,7 +25,7 @@ handle and the cache. It writes those bytes as a draft, and renames the draft to
 
 | If | Then |
 |---|---|
-| A needed frame is not whole, or a sector cannot be read | Nothing is copied |
+| A record of the head is lost, and [parity does not make up for it](bug-partly-cached-log.md) | Nothing is copied |
 | The node crashes midway | The name has the old file or the whole copy. The next start deletes the draft |
 | A kept state or a snapshot has a link to the old file | It keeps that file, which is never written to. So its own rot stays |
 | The disk is full, or does not give the copy back | The draft is deleted, the node warns, and the scrub tries again when it next comes to that segment |

@@ -281,6 +281,11 @@ impl Writer {
         }
     }
 
+    /// Whether any range has yet to be written anew.
+    pub fn is_rewriting(&self) -> bool {
+        (1..=self.merges.rewrite_through).contains(&self.stored.top.unmerged.max(1))
+    }
+
     pub fn pay_for_rewrite(&mut self) {
         self.merges.earn(0, &self.config);
     }

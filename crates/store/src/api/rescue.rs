@@ -18,6 +18,7 @@ use parking_lot::MutexGuard;
 use super::Store;
 use crate::error::Result;
 use crate::files::Name;
+use crate::log::read_each_sector;
 use crate::merge::Aim;
 use crate::tree::{Base, CellRef};
 
@@ -54,7 +55,7 @@ impl Store {
     }
 
     /// Closes the segment that begins with the frame `first`, and copies it to a new file if the cache or an
-    /// open handle still has every frame that is needed. The caller holds the lock of maintenance.
+    /// open handle still has every record that is needed. The caller holds the lock of maintenance.
     pub(super) fn rescue_segment(&self, first: u64) -> Result<()> {
         let (files, mut writer) = (&self.0.files, self.0.writer.lock());
         // Under the lock that reads its size, or a frame could follow in the file that the copy replaces.
@@ -64,18 +65,26 @@ impl Store {
         let (log, is_poisoned) = (&writer.log, writer.is_poisoned);
         let segment = log.segments.iter().find(|it| it.first == first && it.end > first).copied();
         let (held, start) = (log.held(first), log.last.map_or(0, |last| last.start));
+        let unmerged = writer.stored.top.unmerged;
         drop(writer);
         let Some(segment) = segment.filter(|_| !is_poisoned && !self.is_opening()) else {
             return Ok(());
         };
 
-        let file = held.map_or_else(|| files.disk.open(&Name::Segment(first).to_string()), Ok)?;
+        let name = Name::Segment(first).to_string();
+        let file = held.map_or_else(|| files.disk.open(&name), Ok)?;
         let mut bytes = vec![0; segment.bytes as usize];
         if !file.read_unsynced(0, &mut bytes)? {
-            return Ok(());
+            read_each_sector(&*file, &mut bytes)?;
         }
         let bytes = Bytes::from(bytes);
-        if !segment.is_whole(&segment.frames_in(bytes.clone()), start) {
+        let frames = segment.frames_in(bytes.clone());
+        // A copy that lacks a record of the head could cost a boot an earlier root that is whole. One
+        // that is damaged at all is worth writing only while the device has even less.
+        let is_worth_copying = segment.is_whole(&frames, start)
+            || (segment.has_all_records(&frames, unmerged)
+                && files.disk.hides_rot(&name, 0..segment.bytes)?);
+        if !is_worth_copying {
             return Ok(());
         }
         let copy = files.replace_segment(first, &bytes)?;
@@ -95,6 +104,14 @@ impl Store {
             self.save_segment(Name::Segment(last.first));
             is_on_device()
         }
+    }
+
+    /// After [`Self::check`] and all the maintenance that follows it: whether the repair is done. If not,
+    /// a boot may lose what only the page cache has.
+    pub fn has_saved_the_cache(&self) -> bool {
+        let _maintenance = self.0.maintenance.lock();
+        let is_rewriting = self.0.writer.lock().is_rewriting();
+        !is_rewriting && self.secure_last_frame()
     }
 
     fn merge_around(&self, key: Key) -> Result<Option<Position>> {

@@ -325,6 +325,11 @@ impl Found {
         })
     }
 
+    /// Whether each record is there or rebuilt.
+    pub fn has_all_records(&self) -> bool {
+        self.breaks.is_empty()
+    }
+
     /// `None` if a record is malformed.
     pub fn frame(self, files: &Files) -> Option<Frame> {
         let (mut starts, mut heaps) = (Vec::new(), Vec::new());

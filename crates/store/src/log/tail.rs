@@ -6,7 +6,8 @@
 //! What comes after that sync is read from the disk. The kernel keeps the pages of a sync that has
 //! failed, and never writes them, so frames that were built on those would be lost at the next boot.
 //! What comes before it stays in the cache, which may have the last good copy, unless nothing else
-//! could show that it has rotted.
+//! could show that it has rotted. But if the cache has only the later part of an end that the device
+//! has lost, the log ends before the gap, as it would after a boot.
 
 use std::collections::BTreeMap;
 
@@ -39,6 +40,10 @@ impl Log {
             }
         }
 
+        let merged = names.iter().fold(0, |newest, name| match name {
+            Name::Run { sequence, .. } => newest.max(*sequence),
+            _ => newest,
+        });
         let mut headers = BTreeMap::new();
         for segment in log.segments.iter().rev() {
             let file = files.disk.open(&Name::Segment(segment.first).to_string())?;
@@ -51,10 +56,15 @@ impl Log {
                 file.uncache_unwritten(unsynced);
                 (frames, _) = segment.read_tail(files, synced)?;
             }
+            let gap = match headers.is_empty() {
+                true => segment.gap_in_a_cached_end(files, &frames, merged)?,
+                false => None,
+            };
             for Found { header, is_whole, is_usable, spans, .. } in frames {
                 synced = synced.max(header.synced);
                 let found = (header.sequence, (header, spans, is_whole));
-                headers.extend(is_usable.then_some(found));
+                let is_kept = is_usable && gap.is_none_or(|gap| header.sequence < gap);
+                headers.extend(is_kept.then_some(found));
             }
             // A process that was killed may have left it in the kernel's cache alone.
             file.sync()?;
@@ -108,6 +118,37 @@ impl Log {
         self.segments.back_mut().into_iter().for_each(|last| last.end = first);
         self.segments.push_back(Segment { first, end: first, bytes: 0 });
         Ok(())
+    }
+}
+
+impl Segment {
+    /// The first frame that lacks a record, among those after the last that the device is seen to have.
+    /// Going on past it would spoil a version that a boot gives whole. The log must not end before the
+    /// frame `merged`, since a run has that one.
+    fn gap_in_a_cached_end(
+        &self,
+        files: &Files,
+        frames: &[Found],
+        merged: u64,
+    ) -> Result<Option<u64>> {
+        let Some(last) = frames.iter().rfind(|it| it.is_usable) else { return Ok(None) };
+        let first_gap = |from: u64| {
+            let complete = frames.iter().filter(|it| it.has_all_records());
+            let mut complete = complete.map(|it| it.header.sequence).skip_while(|it| *it < from);
+            (from..=last.header.sequence).find(|sequence| complete.next() != Some(*sequence))
+        };
+        let from = self.first.max(merged + 1);
+        if first_gap(from).is_none() {
+            return Ok(None);
+        }
+        let name = Name::Segment(self.first).to_string();
+        for (at, frame) in frames.iter().enumerate().rev().filter(|(_, it)| it.is_usable) {
+            let start = frames[..at].last().map_or(0, |before| before.end);
+            if !files.disk.hides_rot(&name, start..frame.end)? {
+                return Ok(first_gap(from.max(frame.header.sequence + 1)));
+            }
+        }
+        Ok(first_gap(from))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Rot on the device is found although the page cache hides it, and the cached copy is saved.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -370,6 +371,147 @@ fn a_rescue_of_cells_first_copies_a_last_frame_that_only_the_cache_has() {
     let (store, _) = without_its_last_frame(&disk);
     rot_account(&disk, "run", 13);
     store.scrub(leaf(13, 0).key, 1).unwrap();
+    assert_head_survives_a_boot(&store, &disk);
+}
+
+/// Applies six blocks. Returns the name of their segment, and where in it each lies, by its height.
+fn six_blocks(store: &Store, disk: &MemoryDisk) -> (String, BTreeMap<u64, Range<usize>>) {
+    let newest = || contents(disk, "log").pop().unwrap();
+    let places = BTreeMap::from_iter((1..=6).map(|height| {
+        let start = newest().1.len();
+        apply(store, &Vec::from_iter((0..20).map(|it| leaf(it * 7 + height, height))));
+        (height, start..newest().1.len())
+    }));
+    store.flush().unwrap();
+    (newest().0, places)
+}
+
+/// Rots the `lost` bytes in the cache too, and the `hidden` ones on the device alone.
+fn rot_partly_cached(
+    disk: &MemoryDisk,
+    name: &str,
+    lost: impl IntoIterator<Item = usize>,
+    hidden: impl IntoIterator<Item = usize>,
+) {
+    lost.into_iter().for_each(|at| disk.rot_under_cache(name, at));
+    disk.open(name).unwrap().uncache();
+    hidden.into_iter().for_each(|at| disk.rot_under_cache(name, at));
+}
+
+#[test]
+fn a_segment_is_saved_although_the_cache_lacks_a_sector_that_parity_makes_up_for() {
+    for (repair, lost) in [("check", 2), ("check", 6), ("scrub", 2), ("scrub", 6)] {
+        let disk = MemoryDisk::new();
+        let store = loaded_on(&disk);
+        let (name, blocks) = six_blocks(&store, &disk);
+        let hidden = blocks[&3].clone().chain([blocks[&6].start + 300]);
+        rot_partly_cached(&disk, &name, [blocks[&lost].start + 200], hidden);
+        assert!(left_after_a_boot(&disk).1 < ACCOUNTS);
+        if repair == "check" {
+            drop(store);
+            let store = Store::open_on(disk.clone(), CACHED).unwrap();
+            store.check().unwrap();
+            maintain(&store);
+            assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS), "{lost}");
+            assert!(store.has_saved_the_cache());
+        } else {
+            scrub_every_file(&store, &disk);
+            assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS), "{lost}");
+            let copy = disk.open(&name).unwrap();
+            scrub_every_file(&store, &disk);
+            copy.write(0, b"same file").unwrap();
+            assert!(contents(&disk, &name)[0].1.starts_with(b"same file"), "it is copied again");
+        }
+    }
+}
+
+#[test]
+fn no_copy_that_lacks_a_record_replaces_a_segment_that_gives_an_earlier_root_whole() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    rot_partly_cached(&disk, &name, blocks[&5].clone(), blocks[&6].clone());
+    store.check().unwrap();
+    maintain(&store);
+    assert!(!store.has_saved_the_cache());
+    assert_eq!(left_after_a_boot(&disk), (4, ACCOUNTS));
+}
+
+#[test]
+fn an_opening_builds_on_no_cached_end_of_the_log_that_has_a_gap() {
+    for (first_rotten, lost) in [(5, 5), (4, 4), (3, 5), (1, 1)] {
+        for is_checked in [false, true] {
+            let disk = MemoryDisk::new();
+            let (name, blocks) = six_blocks(&loaded_on(&disk), &disk);
+            let hidden = (first_rotten..=6).filter(|it| *it != lost);
+            let hidden = hidden.flat_map(|it| blocks[&it].clone());
+            rot_partly_cached(&disk, &name, blocks[&lost].clone(), hidden);
+            assert_eq!(left_after_a_boot(&disk), (first_rotten - 1, ACCOUNTS));
+
+            let store = Store::open_on(disk.clone(), CACHED).unwrap();
+            if is_checked {
+                store.check().unwrap();
+                maintain(&store);
+                assert!(store.has_saved_the_cache());
+            }
+            store.flush().unwrap();
+            let height = if is_checked { lost } else { first_rotten } - 1;
+            assert_eq!(left_after_a_boot(&disk), (height, ACCOUNTS), "{first_rotten}, {lost}");
+        }
+    }
+}
+
+#[test]
+fn an_opening_keeps_a_cached_end_of_the_log_whose_gap_the_runs_cover() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    let (run, content) = contents(&disk, "run").remove(0);
+    disk.rot_under_cache(&run, content.len() - 8);
+    store.check().unwrap();
+    maintain(&store);
+    store.flush().unwrap();
+    drop(store);
+    rot_partly_cached(&disk, &name, blocks[&5].clone(), blocks[&6].clone());
+
+    let store = Store::open_on(disk.clone(), CACHED).unwrap();
+    store.check().unwrap();
+    maintain(&store);
+    assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
+}
+
+/// A known issue: see `journal/bug-partly-cached-log.md`.
+#[test]
+#[should_panic(expected = "the opening has lost accounts")]
+fn an_opening_builds_on_no_cached_segment_that_follows_a_gap() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    store.with_files_at_rest(|_| ()).unwrap();
+    apply(&store, &[leaf(0, 9)]);
+    store.flush().unwrap();
+    drop(store);
+    rot_partly_cached(&disk, &name, blocks[&6].clone(), []);
+    rot_whole(&disk, &contents(&disk, "log").pop().unwrap().0);
+    assert_eq!(left_after_a_boot(&disk), (5, ACCOUNTS));
+
+    Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
+    assert!(left_after_a_boot(&disk).1 == ACCOUNTS, "the opening has lost accounts");
+}
+
+#[test]
+fn a_check_that_cannot_copy_the_last_frame_does_not_pass_for_one_that_has_saved_it() {
+    let disk = MemoryDisk::new();
+    let (store, _) = without_its_last_frame(&disk);
+    disk.set_capacity(Some(disk.used_bytes()));
+    store.check().unwrap();
+    maintain(&store);
+    assert!(!store.has_saved_the_cache());
+
+    disk.set_capacity(None);
+    store.check().unwrap();
+    maintain(&store);
+    assert!(store.has_saved_the_cache());
     assert_head_survives_a_boot(&store, &disk);
 }
 

@@ -98,11 +98,13 @@ pub(super) fn differ(cached: &RealFile, direct: &RealFile, bytes: &Range<u64>) -
     Ok(false)
 }
 
-/// The `bytes`, cut at each multiple of `size`.
+/// The `bytes`, cut at each multiple of `size`. No part is empty, since a direct read of nothing still
+/// reads a sector.
 #[cfg(target_os = "linux")]
 fn parts(bytes: &Range<u64>, size: usize) -> impl Iterator<Item = Range<u64>> + use<> {
     let (Range { start, end }, size) = (bytes.clone(), size as u64);
-    (start / size..end.div_ceil(size)).map(move |at| start.max(at * size)..end.min((at + 1) * size))
+    let part = move |at| start.max(at * size)..end.min((at + 1) * size);
+    (start / size..end.div_ceil(size)).map(part).filter(|part| !part.is_empty())
 }
 
 #[cfg(test)]
@@ -169,6 +171,16 @@ mod tests {
             std::io::Write::write_all(&mut &file, &[2; 5000]).unwrap();
             open(folder, "1.run").uncache_unwritten(100..BYTES as u64 + 5000);
         }));
+    }
+
+    /// An opening asks about the bytes after a segment's end, and drops the segment if they differ.
+    #[test]
+    fn an_empty_range_does_not_differ_although_its_sector_is_bad() {
+        // Nothing is mapped at the start of this process's memory, so a read there gives `EIO`.
+        let [cached, direct] = ["/dev/zero", "/proc/self/mem"].map(|it| open(Path::new("/"), it));
+        direct.alignment.store(512, super::super::Relaxed);
+        assert!(differ(&cached, &direct, &(99..100)).unwrap());
+        assert!(!differ(&cached, &direct, &(100..100)).unwrap());
     }
 
     #[test]
