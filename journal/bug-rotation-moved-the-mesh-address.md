@@ -1,6 +1,6 @@
 # A key's rotation moved the validator's mesh address
 
-**`kestrel validator replace` now refuses a new key that keeps the validator's state address and has another mesh address, where nothing listens.**
+**`kestrel validator replace` now refuses to give a node a new key together with another mesh address, where nothing listens.**
 
 **How it showed.** A tester found it on `bfc7f81`. Four validators had their mesh on a private address, and rotated their keys in turn as the runbook says. Each rotation
 put the public host in the set. The first two did no visible harm, since such a node still dials out and votes. The third halted the chain in two runs of two, until the
@@ -10,7 +10,8 @@ nodes listened on the public address too. Nothing was lost.
 state address. In a rotation the old key still answers there, so the port was never tried, and the only warning was the one that the runbook calls right.
 
 **The fix.** The command tries the port if a rotation changes it. An address that stays is not tried, since the governors need not be able to reach a private network.
-The runbook says to pass the addresses that the set has.
+The runbook says to pass the addresses that the set has. The first fix knew a rotation only by an unchanged state address, and a second tester halted the chain with
+one that changed both. It now also counts as one if another key answers at the new state address.
 
 **The cost.** A rotation that is meant to move the mesh to a port that is not yet open needs `--force`.
 

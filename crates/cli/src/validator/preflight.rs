@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use kestrel_ledger::{Action, ChainId, Change, Readiness, Validator, ValidatorSet};
+use kestrel_ledger::{Action, Candidate, ChainId, Change, Readiness, Validator, ValidatorSet};
 use kestrel_node::census::{self, Health, NoReport, Report};
 
 use crate::params::{OLDEST_COPY_BLOCKS, SURVEY_TIMEOUT};
@@ -67,6 +67,30 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
+    /// Fails if `action` gives a node a new key, and with it an address in the mesh where nothing listens. The
+    /// warning cannot show that, since the old key answers for the node. Nor can the margin, since the node dials out.
+    pub async fn ensure_rotation_stays_in_reach(
+        &self,
+        action: &Action,
+        before: &ValidatorSet,
+    ) -> Result<()> {
+        let Action::Replace { old, new: Candidate { validator: new, .. } } = action else {
+            return Ok(());
+        };
+        let Some(old) = before.iter().find(|it| it.mesh_key == *old) else { return Ok(()) };
+        let mut reports = self.after.iter().zip(&self.reports);
+        let is_rotation = old.state_address == new.state_address
+            || reports.any(|(it, report)| it == new && matches!(report, Err(NoReport::OtherNode)));
+        ensure!(
+            !is_rotation || old.mesh_address == new.mesh_address || census::reaches_mesh(new).await,
+            "this would also move the validator in the mesh, from {0} to {1}, where nothing listens. \
+             Nothing was sent; make the candidate again with --mesh-address {0}, or pass --force",
+            old.mesh_address,
+            new.mesh_address
+        );
+        Ok(())
+    }
+
     pub fn warn(&self) {
         if let (Some(margin), false) =
             (self.live().checked_sub(self.after.quorum()), self.absent.is_empty())
@@ -99,23 +123,6 @@ impl<'a> Survey<'a> {
             anyhow::anyhow!("{error}. Not ready: {}. Nothing was sent", self.names())
         })
     }
-}
-
-/// Fails if `action` gives a validator a new key, and with it an address in the mesh where nothing listens. No survey
-/// shows that, since the old key still answers for the node. Nor does the margin, since the node dials out.
-pub async fn ensure_rotation_stays_in_reach(action: &Action, before: &ValidatorSet) -> Result<()> {
-    let Action::Replace { old, new } = action else { return Ok(()) };
-    let new = &new.validator;
-    let stays = |it: &&Validator| it.mesh_key == *old && it.state_address == new.state_address;
-    let Some(old) = before.iter().find(stays) else { return Ok(()) };
-    ensure!(
-        old.mesh_address == new.mesh_address || census::reaches_mesh(new).await,
-        "this would also move the validator in the mesh, from {0} to {1}, where nothing listens. \
-         Nothing was sent; make the candidate again with --mesh-address {0}, or pass --force",
-        old.mesh_address,
-        new.mesh_address
-    );
-    Ok(())
 }
 
 /// Whether a node holds the whole of a state that is too old to count.

@@ -177,6 +177,11 @@ fn a_rotation_does_not_move_a_validator_to_where_nothing_listens() {
     shell.write("new.json", shell.ok(candidate));
     let replace = format!("validator replace {old} new.json {GOVERNORS}");
     shell.fails(&replace, "to 127.0.0.1:1, where nothing listens");
+
+    // Nor if the node is also given another name at its state port.
+    let port = shell.base_port + 3 * 3 + 2;
+    shell.write("new.json", shell.ok(&format!("{candidate} --state-address localhost:{port}")));
+    shell.fails(&replace, "to 127.0.0.1:1, where nothing listens");
     assert_eq!(changes_so_far(&shell), 0);
     shell.ok(&format!("{replace} --force"));
 }
