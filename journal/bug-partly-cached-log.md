@@ -10,7 +10,7 @@ The last 30 sectors of the log had rotted, and the cache had only the last 14. A
 Since [an opening keeps the cached log](bug-cached-copy-dropped.md), it took the last frame from the cache, and found a gap before it. It then wrote a frame that gave up what the gap had spoiled.
 
 If the newest segment has a gap, an opening now looks for the last frame that is the same on the device. It ends the log at the first gap after that frame and after the newest run, as if the rest had been lost.
-Nothing is dropped from the cache. The cost is that the node executes the later blocks again. The tests are `an_opening_builds_on_no_cached_end_of_the_log_that_has_a_gap` and the one that follows it.
+Nothing is dropped from the cache, [unless the disk is full](bug-start-built-on-a-cached-end.md). The cost is that the node executes the later blocks again. The tests are `an_opening_builds_on_no_cached_end_of_the_log_that_has_a_gap` and the one that follows it.
 
 ## One uncached sector stopped `db verify` from saving anything
 
@@ -30,6 +30,7 @@ An empty range is no longer read. The test is `an_empty_range_does_not_differ_al
 
 ## What remains
 
-An opening still builds on a cached end if the gap lies in an older segment, or before the frame of the newest run. It can then give up accounts that a reboot would have kept.
-A gap in an older segment may be one that later frames have mended, and a log that ends before a run does not fit that run. To choose well, an opening would have to recover the state both ways.
-The node fetches those accounts from its peers. The expected failure is `an_opening_builds_on_no_cached_segment_that_follows_a_gap`.
+An opening still builds on a cached end if the gap lies before the frame of the newest run. It can then give up accounts that a reboot would have kept.
+A log that ends before a run does not fit that run, so either end loses accounts. To choose well, an opening would have to recover the state both ways.
+The node fetches those accounts from its peers. The expected failure is `an_opening_builds_on_no_cached_end_whose_gap_a_run_covers_only_in_part`.
+A gap in an older segment [was dealt with later](bug-start-built-on-a-cached-end.md).

@@ -18,7 +18,6 @@ use parking_lot::MutexGuard;
 use super::Store;
 use crate::error::Result;
 use crate::files::Name;
-use crate::log::read_each_sector;
 use crate::merge::Aim;
 use crate::tree::{Base, CellRef};
 
@@ -73,11 +72,7 @@ impl Store {
 
         let name = Name::Segment(first).to_string();
         let file = held.map_or_else(|| files.disk.open(&name), Ok)?;
-        let mut bytes = vec![0; segment.bytes as usize];
-        if !file.read_unsynced(0, &mut bytes)? {
-            read_each_sector(&*file, &mut bytes)?;
-        }
-        let bytes = Bytes::from(bytes);
+        let bytes = Bytes::from(segment.bytes_of(&*file)?);
         let frames = segment.frames_in(bytes.clone());
         // A copy that lacks a record of the head could cost a boot an earlier root that is whole. One
         // that is damaged at all is worth writing only while the device has even less.

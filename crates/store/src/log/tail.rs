@@ -6,13 +6,14 @@
 //! What comes after that sync is read from the disk. The kernel keeps the pages of a sync that has
 //! failed, and never writes them, so frames that were built on those would be lost at the next boot.
 //! What comes before it stays in the cache, which may have the last good copy, unless nothing else
-//! could show that it has rotted. But if the cache has only the later part of an end that the device
-//! has lost, the log ends before the gap, as it would after a boot.
+//! could show that it has rotted. But an opening uses no end that the device lacks. A boot mends a
+//! lost end by going back, and a frame on top of it would make it a gap, which loses accounts.
 
 use std::collections::BTreeMap;
 
 use super::frame::{Found, Header};
 use super::{Log, Segment};
+use crate::disk::File;
 use crate::error::{Error, Result};
 use crate::files::{Files, Name, Span, keep_if_lost};
 
@@ -44,47 +45,10 @@ impl Log {
             Name::Run { sequence, .. } => newest.max(*sequence),
             _ => newest,
         });
-        let mut headers = BTreeMap::new();
-        for segment in log.segments.iter().rev() {
-            let file = files.disk.open(&Name::Segment(segment.first).to_string())?;
-            let (mut frames, is_all_read) = segment.read_tail(files, synced)?;
-            // What a frame says of earlier ones is true, even if it has not reached the disk itself.
-            let known = frames.iter().map(|it| it.header.synced).fold(synced, u64::max);
-            let durable = frames.iter().rfind(|it| it.header.sequence <= known);
-            let unsynced = durable.map_or(0, |it| it.end)..segment.bytes;
-            if !unsynced.is_empty() || !is_all_read || file.lacks_direct_reads() {
-                file.uncache_unwritten(unsynced);
-                (frames, _) = segment.read_tail(files, synced)?;
-            }
-            let gap = match headers.is_empty() {
-                true => segment.gap_in_a_cached_end(files, &frames, merged)?,
-                false => None,
-            };
-            for Found { header, is_whole, is_usable, spans, .. } in frames {
-                synced = synced.max(header.synced);
-                let found = (header.sequence, (header, spans, is_whole));
-                let is_kept = is_usable && gap.is_none_or(|gap| header.sequence < gap);
-                headers.extend(is_kept.then_some(found));
-            }
-            // A process that was killed may have left it in the kernel's cache alone.
-            file.sync()?;
-            if headers.first_key_value().is_some_and(|(first, _)| *first <= synced) {
-                break;
-            }
+        if let Some(last) = log.find_end(files, &mut synced, None)? {
+            let gap = log.secure_end(files, last, merged)?;
+            log.find_end(files, &mut synced, gap)?;
         }
-        log.last = headers.range(..=synced).next_back().map(|(_, (header, ..))| *header);
-        let spans = headers.range(synced + 1..).flat_map(|(_, (_, spans, _))| spans);
-        uncache_unwritten(files, spans);
-        let mut heaps = BTreeMap::new();
-        let whole = |sequence| headers.get(&sequence).filter(|(.., is_whole)| *is_whole);
-        for (header, spans, _) in (synced + 1..).map_while(whole) {
-            let intact = spans.iter().map(|span| span.intact_in(files));
-            let Some(intact) = intact.collect::<Result<Option<Vec<_>>>>()? else { break };
-            heaps.extend(intact.into_iter().map(|heap| (heap.name, heap)));
-            log.last = Some(*header);
-        }
-        heaps.values().try_for_each(|heap| heap.handle.sync())?;
-        keep_if_lost(&*files.disk, || ())?;
 
         let has_lost_its_end = log.last.map_or(0, |last| last.sequence) < synced;
         let first_lost = log.last.filter(|_| has_lost_its_end).map(|last| last.sequence + 1);
@@ -102,6 +66,102 @@ impl Log {
             log.hold(first, files.disk.open(&Name::Segment(first).to_string())?);
         }
         Ok((log, has_lost_its_end))
+    }
+
+    /// Finds the last frame, which lies before any `gap`, and raises `synced` to what the frames say.
+    /// Returns that frame if the page cache has it otherwise than the device.
+    fn find_end(
+        &mut self,
+        files: &Files,
+        synced: &mut u64,
+        gap: Option<u64>,
+    ) -> Result<Option<Header>> {
+        let mut headers = BTreeMap::new();
+        for segment in self.segments.iter().rev() {
+            let file = files.disk.open(&Name::Segment(segment.first).to_string())?;
+            let (mut frames, is_all_read) = segment.read_tail(files, *synced)?;
+            // What a frame says of earlier ones is true, even if it has not reached the disk itself.
+            let known = frames.iter().map(|it| it.header.synced).fold(*synced, u64::max);
+            let durable = frames.iter().rfind(|it| it.header.sequence <= known);
+            let unsynced = durable.map_or(0, |it| it.end)..segment.bytes;
+            if !unsynced.is_empty() || !is_all_read || file.lacks_direct_reads() {
+                file.uncache_unwritten(unsynced);
+                (frames, _) = segment.read_tail(files, *synced)?;
+            }
+            let mut start = 0;
+            for Found { header, is_whole, is_usable, spans, end, .. } in frames {
+                *synced = header.synced.max(*synced);
+                let place = (Name::Segment(segment.first), std::mem::replace(&mut start, end)..end);
+                let found = (header.sequence, (header, spans, place, is_whole));
+                let is_kept = is_usable && gap.is_none_or(|gap| header.sequence < gap);
+                headers.extend(is_kept.then_some(found));
+            }
+            // A process that was killed may have left it in the kernel's cache alone.
+            file.sync()?;
+            if headers.first_key_value().is_some_and(|(first, _)| *first <= *synced) {
+                break;
+            }
+        }
+        self.last = headers.range(..=*synced).next_back().map(|(_, (header, ..))| *header);
+        let spans = headers.range(*synced + 1..).flat_map(|(_, (_, spans, ..))| spans);
+        uncache_unwritten(files, spans);
+        let mut heaps = BTreeMap::new();
+        let whole = |sequence| headers.get(&sequence).filter(|(.., is_whole)| *is_whole);
+        for (header, spans, ..) in (*synced + 1..).map_while(whole) {
+            let intact = spans.iter().map(|span| span.intact_in(files));
+            let Some(intact) = intact.collect::<Result<Option<Vec<_>>>>()? else { break };
+            heaps.extend(intact.into_iter().map(|heap| (heap.name, heap)));
+            self.last = Some(*header);
+        }
+        heaps.values().try_for_each(|heap| heap.handle.sync())?;
+        keep_if_lost(&*files.disk, || ())?;
+
+        let Some(last) = self.last else { return Ok(None) };
+        let (_, _, (name, bytes), _) = &headers[&last.sequence];
+        Ok(files.disk.hides_rot(&name.to_string(), bytes.clone())?.then_some(last))
+    }
+
+    /// Makes the device and the cache agree on the frames up to `last`, from the newest that they
+    /// agree on. Their segments are copied, oldest first, so that a crash leaves an end and no gap.
+    /// On a full disk those frames are dropped from the cache instead.
+    ///
+    /// Returns the first of them that lacks a record, since going on past it would spoil a version that
+    /// a boot gives whole. The log must not end before the frame `merged`, since a run has that one.
+    fn secure_end(&self, files: &Files, last: Header, merged: u64) -> Result<Option<u64>> {
+        let (mut cached, mut gap) = (Vec::new(), None);
+        for segment in self.segments.iter().rev().filter(|it| it.first <= last.sequence) {
+            let segment = Segment { end: segment.end.min(last.sequence + 1), ..*segment };
+            let frames = segment.read(files)?;
+            let agreed = segment.last_on_the_device(files, &frames)?;
+            let (first, offset) =
+                agreed.map_or((segment.first, 0), |it| (it.header.sequence + 1, it.end));
+            let from = first.max(last.start).max(merged + 1);
+            let complete = frames.iter().filter(|it| it.has_all_records());
+            let mut complete = complete.map(|it| it.header.sequence).skip_while(|it| *it < from);
+            gap = (from..segment.end).find(|sequence| complete.next() != Some(*sequence)).or(gap);
+            cached.push((segment, first, offset));
+            if agreed.is_some() {
+                break;
+            }
+        }
+        // A copy has zeros for the sectors that fail, and those may work again.
+        keep_if_lost(&*files.disk, || ())?;
+
+        let mut has_room = true;
+        for (mut segment, first, offset) in cached.into_iter().rev() {
+            segment.end = gap.map_or(segment.end, |gap| gap.min(segment.end));
+            if first >= segment.end {
+                continue;
+            }
+            let name = Name::Segment(segment.first);
+            tracing::warn!(file = %name, "the disk has lost the end of the state's log; check the disk");
+            let file = files.disk.open(&name.to_string())?;
+            has_room = has_room && segment.copy_if_there_is_room(files, &*file)?;
+            if !has_room {
+                file.uncache_unwritten(offset..segment.bytes);
+            }
+        }
+        Ok(gap)
     }
 
     /// Hides for good what is left of the frames from `first` on, which would spoil the version
@@ -122,33 +182,32 @@ impl Log {
 }
 
 impl Segment {
-    /// The first frame that lacks a record, among those after the last that the device is seen to have.
-    /// Going on past it would spoil a version that a boot gives whole. The log must not end before the
-    /// frame `merged`, since a run has that one.
-    fn gap_in_a_cached_end(
+    /// The last usable one of its `frames` that is the same on the device.
+    fn last_on_the_device<'a>(
         &self,
         files: &Files,
-        frames: &[Found],
-        merged: u64,
-    ) -> Result<Option<u64>> {
-        let Some(last) = frames.iter().rfind(|it| it.is_usable) else { return Ok(None) };
-        let first_gap = |from: u64| {
-            let complete = frames.iter().filter(|it| it.has_all_records());
-            let mut complete = complete.map(|it| it.header.sequence).skip_while(|it| *it < from);
-            (from..=last.header.sequence).find(|sequence| complete.next() != Some(*sequence))
-        };
-        let from = self.first.max(merged + 1);
-        if first_gap(from).is_none() {
-            return Ok(None);
-        }
+        frames: &'a [Found],
+    ) -> Result<Option<&'a Found>> {
         let name = Name::Segment(self.first).to_string();
         for (at, frame) in frames.iter().enumerate().rev().filter(|(_, it)| it.is_usable) {
             let start = frames[..at].last().map_or(0, |before| before.end);
             if !files.disk.hides_rot(&name, start..frame.end)? {
-                return Ok(first_gap(from.max(frame.header.sequence + 1)));
+                return Ok(Some(frame));
             }
         }
-        Ok(first_gap(from))
+        Ok(None)
+    }
+
+    /// Durably replaces its `file` by a copy of the same size, with zeros after its own frames.
+    fn copy_if_there_is_room(&self, files: &Files, file: &dyn File) -> Result<bool> {
+        let mut bytes = self.bytes_of(file)?;
+        let end = self.frames_in(bytes.clone().into()).last().map_or(0, |last| last.end);
+        bytes[end as usize..].fill(0);
+        match files.replace_segment(self.first, &bytes) {
+            // A store must open on a full disk. Any other error ends the opening, and keeps the cache.
+            Err(Error::DiskFull) => Ok(false),
+            copied => copied.and_then(|_| files.sync_names()).map(|()| true),
+        }
     }
 }
 

@@ -455,8 +455,7 @@ fn an_opening_builds_on_no_cached_end_of_the_log_that_has_a_gap() {
                 assert!(store.has_saved_the_cache());
             }
             store.flush().unwrap();
-            let height = if is_checked { lost } else { first_rotten } - 1;
-            assert_eq!(left_after_a_boot(&disk), (height, ACCOUNTS), "{first_rotten}, {lost}");
+            assert_eq!(left_after_a_boot(&disk), (lost - 1, ACCOUNTS), "{first_rotten}, {lost}");
         }
     }
 }
@@ -480,9 +479,89 @@ fn an_opening_keeps_a_cached_end_of_the_log_whose_gap_the_runs_cover() {
     assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
 }
 
+/// Rots the last `frames` of eight blocks on the device alone. The last two have a segment each.
+fn with_a_cached_end(disk: &MemoryDisk, frames: u64) {
+    let store = loaded_on(disk);
+    let mut places = Vec::new();
+    let (name, blocks) = six_blocks(&store, disk);
+    places.extend(blocks.into_values().map(|bytes| (name.clone(), bytes)));
+    for height in 7..=8 {
+        store.with_files_at_rest(|_| ()).unwrap();
+        apply(&store, &[leaf(height, height)]);
+        let (name, content) = contents(disk, "log").pop().unwrap();
+        places.push((name, 0..content.len()));
+    }
+    store.flush().unwrap();
+    for (name, bytes) in places.into_iter().rev().take(frames as usize) {
+        bytes.for_each(|at| disk.rot_under_cache(&name, at));
+    }
+    assert_eq!(left_after_a_boot(disk), (8 - frames, ACCOUNTS));
+}
+
+#[test]
+fn an_opening_builds_on_no_end_of_the_log_that_only_the_cache_has() {
+    for (frames, is_full) in (0..6).flat_map(|frames| [(frames, false), (frames, true)]) {
+        let disk = MemoryDisk::new();
+        with_a_cached_end(&disk, frames);
+        disk.set_capacity(is_full.then_some(disk.used_bytes()));
+        let (store, opening) = Store::begin_open(disk.clone(), CACHED).unwrap();
+        disk.set_capacity(None);
+        opening.finish().unwrap();
+        let height = store.head().unwrap().height();
+        assert_eq!(height, if is_full { 8 - frames } else { 8 });
+        assert!(frames > 0 || store.stats().written_bytes == 0);
+
+        apply(&store, &[leaf(0, 9)]);
+        store.flush().unwrap();
+        assert_eq!(left_after_a_boot(&disk), (height + 1, ACCOUNTS), "{frames}, {is_full}");
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_saving_the_cached_end_loses_no_account() {
+    for (changes, seed) in (0..24).flat_map(|changes| (0..2).map(move |seed| (changes, seed))) {
+        let disk = MemoryDisk::new();
+        with_a_cached_end(&disk, 4);
+        disk.fail_after(Some(changes));
+        drop(Store::open_on(disk.clone(), CACHED));
+        assert_eq!(accounts_after_a_boot(&disk.after_power_loss(seed)), ACCOUNTS, "{changes}");
+    }
+}
+
+#[test]
+fn an_opening_whose_copy_does_not_read_back_fails_and_keeps_the_cached_end() {
+    let disk = MemoryDisk::new();
+    with_a_cached_end(&disk, 4);
+    let before = contents(&disk, "");
+    disk.fail_reads_under_cache(true);
+    assert!(Store::open_on(disk.clone(), CACHED).is_err());
+    assert!(contents(&disk, "") == before);
+
+    disk.fail_reads_under_cache(false);
+    drop(Store::open_on(disk.clone(), CACHED).unwrap());
+    assert_eq!(left_after_a_boot(&disk), (8, ACCOUNTS));
+}
+
 /// A known issue: see `journal/bug-partly-cached-log.md`.
 #[test]
 #[should_panic(expected = "the opening has lost accounts")]
+fn an_opening_builds_on_no_cached_end_whose_gap_a_run_covers_only_in_part() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    rot_account(&disk, "run", 7777);
+    store.scrub(leaf(7777, 0).key, 1).unwrap();
+    store.flush().unwrap();
+    drop(store);
+    rot_partly_cached(&disk, &name, blocks[&5].clone(), blocks[&6].clone());
+    let left = left_after_a_boot(&disk).1;
+
+    Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
+    let now = left_after_a_boot(&disk).1;
+    assert!(now >= left, "the opening has lost accounts: {now} of {left} are left");
+}
+
+#[test]
 fn an_opening_builds_on_no_cached_segment_that_follows_a_gap() {
     let disk = MemoryDisk::new();
     let store = loaded_on(&disk);
@@ -496,7 +575,7 @@ fn an_opening_builds_on_no_cached_segment_that_follows_a_gap() {
     assert_eq!(left_after_a_boot(&disk), (5, ACCOUNTS));
 
     Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
-    assert!(left_after_a_boot(&disk).1 == ACCOUNTS, "the opening has lost accounts");
+    assert_eq!(left_after_a_boot(&disk), (5, ACCOUNTS));
 }
 
 #[test]
