@@ -11,8 +11,8 @@ state address. In a rotation the old key still answers there, so the port was ne
 
 **The fix.** The command tries the port if a rotation changes it. An address that stays is not tried, since the governors need not be able to reach a private network.
 The runbook says to pass the addresses that the set has. The first fix knew a rotation only by an unchanged state address, and a second tester halted the chain with
-one that changed both. It now also counts as one if another key answers at the new state address.
+one that changed both. The second fix missed a node that was stopped, as a third tester showed. The port is now tried in every replacement that changes it.
 
-**The cost.** A rotation that is meant to move the mesh to a port that is not yet open needs `--force`.
+**The cost.** A replacement by a node whose mesh port is not yet open, or is out of the governors' reach, needs `--force`.
 
 **The test** is `a_rotation_does_not_move_a_validator_to_where_nothing_listens` in `crates/cli`, which failed without the fix.

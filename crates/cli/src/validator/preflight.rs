@@ -67,30 +67,6 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
-    /// Fails if `action` gives a node a new key, and with it an address in the mesh where nothing listens. The
-    /// warning cannot show that, since the old key answers for the node. Nor can the margin, since the node dials out.
-    pub async fn ensure_rotation_stays_in_reach(
-        &self,
-        action: &Action,
-        before: &ValidatorSet,
-    ) -> Result<()> {
-        let Action::Replace { old, new: Candidate { validator: new, .. } } = action else {
-            return Ok(());
-        };
-        let Some(old) = before.iter().find(|it| it.mesh_key == *old) else { return Ok(()) };
-        let mut reports = self.after.iter().zip(&self.reports);
-        let is_rotation = old.state_address == new.state_address
-            || reports.any(|(it, report)| it == new && matches!(report, Err(NoReport::OtherNode)));
-        ensure!(
-            !is_rotation || old.mesh_address == new.mesh_address || census::reaches_mesh(new).await,
-            "this would also move the validator in the mesh, from {0} to {1}, where nothing listens. \
-             Nothing was sent; make the candidate again with --mesh-address {0}, or pass --force",
-            old.mesh_address,
-            new.mesh_address
-        );
-        Ok(())
-    }
-
     pub fn warn(&self) {
         if let (Some(margin), false) =
             (self.live().checked_sub(self.after.quorum()), self.absent.is_empty())
@@ -123,6 +99,24 @@ impl<'a> Survey<'a> {
             anyhow::anyhow!("{error}. Not ready: {}. Nothing was sent", self.names())
         })
     }
+}
+
+/// Fails if `action` gives a seat a new key, and with it an address in the mesh where nothing listens. In a
+/// rotation no survey shows that, since the new key answers nowhere yet. Nor does the margin, since the node dials out.
+pub async fn ensure_seat_stays_in_reach(action: &Action, before: &ValidatorSet) -> Result<()> {
+    let Action::Replace { old, new: Candidate { validator: new, .. } } = action else {
+        return Ok(());
+    };
+    let Some(old) = before.iter().find(|it| it.mesh_key == *old) else { return Ok(()) };
+    ensure!(
+        old.mesh_address == new.mesh_address || census::reaches_mesh(new).await,
+        "this would also move the validator in the mesh, from {0} to {1}, where nothing listens. \
+         Nothing was sent; start the new node, make the candidate again with --mesh-address {0}, \
+         or pass --force",
+        old.mesh_address,
+        new.mesh_address
+    );
+    Ok(())
 }
 
 /// Whether a node holds the whole of a state that is too old to count.

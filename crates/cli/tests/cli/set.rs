@@ -182,6 +182,10 @@ fn a_rotation_does_not_move_a_validator_to_where_nothing_listens() {
     let port = shell.base_port + 3 * 3 + 2;
     shell.write("new.json", shell.ok(&format!("{candidate} --state-address localhost:{port}")));
     shell.fails(&replace, "to 127.0.0.1:1, where nothing listens");
+
+    // Nor if nothing answers there, as when the node has been stopped.
+    shell.write("new.json", shell.ok(&format!("{candidate} --state-address 127.0.0.1:2")));
+    shell.fails(&replace, "to 127.0.0.1:1, where nothing listens");
     assert_eq!(changes_so_far(&shell), 0);
     shell.ok(&format!("{replace} --force"));
 }
