@@ -45,8 +45,9 @@ impl Log {
             Name::Run { sequence, .. } => newest.max(*sequence),
             _ => newest,
         });
+        let noted = synced;
         if let Some(last) = log.find_end(files, &mut synced, None)? {
-            let gap = log.secure_end(files, last, merged)?;
+            let gap = log.secure_end(files, last, noted, merged)?;
             log.find_end(files, &mut synced, gap)?;
         }
 
@@ -69,14 +70,14 @@ impl Log {
     }
 
     /// Finds the last frame, which lies before any `gap`, and raises `synced` to what the frames say.
-    /// Returns that frame if the page cache has it otherwise than the device.
+    /// Returns that frame if the page cache has it, or the last that vouches for `synced`, otherwise than the device.
     fn find_end(
         &mut self,
         files: &Files,
         synced: &mut u64,
         gap: Option<u64>,
     ) -> Result<Option<Header>> {
-        let mut headers = BTreeMap::new();
+        let (mut headers, mut voucher) = (BTreeMap::new(), None);
         for segment in self.segments.iter().rev() {
             let file = files.disk.open(&Name::Segment(segment.first).to_string())?;
             let (mut frames, is_all_read) = segment.read_tail(files, *synced)?;
@@ -90,8 +91,10 @@ impl Log {
             }
             let mut start = 0;
             for Found { header, is_whole, is_usable, spans, end, .. } in frames {
-                *synced = header.synced.max(*synced);
                 let place = (Name::Segment(segment.first), std::mem::replace(&mut start, end)..end);
+                if header.synced >= *synced {
+                    (*synced, voucher) = (header.synced, Some(place.clone()));
+                }
                 let found = (header.sequence, (header, spans, place, is_whole));
                 let is_kept = is_usable && gap.is_none_or(|gap| header.sequence < gap);
                 headers.extend(is_kept.then_some(found));
@@ -117,30 +120,44 @@ impl Log {
         keep_if_lost(&*files.disk, || ())?;
 
         let Some(last) = self.last else { return Ok(None) };
-        let (_, _, (name, bytes), _) = &headers[&last.sequence];
-        Ok(files.disk.hides_rot(&name.to_string(), bytes.clone())?.then_some(last))
+        let mut differs = false;
+        for (name, bytes) in voucher.iter().chain([&headers[&last.sequence].2]) {
+            differs |= files.disk.hides_rot(&name.to_string(), bytes.clone())?;
+        }
+        Ok(differs.then_some(last))
     }
 
     /// Makes the device and the cache agree on the frames up to `last`, from the newest that they
     /// agree on. Their segments are copied, oldest first, so that a crash leaves an end and no gap.
     /// On a full disk those frames are dropped from the cache instead.
     ///
-    /// Returns the first of them that lacks a record, since going on past it would spoil a version that
-    /// a boot gives whole. The log must not end before the frame `merged`, since a run has that one.
-    fn secure_end(&self, files: &Files, last: Header, merged: u64) -> Result<Option<u64>> {
-        let (mut cached, mut gap) = (Vec::new(), None);
+    /// Returns the first frame that lacks a record and that a boot need not use, since going on past it
+    /// would spoil a version that a boot gives whole. The files' names say that the frame `noted` was
+    /// synced. The log must not end before the frame `merged`, since a run has that one.
+    fn secure_end(
+        &self,
+        files: &Files,
+        last: Header,
+        noted: u64,
+        merged: u64,
+    ) -> Result<Option<u64>> {
+        // A boot uses the frames up to `certain` even if they are damaged, and takes later ones for torn.
+        let (mut cached, mut gap, mut certain) = (Vec::new(), None, None);
         for segment in self.segments.iter().rev().filter(|it| it.first <= last.sequence) {
             let segment = Segment { end: segment.end.min(last.sequence + 1), ..*segment };
             let frames = segment.read(files)?;
-            let agreed = segment.last_on_the_device(files, &frames)?;
-            let (first, offset) =
-                agreed.map_or((segment.first, 0), |it| (it.header.sequence + 1, it.end));
-            let from = first.max(last.start).max(merged + 1);
+            if certain.is_none() {
+                let agreed = segment.last_on_the_device(files, &frames)?;
+                let (first, offset) =
+                    agreed.map_or((segment.first, 0), |it| (it.header.sequence + 1, it.end));
+                cached.push((segment, first, offset));
+                certain = agreed.map(|it| it.header.synced.max(noted).min(it.header.sequence));
+            }
+            let from = segment.first.max(last.start).max(certain.unwrap_or(0).max(merged) + 1);
             let complete = frames.iter().filter(|it| it.has_all_records());
             let mut complete = complete.map(|it| it.header.sequence).skip_while(|it| *it < from);
             gap = (from..segment.end).find(|sequence| complete.next() != Some(*sequence)).or(gap);
-            cached.push((segment, first, offset));
-            if agreed.is_some() {
+            if certain.is_some_and(|it| it + 1 >= segment.first) {
                 break;
             }
         }

@@ -460,6 +460,31 @@ fn an_opening_builds_on_no_cached_end_of_the_log_that_has_a_gap() {
     }
 }
 
+/// After a kill only later frames say that a frame was synced, so a boot takes the damaged one for torn.
+#[test]
+fn an_opening_builds_on_no_damaged_frame_that_only_the_cache_shows_as_synced() {
+    for later_frames in [2, 3] {
+        let disk = MemoryDisk::new();
+        let store = loaded_on(&disk);
+        let (name, blocks) = six_blocks(&store, &disk);
+        let size = || contents(&disk, "log").pop().unwrap().1.len();
+        apply(&store, &Vec::from_iter((0..400).map(|it| leaf(it * 41, 7))));
+        let (start, end) = (blocks[&6].end, size());
+        for value in 0..later_frames {
+            maintain(&store);
+            apply(&store, &[leaf(2, 8 + value)]);
+        }
+        maintain(&store);
+        drop(store);
+        let third = (end - start) / 3;
+        rot_partly_cached(&disk, &name, start + third..end - third, end..size());
+        assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
+
+        Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
+        assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS), "{later_frames}");
+    }
+}
+
 #[test]
 fn an_opening_keeps_a_cached_end_of_the_log_whose_gap_the_runs_cover() {
     let disk = MemoryDisk::new();

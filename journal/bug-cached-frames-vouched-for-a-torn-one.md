@@ -1,0 +1,15 @@
+# Cached frames vouched for a torn one
+
+**An opening that saves a cached end of the log now stops before any damaged frame that a boot would drop.**
+
+**How it showed.** A tester found it on `0c8cf6a`, and it came with [keeping the cached log](bug-cached-copy-dropped.md). A node was killed. Three sectors of one frame rotted and were not cached, and all
+later frames rotted under the cache. A start or a `db` command then left about 19,000 of 30,000 accounts, where a reboot left all. With the same fault on four validators, they took 370 s to mend.
+
+**The cause.** After a kill, only later frames say that a frame was synced. A boot could not read those, so it took the damaged frame for torn, and ended the log before it. The opening read them from the cache.
+It [looked for a gap](bug-start-built-on-a-cached-end.md) only after the last frame that the cache and the device agree on, which was the damaged one.
+
+**The fix.** It looks for a gap from the first frame that the device does not show as synced. It does so also if only the frame that vouches for a sync differs from the device.
+
+**The cost.** The node executes the blocks from that frame on again, as after a reboot. Each opening reads one more frame directly.
+
+**The test** is `an_opening_builds_on_no_damaged_frame_that_only_the_cache_shows_as_synced`. Without the fix it leaves 15,048 of 20,000 accounts.
