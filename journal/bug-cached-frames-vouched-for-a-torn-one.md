@@ -10,6 +10,10 @@ It [looked for a gap](bug-start-built-on-a-cached-end.md) only after the last fr
 
 **The fix.** It looks for a gap from the first frame that the device does not show as synced. It does so also if only the frame that vouches for a sync differs from the device.
 
+**A second case.** Another tester found on `5468028` that an opening still lost up to every account if the damage took a frame's end, and the next frame needed its parity. A boot uses
+neither of the two, although the second says that the first was synced. The search for a gap now begins after the last frame that a boot can use.
+
 **The cost.** The node executes the blocks from that frame on again, as after a reboot. Each opening reads one more frame directly.
 
-**The test** is `an_opening_builds_on_no_damaged_frame_that_only_the_cache_shows_as_synced`. Without the fix it leaves 15,048 of 20,000 accounts.
+**The tests** are `an_opening_builds_on_no_damaged_frame_that_only_the_cache_shows_as_synced` and `an_opening_does_not_turn_a_lost_frame_that_a_boot_ends_before_into_a_gap`.
+Without their fixes they leave 15,048 and 4,998 of 20,000 accounts.

@@ -29,4 +29,5 @@ than that and peers have pruned, the validator is off duty until its store has o
 
 ## The test
 
-`power-cut-and-rot`. Its slow syncs make sure that the cut takes the state of the last blocks.
+`power-cut-and-rot`. Its slow syncs make sure that the cut takes the state of the last blocks. Whether those blocks meet a damaged cell on every
+node is chance, and the planted bug `start-skips-without-asking` once survived it. `a_validator_that_hears_of_no_complete_peer_does_not_skip_ahead` catches that bug in every run.

@@ -151,7 +151,7 @@ impl Log {
                 let (first, offset) =
                     agreed.map_or((segment.first, 0), |it| (it.header.sequence + 1, it.end));
                 cached.push((segment, first, offset));
-                certain = agreed.map(|it| it.header.synced.max(noted).min(it.header.sequence));
+                certain = agreed.map(|it| segment.last_that_a_boot_uses(&frames, it, noted));
             }
             let from = segment.first.max(last.start).max(certain.unwrap_or(0).max(merged) + 1);
             let complete = frames.iter().filter(|it| it.has_all_records());
@@ -213,6 +213,17 @@ impl Segment {
             }
         }
         Ok(None)
+    }
+
+    /// The last of its `frames` that a boot uses even if it is damaged, if the device has them up to
+    /// `agreed`. A synced frame that is lost counts only if a whole one follows.
+    fn last_that_a_boot_uses(&self, frames: &[Found], agreed: &Found, noted: u64) -> u64 {
+        let synced = agreed.header.synced.max(noted).min(agreed.header.sequence);
+        if agreed.is_whole {
+            return synced;
+        }
+        let usable = frames.iter().rfind(|it| it.is_usable && it.header.sequence <= synced);
+        usable.map_or(synced.min(self.first.saturating_sub(1)), |it| it.header.sequence)
     }
 
     /// Durably replaces its `file` by a copy of the same size, with zeros after its own frames.

@@ -485,6 +485,26 @@ fn an_opening_builds_on_no_damaged_frame_that_only_the_cache_shows_as_synced() {
     }
 }
 
+/// The frame after the lost one says that it was synced, but is not whole, so a boot uses neither.
+#[test]
+fn an_opening_does_not_turn_a_lost_frame_that_a_boot_ends_before_into_a_gap() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    let ends = [7, 8, 9, 10, 11].map(|height| {
+        apply(&store, &Vec::from_iter((0..20).map(|it| leaf(it * 7 + height, height))));
+        maintain(&store);
+        contents(&disk, &name).remove(0).1.len()
+    });
+    drop(store);
+    let lost = (blocks[&6].end..ends[0]).chain([ends[0] + 200]);
+    rot_partly_cached(&disk, &name, lost, ends[1]..ends[4]);
+    assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
+
+    Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
+    assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
+}
+
 #[test]
 fn an_opening_keeps_a_cached_end_of_the_log_whose_gap_the_runs_cover() {
     let disk = MemoryDisk::new();
