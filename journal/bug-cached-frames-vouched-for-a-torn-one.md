@@ -13,6 +13,9 @@ It [looked for a gap](bug-start-built-on-a-cached-end.md) only after the last fr
 **A second case.** Another tester found on `5468028` that an opening still lost up to every account if the damage took a frame's end, and the next frame needed its parity. A boot uses
 neither of the two, although the second says that the first was synced. The search for a gap now begins after the last frame that a boot can use.
 
+**A bug of the first fix.** An opening that went back before the damaged frame no longer copied the segment, as the same tester found. Earlier frames that only the cache had were then unsaved for some
+seconds, until the scrub came. The segment is now copied in that case too, which `an_opening_that_goes_back_before_a_damaged_frame_saves_the_cached_ones_before_it` shows.
+
 **The cost.** The node executes the blocks from that frame on again, as after a reboot. Each opening reads one more frame directly.
 
 **The tests** are `an_opening_builds_on_no_damaged_frame_that_only_the_cache_shows_as_synced` and `an_opening_does_not_turn_a_lost_frame_that_a_boot_ends_before_into_a_gap`.

@@ -166,8 +166,10 @@ impl Log {
 
         let mut has_room = true;
         for (mut segment, first, offset) in cached.into_iter().rev() {
+            // A gap may lie before `first`, and the frames before that gap may have rotted too.
+            let has_nothing_new = first >= segment.end || gap == Some(first);
             segment.end = gap.map_or(segment.end, |gap| gap.min(segment.end));
-            if first >= segment.end {
+            if has_nothing_new || segment.first >= segment.end {
                 continue;
             }
             let name = Name::Segment(segment.first);

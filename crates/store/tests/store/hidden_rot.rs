@@ -485,6 +485,28 @@ fn an_opening_builds_on_no_damaged_frame_that_only_the_cache_shows_as_synced() {
     }
 }
 
+#[test]
+fn an_opening_that_goes_back_before_a_damaged_frame_saves_the_cached_ones_before_it() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    let size = || contents(&disk, &name).remove(0).1.len();
+    apply(&store, &Vec::from_iter((0..400).map(|it| leaf(it * 41, 7))));
+    let (start, end) = (blocks[&6].end, size());
+    for value in 8..11 {
+        maintain(&store);
+        apply(&store, &[leaf(2, value)]);
+    }
+    maintain(&store);
+    drop(store);
+    let (third, hidden) = ((end - start) / 3, blocks[&5].clone().chain(end..size()));
+    rot_partly_cached(&disk, &name, start + third..end - third, hidden);
+    assert!(left_after_a_boot(&disk).1 < ACCOUNTS);
+
+    Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
+    assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
+}
+
 /// The frame after the lost one says that it was synced, but is not whole, so a boot uses neither.
 #[test]
 fn an_opening_does_not_turn_a_lost_frame_that_a_boot_ends_before_into_a_gap() {
