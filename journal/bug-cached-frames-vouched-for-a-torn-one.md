@@ -20,3 +20,9 @@ seconds, until the scrub came. The segment is now copied in that case too, which
 
 **The tests** are `an_opening_builds_on_no_damaged_frame_that_only_the_cache_shows_as_synced` and `an_opening_does_not_turn_a_lost_frame_that_a_boot_ends_before_into_a_gap`.
 Without their fixes they leave 15,048 and 4,998 of 20,000 accounts.
+
+## What remains
+
+A tester found a third case on `906ffbe`. The middle of a frame rots and is not cached, its crown rots under the cache, the next frame needs its parity, and the later ones rot under the cache.
+The opening judges from the cache that a boot can use the first frame, and builds on it. That left 13,357 to 25,123 of 30,000 accounts, where a reboot left all. Asking the device whether that frame
+is usable may cure it, and has not been tried. The expected failure is `an_opening_builds_on_no_damaged_frame_whose_crown_only_the_cache_has`.

@@ -507,6 +507,29 @@ fn an_opening_that_goes_back_before_a_damaged_frame_saves_the_cached_ones_before
     assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
 }
 
+/// A known issue: see `journal/bug-cached-frames-vouched-for-a-torn-one.md`.
+#[test]
+#[should_panic(expected = "the opening has lost accounts")]
+fn an_opening_builds_on_no_damaged_frame_whose_crown_only_the_cache_has() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    let ends = [(7, 300), (8, 20), (9, 1), (10, 1)].map(|(height, accounts)| {
+        apply(&store, &Vec::from_iter((0..accounts).map(|it| leaf(it * 41, height))));
+        maintain(&store);
+        contents(&disk, &name).remove(0).1.len()
+    });
+    drop(store);
+    let (start, third) = (blocks[&6].end, (ends[0] - blocks[&6].end) / 3);
+    let lost = (start + third..ends[0] - third).chain([ends[0] + 200]);
+    rot_partly_cached(&disk, &name, lost, (ends[0] - third..ends[0]).chain(ends[1]..ends[3]));
+    assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
+
+    Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
+    let left = left_after_a_boot(&disk).1;
+    assert!(left == ACCOUNTS, "the opening has lost accounts: {left} are left");
+}
+
 /// The frame after the lost one says that it was synced, but is not whole, so a boot uses neither.
 #[test]
 fn an_opening_does_not_turn_a_lost_frame_that_a_boot_ends_before_into_a_gap() {
