@@ -26,3 +26,10 @@ Without their fixes they leave 15,048 and 4,998 of 20,000 accounts.
 A tester found a third case on `906ffbe`. The middle of a frame rots and is not cached, its crown rots under the cache, the next frame needs its parity, and the later ones rot under the cache.
 The opening judges from the cache that a boot can use the first frame, and builds on it. That left 13,357 to 25,123 of 30,000 accounts, where a reboot left all. Asking the device whether that frame
 is usable may cure it, and has not been tried. The expected failure is `an_opening_builds_on_no_damaged_frame_whose_crown_only_the_cache_has`.
+
+Testers found two more cases, on `906ffbe` and `3cab3d7`. Both take a kill, both left no account in some trials, and `cf9b86c`, which dropped the cached segment, had neither. No fix has been tried.
+
+- If the disk has no room for the copy, the opening drops the cached end, but still believes what the dropped frames said was synced. It then builds on a damaged frame that a boot would drop.
+  Finding the end anew from the files' names may cure it. The expected failure is `an_opening_with_no_room_for_a_copy_builds_on_no_damaged_frame`.
+- If the log has an older gap, and its last frame but one has rotted under the cache, that frame can become the end without its crown. Nothing can then be placed. Going back to the last frame
+  that has a crown may cure it. The expected failure is `an_opening_after_an_older_gap_ends_the_log_at_a_frame_that_has_its_crown`.

@@ -13,7 +13,7 @@ That turned a lost end, which a boot mends by executing blocks again, into a gap
 
 `Log::open` compares the last frame with the device. If they differ, it goes back to the newest frame on which they agree, in whichever segment that is.
 It copies the segments from there on, oldest first, up to the first frame after the newest run that lacks a record. Then it looks for the end again.
-On a full disk it drops those frames from the cache instead, and so finds the end that a boot would. Any other failure of a copy ends the opening, and leaves the cache as it is.
+On a full disk it drops those frames from the cache instead, to find the end that a boot would, [which can fail](bug-cached-frames-vouched-for-a-torn-one.md#what-remains). Any other failure of a copy ends the opening, and leaves the cache as it is.
 Nothing changes for a state that is only viewed. Nor does it without direct reads, where the newest segment is dropped from the cache anyway.
 
 ## Tests

@@ -530,6 +530,52 @@ fn an_opening_builds_on_no_damaged_frame_whose_crown_only_the_cache_has() {
     assert!(left == ACCOUNTS, "the opening has lost accounts: {left} are left");
 }
 
+/// A known issue: see `journal/bug-cached-frames-vouched-for-a-torn-one.md`.
+#[test]
+#[should_panic(expected = "the opening has lost accounts")]
+fn an_opening_with_no_room_for_a_copy_builds_on_no_damaged_frame() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    let ends = [(7, 300), (8, 1), (9, 1), (10, 1)].map(|(height, accounts)| {
+        apply(&store, &Vec::from_iter((0..accounts).map(|it| leaf(it * 41, height))));
+        maintain(&store);
+        contents(&disk, &name).remove(0).1.len()
+    });
+    drop(store);
+    let (start, third) = (blocks[&6].end, (ends[0] - blocks[&6].end) / 3);
+    rot_partly_cached(&disk, &name, [], (start + third..ends[0] - third).chain(ends[0]..ends[3]));
+    assert_eq!(left_after_a_boot(&disk), (6, ACCOUNTS));
+
+    disk.set_capacity(Some(disk.used_bytes() + 30_000));
+    Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
+    disk.set_capacity(None);
+    let left = left_after_a_boot(&disk).1;
+    assert!(left == ACCOUNTS, "the opening has lost accounts: {left} are left");
+}
+
+/// A known issue: see `journal/bug-cached-frames-vouched-for-a-torn-one.md`.
+#[test]
+#[should_panic(expected = "the opening has lost accounts")]
+fn an_opening_after_an_older_gap_ends_the_log_at_a_frame_that_has_its_crown() {
+    let disk = MemoryDisk::new();
+    let store = loaded_on(&disk);
+    let (name, blocks) = six_blocks(&store, &disk);
+    let ends = [(7, 300), (8, 300)].map(|(height, accounts)| {
+        apply(&store, &Vec::from_iter((0..accounts).map(|it| leaf(it * 41, height))));
+        maintain(&store);
+        contents(&disk, &name).remove(0).1.len()
+    });
+    drop(store);
+    let hidden = blocks[&6].end..ends[0].next_multiple_of(4096);
+    rot_partly_cached(&disk, &name, blocks[&2].clone(), hidden);
+    let left = left_after_a_boot(&disk).1;
+
+    Store::open_on(disk.clone(), CACHED).unwrap().flush().unwrap();
+    let now = left_after_a_boot(&disk).1;
+    assert!(now >= left, "the opening has lost accounts: {now} of {left} are left");
+}
+
 /// The frame after the lost one says that it was synced, but is not whole, so a boot uses neither.
 #[test]
 fn an_opening_does_not_turn_a_lost_frame_that_a_boot_ends_before_into_a_gap() {
