@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use crate::tools::{run, target_folder};
 
 /// The trie, the store and the sync, and the crates of this workspace that those depend on.
-const PACKAGES: [&str; 5] = ["trie", "store", "limit", "work", "sync"];
+const PACKAGES: [&str; 6] = ["trie", "disk", "store", "limit", "work", "sync"];
 /// All that the trie may depend on directly. Each of these must bring few crates of its own.
 const TRIE_DEPENDENCIES: [&str; 5] = ["bytemuck", "hex", "prefetch-index", "sha2", "thiserror"];
 

@@ -1,0 +1,228 @@
+//! A real folder.
+
+use std::fs::{self, TryLockError};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::aligned::Aligned;
+use crate::traits::{Disk, File};
+
+/// A [`Disk`] that is a folder of the operating system.
+pub struct Folder {
+    path: PathBuf,
+    handle: fs::File,
+    is_in_memory: bool,
+}
+
+struct RealFile {
+    file: fs::File,
+    is_in_memory: bool,
+    alignment: AtomicUsize,
+}
+
+impl Folder {
+    /// Creates it if need be, and locks it. The error is [`io::ErrorKind::WouldBlock`] if it is
+    /// locked already.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        Self::locked(path, fs::File::try_lock)
+    }
+
+    /// Opens one that exists, and keeps only [`Self::open`] out of it.
+    pub fn shared(path: &Path) -> io::Result<Self> {
+        Self::locked(path, fs::File::try_lock_shared)
+    }
+
+    /// Opens one that exists, and keeps nobody out of it.
+    pub fn unlocked(path: &Path) -> io::Result<Self> {
+        Self::locked(path, |_| Ok(()))
+    }
+
+    fn locked(path: &Path, lock: fn(&fs::File) -> Result<(), TryLockError>) -> io::Result<Self> {
+        let handle = fs::File::open(path)?;
+        match lock(&handle) {
+            Ok(()) => Ok(Self { path: path.to_owned(), is_in_memory: is_tmpfs(&handle), handle }),
+            Err(TryLockError::WouldBlock) => {
+                let text = format!("{} is in use by another process", path.display());
+                Err(io::Error::new(io::ErrorKind::WouldBlock, text))
+            }
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    fn file(&self, file: fs::File) -> Arc<RealFile> {
+        // Reading ahead of one record would fetch dozens that nobody wants.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        Arc::new(RealFile { file, is_in_memory: self.is_in_memory, alignment: 1.into() })
+    }
+}
+
+fn is_tmpfs(folder: &fs::File) -> bool {
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    rustix::fs::fstatfs(folder).is_ok_and(|about| about.f_type as u32 == TMPFS_MAGIC)
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        // Closing is not enough while a child process, between fork and exec, shares the handle.
+        let _ = self.handle.unlock();
+    }
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.path)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.file(fs::File::open(self.path.join(name))?))
+    }
+
+    fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.file(fs::File::options().read(true).write(true).open(self.path.join(name))?))
+    }
+
+    fn open_on_device(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = self.file(fs::File::open(self.path.join(name))?);
+        // A direct read first writes any of its bytes that are only in the cache.
+        if !self.is_in_memory && !file.make_direct() {
+            file.sync()?;
+            file.uncache();
+        }
+        Ok(file)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.remove(name)?;
+        Ok(self.file(fs::File::create_new(self.path.join(name))?))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+impl RealFile {
+    /// Has later reads go past the cache, and leaves that as it is. False if it cannot be done.
+    fn make_direct(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, statx};
+
+            // A kernel or a file system that does not tell the alignment is left to its cache.
+            let about = statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+            let alignment = about.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
+            if alignment > 1 && fcntl_setfl(&self.file, OFlags::DIRECT).is_ok() {
+                self.alignment.store(alignment as usize, Relaxed);
+            }
+        }
+        self.alignment() > 1
+    }
+
+    /// The same file, opened again for direct reads.
+    fn direct_twin(&self) -> Option<Self> {
+        let file = fs::File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd())).ok()?;
+        Some(Self { file, is_in_memory: false, alignment: 1.into() }).filter(Self::make_direct)
+    }
+
+    fn uncache(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
+    fn read_once(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let read = match self.alignment() {
+            1 => self.file.read_exact_at(buffer, offset),
+            alignment => self.read_directly(offset, buffer, alignment),
+        };
+        match read {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+            read => read.map(|()| true),
+        }
+    }
+
+    fn read_directly(&self, offset: u64, buffer: &mut [u8], alignment: usize) -> io::Result<()> {
+        let mut memory = Vec::new();
+        let aligned = Aligned::new(offset, buffer.len(), alignment, &mut memory);
+        let mut got = 0;
+        // The last sector may be cut short by the end of the file.
+        while !aligned.is_covered_by(got) {
+            let rest = &mut memory[aligned.sectors.clone()][got..];
+            match self.file.read_at(rest, aligned.offset + got as u64) {
+                Ok(more)
+                    if more > 0 && (more % alignment == 0 || aligned.is_covered_by(got + more)) =>
+                {
+                    got += more;
+                }
+                Ok(_) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        buffer.copy_from_slice(&memory[aligned.wanted]);
+        Ok(())
+    }
+}
+
+impl File for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        self.read_once(offset, buffer).or_else(|error| {
+            // The cache may read a large block as one, so that a bad sector fails its neighbours too.
+            let direct = (self.alignment() == 1).then(|| self.direct_twin()).flatten();
+            direct.ok_or(error)?.read_once(offset, buffer)
+        })
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        (!self.is_in_memory).then(|| self.file.as_fd())
+    }
+
+    fn bypass_cache(&self) {
+        if self.make_direct() {
+            self.uncache();
+        }
+    }
+
+    fn alignment(&self) -> usize {
+        self.alignment.load(Relaxed)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, length: u64) {
+        use rustix::fs::{Advice, fadvise};
+        let _ = fadvise(&self.file, offset, length.try_into().ok(), Advice::WillNeed);
+    }
+}
