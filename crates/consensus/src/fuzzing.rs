@@ -23,8 +23,10 @@ pub fn probe(bytes: &[u8]) -> Option<Vec<u8>> {
 pub fn probes() -> Vec<Vec<u8>> {
     let signed = round(3, 200);
     let claim = Claim { signed, ever_signed: Some(signed), timed_out: round(3, 1) };
-    let messages =
-        [Message::Ask { nonce: 7, age_ms: 900 }, Message::Answer { nonce: 7, age_ms: 900, claim }];
+    let messages = [
+        Message::Ask { nonce: 7, age_ms: 900 },
+        Message::Answer { nonce: 7, age_ms: 900, claim, is_complete: true },
+    ];
     messages.map(|message| message.encode().as_ref().to_vec()).into()
 }
 

@@ -74,6 +74,8 @@ pub struct Fence<K> {
     established: Option<Arc<[K]>>,
     /// Whether this validator knows that it has lost votes, and so is no newcomer.
     is_damaged: bool,
+    /// Whether the node wants nothing signed for now.
+    is_held: bool,
     /// The round that first proposed the newest final block, and that epoch's validators.
     newest_final: Option<(Round, Arc<[K]>)>,
     /// This epoch and all later ones began after this process did.
@@ -98,6 +100,7 @@ impl<K: Ord + Clone> Fence<K> {
             first_epoch: None,
             established: None,
             is_damaged: false,
+            is_held: false,
             newest_final: None,
             clear_from: None,
             floor: Round::zero(),
@@ -113,6 +116,11 @@ impl<K: Ord + Clone> Fence<K> {
     /// liar could then keep a set of newcomers from starting.
     pub fn found_damage(&mut self) {
         self.is_damaged = true;
+    }
+
+    /// Shuts the fence, or lets it open again. It goes on learning meanwhile.
+    pub fn hold(&mut self, is_held: bool) {
+        self.is_held = is_held;
     }
 
     /// Records that the node has caught up, and found the chain in `epoch`. `established` is that
@@ -190,7 +198,7 @@ impl<K: Ord + Clone> Fence<K> {
 
     /// What may be signed in `round`, whose epoch has these `voters`.
     pub fn permission(&self, round: Round, voters: &[K]) -> Permission {
-        if !self.believes(round.epoch()) {
+        if self.is_held || !self.believes(round.epoch()) {
             return Permission::Unknown;
         }
         if self.is_clear(round.epoch()) {

@@ -76,6 +76,11 @@ impl Guard {
         self.update(|rule| rule.fence.found_damage());
     }
 
+    /// Nothing is signed while the votes are held.
+    pub fn hold(&self, is_held: bool) {
+        self.update(|rule| rule.fence.hold(is_held));
+    }
+
     /// Lets a block be voted for, in its round.
     pub fn admit(&self, executed: Executed) {
         self.update(|rule| rule.admit(executed));

@@ -8,7 +8,7 @@
 use std::{
     collections::{HashMap, HashSet},
     convert::Infallible,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -26,6 +26,7 @@ use crate::{
     error::Error,
     params::{CLOCK_RATE_MARGIN, RETRY, TICK},
     progress::Progress,
+    status::Status,
     transport::{
         channel::{Inlet, Outlet},
         routes::Routes,
@@ -37,15 +38,16 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Message {
     Ask { nonce: u128, age_ms: u64 },
-    Answer { nonce: u128, age_ms: u64, claim: Claim },
+    Answer { nonce: u128, age_ms: u64, claim: Claim, is_complete: bool },
 }
 
 impl Message {
     pub fn encode(self) -> IoBuf {
         match self {
             Self::Ask { nonce, age_ms } => (0u8, nonce, age_ms).encode(),
-            Self::Answer { nonce, age_ms, claim } => {
-                (1u8, nonce, age_ms, claim.signed, claim.ever_signed, claim.timed_out).encode()
+            Self::Answer { nonce, age_ms, claim, is_complete } => {
+                let Claim { signed, ever_signed, timed_out } = claim;
+                (1u8, nonce, age_ms, signed, ever_signed, timed_out, is_complete).encode()
             }
         }
         .into()
@@ -58,12 +60,13 @@ impl Message {
                 Some(Self::Ask { nonce, age_ms })
             }
             1 => {
-                let (_, nonce, age_ms, signed, ever_signed, timed_out) =
-                    <(u8, u128, u64, Round, Option<Round>, Round)>::decode(bytes).ok()?;
+                let (_, nonce, age_ms, signed, ever_signed, timed_out, is_complete) =
+                    <(u8, u128, u64, Round, Option<Round>, Round, bool)>::decode(bytes).ok()?;
                 Some(Self::Answer {
                     nonce,
                     age_ms,
                     claim: Claim { signed, ever_signed, timed_out },
+                    is_complete,
                 })
             }
             _ => None,
@@ -108,6 +111,7 @@ pub(crate) struct Prober {
     pub routes: Arc<Routes>,
     pub certificates: Outlet,
     pub ping: Arc<Ping>,
+    pub status: Arc<Status>,
 }
 
 impl Prober {
@@ -125,13 +129,13 @@ impl Prober {
                 let claim = self.guard.read().claim(Duration::from_millis(age_ms), Moment::now());
                 self.record_age(&peer, age_ms);
                 let age_ms = self.started.elapsed().as_millis() as u64;
-                outlet.send(
-                    Recipients::One(peer),
-                    Message::Answer { nonce, age_ms, claim }.encode(),
-                    true,
-                );
+                let is_complete = !self.status.filling.load(Relaxed);
+                let answer = Message::Answer { nonce, age_ms, claim, is_complete };
+                outlet.send(Recipients::One(peer), answer.encode(), true);
             }
-            Some(Message::Answer { nonce, age_ms, claim }) if nonce == ours => {
+            Some(Message::Answer { nonce, age_ms, claim, is_complete }) if nonce == ours => {
+                let complete = &self.status.peers_complete;
+                complete.send_if_modified(|peers| is_complete && peers.insert((&peer).into()));
                 self.record_age(&peer, age_ms);
                 self.guard.update(|rule| rule.fence.hear(peer, claim));
             }

@@ -85,7 +85,7 @@ impl Links {
             let _ = timeout(SLOW_TICK, self.doubts.notified()).await;
             let (now, open, own) = (Instant::now(), self.open.borrow(), standing(status));
             let (mut to_ask, mut to_tell, mut peers) = (Vec::new(), Vec::new(), Vec::new());
-            let (mut filling, mut complete) = (Vec::new(), Vec::new());
+            let mut filling = Vec::new();
             for (peer, link) in open.iter() {
                 let mut keepalive = link.keepalive.lock();
                 match keepalive.poll(open.len(), own, now) {
@@ -97,12 +97,17 @@ impl Links {
                 peers.push((peer.clone(), keepalive.peer));
                 if keepalive.peer.is_some_and(|it| it.filling) {
                     filling.push(peer.clone());
-                } else if keepalive.peer.is_some() {
-                    complete.push(peer.into());
                 }
             }
             *status.peers_filling.lock() = filling;
-            *status.peers_complete.lock() = complete;
+            // Until a peer has said its standing, its answer to the fence counts.
+            status.peers_complete.send_if_modified(|complete| {
+                let peers = peers.iter().map(|(peer, said)| (peer.into(), said));
+                let holders = peers
+                    .filter(|(peer, said)| said.map_or(complete.contains(peer), |it| !it.filling));
+                let holders = holders.map(|(peer, _)| peer).collect();
+                std::mem::replace(complete, holders) != *complete
+            });
             let peers = signers.update(&peers, now);
             let mut published = status.peers_signing.lock();
             if published.is_some() || now - started >= settling_time(open.len()) {
