@@ -134,7 +134,7 @@ class Plan:
         self._add("restart", self.unfilled, **self.build, fill=False)
         self._add("wait", self.whole, until="complete")
         self.steps.append({"do": "replace_governors"})
-        self.steps.append({"do": "switch_protocol", "protocol": 2, "after_epochs": 2})
+        self.steps.append({"do": "switch_protocol", "protocol": 3, "after_epochs": 2})
 
     def await_new_set(self) -> None:
         """Waits until the newest set is in office, if the chain surely gets there."""

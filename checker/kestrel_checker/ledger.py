@@ -132,13 +132,14 @@ class Change:
         elif kind == SWITCH:
             (switch,), in_force = parts, before.protocol_in(epoch)
             require(epoch < switch.epoch < 2**53, "a switch names an impossible epoch")
-            if switch.protocol == in_force != (before.switch or FIRST).protocol:
+            if before.switch and switch.protocol == in_force != before.switch.protocol:
                 switch = Switch(in_force, 0)
             else:
                 require(switch.protocol == in_force + 1, "a switch is not to the next protocol")
         require(4 <= len(members) <= 1024, "a change leaves an impossible set")
         ordered = tuple(sorted(members.values()))
-        return ValidatorSet(epoch + 1, self.serial + 1, ordered, governance, switch)
+        first = before.first_protocol
+        return ValidatorSet(epoch + 1, self.serial + 1, ordered, governance, switch, first)
 
 
 def _read_action(reader: Reader) -> tuple[int, tuple]:
@@ -162,9 +163,6 @@ def _read_action(reader: Reader) -> tuple[int, tuple]:
     return kind, readers[kind]()
 
 
-FIRST = Switch(1, 0)
-
-
 @dataclass(frozen=True)
 class ValidatorSet:
     first_epoch: int
@@ -173,6 +171,8 @@ class ValidatorSet:
     #: None while they are those of genesis.
     governance: Governance | None = None
     switch: Switch | None = None
+    #: That of genesis. No digest covers it.
+    first_protocol: int = 1
 
     @cached_property
     def _contents(self) -> bytes:
@@ -189,7 +189,7 @@ class ValidatorSet:
         return sha256(b"kestrel/membership/v1", self._contents)
 
     def protocol_in(self, epoch: int) -> int:
-        return (self.switch or FIRST).protocol_in(epoch)
+        return self.switch.protocol_in(epoch) if self.switch else self.first_protocol
 
     @property
     def faulty(self) -> int:
@@ -287,7 +287,8 @@ class Genesis:
         #: In the file's order, which is that of the nodes.
         self.validators = [Validator.from_json(each) for each in fields["validators"]]
         self.possessions = [bytes.fromhex(each["possession"]) for each in fields["validators"]]
-        self.set = ValidatorSet(0, 0, tuple(sorted(self.validators)))
+        members = tuple(sorted(self.validators))
+        self.set = ValidatorSet(0, 0, members, first_protocol=fields.get("protocol", 1))
         self.fees = Fees(**{name: int(fee) for name, fee in fields.get("fees", {}).items()})
         trusting = fields.get("trusting")
         candidates = [v.encode() + proof for v, proof in zip(self.validators, self.possessions)]

@@ -107,7 +107,7 @@ impl Lineage {
     /// The protocol in force at `height`.
     pub(crate) fn protocol_at(&self, height: u64) -> u32 {
         let epoch = self.trust.genesis().epochs().of(height);
-        self.trust.set_for(epoch).unwrap_or(&self.anchor).switch().protocol_in(epoch)
+        self.trust.set_for(epoch).unwrap_or(&self.anchor).protocol_in(epoch, self.trust.genesis())
     }
 
     /// The handovers of `epoch` and later.

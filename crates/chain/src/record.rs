@@ -35,9 +35,10 @@ impl Record {
     /// The same record as `protocol` encodes it.
     pub(crate) fn in_protocol(self, protocol: u32) -> Self {
         match protocol {
+            1 | 2 if self.protocol() == 1 => self,
             _ if protocol == self.protocol() => self,
             #[cfg(feature = "next-protocol")]
-            2 => Self {
+            3 => Self {
                 bytes: next_protocol::encode(&self.block, self.certificate.as_ref()),
                 ..self
             },
@@ -45,7 +46,7 @@ impl Record {
         }
     }
 
-    /// The protocol whose encoding it has. Since protocol 2 the first byte says so.
+    /// The protocol that brought its encoding. Since protocol 3 the first byte says so.
     pub(crate) fn protocol(&self) -> u32 {
         self.bytes[0].max(1).into()
     }
@@ -53,7 +54,7 @@ impl Record {
     /// Hashes the whole block, so not for async threads.
     pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
         #[cfg(feature = "next-protocol")]
-        if bytes.first() == Some(&next_protocol::TAG) && kestrel_net::Build::this().speaks(2) {
+        if bytes.first() == Some(&next_protocol::TAG) && kestrel_net::Build::this().speaks(3) {
             let (block, certificate) = next_protocol::decode(&bytes)?;
             return Ok(Self { block: block.into(), certificate, bytes });
         }

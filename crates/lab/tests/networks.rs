@@ -171,7 +171,7 @@ fn the_chain_and_its_history_outlive_an_upgrade_of_every_node_and_a_switch_of_pr
     let run = run("upgrade");
     let statuses = run.record().filter(|line| line["kind"] == "status");
     let protocols: HashSet<_> = statuses.map(|line| line["status"]["protocol"].as_u64()).collect();
-    assert_eq!(protocols, [Some(1), Some(2)].into());
+    assert_eq!(protocols, [Some(2), Some(3)].into());
 }
 
 #[test]

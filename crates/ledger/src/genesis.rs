@@ -1,8 +1,8 @@
 //! Where a chain begins: a state root, validators, governors, fees and the length of an epoch. It
-//! holds no accounts. The chain id is the hash of all the rest, so two nodes that agree on it agree on
-//! the rules.
+//! holds no accounts. The chain id is the hash of all that a client needs to check an answer. The first
+//! protocol concerns only those who vote, and [they meet](engine::mesh_namespace) only if they agree on it.
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use commonware_codec::Write;
 use commonware_consensus::types::View;
@@ -10,8 +10,8 @@ use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header, Trusting,
-    ValidatorSet,
+    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header, PROTOCOL,
+    Trusting, ValidatorSet,
     engine::{self, Context},
     validators::Amendments,
     wire::{tagged_hash, write_list},
@@ -42,6 +42,9 @@ struct File {
     fees: Fees,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     trusting: Option<Trusting>,
+    /// Chains that began with protocol 1 do not say so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    protocol: Option<NonZeroU32>,
 }
 
 /// Why something is not a genesis.
@@ -74,7 +77,14 @@ impl Genesis {
             validators,
             fees: Fees::ZERO,
             trusting: None,
+            protocol: NonZeroU32::new(PROTOCOL),
         })
+    }
+
+    /// The same genesis for a chain that began with protocol 1.
+    #[cfg(feature = "testing")]
+    pub(crate) fn in_first_protocol(self) -> Self {
+        Self::build(File { protocol: None, ..self.into() }).expect("all else was checked before")
     }
 
     /// The same genesis with these fees, and so with another chain id.
@@ -150,6 +160,11 @@ impl Genesis {
     /// How long a genesis or a checkpoint may be believed. `None` is for ever.
     pub fn trusting(&self) -> Option<Trusting> {
         self.0.file.trusting
+    }
+
+    /// The protocol that the chain begins with.
+    pub fn protocol(&self) -> u32 {
+        self.0.file.protocol.map_or(1, NonZeroU32::get)
     }
 
     /// How heights fall into epochs.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+/// The newest protocol, with which new chains begin.
+pub const PROTOCOL: u32 = 2;
 /// The mean time between blocks.
 pub const BLOCK_TIME: Duration = Duration::from_secs(1);
 /// The longest round trip between nodes for which timeouts are made. A longer one costs retries.

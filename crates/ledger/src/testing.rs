@@ -110,7 +110,8 @@ impl Committee {
         let epochs = Epochs::new(epoch_blocks).expect("a valid epoch length");
         let genesis =
             Genesis::new(state_root, validators, Governance { threshold: 2, keys }, epochs)
-                .expect("a valid genesis");
+                .expect("a valid genesis")
+                .in_first_protocol();
         let (head, set) = (genesis.block().clone(), genesis.validators().clone());
         Self { genesis, keys: Vec::new(), head, set, has_contexts: false, head_commitment: None }
     }

@@ -57,7 +57,7 @@ async fn cost_of_a_block() {
             let chosen = select(&candidates, &parent, kestrel_ledger::Fees::ZERO);
             note("select", began);
             let began = Instant::now();
-            assert!(chosen.len() == size && mempool.all_signed(&chosen));
+            assert!(chosen.len() == size && mempool.all_signed(&chosen, 2));
             note("all_signed, all held", began);
             state = kestrel_ledger::execute(state, &chosen, kestrel_ledger::Fees::ZERO)
                 .unwrap()
@@ -65,7 +65,7 @@ async fn cost_of_a_block() {
                 .1;
             let block = Block::seal(chain.step().block.header().clone(), chosen);
             let (stranger, began) = (Mempool::new(&id, Config::default()), Instant::now());
-            assert!(stranger.all_signed(block.transfers()));
+            assert!(stranger.all_signed(block.transfers(), 2));
             note("all_signed, none held", began);
             // Each block is built while its parent is not final yet.
             for parent in std::mem::replace(&mut pending, vec![Arc::new(block)]) {

@@ -14,6 +14,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+/// Nodes send the messages of this protocol also on a chain that keeps the ledger's rules of protocol 1.
+const OLDEST_MESSAGES: u32 = 2;
 const MAX_VERSION_LEN: usize = 40;
 /// A mismatch is logged once for each build in this time, and for so many builds at most.
 const REPORT_EVERY: Duration = Duration::from_mins(10);
@@ -36,9 +38,9 @@ impl Build {
             // With this variable, one binary can play both releases in a test.
             #[cfg(feature = "next-protocol")]
             if std::env::var_os("KESTREL_WITHOUT_NEXT_PROTOCOL").is_none() {
-                return Build { version: format!("{version}+next"), protocols: 1..=2 };
+                return Build { version: format!("{version}+next"), protocols: 1..=3 };
             }
-            Build { version: version.into(), protocols: 1..=1 }
+            Build { version: version.into(), protocols: 1..=2 }
         });
         &THIS
     }
@@ -70,8 +72,7 @@ pub(crate) struct Greeting {
 impl Greeting {
     /// That of this build, on a chain that is known to have reached `protocol`.
     pub fn own(protocol: u32) -> Self {
-        let build = Build::this().clone();
-        Self { in_force: protocol.max(*build.protocols.start()), build }
+        Self { in_force: protocol.max(OLDEST_MESSAGES), build: Build::this().clone() }
     }
 
     pub fn encode(&self) -> String {
@@ -101,6 +102,9 @@ impl Greeting {
         let Some(Self { build, in_force }) = other else {
             return format!("runs a release before 0.2.0, and this node {own}: upgrade that node");
         };
+        if *build.protocols.end() < OLDEST_MESSAGES {
+            return format!("runs {build}, whose messages {own} does not speak: upgrade that node");
+        }
         let in_force = self.in_force.max(*in_force);
         let (who, says) =
             if own.speaks(in_force) { ("that", "") } else { ("this", "it says that ") };
@@ -134,7 +138,7 @@ mod tests {
     #[test]
     fn neighbouring_releases_fit_until_the_switch() {
         let [old, new, switched, later] =
-            ["0.2.0 1 1 1", "0.3.0 1 2 1", "0.3.0 1 2 2", "0.4.0 2 3 2 more"].map(greeting);
+            ["0.2.0 1 2 2", "0.3.0 1 3 2", "0.3.0 1 3 3", "0.4.0 3 4 3 more"].map(greeting);
         for (one, other, fit) in [
             (&old, &new, true),
             (&new, &switched, true),
@@ -144,10 +148,17 @@ mod tests {
         ] {
             assert_eq!((one.fits(other), other.fits(one)), (fit, fit));
         }
-        assert!(old.mismatch(Some(&switched)).ends_with("protocol 2: upgrade this node"));
-        assert!(switched.mismatch(Some(&old)).ends_with("protocol 2: upgrade that node"));
+        assert!(old.mismatch(Some(&switched)).ends_with("protocol 3: upgrade this node"));
+        assert!(switched.mismatch(Some(&old)).ends_with("protocol 3: upgrade that node"));
         assert_eq!(Greeting::parse("1"), None);
         assert_eq!(greeting(&switched.encode()), switched);
+    }
+
+    #[test]
+    fn a_build_with_only_protocol_1_is_refused_also_on_a_chain_of_protocol_1() {
+        let (own, old) = (Greeting::own(1), greeting("0.2.0-dev 1 1 1"));
+        assert!(!own.fits(&old) && !old.fits(&own));
+        assert!(own.mismatch(Some(&old)).ends_with("does not speak: upgrade that node"));
     }
 
     #[test]

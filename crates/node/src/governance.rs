@@ -15,8 +15,7 @@ pub fn coming_switch(chain: &Chain, epochs: Epochs) -> Option<Switch> {
         Action::Switch(switch) => Some(switch),
         _ => None,
     });
-    Some(switches.next().unwrap_or(tip.next_set.switch()))
-        .filter(|it| it.protocol > chain.protocol())
+    switches.next().or(tip.next_set.switch()).filter(|it| it.protocol > chain.protocol())
 }
 
 /// Follows the chain for the node named `own`, and returns only if it must stop.

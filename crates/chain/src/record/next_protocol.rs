@@ -1,4 +1,4 @@
-//! Protocol 2, which exists only to rehearse an upgrade. No default build has it.
+//! Protocol 3, which exists only to rehearse an upgrade. No default build has it.
 //!
 //! It changes the record of a final block, and with that the replies of the services `head` and
 //! `blocks` and the files of the archive. Amounts and nonces become varints, which makes a block
@@ -10,8 +10,8 @@ use kestrel_ledger::{Block, Certificate, Header, MAX_TRANSFERS, Transfer, Wire};
 
 use crate::framing::{Malformed, Reader, Writer};
 
-/// A record of protocol 1 begins with a zero.
-pub(super) const TAG: u8 = 2;
+/// A record of an earlier protocol begins with a zero.
+pub(super) const TAG: u8 = 3;
 /// A varint can be two bytes longer than the number was.
 pub(super) const MOST_GROWTH: usize = 4 * MAX_TRANSFERS;
 

@@ -29,11 +29,12 @@ impl<'a> Survey<'a> {
     ) -> Result<Self> {
         let began = Instant::now();
         let switch = Some(change).filter(|it| matches!(it.action, Action::Switch(_)));
+        let protocol = after.switch().map_or(1, |switch| switch.protocol);
         loop {
             let reports = census::take(chain, after.iter(), switch).await?;
             let verdicts = after.iter().zip(&reports).map(async |(member, report)| {
                 let is_in_place = current.iter().any(|it| it == member);
-                let why = why_absent(member, report, is_in_place, after.switch().protocol).await?;
+                let why = why_absent(member, report, is_in_place, protocol).await?;
                 Some(format!("{} ({why})", member.state_address))
             });
             let absent = join_all(verdicts).await.into_iter().flatten().collect();

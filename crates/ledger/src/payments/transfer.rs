@@ -37,6 +37,11 @@ impl Transfer {
         TransferId(Sha256::digest(self.payload()).into())
     }
 
+    /// Whether `protocol` lets its sender pay. Since protocol 2, a key that anyone can sign for cannot.
+    pub fn may_be_sent_in(&self, protocol: u32) -> bool {
+        protocol < 2 || !self.from.is_anyones()
+    }
+
     /// What is signed: every field but the signature.
     pub(crate) fn payload(&self) -> [u8; PAYLOAD_SIZE] {
         let mut payload = [0; PAYLOAD_SIZE];

@@ -18,8 +18,9 @@ impl Change {
         }
     }
 
-    /// Checks every signature in it. `set` is the one that the changes before it lead to.
+    /// Checks all that depends on the genesis, as its signatures do. `set` is the one that the changes before it lead to.
     pub fn authorize(&self, set: &ValidatorSet, genesis: &Genesis) -> Result<(), ChangeError> {
+        set.check_first_switch(&self.action, genesis)?;
         let chain = genesis.chain_id();
         self.check_approved(chain, set.governance(genesis))?;
         match (&self.action, &self.ready) {
@@ -34,6 +35,26 @@ impl ValidatorSet {
     /// Who approves the next change.
     pub fn governance<'a>(&'a self, genesis: &'a Genesis) -> &'a Governance {
         self.later_governance().unwrap_or(genesis.governance())
+    }
+
+    /// The protocol in force in `epoch`, which this set signs.
+    pub fn protocol_in(&self, epoch: u64, genesis: &Genesis) -> u32 {
+        self.switch().map_or(genesis.protocol(), |switch| switch.protocol_in(epoch))
+    }
+
+    /// Refuses a chain's first switch unless it is to the protocol after that of genesis.
+    pub fn check_first_switch(
+        &self,
+        action: &Action,
+        genesis: &Genesis,
+    ) -> Result<(), ChangeError> {
+        let in_force = genesis.protocol();
+        match (action, self.switch()) {
+            (Action::Switch(first), None) if first.origin().protocol != in_force => {
+                Err(ChangeError::NotNextProtocol { asked: first.protocol, in_force })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether `change` may follow those `accepted` so far in `epoch`, which this set signs.

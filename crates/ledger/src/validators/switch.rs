@@ -1,7 +1,7 @@
 //! How a chain moves from one protocol to the next.
 //!
 //! A *protocol* is a number for all that nodes must agree on, in messages and in rules. A chain
-//! begins with protocol 1. The governors approve a [`Switch`] to the next one, and a block may hold
+//! begins with the one in its genesis. The governors approve a [`Switch`] to the next one, and a block may hold
 //! that only with the [`Readiness`] of a quorum of validators. So no switch can halt the chain
 //! for want of upgraded validators, unless they downgrade afterwards.
 
@@ -27,8 +27,10 @@ pub struct Switch {
 encode_fields!(Switch { protocol, epoch });
 
 impl Switch {
-    /// What holds until the governors approve another.
-    pub const FIRST: Self = Self { protocol: 1, epoch: 0 };
+    /// What has held since genesis, if this is a chain's first switch.
+    pub(crate) fn origin(self) -> Self {
+        Self { protocol: self.protocol.saturating_sub(1), epoch: 0 }
+    }
 
     /// The protocol in force in `epoch`.
     pub fn protocol_in(self, epoch: u64) -> u32 {

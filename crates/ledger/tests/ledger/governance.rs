@@ -86,7 +86,7 @@ fn a_switch_comes_at_its_epoch_and_can_be_moved_or_called_off_until_then() {
     let verdict = |chain: &Committee, action| check(chain, &chain.change(action));
     let not_next = |asked, in_force| Err(ChangeError::NotNextProtocol { asked, in_force });
     let protocols = |chain: &mut Committee| {
-        let switch = finish_epoch(chain).next_set.switch();
+        let switch = finish_epoch(chain).next_set.switch().unwrap();
         [3, 4, 5].map(|epoch| switch.protocol_in(epoch))
     };
     assert_eq!(verdict(&chain, switch(1, 5)), not_next(1, 1));
@@ -106,4 +106,24 @@ fn a_switch_comes_at_its_epoch_and_can_be_moved_or_called_off_until_then() {
     assert_eq!(verdict(&chain, switch(1, 9)), not_next(1, 2));
     assert_eq!(verdict(&chain, switch(2, 9)), not_next(2, 2));
     assert_eq!(verdict(&chain, switch(3, 9)), Ok(()));
+}
+
+#[test]
+fn a_new_chain_begins_with_protocol_2_and_clients_see_the_same_id_and_set() {
+    let old = committee();
+    let mut file = serde_json::to_value(old.genesis()).unwrap();
+    file["protocol"] = 2.into();
+    let new: kestrel_ledger::Genesis = serde_json::from_value(file).unwrap();
+    assert_eq!(new.block().header(), old.genesis().block().header());
+    let namespaces = [&new, old.genesis()].map(kestrel_ledger::engine::mesh_namespace);
+    assert_ne!(namespaces[0], namespaces[1]);
+    assert_eq!([&new, old.genesis()].map(|it| it.validators().protocol_in(0, it)), [2, 1]);
+
+    let verdict = |to| old.set().check_change(&[], &old.change(switch(to, 5)), 0, &new);
+    for asked in [1, 2, 4] {
+        assert_eq!(verdict(asked), Err(ChangeError::NotNextProtocol { asked, in_force: 2 }));
+    }
+    assert_eq!(verdict(3), Ok(()));
+    let switched = old.set().apply(&[old.change(switch(3, 5))], 1).unwrap();
+    assert_eq!([4, 5].map(|epoch| switched.protocol_in(epoch, &new)), [2, 3]);
 }

@@ -54,14 +54,15 @@ fn no_change_makes_such_a_key_a_validators_name() {
     }
 }
 
-/// A known issue. The interface fixes ZIP 215 as the rule for transfers, and that accepts these.
 #[test]
-#[should_panic(expected = "was spent without a key")]
 fn money_at_such_an_address_cannot_be_taken() {
     // R is the neutral point, and s is 0.
     let signature = Signature(std::array::from_fn(|index| u8::from(index == 0)));
-    let to = account_key(0).address();
-    let is_taken =
-        |from| Transfer { from, to, amount: 1, nonce: 0, signature }.is_signed(&ChainId([1; 32]));
-    assert!(!anyones().any(is_taken), "an account was spent without a key");
+    let (to, chain) = (account_key(0).address(), ChainId([1; 32]));
+    for from in anyones() {
+        let theft = Transfer { from, to, amount: 1, nonce: 0, signature };
+        assert!(theft.is_signed(&chain) && theft.may_be_sent_in(1), "old blocks must verify");
+        assert!(!theft.may_be_sent_in(2), "an account was spent without a key");
+        assert!(account_key(0).transfer(&chain, from, 1, 0).may_be_sent_in(2));
+    }
 }
