@@ -13,3 +13,13 @@ through a link to its file, and then by the file's own name. Both succeeded, and
 or a copy of the file is still a second name for a second payment, once the first has lost its nonce.
 
 **The test** is `a_payment_whose_file_is_also_named_through_a_link_is_made_once`, which failed without the fix.
+
+## Copies and hard links
+
+The cause was wider: nothing but the file itself said that a lost payment had been signed anew. The successor is now first written beside
+the key's record, under the lost payment's signature, and every name or copy of the file takes it from there. The file is replaced in one
+step, where it was removed and made again, so a run that cannot sign no longer leaves a link to nowhere.
+
+Never signing anew would also cover a copy of the file that is used with a copy of the key and a record of its own. We did not choose that,
+since scripts rely on a second run making the payment. That case remains: the chain has nothing by which to tell a successor from
+a new payment of the same amount.

@@ -117,6 +117,30 @@ impl Record {
         }))
     }
 
+    /// The payment that was signed in place of `lost`, through whichever name or copy of its file.
+    pub fn successor_of(&self, lost: &Payment) -> Result<Option<Saved>> {
+        read(&self.successor_path(lost))
+    }
+
+    /// Equal payments have one id, but never one signature.
+    fn successor_path(&self, lost: &Payment) -> PathBuf {
+        let name = hex::encode(&lost.transfer.signature.0[..16]);
+        self.path.with_added_extension(format!("instead-of-{name}"))
+    }
+
+    /// Puts `next` in the file of `--once` if that still holds `lost`. A command with a copy of the key
+    /// may have been first. Either way, the file's new payment is recorded as the successor.
+    pub fn replace(&self, file: &Path, lost: &Payment, next: Saved) -> Result<()> {
+        let _lock = lock_folder_of(file)?;
+        let other = load(file)?.filter(|held| held.payment != *lost);
+        write(&self.successor_path(lost), other.as_ref().unwrap_or(&next), NamedTempFile::persist)?;
+        if other.is_none() {
+            write(&notes_of(file)?, &next, NamedTempFile::persist)?;
+            write(file, &next.payment, NamedTempFile::persist)?;
+        }
+        Ok(())
+    }
+
     /// Whether the record is of another payment with this one's id, which is paid in its place.
     pub fn holds_paid_twin(&self, Payment { transfer, .. }: &Payment) -> bool {
         let Ok(Some((last, Stage::Settled(outcome)))) = self.load() else { return false };
@@ -246,18 +270,6 @@ fn lock_folder_of(path: &Path) -> Result<File> {
     let folder = path::absolute(path)?.with_file_name("");
     let lock = File::open(&folder).and_then(|folder| folder.lock().map(|()| folder));
     lock.with_context(|| format!("cannot lock {}", folder.display()))
-}
-
-/// Removes the file of `--once` only if it still holds `lost`. Another command may have proven the
-/// same loss, and put the payment that takes its place there.
-pub fn remove(path: &Path, lost: &Payment) -> Result<()> {
-    let Some(file) = open(path)? else { return Ok(()) };
-    // Only one file ever holds `lost`, so all commands that would remove it take the same lock.
-    file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
-    if read(path)?.is_some_and(|it: Saved| it.payment == *lost) {
-        fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
-    }
-    Ok(())
 }
 
 fn open(path: &Path) -> Result<Option<File>> {

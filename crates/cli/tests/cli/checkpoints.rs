@@ -210,8 +210,12 @@ fn a_payment_whose_file_is_also_named_through_a_link_is_made_once() {
     let transfer = key.transfer(genesis.chain_id(), friend.trim().parse().unwrap(), 300, 0);
     shell.write("real", json!(Payment { transfer, unused_at: 0 }).to_string());
     symlink(shell.path("real"), shell.path("link")).unwrap();
+    std::fs::hard_link(shell.path("real"), shell.path("hard")).unwrap();
+    std::fs::copy(shell.path("real"), shell.path("copy")).unwrap();
 
-    shell.ok(&send("300 --once link"));
-    shell.ok(&send("300 --once real"));
+    for name in ["link", "real", "hard", "copy"] {
+        shell.ok(&send(&format!("300 --once {name}")));
+    }
+    assert!(shell.path("link").is_symlink());
     assert_eq!(shell.ok(&send("1 --nonce 2")).matches("final").count(), 1);
 }

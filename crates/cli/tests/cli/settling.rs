@@ -276,9 +276,7 @@ fn a_payment_that_another_command_has_proven_lost_is_signed_anew_once_that_block
     }
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "cannot open link")]
 fn a_link_to_a_lost_payment_can_be_used_again_after_a_run_that_signed_nothing() {
     let mut scene = Scene::new();
     std::os::unix::fs::symlink("invoice", scene.shell.path("link")).unwrap();
