@@ -180,6 +180,7 @@ mod tests {
             key: node_key(0),
             keep_blocks: None,
             needed_from: 1,
+            trust_dir: None,
             accepts_expired: false,
             background: Default::default(),
         };

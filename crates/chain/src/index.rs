@@ -294,6 +294,7 @@ mod tests {
             key: node_key(9),
             keep_blocks: None,
             needed_from: 1,
+            trust_dir: None,
             accepts_expired: false,
             background: Default::default(),
         };

@@ -47,6 +47,11 @@ pub struct Remote {
 }
 
 impl Remote {
+    /// The nodes at these URLs, for a command that has no genesis yet.
+    pub fn at(api: Vec<String>, ca_file: Option<PathBuf>) -> Self {
+        Self { home: None, api, ca_file, genesis: None, checkpoint: None, accept_expired: false }
+    }
+
     /// A flag, or else its variable. Whatever was typed wins over the environment, and `--home`
     /// stands for all the other settings, so it hides their variables too.
     fn setting<T: Clone + From<String>>(&self, flag: &Option<T>, variable: &str) -> Option<T> {

@@ -90,6 +90,10 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     rows.extend(
         status.connected_validators.map(|count| ("mesh", format!("{count} other validators"))),
     );
+    rows.extend(status.votes_from_height.map(|first| {
+        let blocks = first.saturating_sub(status.height.unwrap_or(0));
+        ("joining", format!("votes from height {first}, in about {blocks} s"))
+    }));
     rows.push(("margin", margin(status)));
     let copies = |count| ("copies", format!("{count} of the validators hold the whole state"));
     rows.extend(status.complete_validators.map(copies));

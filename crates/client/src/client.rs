@@ -180,6 +180,11 @@ impl Client {
         self.json(self.get("/v1/validators")).await
     }
 
+    /// The node's word on its genesis. Check it against a chain id that you trust.
+    pub async fn genesis(&self) -> Result<kestrel_ledger::Genesis, Error> {
+        self.json(self.get("/v1/genesis")).await
+    }
+
     /// The first handovers of `from_epoch` or later.
     pub async fn handovers(&self, from_epoch: u64) -> Result<Vec<Handover>, Error> {
         let request = self.get(&format!("/v1/handovers?from_epoch={from_epoch}"));

@@ -23,7 +23,7 @@ pub struct Trusting {
 #[error(
     "the genesis or checkpoint is {} old by this machine's clock, and the chain's trusting period \
      is {}, so retired keys could forge a history for it. Get a newer checkpoint from a node that \
-     you trust, with `kestrel validator checkpoint`",
+     you trust, with `kestrel validator checkpoint`, whose `--digest` is what `kestrel join` takes",
     Span(*age), Span(*period)
 )]
 pub struct Expired {

@@ -127,6 +127,7 @@ impl World {
             key: testing::node_key(index),
             keep_blocks: options.keep_blocks,
             needed_from: options.needed_from.unwrap_or(u64::MAX),
+            trust_dir: None,
             accepts_expired: false,
             background: Default::default(),
         };

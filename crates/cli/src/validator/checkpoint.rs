@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use crate::{
     params::{CLAIM_TIMEOUT, FIRST_BLOCK_TIMEOUT},
     remote::Remote,
+    trust_digest::TrustDigest,
 };
 
 #[derive(clap::Args)]
@@ -24,6 +25,9 @@ pub struct Args {
     /// Take the newest set that these nodes know, without a quorum's word, as on a halted chain
     #[arg(long)]
     stale: bool,
+    /// Print one word for `kestrel join --trust`, in place of the file
+    #[arg(long)]
+    digest: bool,
     #[command(flatten)]
     remote: Remote,
 }
@@ -39,7 +43,10 @@ impl Args {
             client.recent_block().await.context(unattested)?;
             client.trust().checkpoint()
         };
-        say!("{}", serde_json::to_string_pretty(&checkpoint)?);
+        match self.digest {
+            true => say!("{}", TrustDigest::of(&self.remote.genesis()?, &checkpoint)),
+            false => say!("{}", serde_json::to_string_pretty(&checkpoint)?),
+        }
         Ok(())
     }
 }

@@ -100,6 +100,8 @@ pub struct Status {
     /// The switch of protocol that is approved and still to come.
     #[schema(value_type = Option<super::schema::Switch>)]
     pub next_switch: Option<Switch>,
+    /// The first block of the epoch that it waits for, if a final change has made it a validator.
+    pub votes_from_height: Option<u64>,
     /// How many more validators may fail before the chain halts: those that are signing, less the
     /// quorum. Negative on a halted chain. Null in its first seconds, and on a follower that reaches
     /// no validator.

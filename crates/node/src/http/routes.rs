@@ -36,6 +36,7 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(blocks::raw_block))
         .routes(routes!(payments::payments))
         .routes(routes!(events::events))
+        .routes(routes!(validators::genesis))
         .routes(routes!(validators::validators))
         .routes(routes!(validators::change))
         .routes(routes!(validators::handovers))

@@ -30,6 +30,7 @@ impl Api {
             status.peers = node.network.peers().iter().filter(|peer| peer.connected).count() as u64;
             status.protocol = node.chain.protocol();
             status.next_switch = governance::coming_switch(&node.chain, self.0.genesis.epochs());
+            status.votes_from_height = node.chain.joins_set_at();
             status.block_age_ms = self.block_age().map(|age| age.as_millis() as u64);
             // A node that is out of touch cannot know that it lacks nothing.
             let missing = node.chain.missing_history();
@@ -48,7 +49,7 @@ impl Api {
             fees: self.0.genesis.fees(),
             version: build.version.clone(),
             protocols: build.protocols.clone().collect(),
-            protocol: status.protocol.max(*build.protocols.start()),
+            protocol: status.protocol.max(self.0.genesis.protocol()),
             started_ms: started.as_millis() as u64,
             pending_transfers: (held.outbox + held.parked + held.relayed) as u64,
             ..status

@@ -119,6 +119,7 @@ impl Rig {
                 key: node_key(index),
                 keep_blocks: None,
                 needed_from: u64::MAX,
+                trust_dir: None,
                 accepts_expired: false,
                 background: Default::default(),
             };

@@ -8,7 +8,7 @@ use axum::{
 };
 use kestrel_chain::Chain;
 use kestrel_client::{ApiError, ChangeAccepted, ErrorCode, Handovers, Validators, schema};
-use kestrel_ledger::{Change, Digest, Poll};
+use kestrel_ledger::{Change, Digest, Genesis, Poll};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -20,6 +20,14 @@ use super::{
 
 /// A handover is about a kilobyte, and at most 60.
 const HANDOVERS_A_PAGE: usize = 64;
+
+/// The chain's genesis file. Check it against a chain id that you trust.
+#[utoipa::path(get, path = "/v1/genesis", responses(
+    (status = 200, description = "As in genesis.json", body = Object),
+))]
+pub(super) async fn genesis(State(api): State<Api>) -> Json<Genesis> {
+    Json(api.0.genesis.clone())
+}
 
 /// The current validator set, the next, and the changes that wait.
 #[utoipa::path(get, path = "/v1/validators", responses(

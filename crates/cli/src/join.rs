@@ -1,0 +1,108 @@
+//! `kestrel join`: a home on a running chain, from the URL of any node and one trusted digest.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_client::{Client, Nodes, VerifyingClient};
+use kestrel_ledger::{Trust, unix_ms};
+use kestrel_node::home;
+use tokio::time::timeout;
+
+use crate::{
+    params::RETRY_TIMEOUT, remote::Remote, setup::NewHome, trust_digest::TrustDigest,
+    validator::Candidate,
+};
+
+const CANDIDATE_FILE: &str = "candidate.json";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The API of a node of the chain, which need not be trusted. Repeat, or separate with commas
+    #[arg(long, value_name = "URL", required = true)]
+    from: Vec<String>,
+    /// What `kestrel validator checkpoint --digest` prints on a node that you trust. The chain id
+    /// will do while the genesis is within the trusting period
+    #[arg(long, value_name = "DIGEST")]
+    trust: TrustDigest,
+    /// For https, trust the certificate authorities in this PEM file and not the system's
+    /// [default: $KESTREL_CA_FILE]
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    #[command(flatten)]
+    new: NewHome,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let path = &self.new.home;
+        if path.join(home::CONFIG_FILE).exists() {
+            self.renew().await?;
+        } else {
+            let trust = self.fetch().await?;
+            let is_genesis = trust.checkpoint() == Trust::new(trust.genesis()).checkpoint();
+            self.new.write(trust.genesis(), (!is_genesis).then(|| trust.checkpoint()), None)?;
+        }
+        if home::read_config(path)?.network.advertise.is_some() {
+            let file = path.join(CANDIDATE_FILE);
+            home::write_json(&file, &Candidate::of_home(path).endorsed()?)?;
+            eprintln!("To become a validator, give {} to the governors.", file.display());
+        }
+        Ok(())
+    }
+
+    /// Leaves a home as it is, but for a checkpoint that has expired.
+    async fn renew(&self) -> Result<()> {
+        let path = &self.new.home;
+        let genesis = home::read_json(&path.join(home::GENESIS_FILE))?;
+        let name = path.display();
+        ensure!(self.trust.is_of(&genesis), "{name} is the home of a node on another chain");
+        if home::read_trust(path, &genesis, false)?.check_age(unix_ms()).is_ok() {
+            eprintln!("{name} is a home on this chain already, and keeps its key and settings.");
+            return Ok(());
+        }
+        let (checkpoint, folder) = (self.fetch().await?.checkpoint(), path.join(home::TRUST_DIR));
+        kestrel_chain::save_own_checkpoint(&folder, &checkpoint)
+            .with_context(|| format!("cannot write to {}", folder.display()))?;
+        eprintln!("{name} has a new checkpoint, and keeps its key, settings and data.");
+        Ok(())
+    }
+
+    /// What the digest stands for, from the first node that has it.
+    async fn fetch(&self) -> Result<Trust> {
+        let nodes = Remote::at(self.from.clone(), self.ca_file.clone()).nodes()?;
+        let ask = async |node: &Client| {
+            let answer = timeout(RETRY_TIMEOUT, self.fetch_from(node)).await;
+            answer.context("it is too slow").flatten().context(node.url().to_owned())
+        };
+        let mut answers: FuturesUnordered<_> = nodes.all().iter().map(&ask).collect();
+        let mut failures = Vec::new();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(trust) => return Ok(trust.check_age(unix_ms()).map(|()| trust)?),
+                Err(error) => failures.push(format!("{error:#}")),
+            }
+        }
+        Err(anyhow!("nothing was written: {}", failures.join("; ")))
+    }
+
+    async fn fetch_from(&self, node: &Client) -> Result<Trust> {
+        let genesis = node.genesis().await?;
+        ensure!(self.trust.is_of(&genesis), "it is on another chain, {}", genesis.chain_id());
+        if let Some(trust) = self.trust.pin(&genesis, genesis.validators()) {
+            return Ok(trust);
+        }
+        let current = node.validators().await.ok();
+        if let Some(trust) = current.and_then(|it| self.trust.pin(&genesis, &it.current)) {
+            return Ok(trust);
+        }
+        // The set has changed since, or the chain is halted. Only the digest is believed of this walk.
+        let mut first = Trust::new(&genesis);
+        first.vouch(unix_ms());
+        let alone = Nodes::new(vec![node.clone()])?;
+        let mut walk = VerifyingClient::pinned(alone, &genesis, &first.checkpoint())?;
+        walk.follow_sets().await?;
+        let found = walk.trust().sets().iter().find_map(|set| self.trust.pin(&genesis, set));
+        found.context("its genesis and validators do not match --trust")
+    }
+}
