@@ -35,7 +35,7 @@ REPAIR_S = 150
 def draw_damage(seed: str, rounds: int, base: Path, large: bool = False) -> str:
     """The scenario, as TOML."""
     rng = random.Random(seed)
-    [network] = [LARGE_NETWORK] if large else rng.choices(list(NETWORKS), NETWORKS.values())
+    [network] = [LARGE_NETWORK] if large else rng.choices(list(NETWORKS), list(NETWORKS.values()))
     plan, retain_blocks = Plan(*network), rng.choice([5, 20])
     damage = Damage(rng, plan, retain_blocks)
     plan.start(plan.nodes)
@@ -49,7 +49,7 @@ def draw_damage(seed: str, rounds: int, base: Path, large: bool = False) -> str:
     plan.steps.append({"do": "start", "who": newcomer})
     damage.await_everything(newcomer)
 
-    settings = {"validators": network[0], "followers": network[1] + 1}
+    settings: dict[str, object] = {"validators": network[0], "followers": network[1] + 1}
     settings |= {"retain_blocks": retain_blocks, "testnet_args": [f"--epoch-blocks={EPOCH_BLOCKS}"]}
     return as_toml(base, f"Damage drawn from the seed {seed}", plan.steps, {"network": settings})
 

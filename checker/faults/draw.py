@@ -8,6 +8,7 @@ whatever the promises do not cover.
 import json
 import random
 from pathlib import Path
+from typing import Any
 
 from kestrel_checker.timeline import BEHAVIOURS, STATE_LIES
 
@@ -34,7 +35,7 @@ def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 
     """The scenario, as TOML. It begins with a number of validators that is in `sizes`."""
     rng = random.Random(seed)
     networks = {network: weight for network, weight in NETWORKS.items() if network[0] in sizes}
-    [(validators, followers)] = rng.choices(list(networks), networks.values())
+    [(validators, followers)] = rng.choices(list(networks), list(networks.values()))
     joining, blank = validators // 2, faulty(frozenset(range(validators)))
     plan = Plan(validators, followers, blank)
     faults = Faults(rng, plan, joiners=set(plan.nodes[validators - joining :]))
@@ -50,7 +51,12 @@ def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 
     faults.fill_up(sorted(plan.unfilled))
     plan.steps.append({"do": "reread", "who": "everyone"})
 
-    network = {"validators": validators, "blank": blank, "joining": joining, "followers": followers}
+    network: dict[str, Any] = {
+        "validators": validators,
+        "blank": blank,
+        "joining": joining,
+        "followers": followers,
+    }
     network["accounts"] = 200_000 if validators > 20 else rng.choice([200_000, most_accounts])
     network["retain_blocks"] = rng.choice([5, 20, 120])
     network["testnet_args"] = [f"--epoch-blocks={EPOCH_BLOCKS}"]
@@ -176,7 +182,7 @@ class Faults:
         plan.start(servers)
 
     def any_faults(self, count: int) -> None:
-        for fault in self.rng.choices(list(self.weights), self.weights.values(), k=count):
+        for fault in self.rng.choices(list(self.weights), list(self.weights.values()), k=count):
             fault()
             if self.rng.random() < 0.8:
                 self.plan.wait(seconds=round(self.rng.expovariate(1 / 3), 2))
@@ -242,7 +248,12 @@ class Faults:
         self.plan.trouble("loss", self.some(), share=self.rng.choice([0.02, 0.1, 0.5]))
 
     def bad_disk(self) -> None:
-        faults = [{"sync_ms": 50}, {"sync_ms": 500}, {"stuck": True}, {"full": True}]
+        faults: list[dict[str, int]] = [
+            {"sync_ms": 50},
+            {"sync_ms": 500},
+            {"stuck": True},
+            {"full": True},
+        ]
         faults.append({"operations_per_s": 300})
         self.plan.trouble("disk", self.some(), **self.rng.choice(faults))
 

@@ -51,7 +51,7 @@ class Plan:
         unable = self.stopped | self.paused | self.troubled | self.doomed
         return unable | self.wiped | self.spoiled | self.liars
 
-    def wait(self, **until) -> None:
+    def wait(self, **until: object) -> None:
         self.whole -= self.stopped | self.paused | self.troubled | self.doomed
         self.steps.append({"do": "wait", **until})
 
@@ -90,7 +90,7 @@ class Plan:
         self.paused -= who
         self._add("resume", who)
 
-    def trouble(self, do: str, who: Iterable[int], **settings) -> None:
+    def trouble(self, do: str, who: Iterable[int], **settings: object) -> None:
         """A fault of links, disks or clocks, which lasts until the next `heal`."""
         who = set(who)
         self.troubled |= who
@@ -107,7 +107,7 @@ class Plan:
         self.snapshots |= set(who)
         self._add("snapshot", who)
 
-    def harm(self, do: str, who: Iterable[int], **settings) -> set[int]:
+    def harm(self, do: str, who: Iterable[int], **settings: object) -> set[int]:
         """Kills the nodes, and wipes, restores or flips their data. Returns those that it took."""
         able = {"restore": self.snapshots, "flip": set(self.nodes) - self.wiped}.get(do, self.nodes)
         who = self._admit(set(who) & set(able), self.wiped if do == "wipe" else self.spoiled)
@@ -163,7 +163,7 @@ class Plan:
         self._add("wait", self.unfilled, until="duty")
         self.wiped, self.spoiled, self.liars = set(), set(), set()
 
-    def _launch(self, who: set[int], **settings) -> None:
+    def _launch(self, who: set[int], **settings: object) -> None:
         self.stopped -= who
         self.doomed |= who & self.full
         settings |= self.build
@@ -203,6 +203,6 @@ class Plan:
                 group.remove(node)
         return who & group
 
-    def _add(self, do: str, who: Iterable[int], **settings) -> None:
+    def _add(self, do: str, who: Iterable[int], **settings: object) -> None:
         if who := sorted(who):
             self.steps.append({"do": do, "who": who, **settings})

@@ -2,6 +2,7 @@
 
 import secrets
 from functools import cache, lru_cache
+from typing import Any
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point, Scalar
 
@@ -34,7 +35,7 @@ def _pairs(signature: G1Point, hashed: G1Point, key: G2Point) -> bool:
     return GT.pairing_check([signature, -hashed], [G2Point(), key])
 
 
-def _decode(group, encoded: bytes):
+def _decode(group: Any, encoded: bytes) -> Any:
     point = group.from_compressed_bytes(encoded)  # This checks the subgroup.
     if point == group.identity():
         raise ValueError("the point at infinity")

@@ -46,7 +46,7 @@ class Evidence:
         self._signed_times = [time for time, _, _ in self.finalized]
         self._signed_heads = list(accumulate((height for _, height, _ in self.finalized), max))
         # It looks at every node, and is asked again for every node.
-        self.leader_of = cache(self.leader_of)
+        self.leader_of = cache(self.leader_of)  # type: ignore[method-assign]
 
     def about(self, nodes: Container[int]) -> "Evidence":
         """The same, but `honest` gives only the lines of those nodes."""
@@ -155,7 +155,7 @@ class Evidence:
         if vote["step"] == "nullify":
             subject = varint(vote["epoch"]) + varint(vote["view"])
         else:
-            subject = (proposal := self.proposal(vote)) and proposal.encode()
+            subject = proposal.encode() if (proposal := self.proposal(vote)) else b""
         if not (subject and vote["signature"]):
             return None
         message = self.chain.genesis.vote_message(vote["step"], subject)
@@ -166,7 +166,8 @@ class Evidence:
 
         A liar's vote counts if its signature holds. `real-votes` checks those of the others.
         """
-        keys, heights = defaultdict(set), {}
+        keys: dict[str, set[bytes]] = defaultdict(set)
+        heights = {}
         for vote in self.record["vote"]:
             if vote["step"] != "finalize" or not vote.get("proposal"):
                 continue
@@ -181,7 +182,11 @@ class Evidence:
                 heights[proposal] = vote["height"]
             keys[proposal].add(key)
             if len(keys[proposal]) == signers.quorum and proposal in heights:
-                yield vote["t"], heights[proposal], self.proposal(vote).block
+                yield (
+                    vote["t"],
+                    heights[proposal],
+                    Proposal.read(Reader(bytes.fromhex(proposal))).block,
+                )
 
     def _find_new_keys(self) -> None:
         """A node that joined the set later is known by the key under which its votes hold."""

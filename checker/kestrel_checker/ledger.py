@@ -30,8 +30,8 @@ class Validator:
 
     @classmethod
     def from_json(cls, fields: dict) -> "Validator":
-        keys = (bytes.fromhex(fields[key]) for key in ("mesh_key", "vote_key"))
-        return cls(*keys, fields["mesh_address"].encode(), fields["state_address"].encode())
+        mesh, vote = (bytes.fromhex(fields[key]) for key in ("mesh_key", "vote_key"))
+        return cls(mesh, vote, fields["mesh_address"].encode(), fields["state_address"].encode())
 
     def encode(self) -> bytes:
         return self.mesh_key + self.vote_key + short(self.mesh_address) + short(self.state_address)
@@ -333,6 +333,7 @@ class Genesis:
         except (BadSignatureError, IndexError) as error:
             raise Invalid("an approval is forged") from error
         if change.action[0] == SWITCH:
-            require(change.ready, "a switch has nobody's word that they are ready")
+            if not change.ready:
+                raise Invalid("a switch has nobody's word that they are ready")
             message = frame(b"kestrel/ready/v1" + self.chain_id, subject)
             change.ready.check(message, before, "the word that validators are ready")

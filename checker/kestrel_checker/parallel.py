@@ -3,9 +3,10 @@
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
-from typing import TypeVar
+from typing import Any, TypeVar
 
-Item, Result = TypeVar("Item"), TypeVar("Result")
+Item = TypeVar("Item")
+Result = TypeVar("Result")
 
 _work: Callable[[int], object]
 
@@ -15,7 +16,7 @@ def spread(work: Callable[[Item], Result], items: Sequence[Item], workers: int) 
     if workers == 1:
         return iter([work(item) for item in items])
     pool = ProcessPoolExecutor(
-        workers, get_context("fork"), _take, [lambda index: work(items[index])]
+        workers, get_context("fork"), _take, (lambda index: work(items[index]),)
     )
     results = pool.map(_do, range(len(items)))
     pool.shutdown(wait=False)
@@ -27,5 +28,5 @@ def _take(work: Callable[[int], object]) -> None:
     _work = work
 
 
-def _do(index: int) -> object:
+def _do(index: int) -> Any:
     return _work(index)

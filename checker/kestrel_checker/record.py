@@ -4,7 +4,7 @@ import gzip
 import json
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 FORMAT = 1
@@ -38,7 +38,7 @@ class Record:
 
     @classmethod
     def read(cls, path: Path) -> "Record":
-        def lines():
+        def lines() -> Iterator[dict]:
             with gzip.open(path) as file:
                 try:
                     yield from (json.loads(line) for line in file if line.endswith(b"\n"))
@@ -52,7 +52,7 @@ class Record:
         return self._kinds.get(kind, [])
 
     def by_node(self, kind: str) -> dict[int, list[dict]]:
-        groups = {node: [] for node in self.nodes}
+        groups: dict[int, list[dict]] = {node: [] for node in self.nodes}
         for line in self[kind]:
             groups[line["node"]].append(line)
         return groups

@@ -132,7 +132,7 @@ class Replay:
             changed[receiver] = balance + amount, nonce
         height = self.height + 1
         self.final.update(dict.fromkeys(serials, height))
-        self._newest_due.append(max([self._newest_due[-1], *map(self._due.get, serials)]))
+        self._newest_due.append(max([self._newest_due[-1], *map(self._due.__getitem__, serials)]))
         self.blocks.append(payments)
         for number, account in changed.items():
             pasts.setdefault(number, []).append((height, account))
@@ -142,10 +142,10 @@ class Replay:
         everyone = _in_jobs(range(population.accounts))
         founders = [bytearray() for _ in range(SHARDS)]
         for shards in spread(partial(_sharded_keys, population), everyone, self._workers):
-            for shard, keys in zip(founders, shards):
-                shard += keys
+            for shard, more in zip(founders, shards):
+                shard += more
 
-        changes = [{} for _ in range(SHARDS)]
+        changes: list[dict] = [{} for _ in range(SHARDS)]
         keys = spread(lambda job: list(map(population.key, job)), _in_jobs(touched), self._workers)
         for number, key in zip(touched, itertools.chain.from_iterable(keys)):
             changes[key[0]][key] = self._past[number]

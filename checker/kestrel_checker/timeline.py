@@ -1,11 +1,12 @@
 """What had been done to each node at any moment. It follows from the steps and the rewinds."""
 
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
 from math import inf
+from typing import Any
 
 from .record import Record
 
@@ -178,15 +179,15 @@ def _rewinds(record: Record) -> Iterator[dict]:
 
 
 def _apply(line: dict, nodes: list[Condition]) -> None:
-    def change(who, **fields) -> None:
+    def change(who: Iterable[int], **fields: Any) -> None:
         for node in who:
             nodes[node] = replace(nodes[node], **fields)
 
-    def cut(senders, receivers) -> None:
+    def cut(senders: Iterable[int], receivers: Iterable[int]) -> None:
         for node in senders:
             change([node], unheard_by=nodes[node].unheard_by | set(receivers) - {node})
 
-    def set_clocks(who, skew: float) -> None:
+    def set_clocks(who: Iterable[int], skew: float) -> None:
         change([n for n in who if nodes[n].skew - skew > SET_BACK_S], set_back=line["t"])
         change(who, skew=skew)
 

@@ -30,10 +30,14 @@ def test_it_shows_a_finished_join_and_keeps_up(page):
     expect(page.locator("#peers tr")).to_have_count(3)
     expect(page.locator("#votes .on_time").first).to_be_visible()
     expect(page.locator("#height")).not_to_have_text(page.inner_text("#height"))
-    assert page.evaluate("document.querySelector('#map').getContext('2d').getImageData(1, 1, 1, 1).data[3]")
+    assert page.evaluate(
+        "document.querySelector('#map').getContext('2d').getImageData(1, 1, 1, 1).data[3]"
+    )
 
 
-@pytest.mark.parametrize("byte, answer", [("ab", "Balance 1,234,567, nonce 0"), ("cd", "No such account")])
+@pytest.mark.parametrize(
+    "byte, answer", [("ab", "Balance 1,234,567, nonce 0"), ("cd", "No such account")]
+)
 def test_it_looks_up_a_balance(page, byte, answer):
     page.fill("#address", byte * 32)
     for _ in range(30):
@@ -48,7 +52,10 @@ def test_it_looks_up_a_balance(page, byte, answer):
 def test_it_says_when_blocks_have_stopped(page):
     def halted(route):
         overview = route.fetch().json()
-        overview["status"] |= {"lag": 0, "block_age_ms": overview["status"]["block_age_ms"] + 600_000}
+        overview["status"] |= {
+            "lag": 0,
+            "block_age_ms": overview["status"]["block_age_ms"] + 600_000,
+        }
         route.fulfill(json=overview)
 
     expect(page.locator("#lag")).to_have_text("In step with the chain")
@@ -61,10 +68,14 @@ def test_it_says_who_is_missing_and_when_one_more_failure_halts_the_chain(page):
     def one_missing(route):
         overview = route.fetch().json()
         overview["status"] |= {"quorum_margin": 0, "next_switch": {"protocol": 9, "epoch": 70}}
-        overview["missing"] = [{"index": 1, "mesh_key": "ab" * 32, "mesh_address": "down:9001", "connected": False}]
+        overview["missing"] = [
+            {"index": 1, "mesh_key": "ab" * 32, "mesh_address": "down:9001", "connected": False}
+        ]
         route.fulfill(json=overview)
 
-    expect(page.locator("#margin")).to_have_text("All are signing. 1 more may fail before the chain halts.")
+    expect(page.locator("#margin")).to_have_text(
+        "All are signing. 1 more may fail before the chain halts."
+    )
     expect(page.locator("#quorum")).to_be_hidden()
     page.route("**/v1/overview", one_missing)
     expect(page.locator("#quorum")).to_be_visible()

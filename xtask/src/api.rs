@@ -7,7 +7,7 @@ use anyhow::Result;
 
 use crate::{
     python::interpreter,
-    tools::{cargo, install_package, run, succeeds, target_folder},
+    tools::{build_commands, install_package, run, succeeds, target_folder},
 };
 
 pub fn check() -> Result<()> {
@@ -21,7 +21,7 @@ pub fn check() -> Result<()> {
     if !succeeds("chromium", &["--version"]) && install_package("chromium").is_err() {
         python("-m playwright install chromium")?;
     }
-    cargo("build --locked --workspace --all-features")?;
+    build_commands()?;
     python("-m pytest --quiet --tb=short -p no:cacheprovider tests/api")?;
 
     // Its Debian package would also start a server, so it is used only where it is found.

@@ -6,18 +6,30 @@ use anyhow::Result;
 
 use crate::{
     python::interpreter,
-    tools::{cargo, run, target_folder},
+    tools::{build_commands, cargo, run, target_folder},
 };
 
 /// The short form of the fault scenarios, with the seed that every change is tested with.
 pub const SHORT_FAULTS: [&str; 4] = ["-m", "faults", "--short", "--seed=ci"];
 
-/// The checker's own tests, and the short form of every fault.
+/// Formatting and lints of all Python, and the types of the checker's source.
+pub fn lint() -> Result<()> {
+    let checks = [
+        "-m ruff format --check",
+        "-m ruff check",
+        "-m mypy --config-file=checker/pyproject.toml checker/kestrel_checker checker/faults",
+    ];
+    checks.iter().try_for_each(|line| python(&Vec::from_iter(line.split(' '))))
+}
+
+/// The checker's own tests.
 pub fn test() -> Result<()> {
-    python(&["-m", "ruff", "format", "--check", "checker"])?;
-    python(&["-m", "ruff", "check", "checker"])?;
-    python(&["-m", "pytest", "-q", "checker"])?;
-    cargo("build --locked --workspace --all-features")?;
+    python(&["-m", "pytest", "-q", "checker"])
+}
+
+/// The short form of every fault.
+pub fn short_faults() -> Result<()> {
+    build_commands()?;
     let (lab, out) = (in_target("--lab", "debug/kestrel-lab")?, in_target("--out", "tmp/faults")?);
     python(&[&SHORT_FAULTS[..], &[&lab, &out]].concat())
 }

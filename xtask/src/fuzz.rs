@@ -11,7 +11,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::tools::{cargo, install_package, run, succeeds, target_folder};
+use crate::{
+    stages::at_most,
+    tools::{cargo, install_package, run, succeeds, target_folder},
+};
 
 const PROGRAM: &str = "debug/kestrel-fuzz";
 /// What earlier campaigns found worth keeping, as `TARGET/corpus/INPUT`.
@@ -26,7 +29,9 @@ const USAGE: &str =
 pub fn test() -> Result<()> {
     cargo("fmt --check --manifest-path fuzz/Cargo.toml")?;
     let _ = fs::remove_dir_all(target_folder()?.join("fuzz-test"));
-    campaign("fuzz-test", &[], &[("REPLAY", "1")])
+    campaign("fuzz-test", &[], &[("REPLAY", "1")])?;
+    let clippy = "clippy --quiet --manifest-path fuzz/Cargo.toml -- -D warnings";
+    run(Command::new("cargo").args(clippy.split(' ')).env("CARGO_TARGET_DIR", target_folder()?))
 }
 
 /// Goes on from the corpus of earlier runs.
@@ -83,21 +88,14 @@ fn campaign(name: &str, arguments: &[&str], variables: &[(&str, &str)]) -> Resul
     }
 
     println!("| Target | Runs | Edges | Corpus | Seconds |\n|---|--:|--:|--:|--:|");
-    let (waiting, failed) = (Mutex::new(targets.into_iter()), Mutex::new(Vec::new()));
-    let next = || waiting.lock().ok()?.next();
-    thread::scope(|scope| {
-        for _ in 0..jobs {
-            scope.spawn(|| {
-                while let Some(target) = next() {
-                    match run_target(&folder.join(target), target, &flags, variables) {
-                        Ok(figures) => println!("| `{target}` | {figures} |"),
-                        Err(error) => {
-                            eprintln!("{target}: {error:#}");
-                            failed.lock().expect("no job panics").push(target);
-                        }
-                    }
-                }
-            });
+    let failed = Mutex::new(Vec::new());
+    at_most(jobs, &targets, |&target| {
+        match run_target(&folder.join(target), target, &flags, variables) {
+            Ok(figures) => println!("| `{target}` | {figures} |"),
+            Err(error) => {
+                eprintln!("{target}: {error:#}");
+                failed.lock().expect("no job panics").push(target);
+            }
         }
     });
     let failed = failed.into_inner().expect("no job panics");

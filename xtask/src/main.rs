@@ -3,25 +3,29 @@
 mod api;
 mod checker;
 mod fuzz;
+mod gate;
 mod lines;
 mod mutants;
 mod packages;
 mod peers;
 mod pins;
+mod programs;
 mod python;
 mod scenarios;
+mod stages;
 mod tools;
 mod typescript;
 
-use std::{env, process::Command, thread};
+use std::env;
 
 use anyhow::{Result, bail};
 
-use self::tools::{cargo, run, succeeds};
+use self::tools::cargo;
 
 const USAGE: &str = "usage: cargo xtask COMMAND
 
-  test              everything that a change must pass
+  quick             formatting, lints, and the tests and simulations that need no socket
+  test              everything that a change must pass, with the time of each stage
   api               fuzz a real node's API, and try its status page
   typescript        test the TypeScript client against a real network
   packages          check that the trie, the store and the sync can be packaged, and build from that
@@ -42,7 +46,8 @@ fn main() -> Result<()> {
     env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
     let words: Vec<String> = env::args().skip(1).collect();
     match words.iter().map(String::as_str).collect::<Vec<_>>().as_slice() {
-        ["test"] => test(),
+        ["quick"] => gate::quick(),
+        ["test"] => gate::whole(),
         ["api"] => api::check(),
         ["typescript"] => typescript::check(),
         ["packages"] => packages::check(),
@@ -59,36 +64,6 @@ fn main() -> Result<()> {
         ["demo"] => demo(),
         _ => bail!(USAGE),
     }
-}
-
-/// Everything that a change must pass.
-fn test() -> Result<()> {
-    cargo("fmt --all --check")?;
-    mutants::apply_only()?;
-    if !succeeds("cargo", &["deny", "--version"]) {
-        cargo("install --locked cargo-deny")?;
-    }
-    // Advisories need the network and change by the day, so they are not a test of this commit.
-    cargo("deny --locked check licenses bans sources")?;
-    cargo("clippy --locked --workspace --all-targets -- -D warnings")?;
-    cargo("clippy --locked --workspace --all-targets --all-features -- -D warnings")?;
-    // Plain `cargo test` draws new cases of each property. Here a verdict must not be one of chance.
-    let tests = ["test", "--locked", "--workspace", "--all-features"];
-    // Many tests run several nodes of over 100 threads each, and Linux may have only 32,768 ids for those.
-    let most = thread::available_parallelism()?.get().min(16).to_string();
-    let at_once = env::var("RUST_TEST_THREADS").unwrap_or(most);
-    let variables = [("PROPTEST_RNG_SEED", "1"), ("RUST_TEST_THREADS", &at_once)];
-    run(Command::new("cargo").args(tests).envs(variables))?;
-    // The two in the foreground mostly wait for blocks, which leaves the cores to the compiler.
-    thread::scope(|scope| {
-        let builds = scope.spawn(|| peers::check().and_then(|()| packages::check()));
-        api::check()?;
-        typescript::check()?;
-        builds.join().expect("it does not panic")
-    })?;
-    fuzz::test()?;
-    checker::test()?;
-    pins::check()
 }
 
 /// A small network under load, and a blank validator that joins it.

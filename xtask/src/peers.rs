@@ -10,7 +10,7 @@ use crate::tools::{cargo, run, target_folder};
 pub fn check() -> Result<()> {
     cargo("fmt --check --manifest-path benches/peers/Cargo.toml")?;
     run(Command::new("nice")
-        .args("-n 19 cargo check --quiet --locked".split(' '))
+        .args("-n 19 cargo clippy --quiet --locked -- -D warnings".split(' '))
         .current_dir("benches/peers")
         .env("CARGO_PROFILE_DEV_DEBUG", "false")
         .env("CARGO_TARGET_DIR", target_folder()?.join("peers")))

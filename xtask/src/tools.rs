@@ -30,6 +30,12 @@ pub fn succeeds(program: &str, arguments: &[&str]) -> bool {
     Command::new(program).args(arguments).output().is_ok_and(|output| output.status.success())
 }
 
+/// Builds `kestrel` and `kestrel-lab` with every feature. With `--examples` the dependencies have the
+/// features that they have for the tests, and so are not built a second time.
+pub fn build_commands() -> Result<()> {
+    cargo("build --locked --workspace --all-features --bins --examples")
+}
+
 /// Runs cargo with arguments that hold no spaces.
 pub fn cargo(arguments: &str) -> Result<()> {
     run(Command::new("cargo").args(arguments.split(' ')))

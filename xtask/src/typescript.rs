@@ -4,7 +4,7 @@ use std::{env, path::Path, process::Command};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::tools::{cargo, install_package, run, succeeds, target_folder};
+use crate::tools::{build_commands, install_package, run, succeeds, target_folder};
 
 const IS_NEW_ENOUGH: &str = "const [major, minor] = process.versions.node.split('.').map(Number);
     process.exit(major > 20 || (major == 20 && minor >= 19) ? 0 : 1)";
@@ -18,7 +18,7 @@ pub fn check() -> Result<()> {
     }
     ensure!(succeeds("node", &["-e", IS_NEW_ENOUGH]), advice);
 
-    cargo("build --locked --workspace --all-features")?;
+    build_commands()?;
     let kestrel = target_folder()?.join("debug/kestrel");
     let npm = |arguments: &str| {
         let mut command = Command::new("npm");

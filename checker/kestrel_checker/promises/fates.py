@@ -30,7 +30,7 @@ def fates_survive_restarts(evidence: Evidence, verdict: Verdict) -> None:
         node, height = line["node"], evidence.replay.final.get(line["serial"])
         condition = evidence.timeline.of(line)
         final = finals.get((node, condition.harmed, height))
-        if final is None or "lost" in line["reply"] or condition.flipped:
+        if height is None or final is None or "lost" in line["reply"] or condition.flipped:
             continue
         storing = evidence.timeline.between(final["t"] - SLACK_S, final["t"] + SLACK_S)
         stored = not any(p.nodes[node].crashed or p.nodes[node].disk for p in storing)

@@ -289,7 +289,8 @@ def _voting_from(evidence: Evidence, node: int, votes: list, start: float, end: 
     """The first streak of on-time votes. None is due outside the set, or to a Byzantine leader."""
     length = evidence.record.run["scenario"]["watch"]["streak"]
     cast = {vote["block"]: vote["t"] for vote in reversed(votes) if vote["step"] == "notarize"}
-    key, streak, why = evidence.vote_key(node, start), [], "no block was final before"
+    key, why = evidence.vote_key(node, start), "no block was final before"
+    streak: list = []
     is_founder = node < len(evidence.chain.genesis.validators)
     headers = evidence.chain.headers[evidence.head_at(start) + 1 :]
     signs = (key in evidence.chain.set_of(header.epoch).vote_keys for header in headers[:length])

@@ -6,7 +6,8 @@ from ..verdict import Verdict
 
 def everyone_names_one_chain(evidence: Evidence, verdict: Verdict) -> None:
     """Whatever any node ever called final must be in the chain as it stands at the end."""
-    headers, beyond = evidence.chain.headers, {}
+    headers = evidence.chain.headers
+    beyond: dict = {}
 
     def compare(line: dict, height: int, **said: str) -> None:
         if height >= len(headers):

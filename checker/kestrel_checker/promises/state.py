@@ -81,7 +81,8 @@ def nothing_is_fetched_twice(evidence: Evidence, verdict: Verdict) -> None:
     blocks changed. A disk that was complete may receive only the latter.
     """
     whole = ACCOUNT_BYTES * evidence.replay.accounts
-    received, allowed = defaultdict(float), defaultdict(lambda: whole)
+    received: dict[int, float] = defaultdict(float)
+    allowed: dict[int, float] = defaultdict(lambda: whole)
     for change in _changes(evidence):
         node, before, now = change.line["node"], change.earlier["status"], change.line["status"]
         if change.harmed:
@@ -106,7 +107,8 @@ def unfinished_fills_are_lean(evidence: Evidence, verdict: Verdict) -> None:
     """A huge fill may outlast the run. Unless it has jumped, it has fetched only what it holds."""
     if not evidence.replay.is_huge:
         return
-    received, last, jumped = defaultdict(float), {}, set()
+    received: dict[int, float] = defaultdict(float)
+    last, jumped = {}, set()
     for change in _changes(evidence):
         node, before, now = change.line["node"], change.earlier["status"], change.line["status"]
         last[node] = change.line

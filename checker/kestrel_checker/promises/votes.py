@@ -82,7 +82,7 @@ def blocks_are_synced_first(evidence: Evidence, verdict: Verdict) -> None:
 
 def no_vote_contradicts_another(evidence: Evidence, verdict: Verdict) -> None:
     """A key is held to all that it ever signed, whatever became of its disk."""
-    signed = defaultdict(lambda: defaultdict(dict))
+    signed: dict[tuple, dict[str, dict]] = defaultdict(lambda: defaultdict(dict))
     liars = set()
     for vote in evidence.record["vote"]:
         key = evidence.vote_key(vote["node"], vote["t"]) or vote["node"]
@@ -103,15 +103,15 @@ def no_vote_contradicts_another(evidence: Evidence, verdict: Verdict) -> None:
     def is_excused(round_: tuple[int, int], finalize: dict | None, nullify: dict) -> bool:
         """The exception in docs/consensus.md: it lost its disk, and the view is past saving."""
         forgot = finalize and finalize["t"] < evidence.timeline.of(nullify).harmed
-        return forgot and finalizers[round_] < evidence.chain.set_of(round_[0]).quorum
+        return bool(forgot) and finalizers[round_] < evidence.chain.set_of(round_[0]).quorum
 
     for (key, round_), steps in signed.items():
         finalizes, nullify = list(steps["finalize"].values()), steps["nullify"].get(None)
         twice = len(steps["notarize"]) > 1 or len(finalizes) > 1
         both = nullify and finalizes and not is_excused(round_, finalizes[0], nullify)
         if (twice or both) and (key, round_) not in liars:
-            votes = [vote for some in steps.values() for vote in some.values() if vote]
-            last = max(votes, key=lambda vote: vote["t"])
+            cast = [vote for some in steps.values() for vote in some.values() if vote]
+            last = max(cast, key=lambda vote: vote["t"])
             verdict.breaks("no-double-vote", f"{who(last)} contradicted itself in view {round_}")
 
 
@@ -133,7 +133,7 @@ def _came_after(evidence: Evidence, vote: dict, time: float) -> bool:
     header = evidence.chain.by_digest.get(bytes.fromhex(vote["block"]))
     # A timestamp is its own leader's clock, so only that leader's skew or lies can spoil it.
     conditions = evidence.leader_of(header, 5 * SLACK_S) if header else []
-    if not conditions or any(it.skew or it.byzantine for it in conditions):
+    if not header or not conditions or any(it.skew or it.byzantine for it in conditions):
         return False
     leader = evidence.chain.set_of(header.epoch).leader(header.epoch, header.view)
     is_own = leader.vote_key == evidence.vote_key(vote["node"], vote["t"])
@@ -143,7 +143,7 @@ def _came_after(evidence: Evidence, vote: dict, time: float) -> bool:
 def _is_as_announced(evidence: Evidence, vote: dict) -> bool:
     signed = evidence.proposal(vote)
     announced = vote["epoch"], vote["view"], vote["block"]
-    return (signed.epoch, signed.view, signed.block.hex()) == announced
+    return signed is not None and (signed.epoch, signed.view, signed.block.hex()) == announced
 
 
 def _was_proposed_by_a_liar(evidence: Evidence, block: str) -> bool:

@@ -7,6 +7,7 @@ Packets for 10.9.0.2 leave through a TUN device and come back, half a round trip
 source and destination swapped. So this machine sees itself at that address, TCP handshakes and all.
 The MTU is 60,000, as in the lab.
 """
+
 import fcntl
 import os
 import queue
@@ -20,14 +21,23 @@ TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 one_way, in_flight = int(sys.argv[1]) / 2000, queue.SimpleQueue()
 device = os.open("/dev/net/tun", os.O_RDWR)
 fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", b"mirror", IFF_TUN | IFF_NO_PI))
-for step in ["link set lo up", "addr add 10.9.0.1/24 dev mirror", "link set mirror mtu 60000 txqueuelen 10000 up"]:
+for step in [
+    "link set lo up",
+    "addr add 10.9.0.1/24 dev mirror",
+    "link set mirror mtu 60000 txqueuelen 10000 up",
+]:
     subprocess.run(["ip", *step.split()], check=True)
 
 
 def collect():
     while packet := os.read(device, 65536):
         if packet[0] >> 4 == 4:
-            in_flight.put((time.monotonic() + one_way, packet[:12] + packet[16:20] + packet[12:16] + packet[20:]))
+            in_flight.put(
+                (
+                    time.monotonic() + one_way,
+                    packet[:12] + packet[16:20] + packet[12:16] + packet[20:],
+                )
+            )
 
 
 def deliver():

@@ -1,0 +1,82 @@
+//! What a change must pass, and the part of that which is quick.
+
+use anyhow::Result;
+
+use crate::{
+    api, checker, fuzz, mutants, packages, peers, pins,
+    programs::{self, Program},
+    stages::{Stages, at_most, side_by_side},
+    tools::{cargo, succeeds},
+    typescript,
+};
+
+const CLIPPY: &str = "clippy --locked --workspace --all-targets --all-features -- -D warnings";
+
+/// Formatting, lints, and the tests that need no socket, among which are the simulations' fixed seeds.
+pub fn quick() -> Result<()> {
+    let stages = Stages::begin();
+    let mut programs = build(&stages);
+    programs.retain(|program| !program.opens_sockets);
+    side_by_side(&[&|| lint(&stages), &|| run(&stages, 8, &programs)]);
+    stages.finish()
+}
+
+/// Everything. What computes comes before what runs real networks, which a busy machine could fail.
+pub fn whole() -> Result<()> {
+    let stages = Stages::begin();
+    let (networks, computing): (Vec<_>, Vec<_>) =
+        build(&stages).into_iter().partition(|program| program.opens_sockets);
+    if computing.is_empty() {
+        return stages.finish();
+    }
+    side_by_side(&[
+        &|| run(&stages, 2, &computing),
+        &|| {
+            lint(&stages);
+            stages.run("clippy without features", || cargo(&CLIPPY.replace(" --all-features", "")));
+            stages.run("examples in comments", || {
+                cargo("test -q --locked --workspace --all-features --doc")
+            });
+            stages.run("fuzzers' inputs", fuzz::test);
+            stages.run("pinned bytes", pins::check);
+        },
+        &|| {
+            stages.run("licences", licences);
+            stages.run("packages", packages::check);
+        },
+        &|| _ = stages.run("benches/peers", peers::check),
+    ]);
+    side_by_side(&[&|| run(&stages, 2, &networks), &|| {
+        stages.run("the checker's tests", checker::test);
+        stages.run("API", api::check);
+        stages.run("TypeScript", typescript::check);
+    }]);
+    stages.run("short fault runs", checker::short_faults);
+    stages.finish()
+}
+
+/// None if the build fails.
+fn build(stages: &Stages) -> Vec<Program> {
+    let mut programs = Vec::new();
+    stages.run("build", || programs::build().map(|built| programs = built));
+    programs
+}
+
+fn run(stages: &Stages, at_once: usize, programs: &[Program]) {
+    at_most(at_once, programs, |program| _ = stages.run(&program.name, || program.run()));
+}
+
+fn lint(stages: &Stages) {
+    stages.run("rustfmt", || cargo("fmt --all --check"));
+    stages.run("planted bugs apply", mutants::apply_only);
+    stages.run("ruff and mypy", checker::lint);
+    stages.run("clippy", || cargo(CLIPPY));
+}
+
+fn licences() -> Result<()> {
+    if !succeeds("cargo", &["deny", "--version"]) {
+        cargo("install --quiet --debug --locked cargo-deny")?;
+    }
+    // Advisories need the network and change by the day, so they are not a test of this commit.
+    cargo("deny --locked check licenses bans sources")
+}
