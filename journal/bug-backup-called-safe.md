@@ -1,5 +1,7 @@
 # The runbook called an old backup as safe as an empty disk
 
+Replaced by [restored-data](restored-data.md).
+
 The runbook now has [a recipe](../docs/runbook.md#restore-a-backup) that marks a backup as blank before the node starts on it.
 
 **How it showed.** One of four validators was down, and the other three were restored from backups. They went on from there by themselves,

@@ -1,5 +1,7 @@
 # A restored backup lost its mark of a blank disk if its state went back to genesis
 
+Replaced by [restored-data](restored-data.md).
+
 **The state of genesis now ends a node's blankness only if the node has no block, and has not gone back to that state.** A *blank* node is one that
 [may have forgotten final blocks](blank-disks.md), so that its word on the newest block counts for less.
 

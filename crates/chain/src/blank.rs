@@ -6,7 +6,10 @@
 //!
 //! A node that stops being blank before it has a block renames that file, and the new name tells a
 //! later start why there are no blocks. It goes with the first block, so that it cannot hide their loss.
-//! An earlier build leaves it there, so a start first [compares it with the state](discard_stale_note).
+//!
+//! A *newcomer* has a mark from the making of its home, which a wipe removes. It has lost nothing, and a
+//! set of such must be able to start, so it is not blank. But homes get copied, so that holds only until
+//! its set has made a block.
 
 use std::{
     fs::{self, File},
@@ -17,37 +20,24 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{durable, voted::Voted};
+use crate::durable;
 
 const MARK: &str = "blank";
 const NO_BLOCK_YET: &str = "no-block-yet";
-/// A state, or a vote, is less than this many blocks above the vote before it, if the node went on voting.
-const MAX_STEP: u64 = 64;
+const NEWCOMER: &str = "newcomer";
+/// Stays when a node stops being blank while it is a validator, since it may have voted in that set.
+const WIPED: &str = "wiped";
 
-/// Removes the note that the archive in `dir` has no block yet, unless the state bears it out. Call it
-/// before the chain is opened. `state_height` gives the height of the state, or `None` without one.
-///
-/// A state can be ahead of the first block after a crash, but whoever voted for that block then still
-/// keeps it as a voted one. Those voters are enough for the chain to go on, so any other node may be blank.
-/// While its archive fails, such a voter keeps its later votes too. The first alone proves nothing, since
-/// a build that does not know of voted blocks leaves that one there for ever.
-pub fn discard_stale_note<E>(
-    dir: &Path,
-    state_height: impl FnOnce() -> Result<Option<u64>, E>,
-) -> io::Result<()> {
-    let note = dir.join(NO_BLOCK_YET);
-    if !note.try_exists()? {
-        return Ok(());
-    }
-    // An error may pass, and may strike all founders at once.
-    let (Ok(height), Ok(voted)) = (state_height(), Voted::new(dir).heights()) else {
-        return Ok(());
-    };
-    let last = voted.iter().fold(1, |last, &next| if next < last + MAX_STEP { next } else { last });
-    if height == Some(0) || (voted.contains(&1) && height < Some(last + MAX_STEP)) {
-        return Ok(());
-    }
-    fs::remove_file(note)
+/// Says that the key of the node with the archive in `dir` has never voted.
+pub fn mark_newcomer(dir: &Path) -> io::Result<()> {
+    File::create(dir.join(NEWCOMER)).map(drop)
+}
+
+/// Says that the archive in `dir` is a backup, which makes its node blank. Durable on return.
+pub fn mark_restored(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    File::create(dir.join(MARK))?;
+    durable::sync_folder(dir)
 }
 
 pub(crate) struct Blank {
@@ -55,8 +45,11 @@ pub(crate) struct Blank {
     is_set: AtomicBool,
     /// Whether the start found the mark, or made it.
     was_marked: bool,
-    /// Whether the start found a block.
-    pub(crate) had_blocks: bool,
+    /// Whether the start made the mark, for no other reason than that it found no block.
+    pub(crate) is_new: bool,
+    /// Whether the start found the mark of a newcomer in its place.
+    pub(crate) is_newcomer: bool,
+    was_wiped: AtomicBool,
     /// Held while the files are changed.
     disk: Mutex<OnDisk>,
     /// Set once the node may vote, and no later start will be blank unless something is lost.
@@ -76,10 +69,13 @@ impl Blank {
     pub(crate) fn open(dir: &Path, has_blocks: bool, may_return: bool) -> io::Result<Self> {
         let (mark, no_block_yet) = (dir.join(MARK), dir.join(NO_BLOCK_YET));
         let lacks_blocks = !has_blocks && (may_return || !no_block_yet.try_exists()?);
-        if lacks_blocks && !may_return {
+        let has_mark = mark.try_exists()?;
+        let is_newcomer = !has_mark && dir.join(NEWCOMER).try_exists()?;
+        let is_new = lacks_blocks && !may_return && !has_mark && !is_newcomer;
+        if is_new {
             File::create(&mark)?;
         }
-        let was_marked = mark.try_exists()?;
+        let was_marked = has_mark || is_newcomer || is_new;
         let is_set = lacks_blocks || was_marked;
         let may_say_no_block_yet = no_block_yet.try_exists().unwrap_or(true);
         let disk = OnDisk { has_blocks, may_have_mark: is_set, may_say_no_block_yet }.into();
@@ -87,7 +83,9 @@ impl Blank {
             dir: dir.into(),
             is_set: is_set.into(),
             was_marked,
-            had_blocks: has_blocks,
+            is_new,
+            is_newcomer,
+            was_wiped: dir.join(WIPED).try_exists()?.into(),
             disk,
             is_over: <_>::default(),
         };
@@ -99,6 +97,10 @@ impl Blank {
 
     pub(crate) fn is_set(&self) -> bool {
         self.is_set.load(Relaxed)
+    }
+
+    pub(crate) fn was_wiped(&self) -> bool {
+        self.was_wiped.load(Relaxed)
     }
 
     /// For this process only.
@@ -119,11 +121,23 @@ impl Blank {
     }
 
     /// Durable on return. Blocks on the disk. If that fails, the next start may be blank again.
-    pub(crate) fn clear(&self) -> io::Result<()> {
+    pub(crate) fn clear(&self, may_have_voted: bool) -> io::Result<()> {
         self.unset();
         let (mut disk, mark) = (self.disk.lock(), self.dir.join(MARK));
         if !disk.may_have_mark {
             return Ok(());
+        }
+        let newcomer = self.dir.join(NEWCOMER);
+        let mark = if self.is_newcomer {
+            newcomer
+        } else {
+            // A backup may have both marks.
+            ignore_missing(fs::remove_file(newcomer))?;
+            mark
+        };
+        if may_have_voted && !self.is_newcomer {
+            self.was_wiped.store(true, Relaxed);
+            File::create(self.dir.join(WIPED))?;
         }
         if disk.has_blocks {
             self.sync_after(fs::remove_file(mark))?;
@@ -147,13 +161,15 @@ impl Blank {
         }
     }
 
-    /// A file that is gone already is no error.
     fn sync_after(&self, change: io::Result<()>) -> io::Result<()> {
-        match change {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => durable::sync_folder(&self.dir),
-        }
+        ignore_missing(change).and_then(|()| durable::sync_folder(&self.dir))
     }
+}
+
+/// A file that is gone already is no error.
+fn ignore_missing(change: io::Result<()>) -> io::Result<()> {
+    change
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 #[cfg(test)]
@@ -236,73 +252,46 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn so_is_one_that_got_and_lost_them_under_an_earlier_build() {
-        let (mut committee, dir, chain) = new_chain();
-        chain.holds_genesis().await;
-        chain.close();
-        let tip = committee.step();
-        let record = Record::new(tip.block, Some(tip.certificate));
-        Archive::open(dir.path()).unwrap().put(&[record]).unwrap().sync().unwrap();
-        fs::remove_file(dir.path().join("0000000000.blocks-v1")).unwrap();
-        discard_stale_note(dir.path(), || io::Result::Ok(Some(1))).unwrap();
-        assert!(after_a_crash(&committee, dir.path()).1, "the loss is hidden");
-    }
-
-    #[tokio::test]
-    async fn the_note_stays_beside_the_state_of_genesis_or_a_vote_for_the_first_block() {
-        for (state, has_voted, stays) in [
-            (Ok(Some(0)), false, true),
-            (Ok(Some(2)), true, true),
-            (Ok(None), true, true),
-            (Err(()), false, true),
-            (Ok(None), false, false),
-            (Ok(Some(MAX_STEP + 1)), true, false),
-        ] {
-            let (mut committee, dir, chain) = new_chain();
-            chain.holds_genesis().await;
-            chain.close();
-            let [first, second] = [(); 2].map(|()| committee.step().block);
-            chain.keep_voted(if has_voted { first } else { second }).await.unwrap();
-            discard_stale_note(dir.path(), || state).unwrap();
-            assert_eq!(dir.path().join(NO_BLOCK_YET).exists(), stays, "{state:?} {has_voted}");
-        }
-    }
-
-    /// The other cases are what builds leave that keep no voted blocks, or that never archived block 1.
-    #[tokio::test]
-    async fn the_note_stays_while_the_kept_votes_lead_from_the_first_block_to_the_state() {
-        let all = Vec::from_iter(1..=67);
-        for (voted, state, stays) in [
-            (&all[..], 67, true),
-            (&[1, 50, 100], 120, true),
-            (&all[1..], 67, false),
-            (&[1, 2], 67, false),
-            (&[1, 66, 67], 67, false),
-        ] {
-            let (mut committee, dir, chain) = new_chain();
-            chain.holds_genesis().await;
-            chain.close();
-            for block in (0..state).map(|_| committee.step().block) {
-                if voted.contains(&block.height()) {
-                    chain.keep_voted(block).await.unwrap();
-                }
-            }
-            discard_stale_note(dir.path(), || io::Result::Ok(Some(state))).unwrap();
-            assert_eq!(dir.path().join(NO_BLOCK_YET).exists(), stays, "{voted:?} {state}");
-        }
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "it comes back blank")]
-    async fn a_founder_whose_archive_has_never_worked_is_not_blank_after_missing_many_votes() {
+    async fn a_founder_whose_archive_has_never_worked_is_not_blank() {
         let (mut committee, dir, chain) = new_chain();
         chain.holds_genesis().await;
         chain.keep_voted(committee.step().block).await.unwrap();
         chain.close();
-        discard_stale_note(dir.path(), || io::Result::Ok(Some(1 + MAX_STEP))).unwrap();
         let restarted = open(&committee, dir.path()).unwrap();
         restarted.close();
         assert!(!restarted.shared.attestation().blank, "it comes back blank");
+    }
+
+    #[tokio::test]
+    async fn a_backup_with_the_state_of_genesis_and_no_block_stays_blank() {
+        let (committee, dir, chain) = new_chain();
+        chain.holds_genesis().await;
+        chain.close();
+        mark_newcomer(dir.path()).unwrap();
+        mark_restored(dir.path()).unwrap();
+        let restored = open(&committee, dir.path()).unwrap();
+        restored.holds_genesis().await;
+        assert_eq!(after_a_crash(&committee, dir.path()), (0, true));
+        restored.shared.may_vote.set(()).unwrap();
+        restored.may_vote().await;
+        restored.close();
+        assert!(restored.was_wiped() && open(&committee, dir.path()).unwrap().was_wiped());
+    }
+
+    #[tokio::test]
+    async fn a_newcomer_is_blank_only_between_a_block_of_its_set_and_its_first_poll() {
+        let (mut committee, _, _) = new_chain();
+        let dir = tempfile::tempdir().unwrap();
+        mark_newcomer(dir.path()).unwrap();
+        let chain = open(&committee, dir.path()).unwrap();
+        assert_eq!(after_a_crash(&committee, dir.path()), (0, false));
+        let tip = committee.step();
+        chain.add(tip.block, Some(tip.certificate)).await.unwrap();
+        assert_eq!(after_a_crash(&committee, dir.path()), (1, true));
+        chain.shared.may_vote.set(()).unwrap();
+        chain.may_vote().await;
+        assert_eq!(after_a_crash(&committee, dir.path()), (1, false));
+        assert!(!chain.was_wiped());
     }
 
     #[tokio::test]

@@ -142,6 +142,7 @@ impl Args {
         for &index in &chosen {
             let config = layout.config(index, &population);
             Home::create(&home_of(index), &config, &genesis, &node_secret(&population, index))?;
+            Home::mark_newcomer(&home_of(index))?;
         }
         // The store is built once. The first home takes it, after the others have copied it.
         if let Some((&first, others)) = full.split_first() {

@@ -13,9 +13,8 @@
 //! for such a view never becomes final.
 //!
 //! Claims are believed only from a set that is still in office, so nothing opens until the node
-//! has caught up. If that set has made a block, f + 1 of the claims must also come from validators
-//! that remember what they signed. A validator that has found its own votes damaged asks that of a
-//! new set too. `journal/double-signing.md` has the argument in full.
+//! has caught up. And f + 1 of them must come from validators that remember what they signed, as a
+//! newcomer does. `journal/double-signing.md` has the argument in full.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -70,10 +69,6 @@ pub struct Fence<K> {
     /// The epoch that was current when the node caught up. Earlier sets have no say: a few lost
     /// disks can be a whole quorum of a small set that has long been replaced.
     first_epoch: Option<Epoch>,
-    /// That epoch's validators, if they had made a block. Otherwise most may be blank by right.
-    established: Option<Arc<[K]>>,
-    /// Whether this validator knows that it has lost votes, and so is no newcomer.
-    is_damaged: bool,
     /// Whether the node wants nothing signed for now.
     is_held: bool,
     /// The round that first proposed the newest final block, and that epoch's validators.
@@ -98,8 +93,6 @@ impl<K: Ord + Clone> Fence<K> {
             claims: BTreeMap::new(),
             blank: BTreeSet::new(),
             first_epoch: None,
-            established: None,
-            is_damaged: false,
             is_held: false,
             newest_final: None,
             clear_from: None,
@@ -111,23 +104,20 @@ impl<K: Ord + Clone> Fence<K> {
         fence
     }
 
-    /// Records that this validator is blank because its votes were damaged. They may have made a new
-    /// set's first block final, so it takes no set for new. No claim can have this effect, since one
-    /// liar could then keep a set of newcomers from starting.
-    pub fn found_damage(&mut self) {
-        self.is_damaged = true;
-    }
-
     /// Shuts the fence, or lets it open again. It goes on learning meanwhile.
     pub fn hold(&mut self, is_held: bool) {
         self.is_held = is_held;
     }
 
-    /// Records that the node has caught up, and found the chain in `epoch`. `established` is that
-    /// epoch's validators, if the tip is a block of theirs.
-    pub fn catch_up(&mut self, epoch: Epoch, established: Option<Arc<[K]>>) {
-        (self.first_epoch, self.established) = (Some(epoch), established);
-        self.look_for_clear_epoch();
+    /// Records that the node has caught up, and found the chain in `epoch`. A *newcomer* knows that it has
+    /// lost no vote of that epoch, and so is not blank although it has yet to vote.
+    pub fn catch_up(&mut self, epoch: Epoch, is_newcomer: bool) {
+        self.first_epoch = Some(epoch);
+        if is_newcomer {
+            self.lost_votes.get_or_insert(Round::new(epoch, View::zero()));
+        }
+        let own = self.claims[&self.me];
+        self.hear(self.me.clone(), Claim { timed_out: own.timed_out, ..self.claim(own.signed) });
     }
 
     /// Records an answer. The rounds signed speak of one moment, so the lowest are kept.
@@ -189,11 +179,9 @@ impl<K: Ord + Clone> Fence<K> {
         self.clear_from.is_some_and(|clear| clear <= epoch)
     }
 
-    /// Whether `validator` has yet to answer, or was blank where that matters.
+    /// Whether `validator` has yet to answer, or was blank.
     pub fn lacks_answer(&self, validator: &K) -> bool {
-        let matters = self.established.is_some() || self.is_damaged;
-        let is_void = |claim: &Claim| claim.ever_signed.is_none() && matters;
-        self.claims.get(validator).is_none_or(is_void)
+        self.claims.get(validator).is_none_or(|claim| claim.ever_signed.is_none())
     }
 
     /// What may be signed in `round`, whose epoch has these `voters`.
@@ -234,10 +222,6 @@ impl<K: Ord + Clone> Fence<K> {
         self.first_epoch.is_some_and(|first| first <= epoch)
     }
 
-    fn is_established(&self, voters: &[K]) -> bool {
-        self.is_damaged || self.established.as_deref() == Some(voters)
-    }
-
     fn claims_of<'a>(&'a self, voters: &'a [K]) -> impl Iterator<Item = &'a Claim> {
         voters.iter().filter_map(|voter| self.claims.get(voter))
     }
@@ -245,12 +229,10 @@ impl<K: Ord + Clone> Fence<K> {
     /// Liars cannot hold this up: it falls as honest answers come in, and needs none of theirs.
     fn high_water(&self, voters: &[K]) -> Option<Round> {
         let signed = self.claims_of(voters).map(|claim| claim.signed);
-        let mut high_water = nth_lowest(quorum(voters), signed)?;
-        if self.is_established(voters) {
-            // Any f + 1 include a signer of every certificate, however many others were wiped.
-            let remembered = self.claims_of(voters).filter_map(|claim| claim.ever_signed);
-            high_water = high_water.max(nth_lowest(faults(voters.len()) + 1, remembered)?);
-        }
+        // Any f + 1 include a signer of every certificate, however many others were wiped.
+        let remembered = self.claims_of(voters).filter_map(|claim| claim.ever_signed);
+        let remembered = nth_lowest(faults(voters.len()) + 1, remembered)?;
+        let high_water = nth_lowest(quorum(voters), signed)?.max(remembered);
         Some(high_water.max(self.floor))
     }
 
@@ -259,8 +241,7 @@ impl<K: Ord + Clone> Fence<K> {
             |voter: &&K| self.claims.get(voter).is_some_and(|it| it.timed_out == round);
         let timed_out = voters.iter().filter(has_timed_out);
         let remember = timed_out.clone().filter(|voter| !self.blank.contains(voter));
-        timed_out.count() >= quorum(voters)
-            && (!self.is_established(voters) || remember.count() > faults(voters.len()))
+        timed_out.count() >= quorum(voters) && remember.count() > faults(voters.len())
     }
 
     /// A block notarized above the high water shows that its epoch was not over at our start.

@@ -33,7 +33,8 @@
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
 //! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
-//! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until a tally has held for a synced tip, and until it votes again |
+//! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
+//! | That a validator is a newcomer | `chain/blank.rs`, `consensus/signing/guard.rs` | so only if its disk is older than its set, or its key is new |
 //! | The mark of damage | `consensus/damage.rs` | on disk before any damaged vote is given up |
 //! | [`Evidence`] | `consensus/signing/evidence.rs` | made only from a synced block and a root that was hashed here |
 //! | The vote key | `consensus/signing/scheme.rs` | used only after [`Guard::permit`] |
@@ -41,8 +42,7 @@
 //! | The engine | commonware's `simplex` | entering a view only on a certificate for the one before, and never contradicting its own journal |
 //!
 //! It also assumes that no key runs twice at once, and a bound on faults, which `docs/promises.md`
-//! gives in words and `tests/model/assumptions.rs` as code. Only the set in which a node catches up
-//! may be mostly wiped: the fence takes a later one's blank members for new ones.
+//! gives in words and `tests/model/assumptions.rs` as code.
 
 mod fence;
 mod freshness;

@@ -42,7 +42,11 @@ pub(super) async fn ask_members(
     let (mut attestations, mut with_provisional) = (Vec::new(), tally.clone());
     let mut freshness = shared.freshness.subscribe();
     while tally.lacking(freshness.borrow_and_update().known()) > 0 {
-        if with_provisional.lacking(shared.height()) == 0 && shared.lineage().latest() == set {
+        // A set whose members are undecided may have ended, so an outsider may have voted in the next.
+        if me.is_some()
+            && with_provisional.lacking(shared.height()) == 0
+            && shared.lineage().latest() == set
+        {
             let _ = shared.may_vote.set(());
         }
         let answer = tokio::select! {
@@ -51,14 +55,13 @@ pub(super) async fn ask_members(
         };
         let Some(answer) = answer else { break };
         let Some(Answer { signed, is_provisional }) = answer else { continue };
-        with_provisional.hear_from(signed.signer, signed.attestation);
+        with_provisional.hear(signed.attestation);
         if !is_provisional {
-            tally.hear_from(signed.signer, signed.attestation);
+            tally.hear(signed.attestation);
             attestations.push(signed);
         }
     }
-    let known = shared.freshness.borrow().known();
-    if !tally.may_suffice(known) {
+    if !tally.may_suffice() {
         *tally = with_provisional;
         return None;
     }

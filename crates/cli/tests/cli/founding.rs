@@ -39,42 +39,31 @@ fn timed_a_blank_node_takes_genesis_from_one_peer_within_10_seconds() {
     assert!(status["height"] == 0, "it has not taken the state of genesis");
 }
 
-/// They cannot tell themselves from founders that were wiped, and whose one peer has slept since genesis.
 #[test]
-fn founders_that_fetched_genesis_from_one_peer_do_not_vouch_that_the_chain_has_not_begun() {
+fn a_new_chain_starts_with_a_quorum_of_which_one_has_the_state() {
     let shell = Shell::with_testnet("--blank 3");
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status(&home(2), |status| status["height"].as_u64() > Some(0));
+}
+
+/// Their one peer may have slept since genesis.
+#[test]
+fn wiped_founders_that_fetched_genesis_from_one_peer_do_not_vouch_that_the_chain_has_not_begun() {
+    let shell = Shell::with_testnet("--blank 3");
+    for node in 1..4 {
+        fs::remove_dir_all(shell.path(&format!("{}/data", home(node)))).unwrap();
+    }
     let holder = start_and_complete(&shell, 0);
     for node in [1, 2] {
         assert!(start_and_complete(&shell, node).stop(Signal::TERM).success());
     }
     assert!(holder.stop(Signal::TERM).success());
 
-    let _nodes = [1, 2, 3].map(|node| start_and_complete(&shell, node));
+    let _nodes = [0, 1, 2, 3].map(|node| start_and_complete(&shell, node));
     let has_begun = || shell.get(3, "/v1/status").1["height"].as_u64() > Some(0);
     let waits = |node| shell.read(&format!("{}.log", home(node))).contains("have empty disks");
     eventually(|| has_begun() || [1, 2, 3].into_iter().any(waits));
     assert!(!has_begun(), "a quorum of blank founders began the chain");
-
-    let _holder = shell.start_node(&home(0), "");
-    shell.await_status(&home(3), |status| status["height"].as_u64() > Some(0));
-}
-
-/// An earlier build leaves the note beside the blocks that it gets.
-#[test]
-fn a_stale_note_of_no_block_yet_does_not_hide_the_loss_of_all_blocks() {
-    let shell = Shell::with_testnet("");
-    let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
-    shell.await_status(&home(0), |status| status["height"].as_u64() > Some(2));
-    let in_chain = |name: &str| shell.path(&format!("{}/data/chain/{name}", home(0)));
-    let is_first = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with("1-");
-    eventually(|| !fs::read_dir(in_chain("voted")).into_iter().flatten().flatten().any(is_first));
-    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
-    fs::write(in_chain("no-block-yet"), "").unwrap();
-    fs::remove_file(in_chain("0000000000.blocks-v1")).unwrap();
-
-    let _alone = shell.start_node(&home(0), "");
-    shell.await_status(&home(0), |status| status["height"].is_u64());
-    assert!(in_chain("blank").exists(), "the loss is hidden");
 }
 
 /// Starts a validator alone on a marked backup, whose state is that of genesis once it has been opened.

@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, Read},
-    os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
 };
@@ -51,6 +50,11 @@ impl Drop for SmallDisk {
     fn drop(&mut self) {
         let _ = self.holder.wait();
     }
+}
+
+/// Puts a link to `disk` in the place of a new home's `data`.
+fn symlink(disk: &Path, data: PathBuf) -> io::Result<()> {
+    fs::remove_dir_all(&data).and_then(|()| std::os::unix::fs::symlink(disk, data))
 }
 
 /// Of four validators the last is blank, and a follower comes after it.

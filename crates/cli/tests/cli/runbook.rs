@@ -205,7 +205,7 @@ fn nor_do_those_that_go_back_to_the_data_from_before_a_new_disk() {
 }
 
 #[track_caller]
-fn await_refusal_of_the_last_three(shell: &Shell) {
+pub fn await_refusal_of_the_last_three(shell: &Shell) {
     crate::shell::eventually(|| {
         let is_voting = |node| shell.get(node, "/v1/status").1["voting"] == true;
         assert!(!(1..4).any(is_voting), "they go on from their backups");

@@ -26,7 +26,7 @@ fn homes_are_laid_out_as_documented() {
         let api = format!("http://127.0.0.1:{port}");
         assert_eq!(nodes[usize::from(index)], json!({"home": home, "role": role, "api": api}));
 
-        assert_eq!(shell.path(&format!("net/{home}/data")).exists(), index < 3);
+        assert_eq!(shell.path(&format!("net/{home}/data/state")).exists(), index < 3);
         let key = fs::metadata(shell.path(&format!("net/{home}/node.key"))).unwrap();
         assert_eq!(key.permissions().mode() & 0o777, 0o600);
         let config: Config = shell.read(&format!("net/{home}/config.toml")).parse().unwrap();
@@ -56,7 +56,7 @@ fn machines_with_one_seed_get_one_network() {
         }
         assert!(!shell.path(&format!("one{index}/node0")).exists());
     }
-    assert!(!shell.path("one3/node3/data").exists());
+    assert!(!shell.path("one3/node3/data/state").exists());
     assert_eq!(shell.json("all/nodes.json")[2]["api"], "http://[fd00::3]:9006");
     let config: Config = shell.read("all/node1/config.toml").parse().unwrap();
     assert_eq!(config.listen.api.to_string(), "0.0.0.0:9003");

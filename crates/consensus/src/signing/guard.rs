@@ -7,7 +7,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::{Digest, ed25519::PublicKey};
-use kestrel_ledger::{Epochs, Genesis, Tip, ValidatorSet};
+use kestrel_ledger::{Epochs, Genesis, MeshKey, Tip, ValidatorSet};
 use kestrel_safety::{Moment, Permission, Refusal, Vote};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
@@ -18,6 +18,7 @@ use crate::roster::Voters;
 type Rule = kestrel_safety::Guard<PublicKey, Executed>;
 
 pub(crate) struct Guard {
+    me: MeshKey,
     rule: watch::Sender<Rule>,
     /// Held while the mark is removed, so that no other vote overtakes that.
     blank_mark: Mutex<Option<BlankMark>>,
@@ -28,8 +29,8 @@ pub(crate) struct Guard {
 impl Guard {
     /// `on_disk` is a round above which this disk holds no vote.
     pub fn new(me: PublicKey, on_disk: Round, blank_mark: Option<BlankMark>) -> Self {
-        let rule = watch::Sender::new(Rule::new(me, on_disk, blank_mark.is_some()));
-        Self { rule, blank_mark: blank_mark.into(), failure: SetOnce::new() }
+        let rule = watch::Sender::new(Rule::new(me.clone(), on_disk, blank_mark.is_some()));
+        Self { me: (&me).into(), rule, blank_mark: blank_mark.into(), failure: SetOnce::new() }
     }
 
     /// Decides on one signature, and takes it as made unless it is refused.
@@ -71,11 +72,6 @@ impl Guard {
         io::Error::new(error.kind(), format!("cannot remove the mark of a blank disk: {error}"))
     }
 
-    /// Records that the disk is blank because it may have lost a vote.
-    pub fn found_damage(&self) {
-        self.update(|rule| rule.fence.found_damage());
-    }
-
     /// Nothing is signed while the votes are held.
     pub fn hold(&self, is_held: bool) {
         self.update(|rule| rule.fence.hold(is_held));
@@ -87,10 +83,12 @@ impl Guard {
     }
 
     /// Records that the node has caught up, to this tip or an earlier one. Nothing is signed before.
-    pub fn catch_up(&self, tip: Option<&Tip>, epochs: Epochs) {
+    ///
+    /// It is a newcomer unless it `has_lost_votes`, or is in the set that made the tip.
+    pub fn catch_up(&self, tip: Option<&Tip>, epochs: Epochs, has_lost_votes: bool) {
         let epoch = Epoch::new(epochs.of(tip.map_or(0, Tip::height) + 1));
-        let established = tip.filter(|tip| tip.set == tip.next_set).map(|tip| keys(&tip.set));
-        self.update(|rule| rule.fence.catch_up(epoch, established));
+        let was_in_office = tip.is_some_and(|tip| tip.set.index_of(&self.me).is_some());
+        self.update(|rule| rule.fence.catch_up(epoch, !has_lost_votes && !was_in_office));
     }
 
     /// Waits until no earlier process can have signed a `finalize` above the tip.

@@ -50,7 +50,7 @@ impl Bench {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
         let guard =
             Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero(), blank_mark));
-        guard.catch_up(None, committee.genesis().epochs());
+        guard.catch_up(None, committee.genesis().epochs(), true);
         let scheme =
             Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
         let blocks = [(); 2].map(|()| committee.step().certificate.proposal.payload);

@@ -57,7 +57,7 @@ pub fn relocate(folder: &Path, parent: &Path) -> Result<()> {
     Ok(std::os::unix::fs::symlink(moved, folder)?)
 }
 
-/// Makes `to` a copy of `from`.
+/// Makes `to` a copy of `from` that a node cannot tell from the original, as an image of its disk would be.
 pub fn copy(from: &Path, to: &Path) -> Result<()> {
     ensure!(from.exists(), "there is no {}", from.display());
     remove(to)?;
@@ -66,7 +66,7 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
         let copy = to.join(entry.path().strip_prefix(from)?);
         if entry.file_type().is_dir() {
             fs::create_dir_all(copy)?;
-        } else {
+        } else if !kestrel_node::home::is_stamp(&copy) {
             fs::copy(entry.path(), copy)?;
         }
     }

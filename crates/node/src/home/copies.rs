@@ -3,7 +3,12 @@
 //! The store and the archive believe their own marks of what is synced. `cp` copies those marks, and
 //! syncs nothing.
 
-use std::{collections::HashSet, fs::File, os::unix::fs::MetadataExt};
+use std::{
+    collections::HashSet,
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    path::Path,
+};
 
 use super::Home;
 
@@ -12,7 +17,10 @@ impl Home {
     /// before anything is reported as held. A blank node has none of them, and so waits for nothing.
     pub(crate) fn sync_copies(&self) -> impl FnOnce() + Send + use<> {
         let checkpoint = self.config.chain.checkpoint.as_ref().map(|file| self.path.join(file));
-        let paths = [self.state_dir(), self.chain_dir()].into_iter().chain(checkpoint);
+        let paths = [self.state_dir(), self.chain_dir()]
+            .into_iter()
+            .filter(|it| has_contents(it))
+            .chain(checkpoint);
         move || {
             let mut devices = HashSet::new();
             for path in paths {
@@ -27,4 +35,10 @@ impl Home {
             }
         }
     }
+}
+
+/// A new home has only empty marks.
+fn has_contents(folder: &Path) -> bool {
+    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.any(|entry| entry.metadata().map_or(true, |it| it.len() > 0))
 }

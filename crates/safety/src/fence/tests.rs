@@ -24,7 +24,7 @@ fn starting() -> Fence<usize> {
 
 fn caught_up() -> Fence<usize> {
     let mut fence = starting();
-    fence.catch_up(Epoch::zero(), None);
+    fence.catch_up(Epoch::zero(), false);
     fence
 }
 
@@ -92,7 +92,7 @@ fn a_timeout_is_withdrawn_by_a_signature_in_a_later_round_only() {
 #[test]
 fn a_validators_own_timeout_counts_towards_a_dead_view() {
     let (voters, mut fence) = (voters(4), Fence::new(0, round(3, 7), false));
-    fence.catch_up(Epoch::new(3), Some(voters.clone()));
+    fence.catch_up(Epoch::new(3), false);
     (1..3).for_each(|voter| fence.hear(voter, claim(round(3, 7), round(3, 7))));
     assert_eq!(fence.permission(round(3, 7), &voters), Nothing);
     fence.time_out(round(3, 7));
@@ -102,7 +102,7 @@ fn a_validators_own_timeout_counts_towards_a_dead_view() {
 #[test]
 fn its_own_timeout_counts_also_after_the_engine_has_gone_back_to_an_earlier_view() {
     let (voters, mut fence) = (voters(4), Fence::new(0, round(3, 7), false));
-    fence.catch_up(Epoch::new(3), Some(voters.clone()));
+    fence.catch_up(Epoch::new(3), false);
     (1..3).for_each(|voter| fence.hear(voter, claim(round(3, 7), round(3, 7))));
     fence.time_out(round(3, 8));
     fence.time_out(round(3, 7));
@@ -110,12 +110,9 @@ fn its_own_timeout_counts_also_after_the_engine_has_gone_back_to_an_earlier_view
 }
 
 #[test]
-fn a_blank_answer_is_asked_for_again_only_once_the_set_has_made_a_block() {
-    let voters = voters(4);
-    let mut fence = heard(&voters, &[7]);
+fn a_blank_answer_is_asked_for_again() {
+    let mut fence = heard(&voters(4), &[7]);
     fence.hear(1, BLANK);
-    assert_eq!([0, 1, 2].map(|voter| fence.lacks_answer(&voter)), [false, false, true]);
-    fence.catch_up(Epoch::zero(), Some(voters));
     assert_eq!([0, 1, 2].map(|voter| fence.lacks_answer(&voter)), [false, true, true]);
 }
 
@@ -138,7 +135,7 @@ fn a_set_that_has_been_replaced_opens_neither_its_own_epoch_nor_later_ones() {
     }
     fence.observe_final(round(0, 5), founders.clone());
     assert_eq!(fence.permission(round(0, 6), &founders), Unknown);
-    fence.catch_up(Epoch::new(3), None);
+    fence.catch_up(Epoch::new(3), false);
     assert_eq!(fence.permission(round(0, 6), &founders), Unknown);
     assert_eq!(fence.permission(round(3, 6), &voters(10)), Unknown);
 }
@@ -157,7 +154,7 @@ fn a_timeout_counts_from_a_validator_that_had_been_further_before_it_lost_its_di
 #[test]
 fn wiped_validators_do_not_outvote_the_one_that_signed_the_last_block() {
     let (voters, mut fence) = (voters(4), starting());
-    fence.catch_up(Epoch::new(3), Some(voters.clone()));
+    fence.catch_up(Epoch::new(3), false);
     let sleeper = claim(round(3, 2), Round::zero());
     [BLANK, BLANK, sleeper].into_iter().enumerate().for_each(|(voter, it)| fence.hear(voter, it));
     assert_eq!(fence.permission(round(3, 7), &voters), Unknown);
@@ -169,7 +166,7 @@ fn wiped_validators_do_not_outvote_the_one_that_signed_the_last_block() {
 #[test]
 fn wiped_validators_and_one_that_missed_a_view_do_not_make_it_dead() {
     let (voters, mut fence, last) = (voters(4), starting(), round(3, 7));
-    fence.catch_up(Epoch::new(3), Some(voters.clone()));
+    fence.catch_up(Epoch::new(3), false);
     (0..2).for_each(|voter| fence.hear(voter, Claim { timed_out: last, ..BLANK }));
     fence.hear(2, claim(last, last));
     fence.hear(3, claim(last, Round::zero()));
@@ -182,8 +179,7 @@ fn wiped_validators_and_one_that_missed_a_view_do_not_make_it_dead() {
 fn a_validator_with_damaged_votes_does_not_take_the_first_view_of_a_new_set_for_dead() {
     let (voters, first) = (voters(4), round(3, 1));
     let mut fence = Fence::new(0, first, true);
-    fence.found_damage();
-    fence.catch_up(Epoch::new(3), None);
+    fence.catch_up(Epoch::new(3), false);
     fence.time_out(first);
     fence.hear(1, Claim { signed: first, timed_out: first, ..BLANK });
     fence.hear(2, claim(round(3, 0), first));
@@ -194,62 +190,28 @@ fn a_validator_with_damaged_votes_does_not_take_the_first_view_of_a_new_set_for_
     assert_eq!(fence.permission(first, &voters), Nullify);
 }
 
+/// Votes are found damaged because there were some, so their validator may claim the first view.
 #[test]
-fn a_set_of_blank_members_starts_also_if_it_needs_one_with_damaged_votes() {
+fn a_set_of_newcomers_starts_also_if_it_needs_a_member_with_damaged_votes() {
     let (voters, first) = (voters(4), round(3, 1));
-    let mut fences = [0, 1, 2].map(|me| Fence::new(me, Round::zero(), true));
-    fences[0].found_damage();
-    for fence in &mut fences {
-        fence.catch_up(Epoch::new(3), None);
-        (0..3).for_each(|voter| fence.hear(voter, BLANK));
-    }
-    for newcomer in 1..3 {
-        assert_eq!(fences[newcomer].permission(first, &voters), Nullify);
-        fences[newcomer].record_vote(first, &voters);
-        assert!(fences[0].lacks_answer(&newcomer));
-        let claim = fences[newcomer].claim(Round::zero());
-        fences[0].hear(newcomer, claim);
-    }
-    fences[0].time_out(first);
-    for newcomer in 1..3 {
-        fences[newcomer].time_out(first);
-        let claim = fences[newcomer].claim(Round::zero());
-        fences[0].hear(newcomer, claim);
-    }
-    assert_eq!(fences[0].permission(first, &voters), Nullify);
-}
-
-/// Votes are found damaged because there were some, so their validator claims the first view.
-#[test]
-#[should_panic(expected = "they wait for each other")]
-fn it_starts_also_if_that_one_had_timed_the_first_view_out() {
-    let (voters, first, second) = (voters(4), round(3, 1), round(3, 2));
-    let mut fences = [(0, first), (1, Round::zero()), (2, Round::zero())]
-        .map(|(me, signed)| Fence::new(me, signed, true));
-    fences[0].found_damage();
-    fences.iter_mut().for_each(|fence| fence.catch_up(Epoch::new(3), None));
-    let mut signed = [first, Round::zero(), Round::zero()];
-    for view in [first, first, first, second, second, second] {
-        fences.iter_mut().for_each(|fence| fence.time_out(view));
+    for damaged in [Round::zero(), first] {
+        let signed = [damaged, Round::zero(), Round::zero()];
+        let mut fences = [0, 1, 2].map(|me| Fence::new(me, signed[me], true));
+        for (me, fence) in fences.iter_mut().enumerate() {
+            fence.catch_up(Epoch::new(3), me > 0);
+            fence.time_out(first);
+        }
         for (speaker, hearer) in (0..3).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
             let claim = fences[speaker].claim(signed[speaker]);
             fences[hearer].hear(speaker, claim);
         }
-        for (fence, signed) in fences.iter_mut().zip(&mut signed).filter(|_| view == first) {
-            if fence.permission(view, &voters) == Nullify {
-                fence.record_vote(view, &voters);
-                *signed = view;
-            }
+        for fence in &fences {
+            let allowed = [1, 2, 3].map(|view| fence.permission(round(3, view), &voters));
+            assert!(
+                allowed[0] == Nullify && allowed[1].admits_nullify() && allowed[2] == Everything
+            );
         }
     }
-    assert_eq!(signed, [first; 3], "the newcomers can sign the first view's timeout");
-    let may_sign = |fence: &mut Fence<usize>, view| {
-        ![Unknown, Nothing].contains(&fence.permission(view, &voters))
-    };
-    assert!(
-        may_sign(&mut fences[0], first) || may_sign(&mut fences[0], second),
-        "they wait for each other"
-    );
 }
 
 #[test]
@@ -259,7 +221,7 @@ fn the_set_before_the_current_one_does_not_open_its_epoch() {
         fence.hear(voter, claim(round(epoch, view), Round::zero()));
     }
     fence.observe_final(round(0, 9), founders);
-    fence.catch_up(Epoch::new(1), None);
+    fence.catch_up(Epoch::new(1), false);
     assert_eq!(fence.permission(round(1, 2), &grown), Nothing);
 }
 

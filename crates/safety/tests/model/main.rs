@@ -43,6 +43,8 @@ struct Setup {
     victims: Group,
     disks: &'static [Disk],
     restarts: u8,
+    /// Whether any number of disks may be lost. That is for searches in which nobody lies or hides a loss.
+    has_no_bound: bool,
     /// The last view of each epoch.
     views: [u64; 2],
     /// Whether the search begins at genesis, and not once block 1 is final everywhere.
@@ -55,6 +57,8 @@ struct Setup {
     counts_blank_claims: bool,
     /// Another: a validator that has found its votes damaged acts as a newcomer does.
     damaged_look_new: bool,
+    /// The same for one that was wiped.
+    wiped_look_new: bool,
     /// A rule that gave old answers: f + 1 attestations, the node's own among them, renew a lease.
     renews_with_few: bool,
     /// Another: a validator attests to its tip although it has sent a `finalize` above it.
@@ -71,12 +75,14 @@ const SMALL: Setup = Setup {
     victims: 0b00011,
     disks: &[Disk::Wiped],
     restarts: 2,
+    has_no_bound: false,
     views: [3, 1],
     from_genesis: false,
     signers_are_told: false,
     trusts_stamps: false,
     counts_blank_claims: false,
     damaged_look_new: false,
+    wiped_look_new: false,
     renews_with_few: false,
     voters_decided: false,
     restarts_decided: false,
@@ -85,10 +91,6 @@ const SMALL: Setup = Setup {
 impl Setup {
     fn honest(&self) -> Group {
         ((1 << NODES) - 1) & !self.liar.map_or(0, |liar| 1 << liar)
-    }
-
-    fn has_only_damage(&self) -> bool {
-        self.liar.is_none() && self.disks == [Disk::Damaged]
     }
 
     fn voters(&self, epoch: usize) -> Arc<[usize]> {
@@ -196,8 +198,22 @@ fn blank_claims_outvoted_a_founder_that_had_signed_the_handover_and_never_saw_it
 
 #[test]
 fn validators_with_damaged_votes_skipped_the_first_block_of_a_new_set() {
-    let setup = Setup { sets: REPLACED, victims: 0b00110, disks: &[Disk::Damaged], ..SMALL };
+    let setup = Setup {
+        sets: REPLACED,
+        victims: 0b10010,
+        disks: &[Disk::Damaged],
+        has_no_bound: true,
+        ..SMALL
+    };
     assert!(Setup { damaged_look_new: true, ..setup }.breaks(NO_FINAL_TIMEOUT));
+    setup.check();
+    Setup { victims: 0b00110, ..setup }.check();
+}
+
+#[test]
+fn wiped_validators_that_passed_for_newcomers_skipped_the_first_block_of_a_new_set() {
+    let setup = Setup { sets: REPLACED, victims: 0b10010, has_no_bound: true, ..SMALL };
+    assert!(Setup { wiped_look_new: true, ..setup }.breaks(NO_FINAL_TIMEOUT));
     setup.check();
 }
 
@@ -248,7 +264,13 @@ fn the_rule_keeps_its_promises_in_larger_runs() {
         },
         Setup { liar: Some(3), disks: OLD_TOO, views: [4, 2], ..SMALL },
         Setup { victims: 0b00111, restarts: 3, ..SMALL },
-        Setup { disks: &[Disk::Damaged], from_genesis: true, views: [3, 0], ..SMALL },
+        Setup {
+            disks: &[Disk::Damaged],
+            has_no_bound: true,
+            from_genesis: true,
+            views: [3, 0],
+            ..SMALL
+        },
         Setup { disks: &[Disk::Damaged, Disk::Wiped], liar: Some(3), ..SMALL },
     ] {
         setup.check();

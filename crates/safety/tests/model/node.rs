@@ -9,7 +9,10 @@ use std::{
 use commonware_consensus::types::{Epoch, Round};
 use kestrel_safety::{Attestation, Fence, Freshness};
 
-use crate::world::{Vote, epoch_after, epoch_of, round};
+use crate::{
+    Setup,
+    world::{Vote, epoch_after, epoch_of, round},
+};
 
 /// No time passes. Each poll is judged at the moment when it holds, and as if every vote's grace were over.
 static NOW: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -45,6 +48,8 @@ pub struct Node {
     pub signed: Round,
     pub finalized: Round,
     pub is_damaged: bool,
+    /// Whether it stopped being blank while it was in office.
+    wiped_in_office: bool,
 
     // Known only to the model.
     /// For each epoch, the highest round of a vote, and of one that the disk has lost.
@@ -66,6 +71,7 @@ impl Hash for Node {
         if self.has_restarted {
             (&self.fence, self.forgotten, self.forgotten_finalize).hash(state);
             (self.has_voted, self.was_wiped, self.has_old_disk, self.is_damaged).hash(state);
+            self.wiped_in_office.hash(state);
         } else {
             (self.fence.claim(self.signed), self.fence.is_clear(Epoch::new(1))).hash(state);
         }
@@ -84,7 +90,7 @@ impl Hash for Node {
 }
 
 impl Node {
-    pub fn first(me: usize, holds_genesis: bool, can_lose_disk: bool) -> Self {
+    pub fn first(me: usize, can_lose_disk: bool) -> Self {
         Self {
             fence: Fence::new(me, Round::zero(), true),
             freshness: Freshness::new(0),
@@ -93,10 +99,11 @@ impl Node {
             is_past_earlier_votes: false,
             awaited: 0,
             tip: 0,
-            is_chain_blank: !holds_genesis,
+            is_chain_blank: false,
             signed: Round::zero(),
             finalized: Round::zero(),
             is_damaged: false,
+            wiped_in_office: false,
             voted: [None; 2],
             forgotten: [None; 2],
             forgotten_finalize: None,
@@ -118,7 +125,7 @@ impl Node {
             Disk::Wiped => {
                 (next.tip, next.signed, next.is_chain_blank, is_blank) =
                     (0, Round::zero(), true, true);
-                (next.was_wiped, next.has_old_disk) = (true, false);
+                (next.was_wiped, next.has_old_disk, next.wiped_in_office) = (true, false, false);
             }
             Disk::Old(tip) => {
                 self.voted[0].filter(|_| tip <= self.tip)?;
@@ -167,10 +174,16 @@ impl Node {
     }
 
     /// Does what `Chain::open` and consensus's wiring do when a tally first holds.
-    pub fn catch_up(&mut self, established: Option<Arc<[usize]>>) {
+    pub fn catch_up(&mut self, setup: &Setup, me: usize) {
         if !std::mem::replace(&mut self.may_vote, true) {
-            self.is_chain_blank = false;
-            self.fence.catch_up(Epoch::new(epoch_after(self.tip) as u64), established);
+            let is_in = |epoch: usize| setup.sets[epoch] >> me & 1 == 1;
+            let epoch = epoch_after(self.tip);
+            self.wiped_in_office |= std::mem::take(&mut self.is_chain_blank) && is_in(epoch);
+            let may_have_voted = (self.tip > 0 && is_in(epoch_after(self.tip - 1)))
+                || (self.wiped_in_office && !setup.wiped_look_new)
+                || (self.is_damaged && !setup.damaged_look_new);
+            let is_newcomer = !may_have_voted || setup.counts_blank_claims;
+            self.fence.catch_up(Epoch::new(epoch as u64), is_newcomer);
         }
     }
 

@@ -123,13 +123,13 @@ pub struct World {
 }
 
 impl World {
-    /// A new network, in which only node 0 has the state of genesis.
+    /// A new network of newcomers.
     pub fn genesis(setup: &Setup) -> Self {
         let progress =
             Progress { view: 1, voted: 0, notarized: None, finalized: 0, contradicted: 0 };
         let mut world = Self {
             nodes: std::array::from_fn(|node| {
-                Arc::new(Node::first(node, node == 0, setup.victims >> node & 1 == 1))
+                Arc::new(Node::first(node, setup.victims >> node & 1 == 1))
             }),
             epochs: [progress; 2],
             proposed: [None; 3],
@@ -140,8 +140,11 @@ impl World {
             fooled: false,
         };
         (0..NODES).for_each(|node| world.introduce(setup, node));
-        (0..NODES).for_each(|node| world.poll(setup, node));
-        (0..NODES).for_each(|node| world.look_past_earlier_votes(setup, node));
+        // The fifth catches up only once the founders are decided.
+        for _ in 0..2 {
+            (0..NODES).for_each(|node| world.poll(setup, node));
+            (0..NODES).for_each(|node| world.look_past_earlier_votes(setup, node));
+        }
         world
     }
 
@@ -228,13 +231,8 @@ impl World {
                     self.vote_alone(setup, node, vote)?;
                 }
                 self.nodes[node] = Arc::new(self.nodes[node].restart(node, disk)?);
-                if self.nodes[node].is_damaged && !setup.damaged_look_new {
-                    self.node(node).fence.found_damage();
-                }
                 self.restarts += 1;
-                // Any number may find damage, in the searches where nobody lies or hides a loss.
-                let is_noticed = disk == Disk::Damaged && setup.has_only_damage();
-                self.lost |= Group::from(disk != Disk::Kept && !is_noticed) << node;
+                self.lost |= Group::from(disk != Disk::Kept && !setup.has_no_bound) << node;
                 self.introduce(setup, node);
             }
             Action::Fetch { node, height, looks_recent } => {
@@ -339,7 +337,7 @@ impl World {
         let agreeing = set.clone().map(attestation).filter(|it| it.height <= this.tip && !it.blank);
         let is_renewed = setup.renews_with_few && this.has_caught_up() && agreeing.count() > FAULTS;
         let is_current = is_renewed || holds(&mut set.clone().filter(is_decided));
-        if holds(&mut set.clone()) {
+        if is_current || (setup.sets[epoch] >> node & 1 == 1 && holds(&mut set.clone())) {
             self.catch_up(setup, node);
         }
         if is_current {
@@ -348,9 +346,11 @@ impl World {
     }
 
     fn catch_up(&mut self, setup: &Setup, node: usize) {
-        let tip = self.nodes[node].tip;
-        let is_established = ![0, HANDOVER].contains(&tip) && !setup.counts_blank_claims;
-        self.node(node).catch_up(is_established.then(|| setup.voters(epoch_after(tip))));
+        let was_blank = self.nodes[node].fence.is_blank();
+        self.node(node).catch_up(setup, node);
+        if was_blank && !self.nodes[node].fence.is_blank() {
+            self.answer_again(setup, node, self.nodes[node].signed);
+        }
     }
 
     fn become_current(&mut self, setup: &Setup, node: usize) {

@@ -352,7 +352,7 @@ fn a_nullify_that_has_only_a_mark_is_followed_by_no_other_vote_in_its_view() {
     let (voters, on_disk) = ([0, 1, 2, 3], mark_and_read(0));
     assert_eq!(on_disk, round(VIEW));
     let mut fence = Fence::new(0, on_disk, false);
-    fence.catch_up(Epoch::zero(), Some(voters.into()));
+    fence.catch_up(Epoch::zero(), false);
     for (voter, view) in [(1, 0), (2, 0), (3, VIEW - 1)] {
         let signed = round(view);
         fence.hear(voter, Claim { signed, ever_signed: Some(signed), timed_out: round(VIEW) });
