@@ -4,6 +4,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PrivateKey;
+use kestrel_limit::{Downlink, Flow};
 use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -96,6 +97,39 @@ impl Network {
             return Err(CallError::Myself);
         }
         self.discovery.client.call(peer, service, lane, request).await
+    }
+
+    /// [`Self::call`] with a [timeout](Flow::timeout) that a thin link stretches, and a slow peer does not.
+    pub async fn call_within(
+        &self,
+        peer: &Peer,
+        service: ServiceId,
+        lane: Lane,
+        request: Bytes,
+        patience: Duration,
+    ) -> Result<Bytes, CallError> {
+        let call = self.call(peer, service, lane, request);
+        self.flow(peer, lane).timeout(patience, call).await.ok_or(CallError::TimedOut)?
+    }
+
+    /// Returns when a call that is made now is [late](Flow::late), so that another peer should be asked too.
+    pub async fn late(&self, peer: &Peer, lane: Lane, patience: Duration) {
+        self.flow(peer, lane).late(patience).await;
+    }
+
+    /// Whether an overdue reply from this peer [is coming as fast as the link allows](Flow::keeps_pace).
+    pub fn keeps_pace(&self, peer: &Peer, lane: Lane) -> bool {
+        self.flow(peer, lane).keeps_pace(Instant::now().into_std())
+    }
+
+    /// What arrives on the connection for this peer and lane, which is dialled if need be.
+    pub fn flow(&self, peer: &Peer, lane: Lane) -> Flow {
+        self.discovery.client.flow(peer, lane)
+    }
+
+    /// The link into this node. Its other connections should be counted there too.
+    pub fn downlink(&self) -> &Downlink {
+        &self.discovery.client.downlink
     }
 
     /// About how many bytes of a reply the urgent connection to `peer` carries in one round trip

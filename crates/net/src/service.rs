@@ -106,6 +106,9 @@ pub enum CallError {
     /// The connection broke or went silent. The request may have been handled.
     #[error("the connection was lost")]
     Disconnected,
+    /// The reply did not come in time, and this node's link was not the reason.
+    #[error("the peer did not answer in time")]
+    TimedOut,
     /// The peer holds too many of this caller's bytes already.
     #[error("the peer is busy")]
     Busy,

@@ -13,7 +13,11 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use tokio::io::{AsyncRead, ReadBuf};
+use kestrel_limit::Flow;
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    time::Instant,
+};
 
 use crate::{
     frames::{Frame, Frames},
@@ -48,11 +52,12 @@ pub(crate) struct Solicited {
     stream: Reader,
     credit: Arc<Credit>,
     frames: Frames,
+    flow: Flow,
 }
 
 impl Solicited {
-    pub(crate) fn new(stream: Reader, credit: Arc<Credit>) -> Self {
-        Self { stream, credit, frames: Frames::default() }
+    pub(crate) fn new(stream: Reader, credit: Arc<Credit>, flow: Flow) -> Self {
+        Self { stream, credit, frames: Frames::default(), flow }
     }
 }
 
@@ -62,9 +67,10 @@ impl AsyncRead for Solicited {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (Self { stream, credit, frames }, before) = (&mut *self, buf.filled().len());
+        let (Self { stream, credit, frames, flow }, before) = (&mut *self, buf.filled().len());
         ready!(Pin::new(stream).poll_read(cx, buf))?;
         let bytes = &buf.filled()[before..];
+        flow.received(Instant::now().into_std(), bytes.len());
         let is_paid = |frame: Frame| credit.spend(frame.size.max(LEAST_FRAME_COST));
         if frames.follow(bytes, is_paid)? < bytes.len() {
             return Poll::Ready(Err(io::Error::other("the peer sent more than it was asked for")));

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kestrel_net::{Caller, Network, Peer, PeerInfo, ServiceId, address_block};
 use kestrel_sync::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Purpose};
-use kestrel_sync::{Contact, Lane, Server, Transport, Unreachable};
+use kestrel_sync::{Contact, Flow, Lane, Server, Transport, Unreachable};
 
 use crate::upstream::Upstream;
 
@@ -89,6 +89,10 @@ impl Transport for StateLink {
         self.network.initial_window(peer)
     }
 
+    fn flow(&self, peer: &Peer, lane: Lane) -> Flow {
+        self.network.flow(peer, network_lane(lane))
+    }
+
     fn exchange(&self, peer: &Peer) {
         self.network.shun(peer);
     }
@@ -100,14 +104,17 @@ impl Transport for StateLink {
         request: Bytes,
         max_reply: usize,
     ) -> Result<Bytes, Unreachable> {
-        let lane = match lane {
-            Lane::Urgent => kestrel_net::Lane::Urgent,
-            Lane::Short => kestrel_net::Lane::Short,
-            Lane::Bulk => kestrel_net::Lane::Bulk,
-        };
         self.network
-            .call(peer, STATE.max_reply(max_reply), lane, request)
+            .call(peer, STATE.max_reply(max_reply), network_lane(lane), request)
             .await
             .map_err(|_| Unreachable)
+    }
+}
+
+fn network_lane(lane: Lane) -> kestrel_net::Lane {
+    match lane {
+        Lane::Urgent => kestrel_net::Lane::Urgent,
+        Lane::Short => kestrel_net::Lane::Short,
+        Lane::Bulk => kestrel_net::Lane::Bulk,
     }
 }

@@ -277,8 +277,9 @@ impl<T: Transport> Driver<T> {
         match action {
             lookup::Action::Call(call) => {
                 self.shared.stats.lock().hedges += u64::from(call.hedge);
-                let (id, task) = (call.id, self.remote(call.peer).look_up(call));
-                let task = self.spawn(task);
+                let (id, remote) = (call.id, self.remote(call.peer));
+                self.lookups.on_sent(id, remote.flow(call.priority.purpose()));
+                let task = self.spawn(remote.look_up(call));
                 self.calls.insert(id, task);
             }
             lookup::Action::Cancel(id) => {

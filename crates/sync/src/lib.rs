@@ -68,6 +68,7 @@ mod workers;
 
 pub use command::Recency;
 pub use config::Config;
+pub use kestrel_limit::{Downlink, Flow};
 pub use load::Phase;
 pub use priority::Priority;
 pub use queries::Queries;

@@ -24,7 +24,6 @@ use crate::local::reading::{Read, Reading, Run};
 use crate::local::source::{Outcome, Plan};
 use crate::lookup;
 use crate::params::load::{AHEAD_IN_TIME, FEW_KEYS, PEERS_PATIENCE, WATCH};
-use crate::params::lookup::LAST_CALL;
 use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::Target;
@@ -62,7 +61,7 @@ pub(crate) struct Load {
     pub commands: mpsc::UnboundedSender<Command>,
     pub version: Version,
     pub priority: Priority,
-    /// No peer is waited for beyond this.
+    /// No slow peer is waited for beyond this.
     pub deadline: Instant,
 }
 
@@ -272,7 +271,7 @@ impl Load {
         &self,
         asked: Option<oneshot::Receiver<Delivery>>,
     ) -> Option<Arc<Vec<Fragment>>> {
-        Some(timeout_at(self.deadline + LAST_CALL, asked?).await.ok()?.ok()?.pieces)
+        Some(asked?.await.ok()?.pieces)
     }
 
     /// Races peers against the disk for the unread runs. `None` if the disk read them all first.
@@ -332,8 +331,7 @@ impl Load {
         Some(pieces)
     }
 
-    /// Starts fetching `holes`, if there are any and there is time. The result comes by the
-    /// deadline, or within [`LAST_CALL`].
+    /// Starts fetching `holes`, if there are any and there is time. The driver keeps the deadline.
     fn ask(&self, holes: Vec<Hole>) -> Option<oneshot::Receiver<Delivery>> {
         if holes.is_empty() || Instant::now() >= self.deadline {
             return None;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use kestrel_limit::Flow;
 use kestrel_trie::{Fragment, Hole};
 
 use self::job::Job;
@@ -97,6 +98,11 @@ impl<W> Lookups<W> {
         if !self.jobs.is_empty() && peers.for_lookup(now).is_empty() {
             self.jobs.values_mut().for_each(|job| job.stop_asking(now));
         }
+    }
+
+    /// The reply to this call will come on `flow`.
+    pub fn on_sent(&mut self, call: CallId, flow: Flow) {
+        self.jobs.entry(call.0).and_modify(|job| job.on_sent(call, flow));
     }
 
     /// A reply is here, and is being checked.

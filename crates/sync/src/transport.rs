@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kestrel_limit::Flow;
 
 /// Requests and replies between nodes. At the far end they go to
 /// [`Server::handle`](crate::Server::handle).
@@ -26,6 +27,12 @@ pub trait Transport: Send + Sync + 'static {
     /// it has a slow start as TCP does. The connection is then warmed before the first witness.
     fn initial_window(&self, _peer: &Self::Peer) -> Option<usize> {
         None
+    }
+
+    /// What the transport tells of the bytes that arrive from this peer on this lane. Without that,
+    /// a link under 100 Mbit/s is taken for slow peers, and much is fetched twice.
+    fn flow(&self, _peer: &Self::Peer, _lane: Lane) -> Flow {
+        Flow::default()
     }
 
     /// A hint that this peer lies or holds too little, and that a stranger would do better.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use kestrel_store::{Limit, Region, Store};
 use kestrel_trie::{Hash, NodeId, Position};
 use kestrel_work::{busy_time, cpu_time};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Event;
 use super::tasks::Remote;
@@ -35,13 +35,21 @@ struct Job<T: Transport> {
     /// How many requests have been answered, and the bytes of the longest message either way.
     round_trips: u32,
     longest: usize,
+    link_rate: f64,
 }
 
 impl<T: Transport> Remote<T> {
     pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
         let position = fetch.id.position;
-        let mut job =
-            Job { remote: self, fetch, salt, peer_is_complete: true, round_trips: 0, longest: 0 };
+        let mut job = Job {
+            remote: self,
+            fetch,
+            salt,
+            peer_is_complete: true,
+            round_trips: 0,
+            longest: 0,
+            link_rate: 0.0,
+        };
         let outcome = job.run().await;
         match job.remote.counted(outcome) {
             Ok(Ok(stored)) => Event::Fetched(position, Ok(stored)),
@@ -88,6 +96,7 @@ impl<T: Transport> Job<T> {
             latency,
             is_refusal,
             demand,
+            link_rate: self.link_rate,
         };
         let _ = self.remote.events.send(Event::Arrived(id.position, arrival));
 
@@ -161,8 +170,10 @@ impl<T: Transport> Job<T> {
         let Fetch { id, timeout: patience, .. } = self.fetch;
         let _ =
             self.remote.events.send(Event::Calling(id.position, Some(Instant::now().into_std())));
-        let reply = timeout(patience, self.remote.ask(&request)).await;
-        let reply = reply.map_err(|_| Failure::TimedOut)??;
+        let flow = self.remote.flow(Purpose::Fill);
+        let reply = flow.timeout(patience, self.remote.ask(&request)).await;
+        let reply = reply.ok_or(Failure::TimedOut)??;
+        self.link_rate = flow.link_rate(super::now());
         self.round_trips += 1;
         self.longest = self.longest.max(request.encode().len()).max(reply.body.data().len());
         Ok(reply)

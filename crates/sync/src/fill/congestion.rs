@@ -8,6 +8,7 @@
 //!   The queue is measured by small probes on the lane that queries take. A chunk's own delay would
 //!   not do, since it also waits for lost packets and for its connection's congestion window.
 //!   A chunk takes up the bytes that it is expected to have, and is split if those are too many.
+//!   A queue that others keep full still leaves the fill [`LEAST_SHARE`] of what arrives.
 //! - **Cores and disk.** Chunks that have come take turns in the fill's [`Job`]. No more are asked
 //!   for while too many are waiting for theirs.
 
@@ -18,7 +19,7 @@ use std::time::{Duration, Instant};
 use kestrel_work::Job;
 
 use crate::params::congestion::{
-    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, MAX_IN_FLIGHT,
+    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, LEAST_SHARE, MAX_IN_FLIGHT,
     MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES, SLACK, SLOW_START,
     TARGET_QUEUE,
 };
@@ -38,6 +39,8 @@ pub(super) struct InFlight {
 pub(super) struct Congestion {
     /// In bytes.
     window: f64,
+    /// The bytes a second that the whole node is receiving.
+    pub link_rate: f64,
     has_met_queue: bool,
     /// From asking to having, smoothed over all peers.
     latency: Duration,
@@ -57,6 +60,7 @@ impl Congestion {
     pub fn new(job: Arc<Job>) -> Self {
         Self {
             window: FIRST_WINDOW,
+            link_rate: 0.0,
             has_met_queue: false,
             latency: FIRST_LATENCY,
             queued: VecDeque::new(),
@@ -158,7 +162,9 @@ impl Congestion {
         // what is asked for answer at once with next to nothing.
         let was_full = self.last_full.is_some_and(|at| now < at + 2 * self.latency);
         if gain < 0.0 || (was_full && bytes >= expected / 2.0) {
-            self.window = (self.window + gain * bytes.min(expected)).clamp(MIN_WINDOW, MAX_WINDOW);
+            let share = LEAST_SHARE * self.link_rate * self.latency.as_secs_f64();
+            let wanted = share.max(self.window + gain * bytes.min(expected));
+            self.window = wanted.clamp(MIN_WINDOW, MAX_WINDOW);
         }
     }
 

@@ -71,6 +71,8 @@ pub(crate) struct Arrival {
     pub latency: Duration,
     pub is_refusal: bool,
     pub demand: Demand,
+    /// The bytes a second that the whole node is receiving.
+    pub link_rate: f64,
 }
 
 /// What a stored chunk still lacks of what was asked.

@@ -1,11 +1,15 @@
 //! One batch of holes on its way: striped, hedged when a peer is late, and asked elsewhere at once
 //! when one fails, until the deadline.
+//!
+//! A call that [keeps pace](Flow::keeps_pace) with the link is not hedged, raced or given up, and
+//! unless a client is waiting, it puts the deadline off.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kestrel_limit::Flow;
 use kestrel_trie::{Fragment, Hole};
 
 use super::{Action, Call, CallId, Load, stripe};
@@ -60,6 +64,7 @@ struct Pending {
     /// When it is late. `None` once its reply is here, since verifying that is our own time.
     due: Option<Instant>,
     late: bool,
+    flow: Flow,
 }
 
 impl<W> Job<W> {
@@ -180,7 +185,12 @@ impl<W> Job<W> {
 
     pub fn poll(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
         if now >= self.deadline && self.waiter.is_some() {
-            self.hand_over(actions);
+            let mut calls = self.stripes.iter().flat_map(|stripe| &stripe.calls);
+            if self.priority != Priority::Query && calls.any(|call| call.flow.keeps_pace(now)) {
+                self.deadline = now + GIVE_UP;
+            } else {
+                self.hand_over(actions);
+            }
         }
         for index in 0..self.stripes.len() {
             let stripe = &mut self.stripes[index];
@@ -207,14 +217,23 @@ impl<W> Job<W> {
         };
         if let Some(index) = peers.draw(all.clone().filter(is_awaited))
             && let Some(choice) = self.next_peer(now, index, all, peers)
+            && !self.stripes[index].calls[0].flow.keeps_pace(now)
         {
             self.call(now, index, choice, actions);
         }
     }
 
+    pub fn on_sent(&mut self, id: CallId, flow: Flow) {
+        self.pending(id).for_each(|call| call.flow = flow.clone());
+    }
+
     pub fn on_arrival(&mut self, id: CallId) {
+        self.pending(id).for_each(|call| call.due = None);
+    }
+
+    fn pending(&mut self, id: CallId) -> impl Iterator<Item = &mut Pending> {
         let calls = self.stripes.iter_mut().flat_map(|stripe| &mut stripe.calls);
-        calls.filter(|call| call.id == id).for_each(|call| call.due = None);
+        calls.filter(move |call| call.id == id)
     }
 
     pub fn on_reply(
@@ -355,7 +374,16 @@ impl Pending {
     /// `keys` are those of the whole job.
     fn new(now: Instant, id: CallId, choice: Choice, holes: Arc<[Hole]>, keys: usize) -> Self {
         let due = Some(now + 2 * choice.round_trip + PATIENCE + PATIENCE_A_KEY * keys as u32);
-        Self { id, choice, holes, by_hash: false, sent: now, due, late: false }
+        Self {
+            id,
+            choice,
+            holes,
+            by_hash: false,
+            sent: now,
+            due,
+            late: false,
+            flow: Flow::default(),
+        }
     }
 
     fn is_past(&self, now: Instant, grace: Duration) -> bool {
@@ -380,13 +408,19 @@ impl Stripe {
         for call in
             self.calls.iter_mut().filter(|call| !call.late && call.is_past(now, Duration::ZERO))
         {
-            call.late = true;
-            peers.doubt(now, call.choice.peer);
+            if call.flow.keeps_pace(now) {
+                call.due = Some(now + LOOK_AGAIN);
+            } else {
+                call.late = true;
+                peers.doubt(now, call.choice.peer);
+            }
         }
         let grace =
             GIVE_UP * (1 + self.failed.values().map(|(times, _)| times).sum::<u32>().min(4));
-        while let Some(index) = self.calls.iter().position(|call| call.is_past(now, grace)) {
+        let is_hopeless = |call: &Pending| call.is_past(now, grace) && !call.flow.keeps_pace(now);
+        while let Some(index) = self.calls.iter().position(is_hopeless) {
             let call = self.calls.remove(index);
+            call.flow.give_up();
             actions.push(Action::Cancel(call.id));
             peers.blame(now, call.choice.peer, Fault::Miss);
             self.fail(now, call.choice.peer);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_sync::wire::{Demand, Reply, Request};
-use kestrel_sync::{Contact, Lane, Server, Transport, Unreachable};
+use kestrel_sync::{Contact, Downlink, Flow, Lane, Server, Transport, Unreachable};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// How long a real transport takes to notice that a connection is dead.
 const SILENCE: Duration = Duration::from_secs(3);
+
+const PACKET: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct Host {
@@ -41,6 +43,11 @@ pub struct Host {
     /// What its replies say that it serves, which stands for a herd that is not simulated.
     pub demand: Option<Demand>,
     pub false_queue: Option<FalseQueue>,
+    /// With this, the replies to it share its link packet by packet, and it sees them arrive.
+    pub downlink: Option<Downlink>,
+    pub flows: BTreeMap<(usize, Lane), Flow>,
+    /// How long it waits before each packet of a reply to such a host.
+    pub drip: Duration,
 }
 
 /// How a host that serves promptly lies to probes about the queue on its asker's link.
@@ -86,7 +93,8 @@ impl Net {
         self.0.lock().trace.finish()
     }
 
-    async fn carry(&self, from: usize, to: usize, message: &Bytes) -> Result<(), Unreachable> {
+    /// Takes a message as far as the link into `to`.
+    async fn send(&self, from: usize, to: usize, message: &Bytes) -> Result<(), Unreachable> {
         let upload = |host: &mut Host| pass(&mut host.upload_free, host.upload, message);
         if self.host(from, |host| host.upload > 0) {
             sleep_until(self.host(from, upload)).await;
@@ -100,15 +108,17 @@ impl Net {
             (!lost).then(|| (ends[0].delay + ends[1].delay) / 2 * u32::from(!is_near))
         };
         sleep(arrival.unwrap_or(SILENCE)).await;
-        arrival.ok_or(Unreachable)?;
-        sleep_until(self.host(to, |host| pass(&mut host.link_free, host.bytes_a_second, message)))
+        arrival.map(drop).ok_or(Unreachable)
+    }
+
+    async fn enter(&self, to: usize, bytes: &[u8]) {
+        sleep_until(self.host(to, |host| pass(&mut host.link_free, host.bytes_a_second, bytes)))
             .await;
-        Ok(())
     }
 }
 
 /// When a message has passed a link that is `free` from then on.
-fn pass(free: &mut Option<Instant>, bytes_a_second: u32, message: &Bytes) -> Instant {
+fn pass(free: &mut Option<Instant>, bytes_a_second: u32, message: &[u8]) -> Instant {
     let takes = Duration::from_secs(message.len() as u64).checked_div(bytes_a_second);
     let start = free.map_or(Instant::now(), |free| free.max(Instant::now()));
     *free.insert(start + takes.unwrap_or_default())
@@ -127,14 +137,22 @@ impl Transport for Link {
         self.net.host(self.from, |host| host.peers.clone()).unwrap_or_else(|| everybody.collect())
     }
 
+    fn flow(&self, &to: &usize, lane: Lane) -> Flow {
+        self.net.host(self.from, |host| {
+            let new = || host.downlink.clone().unwrap_or_default().flow();
+            host.flows.entry((to, lane)).or_insert_with(new).clone()
+        })
+    }
+
     async fn call(
         &self,
         &to: &usize,
-        _: Lane,
+        lane: Lane,
         request: Bytes,
         max_reply: usize,
     ) -> Result<Bytes, Unreachable> {
-        self.net.carry(self.from, to, &request).await?;
+        self.net.send(self.from, to, &request).await?;
+        self.net.enter(to, &request).await;
         let server = self.net.host(to, |host| host.server.clone()).ok_or(Unreachable)?;
         let (net, is_probe) = (self.net.clone(), Request::decode(&request) == Ok(Request::Status));
         let charge = move |cpu| net.host(to, |host| host.cpu += cpu);
@@ -153,7 +171,25 @@ impl Transport for Link {
         }
         assert!(reply.len() <= max_reply, "a reply is longer than its asker allows");
         self.net.host(to, |host| host.served += reply.len() as u64);
-        self.net.carry(to, self.from, &reply).await?;
+        self.net.send(to, self.from, &reply).await?;
+        if self.net.host(self.from, |host| host.downlink.is_none()) {
+            self.net.enter(self.from, &reply).await;
+            return Ok(reply);
+        }
+        let (flow, drip) = (self.flow(&to, lane), self.net.host(to, |host| host.drip));
+        let _arriving = flow.arriving();
+        for (index, packet) in reply.chunks(PACKET).enumerate() {
+            if index > 0 && !drip.is_zero() {
+                sleep(drip).await;
+            }
+            // Timers round up to a millisecond, which must not leave the link idle.
+            let passed = |host: &mut Host| pass(&mut host.link_free, host.bytes_a_second, packet);
+            let passed = self.net.host(self.from, passed) - Duration::from_millis(1);
+            if passed > Instant::now() {
+                sleep_until(passed).await;
+            }
+            flow.received(Instant::now().into_std(), packet.len());
+        }
         Ok(reply)
     }
 }

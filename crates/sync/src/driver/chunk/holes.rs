@@ -87,8 +87,15 @@ impl<T: Transport> Job<T> {
             }
             let (bytes, latency) = (body.data().len(), sent.elapsed());
             let is_refusal = matches!(body, Body::Refused(_));
-            let arrival =
-                Arrival { bytes, round_trips: 1, longest: bytes, latency, is_refusal, demand };
+            let arrival = Arrival {
+                bytes,
+                round_trips: 1,
+                longest: bytes,
+                latency,
+                is_refusal,
+                demand,
+                link_rate: self.link_rate,
+            };
             let _ = self.remote.events.send(Event::Arrived(position, arrival));
 
             let import = move |store: &Store| {

@@ -1,0 +1,103 @@
+//! A joiner whose own link is the bottleneck, and peers that try to look like such a link.
+
+use std::time::Duration;
+
+use kestrel_sync::{Downlink, Priority};
+use tokio::time::{Instant, sleep};
+
+use crate::chain::Chain;
+use crate::world::{Joiner, SECOND, World, config, millis, simulate};
+
+const MBIT: u32 = 125_000;
+
+fn world(peers: usize) -> World {
+    let world = World::new(1, Chain::new(1, 400_000, 8, 0.0));
+    (0..peers).for_each(|_| _ = world.honest(millis(50)));
+    world
+}
+
+async fn join(world: &World, mbit: u32, fill: bool) -> Joiner {
+    let joiner = world.join(config(1, fill));
+    world.net.host(joiner.host, |host| {
+        (host.bytes_a_second, host.downlink) = (mbit * MBIT, Some(Downlink::default()));
+    });
+    sleep(SECOND).await;
+    joiner
+}
+
+/// How long a node that holds nothing takes to get the paths of so many keys, in tries of 2 s.
+async fn witness_time(world: &World, joiner: &Joiner, keys: usize) -> Duration {
+    let (head, block) = (joiner.store.head().unwrap(), world.chain.grow(keys));
+    let (keys, began) = (block.keys(), Instant::now());
+    let load = || joiner.syncer.load(&head, &keys, Priority::Witness, Instant::now() + 2 * SECOND);
+    while load().await.is_err() {
+        assert!(began.elapsed() < 60 * SECOND, "the witness never comes");
+    }
+    joiner.store.jump(block.height, block.root).unwrap();
+    began.elapsed()
+}
+
+fn served(world: &World) -> u64 {
+    (0..world.net.hosts()).map(|host| world.net.host(host, |host| host.served)).sum()
+}
+
+#[test]
+fn a_thin_link_carries_each_witness_once_after_the_first_has_measured_it() {
+    for (peers, mbit) in [(3, 2), (3, 20), (16, 2), (16, 20)] {
+        simulate(async {
+            let world = world(peers);
+            let joiner = join(&world, mbit, false).await;
+            let first = witness_time(&world, &joiner, 20_000).await;
+            let bytes = || (served(&world), joiner.syncer.stats().witness.received);
+            let (before, took) = (bytes(), witness_time(&world, &joiner, 20_000).await);
+            let (sent, taken) = (bytes().0 - before.0, bytes().1 - before.1);
+            let least = Duration::from_secs(taken) / (mbit * MBIT);
+            println!("{peers} peers, {mbit} Mbit/s: {first:?}, then {took:?} against {least:?}");
+            assert!(sent < taken + taken / 10, "{sent} bytes were sent for {taken}");
+            assert!(took < least.mul_f64(1.1) + millis(50));
+        });
+    }
+}
+
+#[test]
+fn near_peers_that_drip_their_bytes_make_no_witness_late_on_a_fast_link() {
+    for (liars, gap) in [(1, 1), (1, 100), (5, 1), (5, 10), (5, 100)] {
+        simulate(async {
+            let world = world(15);
+            for _ in 0..liars {
+                world.net.host(world.honest(millis(1)), |host| host.drip = millis(gap));
+            }
+            let (joiner, mut longest) = (join(&world, 1000, false).await, Duration::ZERO);
+            for _ in 0..8 {
+                longest = longest.max(witness_time(&world, &joiner, 6000).await);
+                sleep(SECOND).await;
+            }
+            println!("{liars} liars, {gap} ms between packets: {longest:?}");
+            assert!(longest < millis(650), "{longest:?}");
+        });
+    }
+}
+
+#[test]
+fn the_fill_keeps_a_share_of_a_link_whose_queue_other_traffic_keeps_full() {
+    simulate(async {
+        let world = world(3);
+        let joiner = join(&world, 20, true).await;
+        joiner.syncer.release_fill();
+        let other = world.net.host(joiner.host, |host| host.downlink.clone().unwrap().flow());
+        for _ in 0..3000 {
+            let (now, full) = (Instant::now(), Instant::now() + millis(100));
+            let free = world.net.host(joiner.host, |host| {
+                let free = host.link_free.unwrap().max(now);
+                host.link_free = Some(free.max(full));
+                free
+            });
+            let bytes = (full - free).as_secs_f64() * f64::from(20 * MBIT);
+            other.received(now.into_std(), bytes as usize);
+            sleep(millis(10)).await;
+        }
+        let share = joiner.syncer.stats().fill.received as f64 / f64::from(30 * 20 * MBIT);
+        println!("the fill had {share:.3} of the link");
+        assert!((0.08..0.25).contains(&share), "{share}");
+    });
+}
