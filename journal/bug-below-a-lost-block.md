@@ -1,5 +1,7 @@
 # One lost block cut off all older history
 
+Replaced by [header-file](header-file.md).
+
 A block that no peer had stopped the repair of older gaps, and kept all older blocks from new nodes. Both are fixed
 where just one block is lost, the newest validator set certified the older blocks, or f + 1 of its members hold them. Blocks for which only
 retired keys vouch still have to be copied by hand.

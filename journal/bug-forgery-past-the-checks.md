@@ -1,5 +1,7 @@
 # Three ways round the checks of a forged history
 
+Replaced by [header-file](header-file.md).
+
 A node that retired keys had misled could go on serving their blocks, although it had, or could get, proof against them.
 It now stops or withholds those blocks, also after a restart. This continues [One lost block cut off all older
 history](bug-below-a-lost-block.md), which explains the terms.

@@ -49,5 +49,8 @@ The loop still waits without end in two cases, until the archive can be written.
 - **The archive cannot take the tip from which an engine is to start.** A later tip would do, but the loop does not look
   for one. The test is `a_validator_that_cannot_archive_its_first_tip_begins_from_a_later_one`.
 
-We have not tried to fix these. The leap would have to run beside the loop, and a node that is far behind would start its
+Since then a node whose archive keeps failing shows `voting: false`, and stops after 30 s, as it does on a full disk. So
+the wait ends, and both tests now see the validator vote after a restart with an archive that works.
+
+We did not try to keep it on duty meanwhile. The leap would have to run beside the loop, and a node that is far behind would start its
 engine before it has leapt.

@@ -1,5 +1,7 @@
 # Three things that retired keys can still do
 
+Replaced by [header-file](header-file.md).
+
 **These bugs are fixed in part, and each takes the leaked keys of a quorum of a retired set.** What remains of each has an expected failure in
 `crates/chain/tests/chain`. [One lost block cut off all older history](bug-below-a-lost-block.md) explains the terms.
 

@@ -181,12 +181,19 @@ mod tests {
     use crate::{
         Chain, Config, OpenError,
         archive::Archive,
-        disk::faults,
         params::{BACKFILL_RETRY, WRITES},
         record::Record,
     };
 
     fn open(committee: &Committee, dir: &Path) -> Result<Chain, OpenError> {
+        open_on(committee, dir, crate::Folders::at(dir).unwrap())
+    }
+
+    fn open_on(
+        committee: &Committee,
+        dir: &Path,
+        folders: crate::Folders,
+    ) -> Result<Chain, OpenError> {
         let (listen, seeds) = (([127, 0, 0, 1], 0).into(), Vec::new());
         let network = kestrel_net::Config { network_id: [0; 32], listen, advertise: None, seeds };
         let config = Config {
@@ -200,7 +207,7 @@ mod tests {
             accepts_expired: false,
             background: Default::default(),
         };
-        Chain::open(config, Network::bind(network).unwrap())
+        Chain::open_on(config, Network::bind(network).unwrap(), folders)
     }
 
     fn new_chain() -> (Committee, tempfile::TempDir, Chain) {
@@ -317,30 +324,32 @@ mod tests {
             (Committee::new(4, 60, kestrel_trie::Hash([0; 32])), tempfile::tempdir().unwrap());
         let tip = committee.step();
         let record = Record::new(tip.block, Some(tip.certificate));
-        Archive::open(dir.path()).unwrap().put(&[record]).unwrap().sync().unwrap();
-        let open = || open(&committee, dir.path());
+        let disk = std::sync::Arc::new(kestrel_disk::MemoryDisk::new());
+        Archive::open(disk.clone()).unwrap().put(&[record]).unwrap().sync().unwrap();
+        let folders =
+            crate::Folders { archive: disk.clone(), ..crate::Folders::at(dir.path()).unwrap() };
+        let open = || open_on(&committee, dir.path(), folders.clone()).unwrap();
 
-        let file = dir.path().join("0000000000.blocks-v1");
-        let stays_sound = || {
-            drop(open());
-            faults::heal();
-            assert!(open().unwrap().tip().borrow().is_some());
+        const FILE: &str = "0000000000.blocks-v1";
+        let stays_sound = |heal: &dyn Fn()| {
+            open().close();
+            heal();
+            assert!(open().tip().borrow().is_some());
             assert!(!dir.path().join(MARK).exists());
         };
-        (0..5).for_each(|sector| faults::spoil(&file, 4096 * sector));
-        stays_sound();
-        faults::spoil(&file, 0);
-        stays_sound();
-        // The unused part of a table is a hole, which is read without the disk.
-        faults::take_away();
-        faults::spoil(&file, 0);
-        stays_sound();
-        // The disk is back by the time that it is tried.
-        faults::spoil_once(&file, 0);
-        stays_sound();
+        for bad in [0..5 * 4096, 0..1] {
+            disk.set_bad_sectors(FILE, bad);
+            stays_sound(&|| disk.set_bad_sectors(FILE, 0..0));
+        }
+        disk.set_unopenable(FILE, true);
+        stays_sound(&|| disk.set_unopenable(FILE, false));
+        for (share, seed) in (0..10).map(|seed| (0.5, seed)).chain([(1.0, 0)]) {
+            disk.fail_reads(share, seed);
+            stays_sound(&|| disk.fail_reads(0.0, 0));
+        }
         // The file was replaced in an outage, and the node ended before it had written a block.
-        fs::rename(&file, file.with_extension("damaged1")).unwrap();
-        File::create(&file).unwrap();
-        stays_sound();
+        kestrel_disk::Disk::rename(&*disk, FILE, "0000000000.damaged1").unwrap();
+        kestrel_disk::Disk::create(&*disk, FILE).unwrap();
+        stays_sound(&|| ());
     }
 }

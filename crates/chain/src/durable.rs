@@ -2,13 +2,16 @@
 //!
 //! Syncing a file saves its bytes but not its name, which belongs to the folder.
 
+mod probe;
+
 use std::{
-    fs::{self, File},
-    io::{self, Read, Write},
+    fs::File,
+    io::{self, Read},
     path::Path,
 };
 
-pub use crate::disk::{is_lost, probe};
+use kestrel_disk::Folder;
+pub use probe::{is_lost, probe};
 
 /// The contents of a small file whose reader can tell damage. One that opens but cannot be read, as
 /// over a bad sector, comes back empty, and so counts as damaged like any other.
@@ -32,13 +35,7 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-/// Gives the file `name` these contents. A crash leaves either those or the old ones. Only one
-/// caller at a time may replace a file.
+/// [`crate::folders::replace`] in a real folder.
 pub(crate) fn replace(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
-    let draft = folder.join(name).with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(contents)?;
-    crate::disk::sync(&file)?;
-    fs::rename(draft, folder.join(name))?;
-    sync_folder(folder)
+    crate::folders::replace(&Folder::unlocked(folder)?, name, contents)
 }

@@ -9,7 +9,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::unix_ms;
-use kestrel_net::Peer;
+use kestrel_net::{Lane, Peer};
 use kestrel_safety::LEASE;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -53,7 +53,8 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
             rotate_at = now + ((now - started) / 3).clamp(ROTATION.start, ROTATION.end);
             peers.iter().filter(|info| info.connected).for_each(|i| shared.network.shun(&i.peer));
         }
-        for (peer, want) in selection.plan(&peers, current, now) {
+        let keeps_pace = |peer: &Peer| shared.network.keeps_pace(peer, Lane::Urgent);
+        for (peer, want) in selection.plan(&peers, current, now, keeps_pace) {
             calls.push(async move {
                 let reply = ask(shared, &peer, after, want).await;
                 (peer, want, reply)

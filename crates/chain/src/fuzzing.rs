@@ -6,37 +6,35 @@ use bytes::Bytes;
 use kestrel_ledger::{Tip, Wire};
 
 use crate::{
-    archive::{Archive, Lookup},
+    archive::Archive,
+    folders::Folders,
     framing::{decode_list, encode_list},
     poll::answers::Answers,
     record::Record,
-    wire::{BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Slot, VouchRequest, Want},
+    wire::{HeadReply, HeadRequest, MAX_HEADERS, Slot, Span, Want},
 };
 
 /// A request to any service.
 pub fn request(bytes: &[u8]) -> Option<Vec<u8>> {
     let bytes = Bytes::copy_from_slice(bytes);
     let head = HeadRequest::decode(bytes.clone()).map(|request| request.encode());
-    let blocks = BlocksRequest::decode(bytes.clone()).map(|request| request.encode());
-    let vouch = VouchRequest::decode(bytes).map(|request| request.encode());
-    head.or(blocks).or(vouch).ok().map(Vec::from)
+    head.or(Span::decode(bytes).map(|span| span.encode())).ok().map(Vec::from)
 }
 
 /// One of each kind.
 pub fn requests() -> Vec<Vec<u8>> {
     let heads = [Want::Feed, Want::Attestation([7; 32])]
         .map(|want| HeadRequest { epoch: 1, after: 70, want }.encode().into());
-    let blocks = BlocksRequest { top: 9, bottom: 1 }.encode().into();
-    [&heads[..], &[blocks, VouchRequest { height: 9, nonce: [7; 32] }.encode().into()]].concat()
+    [&heads[..], &[Span { top: 9, bottom: 1 }.encode().into()]].concat()
 }
 
-/// A reply of any service. Its records stay bytes.
+/// A reply of any service. Its records, headers and spans stay bytes.
 pub fn reply(bytes: &[u8]) -> Option<Vec<u8>> {
     let bytes = Bytes::copy_from_slice(bytes);
     let head = HeadReply::decode(bytes.clone()).map(|reply| reply.encode());
     let poll = Answers::decode(bytes.clone()).map(|answers| answers.encode());
-    let blocks = decode_list(bytes, MAX_BLOCKS).map(|list| encode_list(list.iter()));
-    head.or(poll).or(blocks).ok().map(Vec::from)
+    let list = decode_list(bytes, MAX_HEADERS).map(|list| encode_list(list.iter()));
+    head.or(poll).or(list).ok().map(Vec::from)
 }
 
 /// The replies of a node at this tip.
@@ -45,7 +43,9 @@ pub fn replies(tip: &Tip) -> Vec<Vec<u8>> {
     let blocks = encode_list(records.iter());
     let (handovers, head) = (tip.handover().into_iter().collect(), Some(tip.certified()));
     let reply = HeadReply { slot: Slot::Granted, handovers, head, signature: None, records };
-    vec![reply.encode().into(), blocks.into()]
+    let headers = encode_list([tip.block.header().to_bytes()].iter());
+    let held = encode_list([Span { top: tip.height(), bottom: 1 }.encode()].iter());
+    [reply.encode(), blocks, headers, held].map(Vec::from).into()
 }
 
 /// A record, as it is sent and kept.
@@ -62,19 +62,18 @@ pub fn records(tip: &Tip) -> Vec<Vec<u8>> {
 
 /// Makes an archive of these tips.
 pub fn write_archive(folder: &Path, tips: &[Tip]) -> std::io::Result<()> {
-    let archive = Archive::open(folder)?;
+    let archive = Archive::open(Folders::at(folder)?.archive)?;
     archive.save_handovers(&tips.iter().filter_map(Tip::handover).collect::<Vec<_>>())?;
     archive.put(&tips.iter().map(record_of).collect::<Vec<_>>())?.sync()
 }
 
-/// The encodings of all that an archive yields: its handovers, and its records at `heights`.
+/// The encodings of all that an archive yields: its handovers, and its records and headers at `heights`.
 pub fn read_archive(folder: &Path, heights: &[u64]) -> std::io::Result<Vec<Vec<u8>>> {
-    let archive = Archive::open(folder)?;
-    let mut found: Vec<_> = archive.handovers()?.iter().map(Wire::to_bytes).collect();
+    let archive = Archive::open(Folders::at(folder)?.archive)?;
+    let mut found: Vec<_> = archive.handovers().iter().map(Wire::to_bytes).collect();
     for &height in heights {
-        if let Lookup::Found(record) = archive.get(height)? {
-            found.push(record.into());
-        }
+        let shelves = [&archive.blocks, &archive.headers];
+        found.extend(shelves.iter().filter_map(|it| it.get(height).found()).map(Vec::from));
     }
     Ok(found)
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_net::{Lane, Peer};
-use tokio::time::timeout;
 
 use crate::{
     error::Fault,
@@ -18,8 +17,8 @@ use crate::{
 /// One call to the head service. `None` if it fails.
 pub(crate) async fn ask(shared: &Shared, peer: &Peer, after: u64, want: Want) -> Option<Bytes> {
     let request = HeadRequest { epoch: shared.lineage().latest().first_epoch(), after, want };
-    let call = shared.network.call(peer, request.service(), Lane::Urgent, request.encode());
-    timeout(LONG_POLL + CALL_TIMEOUT, call).await.ok()?.ok()
+    let (service, patience) = (request.service(), LONG_POLL + CALL_TIMEOUT);
+    shared.network.call_within(peer, service, Lane::Urgent, request.encode(), patience).await.ok()
 }
 
 /// Decodes and checks a reply of the head service. `None` if it is refused.

@@ -8,15 +8,10 @@
 mod table;
 
 use std::{
-    fs,
-    io::{self, ErrorKind},
-    ops::RangeInclusive,
-    panic::resume_unwind,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
+    io, ops::RangeInclusive, panic::resume_unwind, path::PathBuf, sync::Arc, time::Duration,
 };
 
+use kestrel_disk::Disk;
 use kestrel_ledger::{BLOCK_TIME, TransferId};
 use kestrel_work::blocking;
 use rangemap::RangeInclusiveSet;
@@ -28,13 +23,13 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{chain::Chain, record::Record};
+use crate::{chain::Chain, folders::Subfolder, record::Record};
 
 /// The index of a chain's newest blocks. Clones share it. It fills while [`Self::run`] runs.
 #[derive(Clone)]
 pub struct TransferIndex {
     chain: Chain,
-    dir: PathBuf,
+    disk: Arc<dyn Disk>,
     blocks: u64,
     contents: watch::Sender<Contents>,
     /// One search at a time, so that a flood of them takes at most one thread.
@@ -68,16 +63,17 @@ struct Contents {
 impl TransferIndex {
     /// An index of the newest `blocks` blocks, kept in `dir`. Nothing is read yet.
     pub fn new(chain: Chain, dir: PathBuf, blocks: u64) -> Self {
+        let disk = Arc::new(Subfolder::new(dir));
         let turn = Arc::new(Semaphore::new(1));
-        Self { chain, dir, blocks, contents: watch::Sender::default(), turn }
+        Self { chain, disk, blocks, contents: watch::Sender::default(), turn }
     }
 
     /// Keeps the index up to date for good, on `background` threads that may fall behind. Call it once.
     ///
     /// What a restart has lost is indexed on the caller's threads first, since clients wait for that.
     pub async fn run(self, background: Handle) {
-        let dir = self.dir.clone();
-        let tables = blocking(move || open_tables(&dir)).await;
+        let disk = self.disk.clone();
+        let tables = blocking(move || open_tables(&*disk)).await;
         self.contents.send_modify(|contents| tables.into_iter().for_each(|it| contents.add(it)));
         // A draft was lost, and newer blocks go first.
         for _ in 0..2 * BLOCKS {
@@ -137,19 +133,17 @@ impl TransferIndex {
         let Contents { tables, draft, mut covered, .. } = self.contents.borrow().clone();
         let mut candidates = draft.candidates(id);
         for table in tables {
-            match table.candidates(id) {
+            match table.candidates(&*self.disk, id) {
                 Ok(heights) => candidates.extend(heights),
-                Err(error) => {
+                Err(_) => {
                     table.heights().iter().for_each(|&height| covered.remove(height..=height));
-                    if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) {
-                        self.discard(&table);
-                    }
+                    self.discard(&table);
                 }
             }
         }
         for height in candidates.into_iter().filter(|height| window.contains(height)) {
             let shared = &self.chain.shared;
-            match shared.ensure_undisputed(height).and_then(|()| shared.read_record(height)) {
+            match shared.read_believed(height) {
                 Ok(record) if record.block.transfers().iter().any(|it| it.id() == *id) => {
                     return Search::Found(height);
                 }
@@ -213,7 +207,7 @@ impl TransferIndex {
         let expired = tables.iter().filter(|it| it.heights().iter().all(|&height| height < lowest));
         expired.for_each(|table| self.discard(table));
         if draft.is_full() {
-            let table = draft.write(&self.dir)?;
+            let table = draft.write(&*self.disk)?;
             self.contents.send_modify(|contents| {
                 contents.draft = Draft::default();
                 contents.add(table);
@@ -227,7 +221,7 @@ impl TransferIndex {
         // The file goes first, since its successor may take its name.
         let is_held = self.contents.borrow().tables.iter().any(|it| Arc::ptr_eq(it, table));
         if is_held {
-            let _ = fs::remove_file(table.path());
+            let _ = self.disk.remove(table.name());
         }
         self.contents.send_modify(|contents| {
             let Some(place) = contents.tables.iter().position(|it| Arc::ptr_eq(it, table)) else {
@@ -254,17 +248,16 @@ impl Contents {
     }
 }
 
-/// The tables in `dir`. Files that cannot be read are deleted.
-fn open_tables(dir: &Path) -> Vec<Table> {
-    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths
-        .filter_map(|path| Table::open(&path).inspect_err(|_| drop(fs::remove_file(&path))).ok())
-        .collect()
+/// The tables on `disk`. Files that cannot be read are deleted.
+fn open_tables(disk: &dyn Disk) -> Vec<Table> {
+    let open =
+        |name: &String| Table::open(disk, name).inspect_err(|_| drop(disk.remove(name))).ok();
+    disk.list().unwrap_or_default().iter().filter_map(open).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{pin::pin, sync::mpsc};
+    use std::{path::Path, pin::pin, sync::mpsc};
 
     use futures::poll;
     use kestrel_ledger::testing::{Committee, node_key};

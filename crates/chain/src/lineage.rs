@@ -3,9 +3,7 @@
 //! With a pinned checkpoint the chain starts there. The handovers before it are fetched later, only
 //! to be passed on and to check old certificates: no head from before the checkpoint is believed.
 
-use kestrel_ledger::{
-    Checkpoint, Digest, Genesis, Handover, Header, ProofError, Trust, ValidatorSet,
-};
+use kestrel_ledger::{Checkpoint, Genesis, Handover, Header, ProofError, Trust, ValidatorSet};
 
 use crate::error::Conflict;
 
@@ -16,16 +14,6 @@ pub(crate) struct Lineage {
     handovers: Vec<Handover>,
     /// The checkpoint's set, or that of genesis.
     anchor: ValidatorSet,
-}
-
-/// Proof that a lineage passes through a made-up set: a true block names another.
-#[derive(Clone, PartialEq)]
-pub(crate) struct Detour {
-    /// The epoch of that block, and the set that it names.
-    pub(crate) epoch: u64,
-    pub(crate) true_set: Digest,
-    /// A later set of the lineage that is known to be true.
-    pub(crate) rejoins: ValidatorSet,
 }
 
 impl Lineage {
@@ -51,30 +39,20 @@ impl Lineage {
     }
 
     /// This lineage continued back to genesis, if the verified handovers `past` lead to its anchor.
-    pub(crate) fn with_past(&self, past: Vec<Handover>) -> Option<Self> {
+    fn with_past(&self, past: Vec<Handover>) -> Option<Self> {
         let trust = Trust::new(self.trust.genesis());
         let whole = Self { trust, handovers: Vec::new(), anchor: self.anchor.clone() }.replay(past);
         (*whole.latest() == self.anchor)
             .then(|| whole.replay(self.since(self.anchor.first_epoch()).to_vec()))
     }
 
-    /// This lineage with the verified handovers `past` in place of those up to the end of `detour`, if
-    /// they pass through the true set. The anchor and the newest set never change.
-    pub(crate) fn without(&self, detour: &Detour, past: Vec<Handover>) -> Option<Self> {
-        let rejoined = Self { anchor: detour.rejoins.clone(), ..self.clone() }.with_past(past)?;
-        let set_for = |epoch| rejoined.trust.set_for(epoch);
-        let fits = set_for(detour.epoch)?.digest() == detour.true_set
-            && *set_for(self.anchor.first_epoch())? == self.anchor
-            && rejoined.latest() == self.latest();
-        fits.then(|| Self { anchor: self.anchor.clone(), ..rejoined })
-    }
-
-    /// This lineage with the verified `list` in place of all its handovers, if that passes through the
-    /// anchor and ends at the newest set.
-    pub(crate) fn with_list(&self, list: Vec<Handover>) -> Option<Self> {
-        let rejoins = self.latest().clone();
-        let (epoch, true_set) = (rejoins.first_epoch(), rejoins.digest());
-        self.without(&Detour { epoch, true_set, rejoins }, list)
+    /// This lineage with the verified handovers `past` in place of those before `set`, which is one of
+    /// its own. They must lead to that, and pass through the anchor.
+    pub(crate) fn with_list(&self, set: &ValidatorSet, past: Vec<Handover>) -> Option<Self> {
+        let whole = Self { anchor: set.clone(), ..self.clone() }.with_past(past)?;
+        let fits = *whole.trust.set_for(self.anchor.first_epoch())? == self.anchor
+            && whole.latest() == self.latest();
+        fits.then(|| Self { anchor: self.anchor.clone(), ..whole })
     }
 
     /// Whether this lineage has another set for the epoch of `header` than that names, and a retired one.
@@ -131,23 +109,6 @@ impl Lineage {
                 || Conflict { height: newest.height, held: newest.digest(), other: None };
             (newest.set == last.set).then(conflict)
         })
-    }
-
-    /// The handover at the height of `header`, if that is another header.
-    pub(crate) fn rival_of(&self, header: &Header) -> Option<&Handover> {
-        let first = self.since(self.trust.genesis().epochs().of(header.height)).first();
-        first.filter(|it| it.0.header.height == header.height && it.0.header != *header)
-    }
-
-    /// This lineage with the verified `handover` in place of its rival, if both lead to the same set.
-    pub(crate) fn corrected(&self, handover: Handover) -> Option<Self> {
-        let (header, epoch) = (&handover.0.header, handover.epoch());
-        let next = self.trust.set_for(epoch)?.next(header, self.trust.genesis()).ok()?;
-        (Some(&next) == self.trust.set_for(epoch + 1)).then_some(())?;
-        let mut this = self.clone();
-        let place = this.handovers.iter_mut().find(|it| it.epoch() == epoch)?;
-        *place = handover;
-        Some(this)
     }
 
     /// Verifies the next handover and learns its set.

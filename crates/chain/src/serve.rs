@@ -1,4 +1,5 @@
-//! Answers peers: the head with the way to it, new blocks for a few, and old blocks at a pace.
+//! Answers peers: the head with the way to it, new blocks for a few, and old blocks and headers as
+//! fast as this node's votes allow.
 
 mod slots;
 
@@ -18,26 +19,28 @@ use tokio::{
 use self::slots::{Slots, slots_for_a_crowd};
 use crate::{
     framing::encode_list,
-    history::vouching::{self, Word},
     params::{FOLLOWER_SLOTS, LONG_POLL, SHORT_GAP, VALIDATOR_SLOTS},
     poll::attestation::attestation_signature,
     shared::Shared,
     undecided::nonce_to_sign,
     wire::{
-        BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
-        MAX_BLOCKS, MAX_HANDOVERS, Nonce, Slot, VouchRequest, Want,
+        BLOCK_BYTES, BLOCKS, HANDOVER_BYTES, HEAD, HEADER_BYTES, HEADERS, HELD, HeadReply,
+        HeadRequest, MAX_BLOCKS, MAX_HANDOVERS, MAX_HEADERS, MAX_RUNS, Nonce, Slot, Span, Want,
     },
 };
 
 /// KiB served a second, to all strangers together, and as many to all validators.
 const URGENT_RATE: u32 = 32 << 10;
-const BULK_RATE: u32 = 4 << 10;
+/// Of this one, only the share that background work has, which is a sixteenth while votes are late.
+const BULK_RATE: u32 = 256 << 10;
 /// What a request for old blocks costs beside its reply, in KiB.
 const A_READ: u32 = 64;
 /// Reads of the archive at once, for strangers and for validators.
 const READERS: usize = 2;
 /// A caller that would wait longer for its turn is sent elsewhere.
 const QUEUE_TIME: Duration = Duration::from_secs(1);
+
+type Read = fn(&Shared, Span) -> Vec<Bytes>;
 
 pub(crate) struct Server {
     shared: Arc<Shared>,
@@ -65,29 +68,43 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
             server.head(caller, request).await
         }
     });
-    let blocks = server.clone();
-    shared.network.register(BLOCKS, move |caller, lane, request| {
-        let server = blocks.clone();
-        async move {
-            let Ok(request) = BlocksRequest::decode(request) else { return Bytes::new() };
-            let read = move |shared: &Shared| {
-                let records = collect_records(request, |height| shared.read(height).ok());
-                (records.iter().map(Bytes::len).sum(), records)
-            };
-            encode_list(server.in_turn(caller, lane, read).await.iter())
-        }
-    });
-    for &word in Word::ALL {
-        let vouches = server.clone();
-        shared.network.register(word.service(), move |caller, _, request| {
-            let server = vouches.clone();
+    let reads: [(_, Read); 2] = [(BLOCKS, read_blocks), (HEADERS, read_headers)];
+    for (service, read) in reads {
+        let server = server.clone();
+        shared.network.register(service, move |caller, lane, request| {
+            let server = server.clone();
             async move {
-                let Ok(request) = VouchRequest::decode(request) else { return Bytes::new() };
-                server.in_turn(caller, Lane::Bulk, move |shared| vouch(shared, word, request)).await
+                let Ok(span) = Span::decode(request) else { return Bytes::new() };
+                encode_list(server.in_turn(caller, lane, move |it| read(it, span)).await.iter())
             }
         });
     }
+    let holder = shared.clone();
+    shared.network.register(HELD, move |_, _, request| {
+        let spans = Span::decode(request).ok().and_then(|span| held(&holder, span));
+        std::future::ready(spans.unwrap_or_default())
+    });
     server
+}
+
+fn read_blocks(shared: &Shared, span: Span) -> Vec<Bytes> {
+    let records = span.heights().rev().map_while(|height| shared.read(height).ok());
+    first_within(records, MAX_BLOCKS, BLOCK_BYTES, Bytes::len)
+}
+
+/// They need not be proven, since the caller follows the hashes itself.
+fn read_headers(shared: &Shared, span: Span) -> Vec<Bytes> {
+    let headers = shared.archive.headers.read_down(span.heights());
+    first_within(headers, MAX_HEADERS, HEADER_BYTES, Bytes::len)
+}
+
+/// The highest runs of blocks in `span` that this node serves. `None` until it knows.
+fn held(shared: &Shared, span: Span) -> Option<Bytes> {
+    let kept = span.bottom.max(shared.lowest_kept())..=span.top.min(shared.height());
+    let inventory = shared.archive.blocks.inventory();
+    let runs = inventory.held(kept.clone()).into_iter().rev().take(MAX_RUNS);
+    let is_listed = inventory.unlisted(kept).next().is_none();
+    is_listed.then(|| encode_list(runs.map(|run| Span::from(run).encode())))
 }
 
 impl Server {
@@ -135,7 +152,8 @@ impl Server {
             let top = reply.height();
             let bottom = if top - after <= SHORT_GAP { after + 1 } else { top };
             let held = |height| shared.remembered(height).map(|record| record.bytes().clone());
-            reply.records = collect_records(BlocksRequest { top, bottom }, held);
+            let records = (bottom..=top).rev().map_while(held);
+            reply.records = first_within(records, MAX_BLOCKS, BLOCK_BYTES, Bytes::len);
         }
         if let Want::Attestation(nonce) = want {
             let nonce = nonce_to_sign(nonce, reply.height().max(after), decided_from);
@@ -158,47 +176,36 @@ impl Server {
         how(&mut self.slots.lock(), caller, slots, Instant::now())
     }
 
-    /// Runs `read`, which also says how many bytes of the archive it took. Empty if this node is busy.
-    async fn in_turn<T: Default + Send + 'static>(
+    /// Runs `read`. Empty if this node is busy.
+    async fn in_turn(
         &self,
         caller: Caller,
         lane: Lane,
-        read: impl FnOnce(&Shared) -> (usize, T) + Send + 'static,
-    ) -> T {
+        read: impl FnOnce(&Shared) -> Vec<Bytes> + Send + 'static,
+    ) -> Vec<Bytes> {
         if lane == Lane::Bulk && self.shared.network.bulk_wait(caller).is_some() {
-            return T::default();
+            return Vec::new();
         }
         let origin = caller.origin();
         let rate = if lane == Lane::Urgent { &self.urgent } else { &self.bulk }.of(origin).clone();
         let readers = self.readers.of(origin).clone();
         let turn = async { (rate.acquire(origin, 1.0).await, readers.acquire_owned().await) };
-        let Ok(turn) = timeout(QUEUE_TIME, turn).await else { return T::default() };
+        let Ok(turn) = timeout(QUEUE_TIME, turn).await else { return Vec::new() };
         // The reader keeps the turn and pays, or a caller could have the disk read for nothing by
         // hanging up.
         let read = move |shared: &Shared| {
-            let (bytes, reply) = read(shared);
-            rate.charge(origin, A_READ + kibibytes(bytes));
+            let reply = read(shared);
+            let mut cost = A_READ + kibibytes(reply.iter().map(Bytes::len).sum());
+            if lane == Lane::Bulk {
+                let share = shared.backfill.background().share();
+                cost = (f64::from(cost.max(kibibytes(BLOCK_BYTES))) / share) as u32;
+            }
+            rate.charge(origin, cost);
             drop(turn);
             reply
         };
         self.shared.blocking(read).await
     }
-}
-
-/// The size of the record that was read, and the reply.
-fn vouch(shared: &Shared, word: Word, request: VouchRequest) -> (usize, Bytes) {
-    if shared.ensure_undisputed(request.height).is_err() != (word == Word::Withheld) {
-        return Default::default();
-    }
-    let Ok(record) = shared.read_record(request.height) else { return Default::default() };
-    let reply = vouching::sign(
-        word,
-        record.block.digest(),
-        &shared.key,
-        shared.genesis.chain_id(),
-        request,
-    );
-    (record.bytes().len(), reply)
 }
 
 /// Signs that nothing is final above the reply's head, or above the caller's tip if that is higher.
@@ -219,24 +226,24 @@ fn kibibytes(bytes: usize) -> u32 {
     bytes.div_ceil(1 << 10) as u32
 }
 
-/// The records asked for, highest first, until one is missing or the reply is full.
-fn collect_records(request: BlocksRequest, held: impl Fn(u64) -> Option<Bytes>) -> Vec<Bytes> {
-    let mut size = 0;
-    let heights = (request.bottom..=request.top).rev().take(MAX_BLOCKS);
-    let within_size = |height| {
-        let record = (size < BLOCK_BYTES).then(|| held(height))??;
-        size += record.len();
-        Some(record)
-    };
-    heights.map_while(within_size).collect()
+/// The first of `items`, until there are `most` or they have reached so many `bytes`.
+fn first_within<T>(
+    mut items: impl Iterator<Item = T>,
+    most: usize,
+    bytes: usize,
+    size_of: impl Fn(&T) -> usize,
+) -> Vec<T> {
+    let (mut first, mut size) = (Vec::new(), 0);
+    while first.len() < most
+        && size < bytes
+        && let Some(item) = items.next()
+    {
+        size += size_of(&item);
+        first.push(item);
+    }
+    first
 }
 
 fn first_handovers(handovers: &[Handover]) -> Vec<Handover> {
-    let mut size = 0;
-    let fits = |handover: &&Handover| {
-        let fits = size < HANDOVER_BYTES;
-        size += handover.to_bytes().len();
-        fits
-    };
-    handovers.iter().take(MAX_HANDOVERS).take_while(fits).cloned().collect()
+    first_within(handovers.iter().cloned(), MAX_HANDOVERS, HANDOVER_BYTES, |it| it.to_bytes().len())
 }

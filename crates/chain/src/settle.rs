@@ -10,9 +10,8 @@ use tokio::time::sleep;
 
 use crate::{
     error::Absent,
-    history::{BACKGROUND, fill_down_to},
+    history::{BACKGROUND, digest_of},
     params::{SETTLE_VOTED, WRITES},
-    record::Record,
     shared::Shared,
 };
 
@@ -20,7 +19,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     // A long fetch must not keep newer blocks from being deleted.
     tokio::join!(
         repeat(|| take_head(&shared)),
-        repeat(|| fetch_down(&shared)),
+        repeat(|| take_final(&shared)),
         repeat(|| shared.blocking(forget_archived)),
     );
 }
@@ -39,22 +38,26 @@ async fn take_head(shared: &Arc<Shared>) -> io::Result<()> {
     let take = |it: &Shared| {
         let Certified { header, certificate } = it.newest_header()?;
         (header.height > it.height()).then_some(())?;
-        let voted = Record::decode(it.voted.find(header.height, header.digest())?).ok()?;
-        (*voted.block.header() == header).then_some(())?;
-        it.take_final(voted.block, Some(certificate)).ok()
+        it.take_final(it.voted.find(header.height, header.digest())?, Some(certificate)).ok()
     };
     let Some(record) = shared.blocking(take).await else { return Ok(()) };
     shared.save(vec![record]).await.synced().await
 }
 
-/// Only the hash in the block above shows that a voted block is final. So the history is fetched down
-/// to the lowest of them, also while the backfill is not allowed.
-async fn fetch_down(shared: &Arc<Shared>) -> io::Result<()> {
-    if let Some(&lowest) = shared.blocking(|it| it.voted.heights()).await?.first()
-        && !*shared.may_backfill.borrow()
-    {
+/// Archives the voted blocks below the tip that are final. Only the hash in the header above shows that,
+/// so the headers are fetched down to them, whatever else is allowed.
+async fn take_final(shared: &Arc<Shared>) -> io::Result<()> {
+    let heights = shared.blocking(|it| it.voted.heights()).await?;
+    for &height in heights.range(..shared.height()).rev() {
+        if !matches!(shared.record(height).await, Err(Absent::NotYet)) {
+            continue;
+        }
         // What no peer has sent is asked for again the next time.
-        let _ = fill_down_to(shared, lowest, BACKGROUND).await;
+        let Some(digest) = digest_of(shared, height, BACKGROUND).await else { continue };
+        let take = move |it: &Shared| it.take_final(it.voted.find(height, digest)?, None).ok();
+        if let Some(record) = shared.blocking(take).await {
+            shared.save(vec![record]).await.synced().await?;
+        }
     }
     Ok(())
 }

@@ -4,40 +4,36 @@
 //! *mark* is an empty file whose name holds the conflict. So it cannot be torn, and needs no free block
 //! of the disk. Only the operator deletes it.
 
-use std::{
-    fs::{self, File},
-    io,
-    path::{Path, PathBuf},
-};
+use std::{io, sync::Arc};
 
+use kestrel_disk::Disk;
 use parking_lot::Mutex;
 
-use crate::{durable, error::Conflict};
+use crate::error::Conflict;
 
 const PREFIX: &str = "safety-violation-";
 
 pub(crate) struct Mark {
-    dir: PathBuf,
+    disk: Arc<dyn Disk>,
     /// Held while the file is made.
     is_set: Mutex<bool>,
 }
 
 impl Mark {
     /// Also returns the conflict over which an earlier process has stopped.
-    pub(crate) fn open(dir: &Path) -> io::Result<(Self, Option<Conflict>)> {
+    pub(crate) fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Option<Conflict>)> {
         let mut found = None;
-        for entry in fs::read_dir(dir)? {
-            let entry = entry?;
-            if let Some(conflict) = entry.file_name().to_str().and_then(parse) {
+        for file in disk.list()? {
+            if let Some(conflict) = parse(&file) {
                 tracing::error!(
-                    file = %entry.path().display(),
+                    file,
                     "this node has stopped over a safety violation, and stays down while this \
-                     file exists; see the runbook"
+                     file is in data/chain; see the runbook"
                 );
                 found = Some(conflict);
             }
         }
-        Ok((Self { dir: dir.into(), is_set: Mutex::new(found.is_some()) }, found))
+        Ok((Self { disk, is_set: Mutex::new(found.is_some()) }, found))
     }
 
     /// Blocks on the disk, unless the mark is there already.
@@ -46,8 +42,7 @@ impl Mark {
         if *is_set {
             return;
         }
-        let created = File::create(self.dir.join(name(conflict)));
-        match created.and_then(|_| durable::sync_folder(&self.dir)) {
+        match self.disk.create(&name(conflict)).and_then(|_| self.disk.sync()) {
             Ok(()) => *is_set = true,
             Err(error) => tracing::error!(%error, "cannot mark the violation; do not start again"),
         }
@@ -75,13 +70,13 @@ mod tests {
     fn a_mark_has_this_name_and_gives_its_conflict_back() {
         let (held, other) = ("01".repeat(32), "02".repeat(32));
         for (other, end) in [(None, String::new()), (Some(Digest([2; 32])), format!("-{other}"))] {
-            let dir = tempfile::tempdir().unwrap();
+            let disk = Arc::new(kestrel_disk::MemoryDisk::new());
             let conflict = Conflict { height: 14, held: Digest([1; 32]), other };
-            let (mark, earlier) = Mark::open(dir.path()).unwrap();
+            let (mark, earlier) = Mark::open(disk.clone()).unwrap();
             assert_eq!(earlier, None);
             mark.set(conflict);
-            assert!(dir.path().join(format!("safety-violation-14-{held}{end}")).exists());
-            assert_eq!(Mark::open(dir.path()).unwrap().1, Some(conflict));
+            assert_eq!(disk.list().unwrap(), [format!("safety-violation-14-{held}{end}")]);
+            assert_eq!(Mark::open(disk.clone()).unwrap().1, Some(conflict));
         }
     }
 }

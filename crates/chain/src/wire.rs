@@ -1,9 +1,11 @@
 //! The services' messages, laid out as [`crate::framing`] says. Decoding proves nothing and
 //! never panics.
 
+use std::ops::RangeInclusive;
+
 use bytes::{Buf, BufMut, Bytes};
 use commonware_cryptography::ed25519::Signature;
-use kestrel_ledger::{Certified, Handover, Wire};
+use kestrel_ledger::{Certified, Handover, Header, Wire};
 use kestrel_net::ServiceId;
 
 use crate::{
@@ -20,6 +22,11 @@ pub(crate) const HANDOVER_BYTES: usize = 256 << 10;
 /// The most blocks in a reply, and the size after which no more are added.
 pub(crate) const MAX_BLOCKS: usize = 16;
 pub(crate) const BLOCK_BYTES: usize = 1 << 20;
+/// The same for headers.
+pub(crate) const MAX_HEADERS: usize = 1024;
+pub(crate) const HEADER_BYTES: usize = 512 << 10;
+/// The most runs of heights in a reply.
+pub(crate) const MAX_RUNS: usize = 256;
 
 const MAX_RECORDS_SIZE: usize = BLOCK_BYTES + Record::MAX_SIZE + 4 * MAX_BLOCKS + 8;
 const MAX_HEAD_SIZE: usize = 4 * HANDOVER_BYTES;
@@ -28,8 +35,11 @@ pub(crate) const HEAD: ServiceId =
     ServiceId::new("head").max_request(64).max_reply(MAX_HEAD_SIZE + MAX_RECORDS_SIZE).cost_us(50);
 pub(crate) const BLOCKS: ServiceId =
     ServiceId::new("blocks").max_request(16).max_reply(MAX_RECORDS_SIZE);
-pub(crate) const VOUCH: ServiceId = ServiceId::new("vouch").max_request(40).max_reply(96);
-pub(crate) const WITHHELD: ServiceId = ServiceId::new("withheld").max_request(40).max_reply(96);
+pub(crate) const HEADERS: ServiceId = ServiceId::new("headers")
+    .max_request(16)
+    .max_reply(HEADER_BYTES + Header::MAX_SIZE + 4 * MAX_HEADERS + 4);
+pub(crate) const HELD: ServiceId =
+    ServiceId::new("held").max_request(16).max_reply(20 * MAX_RUNS + 4).cost_us(50);
 
 /// Asks for a peer's newest certified header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,20 +88,12 @@ pub(crate) struct HeadReply {
     pub(crate) records: Vec<Bytes>,
 }
 
-/// Asks for the records from `top` down to `bottom`. The reply is a list of them, which may stop
-/// early, and is empty if the peer lacks `top` or is too busy.
+/// The heights from `top` down to `bottom`. It is the request for their records, their headers, or the
+/// spans among them that a peer holds. Each reply is a list from the top down, which may stop early.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct BlocksRequest {
+pub(crate) struct Span {
     pub(crate) top: u64,
     pub(crate) bottom: u64,
-}
-
-/// Asks which block a peer holds at `height`. The reply is its digest and a signature, and is empty if
-/// the peer lacks it or is too busy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct VouchRequest {
-    pub(crate) height: u64,
-    pub(crate) nonce: Nonce,
 }
 
 impl HeadRequest {
@@ -168,7 +170,17 @@ impl HeadReply {
     }
 }
 
-impl BlocksRequest {
+impl From<RangeInclusive<u64>> for Span {
+    fn from(heights: RangeInclusive<u64>) -> Self {
+        Self { top: *heights.end(), bottom: *heights.start() }
+    }
+}
+
+impl Span {
+    pub(crate) fn heights(self) -> RangeInclusive<u64> {
+        self.bottom..=self.top
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
         [self.top.to_be_bytes(), self.bottom.to_be_bytes()].concat().into()
     }
@@ -177,20 +189,6 @@ impl BlocksRequest {
         let mut reader = Reader::new(bytes);
         let request = Self { top: reader.0.try_get_u64()?, bottom: reader.0.try_get_u64()? };
         reader.end().map(|()| request)
-    }
-}
-
-impl VouchRequest {
-    pub(crate) fn encode(&self) -> Bytes {
-        [&self.height.to_be_bytes()[..], &self.nonce].concat().into()
-    }
-
-    pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
-        let (height, nonce) = bytes.split_first_chunk().ok_or(Malformed)?;
-        Ok(Self {
-            height: u64::from_be_bytes(*height),
-            nonce: nonce.try_into().or(Err(Malformed))?,
-        })
     }
 }
 

@@ -1,7 +1,6 @@
 //! The rules that relate a block or a change to the chain before it, and so need its genesis.
 
 mod changes;
-mod grandparent;
 mod readiness;
 mod succession;
 

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use commonware_codec::Encode;
-use commonware_consensus::{simplex::scheme::Namespace, types::View};
+use commonware_coding::Scheme as _;
+use commonware_consensus::{
+    marshal::coding::types::hash_context, simplex::scheme::Namespace, types::View,
+};
 use commonware_cryptography::{
-    Signer,
+    Sha256, Signer,
     bls12381::primitives::{
         group::{Private, Scalar},
         ops,
@@ -14,6 +17,7 @@ use commonware_cryptography::{
     certificate::Signers,
 };
 use commonware_math::algebra::Additive;
+use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use kestrel_trie::Hash;
 
@@ -138,8 +142,11 @@ impl Committee {
         if !self.has_contexts {
             return bare;
         }
-        let real = engine::commitment(&Block::seal(header.clone(), transfers.to_vec()), set);
-        (bare.block(), real.root(), real.context(), bare.config()).into()
+        let (block, counts) = (Block::seal(header.clone(), transfers.to_vec()), bare.config());
+        let coded = [block.encode(), counts.encode()].concat();
+        let coded = engine::Coding::encode(&counts, &coded[..], &Sequential);
+        let (root, _) = coded.expect("a block can be coded");
+        (bare.block(), root, hash_context::<Sha256, _>(&header.context), counts).into()
     }
 
     /// The genesis.

@@ -101,6 +101,7 @@ impl Duty {
             info!(after = ?started.elapsed(), "on duty");
         }
         state.syncer.release_fill();
+        state.chain.allow_old_headers();
         tokio::select! {
             biased;
             () = state.syncer.completed() => {}

@@ -1,4 +1,4 @@
-//! Which blocks the archive holds, and how sure that is. No I/O.
+//! Which records a shelf holds, and how sure that is. No I/O.
 //!
 //! A slot in a file is only a claim. A power cut can leave it without its record, and a record whose
 //! sync has failed reads back from the page cache although the disk lacks it. So a block is
@@ -26,6 +26,8 @@ pub(crate) struct Inventory {
     unchecked: RangeInclusiveSet<u64>,
     /// Those whose sync has not returned.
     unsynced: RangeInclusiveSet<u64>,
+    /// The heights that are not held, but whose records may still be on the disk.
+    doubted: RangeInclusiveSet<u64>,
     bare: Bare,
 }
 
@@ -42,14 +44,18 @@ impl Inventory {
     }
 
     fn hold(&mut self, height: u64, is_certified: bool) {
-        self.lose(height..=height);
+        self.forget(height..=height);
         self.held.insert(height..=height);
         if !is_certified {
             self.bare.insert(height);
         }
     }
 
-    pub(super) fn checked(&mut self, height: u64) {
+    /// Its record has been synced, and read from the disk.
+    pub(super) fn checked(&mut self, height: u64, is_certified: bool) {
+        if self.doubted.contains(&height) {
+            self.hold(height, is_certified);
+        }
         self.unchecked.remove(height..=height);
     }
 
@@ -57,8 +63,13 @@ impl Inventory {
         self.unsynced.remove(height..=height);
     }
 
-    pub(super) fn lose(&mut self, heights: Heights) {
-        for set in [&mut self.held, &mut self.unchecked, &mut self.unsynced] {
+    pub(super) fn doubt(&mut self, heights: Heights) {
+        self.forget(heights.clone());
+        self.doubted.insert(heights);
+    }
+
+    pub(super) fn forget(&mut self, heights: Heights) {
+        for set in [&mut self.held, &mut self.unchecked, &mut self.unsynced, &mut self.doubted] {
             set.remove(heights.clone());
         }
         self.bare.remove(heights);
@@ -66,6 +77,11 @@ impl Inventory {
 
     pub(crate) fn holds(&self, height: u64) -> bool {
         self.held.contains(&height)
+    }
+
+    /// Whether a record at `height` or above is held.
+    pub(super) fn has_any_from(&self, height: u64) -> bool {
+        self.held.last().is_some_and(|run| *run.end() >= height)
     }
 
     /// The runs of heights `within` that are held, ascending.
@@ -80,6 +96,10 @@ impl Inventory {
 
     pub(crate) fn unchecked(&self, within: Heights) -> Vec<Heights> {
         clip(&self.unchecked, within)
+    }
+
+    pub(super) fn doubted(&self, within: Heights) -> Vec<Heights> {
+        clip(&self.doubted, within)
     }
 
     /// The runs of over [`MAX_BARE`] blocks without a certificate, as far as they lie `within`.
@@ -106,6 +126,15 @@ impl Inventory {
         let files = within.start() / HEIGHTS..=within.end() / HEIGHTS;
         let files = (!within.is_empty()).then(|| self.unlisted.range(files));
         files.into_iter().flatten().copied()
+    }
+
+    /// The highest record that is known to be on the disk, or 0.
+    pub(crate) fn highest_confirmed(&self) -> u64 {
+        let highest_in = |run: &Heights| {
+            let checked = Vec::from_iter(self.unchecked.gaps(run));
+            checked.iter().rev().find_map(|part| self.unsynced.gaps(part).last())
+        };
+        self.held.iter().rev().find_map(highest_in).map_or(0, |run| *run.end())
     }
 
     /// Whether every block at `heights` is known to be on the disk.
@@ -173,6 +202,11 @@ fn clip(set: &RangeInclusiveSet<u64>, within: Heights) -> Vec<Heights> {
     }
     let clip = |run: &Heights| *run.start().max(within.start())..=*run.end().min(within.end());
     set.overlapping(&within).map(clip).collect()
+}
+
+/// `heights` may be empty.
+pub(crate) fn set_of(heights: Heights) -> RangeInclusiveSet<u64> {
+    Some(heights).filter(|it| !it.is_empty()).into_iter().collect()
 }
 
 pub(crate) fn length(run: &Heights) -> u64 {

@@ -5,23 +5,41 @@
 //! and a CRC-32 of the height and the record (4). All zeros means absent. Nothing read is believed
 //! until the checksum holds, so a torn write needs no recovery: it reads as damage.
 
-use std::{
-    collections::BTreeSet,
-    fs::File,
-    io::{self, ErrorKind},
-    os::unix::fs::{FileExt, MetadataExt},
-};
+use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use kestrel_ledger::Header;
+use kestrel_disk::{File, SECTOR_BYTES};
+use kestrel_ledger::{Header, Wire};
 
-use crate::{disk, record::Record};
+use super::drive::Drive;
+use crate::record::Record;
 
 pub(crate) const HEIGHTS: u64 = 1024;
 const SLOT_SIZE: usize = 16;
 const TABLE_SIZE: u64 = HEIGHTS * SLOT_SIZE as u64;
-/// What a disk loses at once.
-const SECTOR: usize = 4096;
+
+pub(super) fn heights_of(file: u64) -> RangeInclusive<u64> {
+    file * HEIGHTS..=file * HEIGHTS + (HEIGHTS - 1)
+}
+
+/// A record, with what its slot says of it.
+pub(super) struct Entry {
+    pub(super) height: u64,
+    pub(super) bytes: Bytes,
+    /// False if it lacks a certificate that it might gain.
+    pub(super) is_certified: bool,
+}
+
+impl Entry {
+    pub(super) fn of_block(record: &Record) -> Self {
+        let is_certified = record.certificate.is_some();
+        Self { height: record.height(), bytes: record.bytes().clone(), is_certified }
+    }
+
+    pub(super) fn of_header(header: &Header) -> Self {
+        Self { height: header.height, bytes: header.to_bytes().into(), is_certified: true }
+    }
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Slot {
@@ -72,128 +90,132 @@ fn checksum(height: u64, record: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-pub(super) struct Segment(pub(super) File);
+/// The slots of a file. The default is that of a file that cannot be opened.
+#[derive(Default)]
+pub(super) struct Table(Vec<Option<Slot>>);
 
-impl Segment {
-    /// Every slot, or `None` for one that is damaged: it lies in a bad sector, or points past the
-    /// end of the file.
-    pub(super) fn table(&self) -> io::Result<Vec<Option<Slot>>> {
-        let (len, mut slots) = (self.0.metadata()?.len(), Vec::new());
-        for offset in (0..TABLE_SIZE).step_by(SECTOR) {
-            let mut bytes = [0; SECTOR];
-            let held = len.saturating_sub(offset).min(SECTOR as u64) as usize;
-            let is_read = match disk::read_at(&self.0, &mut bytes[..held], offset) {
-                Err(error) if disk::is_lost(&error) => false,
-                result => result.map(|()| true)?,
-            };
+impl Table {
+    /// `None` if it is damaged: it cannot be read, or points past the end of the file.
+    pub(super) fn slot(&self, height: u64) -> Option<Slot> {
+        *self.0.get((height % HEIGHTS) as usize)?
+    }
+}
+
+pub(super) struct Segment<'a> {
+    drive: &'a Drive,
+    file: Arc<dyn File>,
+}
+
+impl<'a> Segment<'a> {
+    pub(super) fn of(drive: &'a Drive, file: Arc<dyn File>) -> Self {
+        Self { drive, file }
+    }
+
+    /// `None` if the file is absent, or cannot be opened now.
+    pub(super) fn new(drive: &'a Drive, opened: io::Result<Arc<dyn File>>) -> Option<Self> {
+        Some(Self::of(drive, drive.or_missing(opened)?))
+    }
+
+    pub(super) fn table(&self) -> Table {
+        let Some(len) = self.size() else { return Table::default() };
+        let mut slots = Vec::new();
+        for offset in (0..TABLE_SIZE).step_by(SECTOR_BYTES) {
+            let mut bytes = [0; SECTOR_BYTES];
+            let held = len.saturating_sub(offset).min(SECTOR_BYTES as u64) as usize;
+            let is_read = held == 0 || self.read(&mut bytes[..held], offset) == Some(true);
             let sector = bytes.as_chunks().0.iter().copied().map(Slot::decode);
             slots.extend(sector.map(|slot| (is_read && slot.end() <= len).then_some(slot)));
         }
-        Ok(slots)
+        Table(slots)
     }
 
-    pub(super) fn slot(&self, height: u64) -> io::Result<Slot> {
+    /// `None` if it cannot be read.
+    pub(super) fn slot(&self, height: u64) -> Option<Slot> {
         let mut bytes = [0; SLOT_SIZE];
         let held = self.read(&mut bytes, height % HEIGHTS * SLOT_SIZE as u64)?;
-        Ok(if held { Slot::decode(bytes) } else { Slot::default() })
+        Some(if held { Slot::decode(bytes) } else { Slot::default() })
     }
 
     pub(super) fn set_slot(&self, height: u64, slot: Slot) -> io::Result<()> {
-        self.0.write_all_at(&slot.encode(), height % HEIGHTS * SLOT_SIZE as u64)
+        self.file.write(height % HEIGHTS * SLOT_SIZE as u64, &slot.encode())
     }
 
     /// The record that a slot points at, or `None` if either is damaged or the slot is empty.
-    pub(super) fn record(&self, height: u64, slot: Slot) -> io::Result<Option<Bytes>> {
-        let is_possible = (1..=Record::MAX_SIZE).contains(&(slot.len as usize));
-        if !is_possible || slot.end() > self.0.metadata()?.len() {
-            return Ok(None);
-        }
-        let mut bytes = vec![0; slot.len as usize];
-        let is_read = match self.read(&mut bytes, slot.offset) {
-            Err(error) if disk::is_lost(&error) => false,
-            result => result?,
-        };
-        Ok((is_read && checksum(height, &bytes) == slot.checksum).then(|| bytes.into()))
+    pub(super) fn record(&self, height: u64, slot: Slot) -> Option<Bytes> {
+        let is_possible = (1..=Record::MAX_SIZE).contains(&slot.len());
+        (is_possible && slot.end() <= self.size()?).then_some(())?;
+        let bytes = self.unchecked_start(slot, slot.len())?;
+        (checksum(height, &bytes) == slot.checksum).then(|| bytes.into())
     }
 
-    /// The header of the record that a slot points at, with no check of any kind.
-    pub(super) fn unchecked_header(&self, slot: Slot) -> Option<Header> {
-        // The first 1,024 bytes allow for the certificate.
-        let mut bytes = vec![0; slot.len().min(1024 + Header::MAX_SIZE)];
-        self.read(&mut bytes, slot.offset).ok()?.then(|| Record::header_in(&bytes))?
+    pub(super) fn get(&self, height: u64) -> Option<Bytes> {
+        self.record(height, self.slot(height)?)
     }
 
-    /// The heights of the records that no slot of `table` points at: those that were replaced, and
+    /// The same for a caller that has read the `table`.
+    pub(super) fn entry(&self, height: u64, table: &Table) -> Option<Entry> {
+        let slot = table.slot(height)?;
+        Some(Entry { height, bytes: self.record(height, slot)?, is_certified: slot.certified })
+    }
+
+    /// Up to so many of the first `bytes` that a slot points at.
+    pub(super) fn unchecked_start(&self, slot: Slot, bytes: usize) -> Option<Vec<u8>> {
+        let mut start = vec![0; slot.len().min(bytes)];
+        (!start.is_empty() && self.read(&mut start, slot.offset)?).then_some(start)
+    }
+
+    /// The heights of the blocks that no slot of `table` points at: those that were replaced, and
     /// those whose slots were wiped. The file's last record is left out, as after a crash it may never
-    /// have had a slot. Only records of protocol 1 are found.
-    pub(super) fn unnamed(&self, table: &[Option<Slot>]) -> io::Result<Vec<u64>> {
-        let (len, mut heights) = (self.0.metadata()?.len(), Vec::new());
-        let named = || table.iter().flatten().filter(|slot| !slot.is_empty());
+    /// have had a slot. Only records in the encoding of protocol 1 are found.
+    pub(super) fn unnamed(&self, table: &Table) -> Vec<u64> {
+        let (len, mut heights) = (self.size().unwrap_or(0), Vec::new());
+        let named = || table.0.iter().flatten().filter(|slot| !slot.is_empty());
         let starts: BTreeSet<_> = named().map(|slot| slot.offset).collect();
         for mut offset in named().map(|slot| slot.end()).chain([TABLE_SIZE]) {
-            while !starts.contains(&offset) {
-                let record = match self.record_at(offset) {
-                    Err(error) if disk::is_lost(&error) => None,
-                    result => result?,
-                };
-                let Some(record) = record else { break };
+            while !starts.contains(&offset)
+                && let Some(record) = self.block_at(offset)
+            {
                 offset += record.bytes().len() as u64;
                 heights.extend((offset < len).then_some(record.height()));
             }
         }
-        Ok(heights)
+        heights
     }
 
-    /// A record is two fields, each after its length.
-    fn record_at(&self, offset: u64) -> io::Result<Option<Record>> {
+    /// The record of a block is two fields, each after its length.
+    fn block_at(&self, offset: u64) -> Option<Record> {
         let (mut size, mut field) = (0, [0; 4]);
         for _ in 0..2 {
-            if !self.read(&mut field, offset + size)? {
-                return Ok(None);
-            }
+            self.read(&mut field, offset + size)?.then_some(())?;
             size += 4 + u64::from(u32::from_be_bytes(field));
         }
-        if size > Record::MAX_SIZE as u64 {
-            return Ok(None);
-        }
-        let mut bytes = vec![0; size as usize];
-        Ok(self.read(&mut bytes, offset)?.then(|| Record::decode(bytes.into()).ok()).flatten())
-    }
-
-    /// Makes the next reads of the table and of these records come from the disk.
-    pub(super) fn uncache(&self, slots: impl Iterator<Item = Slot> + Clone) {
-        let slots = slots.filter(|slot| !slot.is_empty());
-        let start = slots.clone().map(|slot| slot.offset).min().unwrap_or(0);
-        let end = slots.map(Slot::end).max().unwrap_or(0);
-        disk::uncache(&self.0, 0, TABLE_SIZE);
-        disk::uncache(&self.0, start, end - start);
+        let mut bytes = vec![0; Some(size as usize).filter(|it| *it <= Record::MAX_SIZE)?];
+        self.read(&mut bytes, offset)?.then(|| Record::decode(bytes.into()).ok())?
     }
 
     /// Adds a record, and returns the slot that is to name it. Only one writer at a time.
-    pub(super) fn append(&self, height: u64, record: &[u8], certified: bool) -> io::Result<Slot> {
-        let offset = self.0.metadata()?.len().max(TABLE_SIZE);
-        self.0.write_all_at(record, offset)?;
-        Ok(Slot { offset, certified, len: record.len() as u32, checksum: checksum(height, record) })
+    pub(super) fn append(&self, entry: &Entry) -> io::Result<Slot> {
+        let (offset, len) = (self.file.size()?.max(TABLE_SIZE), entry.bytes.len() as u32);
+        self.file.write(offset, &entry.bytes)?;
+        let checksum = checksum(entry.height, &entry.bytes);
+        Ok(Slot { offset, certified: entry.is_certified, len, checksum })
     }
 
     /// Writes a record over itself, so that the next sync covers it whatever became of the last.
     pub(super) fn rewrite(&self, slot: Slot, record: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(record, slot.offset)
-    }
-
-    pub(super) fn is_same_file(&self, other: &Self) -> io::Result<bool> {
-        Ok(self.0.metadata()?.ino() == other.0.metadata()?.ino())
+        self.file.write(slot.offset, record)
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
-        disk::sync(&self.0)
+        self.file.sync()
+    }
+
+    fn size(&self) -> Option<u64> {
+        self.drive.or_missing(self.file.size())
     }
 
     /// False if the file ends too soon.
-    fn read(&self, into: &mut [u8], offset: u64) -> io::Result<bool> {
-        match disk::read_at(&self.0, into, offset) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
-            result => result.map(|()| true),
-        }
+    fn read(&self, into: &mut [u8], offset: u64) -> Option<bool> {
+        self.drive.or_missing(self.file.read(offset, into))
     }
 }

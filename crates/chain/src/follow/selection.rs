@@ -59,12 +59,14 @@ impl Selection {
         self.first_offer.is_some()
     }
 
-    /// The requests to send now. `peers` come in random order.
+    /// The requests to send now. `peers` come in random order. While an overdue block comes from a
+    /// peer that `keeps_pace` with the link, a second copy would only slow it.
     pub(crate) fn plan(
         &mut self,
         peers: &[PeerInfo],
         current: bool,
         now: Instant,
+        keeps_pace: impl Fn(&Peer) -> bool,
     ) -> Vec<(Peer, Want)> {
         self.peers.retain(|_, state| !matches!(state, State::Resting { until } if *until <= now));
         let mut requests = Vec::new();
@@ -76,7 +78,10 @@ impl Selection {
             self.peers.insert(peer.clone(), State::Watching);
             requests.push((peer, Want::Announcement));
         }
-        if let Some((peer, want)) = self.pull(peers, current, now) {
+        let is_sending = |state: &State| matches!(state, State::Feeding | State::Pulling { .. });
+        if let Some((peer, want)) = self.pull(peers, current, now)
+            && !self.peers.iter().any(|(peer, state)| is_sending(state) && keeps_pace(peer))
+        {
             self.peers.insert(peer.clone(), State::Pulling { since: now });
             requests.push((peer, want));
         }

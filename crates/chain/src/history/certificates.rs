@@ -10,20 +10,20 @@ use std::sync::Arc;
 use kestrel_ledger::MAX_PROOF_HEADERS;
 
 use super::{
-    fill::{check, keep},
+    replies::{check, keep},
     sources::{BACKGROUND, download, note_poor},
 };
 use crate::{
     archive::{Heights, length},
     params::{MAX_BARE, MAX_LIES},
     shared::Shared,
-    wire::BlocksRequest,
+    wire::{BLOCKS, MAX_BLOCKS, Span},
 };
 
 /// The runs of held blocks without a certificate that are worth asking for, ascending.
 pub(super) fn bare_runs(shared: &Shared) -> Vec<Heights> {
     let kept = shared.floor()..=shared.height();
-    let inventory = shared.archive.inventory();
+    let inventory = shared.archive.blocks.inventory();
     let mut runs = inventory.bare(kept.clone());
     runs.retain(|run| length(run) > MAX_BARE);
     let tops = inventory.gaps(kept.clone()).into_iter().map(|gap| gap.start() - 1);
@@ -44,15 +44,16 @@ pub(super) fn is_stripped(shared: &Shared, run: &Heights) -> bool {
 pub(super) async fn fetch(shared: &Arc<Shared>, run: Heights) {
     let mut top = *run.end();
     while run.contains(&top) {
-        let Ok(held) = shared.record(top).await else { return };
-        let bottom = top.saturating_sub(BACKGROUND.chunk - 1).max(*run.start());
-        let (request, mut asked) = (BlocksRequest { top, bottom }, Vec::new());
+        let Ok(held) = shared.believed_record(top).await else { return };
+        let bottom = top.saturating_sub(MAX_BLOCKS as u64 - 1).max(*run.start());
+        let (request, mut asked) = (Span { top, bottom }, Vec::new());
         // No height is passed over that some peer has not shown.
         let mut shown = top - bottom + 1;
         while asked.len() < MAX_LIES
-            && let Some((peer, encoded)) = download(shared, request, BACKGROUND, &asked).await
+            && let Some((peer, encoded)) =
+                download(shared, BLOCKS, request, BACKGROUND, &asked).await
         {
-            let checked = check(shared, &peer, encoded, top, held.block.digest(), BACKGROUND).await;
+            let checked = check(shared, &peer, encoded, held.block.digest(), BACKGROUND).await;
             if let Ok(mut records) = checked {
                 shown = shown.min(records.len() as u64);
                 records.retain(|record| record.certificate.is_some());

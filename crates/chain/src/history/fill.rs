@@ -1,190 +1,154 @@
-//! Fills a gap from the top: each block must be the parent by hash of one that is known to be final.
+//! Fetches missing blocks, newest first. Each must have the digest that a proven header gives it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
-use kestrel_ledger::{Digest, Header, ProofError};
+use futures::{StreamExt, stream::FuturesOrdered};
 use kestrel_net::Peer;
-use kestrel_work::Turn;
+use tokio::time::{Instant, sleep};
 
 use super::{
-    past_sets, runs,
+    headers::{digest_of, link_down_to},
+    replies::{check, keep},
     sources::{Mode, download, note_poor},
+    survey,
 };
 use crate::{
-    archive::Heights,
-    error::{Absent, Conflict, Fault},
-    params::{MAX_BARE, MAX_LIES},
-    record::Record,
+    archive::{Heights, set_of},
+    error::Absent,
+    offers::Offers,
+    params::{HEDGE, MAX_BARE, MAX_LIES, MAX_REQUESTS, MAX_REST},
     shared::Shared,
-    wire::{BLOCK_BYTES, BlocksRequest},
+    wire::{BLOCK_BYTES, BLOCKS, MAX_BLOCKS, Span},
 };
 
-/// Fetches every missing block from the tip down to `bottom`. In the background, a gap that cannot
-/// be filled does not hold up the older ones, which have a held block above them too.
-pub(crate) async fn fill_down_to(
-    shared: &Arc<Shared>,
-    bottom: u64,
-    mode: Mode,
-) -> Result<(), Absent> {
-    let (mut top, mut outcome) = (shared.height(), Ok(()));
-    let floor = || if mode.is_background() { shared.floor() } else { shared.lowest_kept() };
-    while let Some(gap) = shared.newest_gap(bottom.max(floor())..=top).await {
-        let (above, child) = (gap.end() + 1, shared.record(gap.end() + 1).await);
-        if child.is_err()
-            && above <= shared.height()
-            && shared.newest_gap(above..=above).await.is_some()
-        {
-            // Reading it showed damage, so the gap is larger than it looked.
-            top = shared.height();
+/// Fetches every block at `heights` that is missing and is to be kept, and proves those that are held. A
+/// block that no peer gives does not hold up the older ones, but is an error in the end.
+pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> Result<(), Absent> {
+    let floor = if mode.is_background() { shared.floor() } else { shared.lowest_kept() };
+    let (bottom, top) = (floor.max(*heights.start()), shared.height().min(*heights.end()));
+    if let Err(error) = mode.run(shared, move |it| it.archive.blocks.recover(bottom..=top)).await {
+        tracing::warn!(%error, "cannot write damaged blocks again");
+    }
+    let (mut wanted, mut offers) = (set_of(bottom..=top), None::<Offers>);
+    while let Some(run) = wanted.last().cloned() {
+        let Some(gap) = shared.newest_gap(run.clone()).await else {
+            wanted.remove(run);
             continue;
-        }
-        let parent = child.map(|child| child.block.header().parent);
-        if let Ok(parent) = parent
-            && take_own(shared, *gap.end(), parent).await
-        {
-            top = gap.end() - 1;
-            continue;
-        }
-        top = gap.start() - 1;
-        match async { fill(shared, gap, parent?, mode).await }.await {
-            Err(absent) if mode.is_background() => outcome = Err(absent),
-            filled => filled?,
-        }
-    }
-    outcome
-}
-
-/// Archives a final block of which this node has a copy that does not count as held: a record whose
-/// sync failed, or one of the [voted](crate::voted) blocks.
-async fn take_own(shared: &Arc<Shared>, height: u64, digest: Digest) -> bool {
-    let find = move |it: &Shared| {
-        let copies = it.read(height).ok().into_iter().chain(it.voted.find(height, digest));
-        copies.into_iter().find_map(|copy| it.take_ancestors(&[copy], digest).ok())
-    };
-    let Some(records) = shared.blocking(find).await else { return false };
-    shared.save(records).await.synced().await.is_ok()
-}
-
-/// Fetches the blocks of a gap whose highest is known to have the digest `expected`.
-pub(super) async fn fill(
-    shared: &Arc<Shared>,
-    gap: Heights,
-    mut expected: Digest,
-    mode: Mode,
-) -> Result<(), Absent> {
-    let chunks = gap.clone().rev().step_by(mode.chunk as usize).map(|top| BlocksRequest {
-        top,
-        bottom: top.saturating_sub(mode.chunk - 1).max(*gap.start()),
-    });
-    let mut downloads = stream::iter(chunks)
-        .map(|chunk| async move { (chunk, download(shared, chunk, mode, &[]).await) })
-        .buffered(mode.parallel);
-    // `bare` counts the blocks in a row that have come without a certificate.
-    let (mut lowest, mut bare) = (None::<Header>, 0);
-    while let Some((mut rest, mut reply)) = downloads.next().await {
-        let mut liars = Vec::new();
-        loop {
-            let (peer, encoded) = reply.filter(|_| liars.len() < MAX_LIES).ok_or(Absent::NotYet)?;
-            let is_full = encoded.iter().map(Bytes::len).sum::<usize>() >= BLOCK_BYTES;
-            match check(shared, &peer, encoded, rest.top, expected, mode).await {
-                Ok(records) => {
-                    for record in &records {
-                        bare = if record.certificate.is_some() { 0 } else { bare + 1 };
-                        let header = lowest.insert(record.block.header().clone());
-                        (expected, rest.top) = (header.parent, header.height - 1);
-                    }
-                    let is_short = rest.top >= rest.bottom && !is_full;
-                    if mode.is_background() && (bare > MAX_BARE || is_short) {
-                        note_poor(shared, &peer);
-                    }
-                    // Checked first, since no later pass compares two held blocks that adjoin.
-                    if let Some(lowest) = lowest.as_ref().filter(|it| it.height == *gap.start())
-                        && let Ok(below) = shared.record(gap.start() - 1).await
-                        && let Some(conflict) = Conflict::between(below.block.header(), lowest)
-                    {
-                        shared.halt(conflict);
-                        return Err(Absent::NotYet);
-                    }
-                    keep(shared, records).await?;
-                }
-                Err(fault) if fault.is_lie() => liars.push(peer),
-                Err(_) => return Err(Absent::NotYet),
+        };
+        let outcome = fill_gap(shared, gap.clone(), mode).await;
+        wanted.remove(outcome.err().unwrap_or(*gap.start())..=top);
+        let Err(failed) = outcome else { continue };
+        let offers = match &mut offers {
+            Some(offers) => {
+                // They offer what they do not give, and could do so for every height.
+                offers.by_peer.retain(|_, held| !held.contains(&failed));
+                offers
             }
-            if rest.top < rest.bottom {
-                break;
+            None if wanted.is_empty() => return Err(Absent::NotYet),
+            None => {
+                link_down_to(shared, bottom, mode).await;
+                offers.insert(survey::ask_all(shared).await)
             }
-            reply = download(shared, rest, mode, &liars).await;
-        }
+        };
+        wanted = &(&wanted & &offers.all()) & &shared.links.lock().proven();
     }
-    Ok(())
-}
-
-/// Checks the reply of `peer`, which should begin with the block `expected` at `top`, at the mode's pace.
-pub(super) async fn check(
-    shared: &Arc<Shared>,
-    peer: &Peer,
-    encoded: Vec<Bytes>,
-    top: u64,
-    expected: Digest,
-    mode: Mode,
-) -> Result<Vec<Record>, Fault> {
-    let (bytes, first) = (encoded.iter().map(Bytes::len).sum(), encoded.first().cloned());
-    let turn = if mode.is_background() { Some(shared.backfill.turn().await) } else { None };
-    let reply = encoded.clone();
-    let mut records = shared.blocking(move |shared| shared.take_ancestors(&reply, expected)).await;
-    turn.into_iter().for_each(Turn::charge_elapsed);
-    let names_another_set = match &records {
-        Ok(records) => {
-            records.iter().any(|it| shared.lineage().has_another_set_for(it.block.header()))
-        }
-        Err(fault) => matches!(fault, Fault::Proof(ProofError::WrongSet)),
-    };
-    if names_another_set && past_sets::shows_a_detour(shared, encoded, top, expected).await {
-        // That is no lie of the peer's. The blocks wait for the true sets.
-        records = Err(ProofError::UnknownSet.into());
-    }
-    if let Some(lie) = records.as_ref().err().filter(|fault| fault.is_lie()) {
-        if !may_be_right(shared, peer, first, top, expected).await {
-            shared.distrust(peer, lie);
-        }
-        note_poor(shared, peer);
-    }
-    mode.pause_after(bytes).await;
-    records
-}
-
-/// Whether the `first` record of a reply is another block at `top` than `expected`, where that expectation
-/// comes from blocks that may be forged. If it has a valid certificate, it is a [rival](super::rivals).
-async fn may_be_right(
-    shared: &Arc<Shared>,
-    peer: &Peer,
-    first: Option<Bytes>,
-    top: u64,
-    expected: Digest,
-) -> bool {
-    let Some(run) = runs::in_doubt(shared, top + 1).await else { return false };
-    let is_certified = move |shared: &Shared| {
-        let Record { block, certificate, .. } = Record::decode(first?).ok()?;
-        let (header, lineage) = (block.header(), shared.lineage());
-        (header.height == top && block.digest() != expected).then(|| {
-            certificate.is_some_and(|it| lineage.trust().verify_header(header, &it).is_ok())
-        })
-    };
-    let Some(is_certified) = shared.blocking(is_certified).await else { return false };
-    if is_certified && !shared.doubts.lock().withholds(top + 1) {
-        runs::dispute(shared, run, top, peer).await;
-    }
-    true
-}
-
-/// Writes final blocks. They are remembered only then, so a cancelled fetch hides no gap.
-pub(super) async fn keep(shared: &Arc<Shared>, records: Vec<Record>) -> Result<(), Absent> {
-    past_sets::correct(shared, &records).await;
-    if !shared.save(records.clone()).await.written().await {
+    if offers.is_some() {
         return Err(Absent::NotYet);
     }
-    records.iter().for_each(|record| shared.remember(record));
+    link_down_to(shared, bottom, mode).await;
     Ok(())
+}
+
+/// Fetches the blocks of a gap from the top. The error is the height at which that failed.
+async fn fill_gap(shared: &Arc<Shared>, gap: Heights, mode: Mode) -> Result<(), u64> {
+    let (bottom, mut unasked) = gap.into_inner();
+    let mut expected = digest_of(shared, unasked, mode).await.ok_or(unasked)?;
+    let ask = |span: Span, liars: Vec<Peer>| async move {
+        let began = Instant::now();
+        (span, download(shared, BLOCKS, span, mode, &liars).await, began.elapsed())
+    };
+    let mut pace = Pace::new(mode.requests, shared.usual_record_size());
+    // `bare` counts the blocks in a row that have come without a certificate.
+    let (mut downloads, mut bare) = (FuturesOrdered::new(), 0);
+    let mut liars = Vec::new();
+    loop {
+        while unasked >= bottom && downloads.len() < pace.requests {
+            let span =
+                Span { top: unasked, bottom: unasked.saturating_sub(pace.blocks - 1).max(bottom) };
+            downloads.push_back(ask(span, Vec::new()));
+            unasked = span.bottom - 1;
+        }
+        let Some((mut rest, reply, took)) = downloads.next().await else { return Ok(()) };
+        let (peer, encoded) = reply.filter(|_| liars.len() < MAX_LIES).ok_or(rest.top)?;
+        let (count, bytes) = (encoded.len(), encoded.iter().map(Bytes::len).sum::<usize>());
+        match check(shared, &peer, encoded, expected, mode).await {
+            Ok(records) => {
+                for record in &records {
+                    bare = if record.certificate.is_some() { 0 } else { bare + 1 };
+                    expected = record.block.header().parent;
+                }
+                keep(shared, records).await.or(Err(rest.top))?;
+                rest.top -= count as u64;
+                let is_short = rest.top >= rest.bottom && bytes < BLOCK_BYTES;
+                if mode.is_background() && (bare > MAX_BARE || is_short) {
+                    note_poor(shared, &peer);
+                }
+                let background = mode.is_background().then(|| shared.backfill.background());
+                let pause =
+                    pace.on_reply(bytes / count, took, background.map_or(1.0, |it| it.share()));
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
+            }
+            Err(fault) if fault.is_lie() => liars.push(peer),
+            Err(_) => return Err(rest.top),
+        }
+        if rest.top < rest.bottom {
+            liars.clear();
+        } else {
+            downloads.push_front(ask(rest, liars.clone()));
+        }
+    }
+}
+
+/// How much a fetch asks for at once. No I/O.
+#[derive(Debug, PartialEq, Eq)]
+struct Pace {
+    requests: usize,
+    /// In each request. That is as many as fill a reply.
+    blocks: u64,
+}
+
+impl Pace {
+    fn new(requests: usize, record_size: usize) -> Self {
+        Self { requests, blocks: BLOCK_BYTES.div_ceil(record_size.max(1)).min(MAX_BLOCKS) as u64 }
+    }
+
+    /// Takes note of how long a reply `took`, and returns the pause before the next request. A slow reply
+    /// shows a full link. Of its time the fetch takes only the `share` that the votes leave it.
+    fn on_reply(&mut self, record_size: usize, took: Duration, share: f64) -> Duration {
+        let wanted = if took < HEDGE { self.requests + 1 } else { self.requests / 2 };
+        let most = (MAX_REQUESTS as f64 * share).ceil() as usize;
+        *self = Self::new(wanted.clamp(1, most), record_size);
+        MAX_REST.min(took.mul_f64(1.0 / share - 1.0) / self.requests as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fetch_grows_on_a_fast_link_shrinks_on_a_full_one_and_rests_while_votes_are_late() {
+        let (mut pace, quick) = (Pace::new(1, 500), HEDGE / 6);
+        for _ in 0..20 {
+            assert_eq!(pace.on_reply(500, quick, 1.0), Duration::ZERO);
+        }
+        assert_eq!(pace, Pace { requests: MAX_REQUESTS, blocks: MAX_BLOCKS as u64 });
+        assert_eq!(pace.on_reply(2 << 20, HEDGE, 1.0), Duration::ZERO);
+        assert_eq!(pace, Pace { requests: MAX_REQUESTS / 2, blocks: 1 });
+        assert_eq!(pace.on_reply(2 << 20, quick, 1.0 / 16.0), quick * 15);
+        assert_eq!(pace.requests, 1);
+    }
 }

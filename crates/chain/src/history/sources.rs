@@ -1,96 +1,89 @@
-//! Asks peers for old blocks, and decides whom to ask first.
+//! Asks peers for old blocks and headers, and decides whom to ask first.
 //!
 //! Anyone can run followers. So a follower spares the validators only while other followers serve it
 //! well, and no peer is asked twice for the same blocks.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_net::{Lane, Peer};
-use tokio::time::{Instant, sleep, timeout};
+use kestrel_net::{Lane, Peer, ServiceId};
+use tokio::time::Instant;
 
 use crate::{
     framing::decode_list,
-    params::{CALL_TIMEOUT, HEDGE, PER_MEGABYTE, POOR_SOURCE},
+    params::{CALL_TIMEOUT, HEDGE, MAX_REQUESTS, POOR_SOURCE},
     shared::Shared,
-    wire::{BLOCKS, BlocksRequest, MAX_BLOCKS},
+    wire::{MAX_HEADERS, Span},
 };
 
 /// How a gap is fetched.
 #[derive(Clone, Copy)]
 pub(crate) struct Mode {
     lane: Lane,
-    /// Blocks asked of one peer, and requests under way at once.
-    pub(super) chunk: u64,
-    pub(super) parallel: usize,
-    /// How long a peer has before another is asked as well.
+    /// The requests that are under way at first.
+    pub(super) requests: usize,
+    /// How long a peer may send nothing before another is asked as well.
     hedge: Duration,
-    /// The pause after each megabyte, which leaves the link to others.
-    per_megabyte: Duration,
 }
 
-pub(crate) const URGENT: Mode =
-    Mode { lane: Lane::Urgent, chunk: 3, parallel: 8, hedge: HEDGE, per_megabyte: Duration::ZERO };
-
-pub(crate) const BACKGROUND: Mode = Mode {
-    lane: Lane::Bulk,
-    chunk: MAX_BLOCKS as u64,
-    parallel: 1,
-    hedge: HEDGE.saturating_mul(5),
-    per_megabyte: PER_MEGABYTE,
-};
+pub(crate) const URGENT: Mode = Mode { lane: Lane::Urgent, requests: MAX_REQUESTS, hedge: HEDGE };
+pub(crate) const BACKGROUND: Mode =
+    Mode { lane: Lane::Bulk, requests: 1, hedge: HEDGE.saturating_mul(5) };
 
 impl Mode {
     pub(super) fn is_background(self) -> bool {
         self.lane == Lane::Bulk
     }
 
-    pub(super) async fn pause_after(self, bytes: usize) {
-        sleep(self.per_megabyte.mul_f64(bytes as f64 / 1e6)).await;
+    /// Runs `work` off the async threads. In the background it waits for its turn.
+    pub(super) async fn run<T: Send + 'static>(
+        self,
+        shared: &Arc<Shared>,
+        work: impl FnOnce(&Shared) -> T + Send + 'static,
+    ) -> T {
+        if !self.is_background() {
+            return shared.blocking(work).await;
+        }
+        let this = shared.clone();
+        shared.backfill.run(move || work(&this)).await
     }
 }
 
-/// The first reply with any blocks in it, asking one peer after another without waiting long. Those
-/// that have `failed` at these blocks already are not asked.
+/// The first reply of `service` with anything in it, asking one peer after another. A late peer's reply
+/// is still taken. Those that have `failed` at these heights already are not asked.
 pub(super) async fn download(
     shared: &Shared,
-    request: BlocksRequest,
+    service: ServiceId,
+    span: Span,
     mode: Mode,
     failed: &[Peer],
 ) -> Option<(Peer, Vec<Bytes>)> {
-    let ask =
-        |peer: Peer| async move { ask(shared, &peer, request, mode).await.map(|it| (peer, it)) };
-    let (mut waiting, mut calls) =
-        (sources(shared, mode, failed).into_iter(), FuturesUnordered::new());
-    loop {
-        let (peer, began) = (waiting.next(), Instant::now());
-        calls.extend(peer.clone().map(ask));
-        let outcome = timeout(mode.hedge, calls.next()).await;
-        if let Some(peer) =
-            peer.filter(|_| mode.is_background() && began.elapsed() > mode.hedge / 2)
-        {
-            note_poor(shared, &peer);
-        }
-        if let Ok(outcome) = outcome
-            && let Some(reply) = outcome?
-        {
-            return Some(reply);
+    let most = MAX_HEADERS.min((span.top - span.bottom + 1) as usize);
+    let ask = |peer: Peer| async move {
+        let call =
+            shared.network.call_within(&peer, service, mode.lane, span.encode(), CALL_TIMEOUT);
+        let items = decode_list(call.await.ok()?, most).ok()?;
+        (!items.is_empty()).then_some((peer, items))
+    };
+    let mut calls = FuturesUnordered::new();
+    for peer in sources(shared, mode, failed) {
+        calls.push(ask(peer.clone()));
+        let late = async {
+            shared.network.late(&peer, mode.lane, mode.hedge / 2).await;
+            if mode.is_background() {
+                note_poor(shared, &peer);
+            }
+            shared.network.late(&peer, mode.lane, mode.hedge / 2).await;
+        };
+        tokio::select! {
+            () = late => {}
+            outcome = calls.next() => if let Some(reply) = outcome.flatten() {
+                return Some(reply);
+            }
         }
     }
-}
-
-/// The reply of one peer, if it has any blocks in it.
-pub(super) async fn ask(
-    shared: &Shared,
-    peer: &Peer,
-    request: BlocksRequest,
-    mode: Mode,
-) -> Option<Vec<Bytes>> {
-    let most = (request.top - request.bottom + 1) as usize;
-    let call = shared.network.call(peer, BLOCKS, mode.lane, request.encode());
-    let records = decode_list(timeout(CALL_TIMEOUT, call).await.ok()?.ok()?, most).ok()?;
-    (!records.is_empty()).then_some(records)
+    calls.filter_map(std::future::ready).next().await
 }
 
 /// Has `peer` asked last for a while. That is no accusation: an honest peer may be slow, or lack

@@ -12,16 +12,15 @@
 //! ```
 
 use std::{
-    fs::{self, File},
     io::{self, ErrorKind},
-    path::{Path, PathBuf},
     sync::Arc,
 };
 
+use kestrel_disk::{Disk, File};
 use kestrel_ledger::{MAX_TRANSFERS, TransferId};
 use twox_hash::XxHash3_64;
 
-use crate::{disk, durable};
+use crate::folders;
 
 pub(super) const BLOCKS: usize = 64;
 /// The bits of an entry that name its block.
@@ -30,7 +29,7 @@ const ENTRIES_PER_BUCKET: usize = 256;
 const HEADER_WORDS: u64 = 2 + BLOCKS as u64 + 1;
 const BUCKET_WORDS: u64 = 3;
 /// Carries the format's version.
-const EXTENSION: &str = "ids-v1";
+const EXTENSION: &str = ".ids-v1";
 
 /// Blocks that are not in a file yet. Cheap to clone.
 #[derive(Clone)]
@@ -67,12 +66,11 @@ impl Draft {
     }
 
     /// Writes a full draft. Durable on return.
-    pub fn write(&self, dir: &Path) -> io::Result<Table> {
+    pub fn write(&self, disk: &dyn Disk) -> io::Result<Table> {
         let mut entries: Vec<_> = self.blocks.iter().flat_map(|it| it.1.iter().copied()).collect();
         entries.sort_unstable();
-        let name = format!("{:016x}.{EXTENSION}", self.seed);
         let table = Table {
-            path: dir.join(&name),
+            name: format!("{:016x}{EXTENSION}", self.seed),
             seed: self.seed,
             buckets: (entries.len() / ENTRIES_PER_BUCKET + 1) as u64,
             heights: self.blocks.iter().map(|(height, _)| *height).collect(),
@@ -86,18 +84,14 @@ impl Draft {
             words.extend([first as u64, count as u64, sum]);
             first += count;
         }
-        if !dir.is_dir() {
-            fs::create_dir_all(dir)?;
-            dir.parent().into_iter().try_for_each(durable::sync_folder)?;
-        }
-        durable::replace(dir, &name, &to_bytes(words.iter().chain(&entries)))?;
+        folders::replace(disk, &table.name, &to_bytes(words.iter().chain(&entries)))?;
         Ok(table)
     }
 }
 
-/// A file, of which only the header is in memory. Damage reads as [`ErrorKind::InvalidData`].
+/// A file, of which only the header is in memory.
 pub(super) struct Table {
-    path: PathBuf,
+    name: String,
     seed: u64,
     buckets: u64,
     heights: Vec<u64>,
@@ -105,20 +99,20 @@ pub(super) struct Table {
 
 impl Table {
     /// Refuses a file that a crash cut short, so that it is made again before a search needs it.
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
-        let header = read(&file, 0, HEADER_WORDS)?;
+    pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Self> {
+        let file = disk.open(name)?;
+        let header = read(&*file, 0, HEADER_WORDS)?;
         let [seed, buckets, ref heights @ .., sum] = header[..] else { unreachable!("67 words") };
-        intact(path.extension().is_some_and(|extension| extension == EXTENSION))?;
+        intact(name.ends_with(EXTENSION))?;
         intact(sum == checksum(0, &header[..header.len() - 1]))?;
-        let table = Self { path: path.into(), seed, buckets, heights: heights.into() };
+        let table = Self { name: name.into(), seed, buckets, heights: heights.into() };
         // The entries of the last bucket end the file.
-        table.entries(&file, buckets - 1)?;
+        table.entries(&*file, buckets - 1)?;
         Ok(table)
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
+    pub fn name(&self) -> &str {
+        &self.name
     }
 
     pub fn heights(&self) -> &[u64] {
@@ -126,15 +120,15 @@ impl Table {
     }
 
     /// The heights that may hold `id`.
-    pub fn candidates(&self, id: &TransferId) -> io::Result<Vec<u64>> {
+    pub fn candidates(&self, disk: &dyn Disk, id: &TransferId) -> io::Result<Vec<u64>> {
         let wanted = fingerprint(self.seed, id);
-        let entries = self.entries(&File::open(&self.path)?, self.bucket_of(wanted))?;
+        let entries = self.entries(&*disk.open(&self.name)?, self.bucket_of(wanted))?;
         let matching = entries.into_iter().filter(|entry| entry & !PLACE == wanted);
         Ok(matching.map(|entry| self.heights[(entry & PLACE) as usize]).collect())
     }
 
     /// Reads one bucket, and checks it against its checksum.
-    fn entries(&self, file: &File, bucket: u64) -> io::Result<Vec<u64>> {
+    fn entries(&self, file: &dyn File, bucket: u64) -> io::Result<Vec<u64>> {
         const MOST: u64 = (BLOCKS * MAX_TRANSFERS) as u64;
         let listing = read(file, HEADER_WORDS + bucket * BUCKET_WORDS, BUCKET_WORDS)?;
         let [first, count, sum] = listing[..] else { unreachable!("three words") };
@@ -163,14 +157,9 @@ fn to_bytes<'a>(words: impl Iterator<Item = &'a u64>) -> Vec<u8> {
 }
 
 /// `count` words from the word at `first` on.
-fn read(file: &File, first: u64, count: u64) -> io::Result<Vec<u64>> {
+fn read(file: &dyn File, first: u64, count: u64) -> io::Result<Vec<u64>> {
     let mut words = vec![[0; 8]; count as usize];
-    match disk::read_at(file, words.as_flattened_mut(), 8 * first) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof || disk::is_lost(&error) => {
-            intact(false)
-        }
-        result => result,
-    }?;
+    intact(file.is_read(8 * first, words.as_flattened_mut()))?;
     Ok(words.into_iter().map(u64::from_be_bytes).collect())
 }
 
@@ -180,32 +169,32 @@ fn intact(holds: bool) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_disk::MemoryDisk;
+
     use super::*;
-    use crate::disk::faults;
 
     const ID: TransferId = TransferId([7; 32]);
 
-    fn written(dir: &Path) -> Table {
-        let mut draft = Draft::default();
+    fn written() -> (MemoryDisk, Table) {
+        let (disk, mut draft) = (MemoryDisk::new(), Draft::default());
         (1..=BLOCKS as u64).for_each(|height| draft.push(height, [ID].into_iter()));
-        draft.write(&dir.join("index")).unwrap()
+        let table = draft.write(&disk).unwrap();
+        (disk, table)
     }
 
     #[test]
     fn a_full_table_survives_a_power_cut() {
-        let dir = tempfile::tempdir().unwrap();
-        let path = written(dir.path()).path;
-        let file = File::options().write(true).open(&path).unwrap();
-        file.set_len(faults::synced_length(&path)).unwrap();
-        assert_eq!(Table::open(&path).unwrap().candidates(&ID).unwrap().len(), BLOCKS);
+        let (disk, table) = written();
+        let disk = disk.synced_copy();
+        let table = Table::open(&disk, &table.name).unwrap();
+        assert_eq!(table.candidates(&disk, &ID).unwrap().len(), BLOCKS);
     }
 
-    /// That is the error for which the index makes a table again.
+    /// After any error the index makes the table again.
     #[test]
     fn a_bad_sector_counts_as_damage() {
-        let dir = tempfile::tempdir().unwrap();
-        let table = written(dir.path());
-        faults::spoil(&table.path, 8 * HEADER_WORDS);
-        assert_eq!(table.candidates(&ID).unwrap_err().kind(), ErrorKind::InvalidData);
+        let (disk, table) = written();
+        disk.set_bad_sectors(&table.name, 8 * HEADER_WORDS..8 * HEADER_WORDS + 1);
+        assert_eq!(table.candidates(&disk, &ID).unwrap_err().kind(), ErrorKind::InvalidData);
     }
 }

@@ -1,28 +1,24 @@
 //! Forged histories that outrun the true handover, have gaps of their own, or meet a restart.
 
 use std::{
-    fs::File,
-    ops::Range,
-    os::unix::fs::FileExt,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    ops::{Range, RangeInclusive},
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::{Buf, Bytes};
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use kestrel_chain::Absent;
 use kestrel_ledger::{Action, Block, Checkpoint, Handover, Header, Tip, Wire, testing};
-use kestrel_net::{Lane, ServiceId};
+use kestrel_net::ServiceId;
 use tempfile::TempDir;
 use tokio::time::timeout;
 
 use crate::{
-    repair::rot,
-    sources::{exposes, one_keeps_the_history, start_without, validator_without},
+    repair::{erase, missing, rot},
+    sources::{
+        exposes, one_keeps_the_history, start_without, validator_that_lost, validator_without,
+    },
     world::{FOLLOWER, Node, Options, World, eventually, happens, via},
 };
 
@@ -30,7 +26,6 @@ use crate::{
 /// made on top of block `fork`, with no handover.
 fn forked(fork: u64, count: usize) -> (World, Vec<Tip>) {
     let mut world = World::new();
-    world.committee = world.committee.with_contexts();
     world.grow(fork);
     let mut forger = world.committee.clone();
     let root = kestrel_trie::Hash([9; 32]);
@@ -76,34 +71,33 @@ async fn a_forged_history_that_runs_past_the_true_handover_stops_the_node_for_go
     }
 }
 
-/// Only the validators' word exposes block 18, and they are gone after the restart.
+/// Only the validator's headers expose block 18, and it is gone after the restart.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_stopped_over_a_forgery_serves_nothing_at_its_next_start() {
     let (mut world, forged) = forked(10, 8);
     let dir = disk_with(&mut world, &forged, 0).await;
-    let validators = validators_without(&mut world, |height| height == 19 || height == 20).await;
+    let validators =
+        validator_that_lost(&mut world, 0, |height| height == 19 || height == 20).await;
     let mut node = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    node.chain.allow_old_headers();
     exposes(&node, &forged).await;
     let conflict = node.chain.halted().await;
     node.chain.flush().await.unwrap();
     drop(validators);
 
     for _ in 0..2 {
-        // A dispute would withhold the forged blocks too, but whether one came first is chance.
-        let dir = node.stop();
-        let _ = std::fs::remove_file(dir.path().join("disputed-v1"));
-        node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+        node = world.start(FOLLOWER, Options { dir: Some(node.stop()), ..Options::default() });
         assert!(node.chain.block(18).await.is_err(), "the forged block is served as final");
         assert_eq!(node.chain.halted().now_or_never(), Some(conflict));
     }
     let dir = Some(node.stop_unmarked());
     let node = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    assert_eq!(node.chain.block(10).await.as_ref(), Ok(&world.tips[9].block));
+    assert_eq!(node.chain.block(50).await.as_ref(), Ok(&world.tips[49].block));
 }
 
 /// The node never follows the handover, and its only peer has no block below 50.
 #[tokio::test(flavor = "multi_thread")]
-async fn so_does_one_that_runs_into_the_time_of_a_pinned_set() {
+async fn a_forged_history_that_runs_into_the_time_of_a_pinned_set_stops_the_node() {
     let (mut world, forged) = forked(10, 33);
     let dir = disk_with(&mut world, &forged, 0).await;
     let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
@@ -113,19 +107,65 @@ async fn so_does_one_that_runs_into_the_time_of_a_pinned_set() {
     exposes(&joiner, &forged).await;
 }
 
-/// The forged block 15 names the forged block 13, and the validators have none from 14 to 20.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_forged_block_does_not_confirm_the_one_that_it_names() {
-    let (mut world, forged) = forked(10, 8);
-    let dir = disk_with(&mut world, &forged, 14).await;
-    let _validators = validators_without(&mut world, |height| (14..=20).contains(&height)).await;
-    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    exposes(&joiner, &forged).await;
+/// A node holds the forged blocks above `fork` but for one that it `lacks`. One validator keeps the true
+/// history but for the blocks that are `lost`, whose headers it may still have.
+async fn serves_no_forgery((fork, count, lacks, lost): Forgery, has_headers: bool) {
+    let (mut world, forged) = forked(fork, count);
+    let dir = disk_with(&mut world, &forged, lacks).await;
+    let keeper = match has_headers {
+        true => validator_that_lost(&mut world, 0, |height| lost.contains(&height)).await,
+        false => validator_without(&mut world, 0, |height| lost.contains(&height)).await,
+    };
+    let mut node = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    node.reaches(50).await;
+    let assert_serves_none = async |node: &Node| {
+        for height in forged.iter().map(Tip::height) {
+            let is_served =
+                node.chain.block(height).await.is_ok() || node.chain.proof(height).await.is_ok();
+            assert!(!is_served, "the forged block is served as final");
+        }
+    };
+    assert_serves_none(&node).await;
+    node.chain.allow_backfill(true);
+    if has_headers {
+        return exposes(&node, &forged).await;
+    }
+    eventually(async || node.chain.block(lost.end() + 1).await.is_ok()).await;
+    assert_eq!(node.chain.download(1..=50).await, Err(Absent::NotYet));
+    assert_serves_none(&node).await;
+    node.chain.flush().await.unwrap();
+    drop(keeper);
+    node = world.start(FOLLOWER, Options { dir: Some(node.stop()), ..Options::default() });
+    assert_serves_none(&node).await;
 }
 
-/// Here the node fetches the named block while it still takes the forger's set to be in office.
+type Forgery = (u64, usize, u64, RangeInclusive<u64>);
+
+const FORGERIES: [Forgery; 9] = [
+    (10, 8, 0, 19..=20),
+    (10, 8, 0, 11..=20),
+    (10, 8, 14, 14..=20),
+    (13, 5, 14, 15..=20),
+    (13, 1, 0, 15..=15),
+    (13, 1, 0, 14..=15),
+    (13, 1, 0, 14..=16),
+    (11, 3, 0, 13..=15),
+    (17, 1, 0, 19..=19),
+];
+
 #[tokio::test(flavor = "multi_thread")]
-async fn what_a_set_has_confirmed_is_open_to_doubt_once_it_has_retired() {
+async fn the_headers_of_lost_blocks_expose_a_forged_history_below_or_among_them() {
+    join_all(FORGERIES.map(|it| serves_no_forgery(it, true))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_history_is_not_served_though_nothing_is_left_that_contradicts_it() {
+    join_all(FORGERIES.map(|it| serves_no_forgery(it, false))).await;
+}
+
+/// Here the node fetches the forged blocks while it still takes the forger's set to be in office.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_set_has_certified_is_open_to_doubt_once_it_has_retired() {
     let (mut world, forged) = forked(10, 8);
     let dir = disk_with(&mut world, &forged, 14).await;
     let keeper =
@@ -141,40 +181,14 @@ async fn what_a_set_has_confirmed_is_open_to_doubt_once_it_has_retired() {
     eventually(async || joiner.chain.block(13).await == Err(Absent::NotYet)).await;
 }
 
-/// The keeper's block 14 is not the parent of the forged block 15, and it has none from 15 to 20.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_certified_block_in_the_gap_of_a_forged_history_is_a_rival_and_no_lie() {
-    let (mut world, forged) = forked(13, 5);
-    let dir = disk_with(&mut world, &forged, 14).await;
-    let _honest = one_keeps_the_history(&mut world, |height| (15..=20).contains(&height)).await;
-    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    joiner.reaches(50).await;
-    joiner.chain.allow_backfill(true);
-    eventually(async || joiner.chain.block(15).await == Err(Absent::NotYet)).await;
-    assert_eq!(joiner.chain.block(13).await.as_ref(), Ok(&world.tips[12].block));
-}
-
-/// The same where all validators have block 14. Once written, it would hide that there had been a gap.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_block_that_the_validators_vouch_for_exposes_a_forged_one_above_it() {
-    let (mut world, forged) = forked(13, 5);
-    let dir = disk_with(&mut world, &forged, 14).await;
-    let _validators = validators_without(&mut world, |height| (15..=20).contains(&height)).await;
-    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    joiner.reaches(50).await;
-    joiner.chain.allow_backfill(true);
-    let halted = timeout(Duration::from_secs(90), joiner.chain.halted()).await;
-    assert_eq!(halted.expect("the forged block is served as final").height, 14);
-    assert_eq!(joiner.chain.block(15).await, Err(Absent::NotYet));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn blocks_that_have_a_rival_stay_withheld_after_a_restart() {
+async fn forged_blocks_stay_withheld_after_a_restart() {
     let (mut world, forged) = forked(10, 8);
     let dir = disk_with(&mut world, &forged, 0).await;
     let honest = one_keeps_the_history(&mut world, |height| height == 19 || height == 20).await;
     let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    eventually(async || joiner.chain.block(11).await == Err(Absent::NotYet)).await;
+    joiner.reaches(50).await;
+    assert_eq!(joiner.chain.block(11).await, Err(Absent::NotYet));
     joiner.chain.flush().await.unwrap();
     drop(honest);
 
@@ -185,7 +199,7 @@ async fn blocks_that_have_a_rival_stay_withheld_after_a_restart() {
 
 /// The node has the true blocks, and the rival is the forger's.
 #[tokio::test(flavor = "multi_thread")]
-async fn true_blocks_that_had_a_rival_are_served_again_once_their_gap_is_filled() {
+async fn true_blocks_below_a_gap_are_served_again_once_that_is_filled() {
     let (mut world, forged) = forked(10, 8);
     let dir = disk_with(&mut world, &forged, 0).await;
     let node = validator_without(&mut world, 0, |height| height == 19 || height == 20).await;
@@ -211,10 +225,9 @@ async fn beside_the_handover(world: &mut World, options: Options) -> [Node; 2] {
     [joiner, peer]
 }
 
-/// Blocks 27 to 29 are lost, but every node has the header of block 29 as a handover, and that names
-/// another grandparent than the forged block 27.
+/// Blocks 27 to 29 are lost, but every node has the header of block 29 as a handover.
 #[tokio::test(flavor = "multi_thread")]
-async fn the_header_of_a_lost_handover_exposes_a_forged_grandparent() {
+async fn a_forged_block_two_below_a_lost_handover_is_withheld() {
     let (mut world, forged) = forked(20, 7);
     let dir = disk_with(&mut world, &forged, 0).await;
     let [joiner, _peer] = beside_the_handover(&mut world, Options { dir, ..via(&[]) }).await;
@@ -224,7 +237,7 @@ async fn the_header_of_a_lost_handover_exposes_a_forged_grandparent() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "timed: `cargo xtask faults` runs it"]
-async fn timed_the_header_of_a_lost_handover_exposes_a_forged_grandparent_within_10_seconds() {
+async fn timed_a_forged_block_two_below_a_lost_handover_is_withheld_within_10_seconds() {
     let (mut world, forged) = forked(20, 7);
     let dir = disk_with(&mut world, &forged, 0).await;
     let [joiner, _peer] = beside_the_handover(&mut world, Options { dir, ..via(&[]) }).await;
@@ -234,7 +247,7 @@ async fn timed_the_header_of_a_lost_handover_exposes_a_forged_grandparent_within
 
 /// A node that is pinned to the next set gets the handover late, when its tip is far above the forgery.
 #[tokio::test(flavor = "multi_thread")]
-async fn it_also_exposes_a_forged_parent_or_a_forged_block_in_its_place() {
+async fn a_pinned_node_withholds_a_forged_block_at_or_just_below_a_lost_handover() {
     let with = async |count| {
         let (mut world, forged) = forked(20, count);
         let dir = disk_with(&mut world, &forged, 0).await;
@@ -245,56 +258,6 @@ async fn it_also_exposes_a_forged_parent_or_a_forged_block_in_its_place() {
         eventually(async || joiner.chain.block(21).await.is_err()).await;
     };
     tokio::join!(with(8), with(9));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn it_has_no_true_block_withheld() {
-    let with = async |top: usize| {
-        let (mut world, _) = forked(20, 0);
-        let held = world.tips[..top].to_vec();
-        let dir = disk_with(&mut world, &held, 0).await;
-        let [joiner, _peer] = beside_the_handover(&mut world, Options { dir, ..via(&[]) }).await;
-        keeps_serving(&joiner, &world).await;
-    };
-    tokio::join!(with(26), with(27), with(28), with(29));
-}
-
-/// A node has held the whole chain, and then blocks 15 and 16 meet with `damage`. The set changes, and a
-/// peer shows a rival of block 14.
-async fn meets_a_rival_after(damage: fn(&Path, u64)) {
-    let (mut world, forged) = forked(13, 1);
-    let dir = world.start_full(FOLLOWER).await.stop();
-    [15, 16].into_iter().for_each(|height| damage(dir.path(), height));
-    let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
-    assert!(node.chain.block(15).await.is_err() && node.chain.block(16).await.is_err());
-    let from = world.tips.len();
-    world.change(Action::Remove(testing::node_key(4).mesh_key()));
-    world.grow(1);
-    node.add(&world.tips[from..]).await;
-    let _faulty = offers(&mut world, &forged[0]);
-    let is_withheld = happens(async || node.chain.block(14).await.is_err()).await;
-    assert!(!is_withheld, "a true block is withheld");
-}
-
-/// The headers in the two damaged records are whole.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival() {
-    meets_a_rival_after(rot).await;
-}
-
-/// A known issue, which the README describes. Nothing on the disk shows that the node has held the whole chain.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a true block is withheld")]
-async fn nor_does_one_that_has_lost_the_headers_of_two_blocks() {
-    meets_a_rival_after(|dir, height| {
-        let path = dir.join("0000000000.blocks-v1");
-        let file = File::options().read(true).write(true).open(path).unwrap();
-        let mut slot = [0; 16];
-        file.read_exact_at(&mut slot, height * 16).unwrap();
-        let slot = u128::from_be_bytes(slot);
-        file.write_all_at(&vec![0; (slot >> 32) as u32 as usize], (slot >> 72) as u64).unwrap();
-    })
-    .await;
 }
 
 /// The damaged records are those of the forged blocks 15 and 16, and the rival is the true block 14.
@@ -349,7 +312,7 @@ async fn a_pinned_node_gives_up_a_forged_handover_once_it_has_the_true_block() {
     assert_eq!(node.chain.handovers(0, 9), handovers);
 }
 
-/// The node holds a forged block 30 of the second set, which has retired too, and fetches its parent.
+/// The node holds a forged block 30 of the second set, which has retired too, and is offered its parent.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_forged_block_does_not_replace_a_true_handover() {
     let (mut world, _) = forked(20, 0);
@@ -363,13 +326,15 @@ async fn a_forged_block_does_not_replace_a_true_handover() {
 
     let source = start_without(&mut world, FOLLOWER + 1, |height| (30..59).contains(&height)).await;
     let dir = source.stop();
-    rot(dir.path(), 29);
+    erase(dir.path(), 29);
+    std::fs::remove_file(dir.path().join("0000000000.headers-v1")).unwrap();
     let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
     assert!(node.chain.block(29).await.is_err());
     node.add(&[child]).await;
     let _faulty = offers(&mut world, &forged);
     node.chain.allow_backfill(true);
-    eventually(async || !node.chain.lacks_any(29..=29).await).await;
+    let is_taken = happens(async || !node.chain.lacks_any(29..=29).await);
+    assert!(timeout(Duration::from_secs(10), is_taken).await.is_err());
     assert_eq!(node.chain.handovers(0, 1), [last.handover().unwrap()]);
 }
 
@@ -460,7 +425,6 @@ async fn gets_the_true_list(node: &Node, world: &World) -> bool {
     happens(async || node.chain.handovers(0, 9) == handovers_of(&world.tips)).await
 }
 
-/// One validator is too few to vouch, so only the hashes can tell.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_keeps_no_old_blocks_gives_up_forged_handovers() {
     let (mut world, node, validators) = beside_true_lists(1, 0..0).await;
@@ -483,22 +447,21 @@ async fn timed_a_node_that_keeps_no_old_blocks_gives_up_forged_handovers_within_
 
 /// Such a node, as one with the fill off, is never allowed to fetch old blocks.
 #[tokio::test(flavor = "multi_thread")]
-async fn so_does_a_node_whose_state_is_never_complete() {
+async fn a_node_whose_state_is_never_complete_gives_up_forged_handovers() {
     let (world, node, _validators) = started_beside_true_lists(1, 0..0).await;
+    node.chain.allow_old_headers();
     assert!(gets_the_true_list(&node, &world).await, "the forged handover is served as final");
 }
 
-/// Blocks 11 to 13 are lost everywhere, so no hashes lead down to the first handover.
+/// Blocks 11 to 13 are lost everywhere.
 #[tokio::test(flavor = "multi_thread")]
-async fn so_it_does_on_the_word_of_the_validators_where_blocks_in_between_are_lost() {
+async fn forged_handovers_are_given_up_though_blocks_between_them_are_lost() {
     let (world, node, _validators) = beside_true_lists(4, 11..14).await;
     assert!(gets_the_true_list(&node, &world).await, "the forged handover is served as final");
 }
 
-/// A known issue, which the README describes. Nothing tells which of the two lists is the true one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the forged handover is served as final")]
-async fn so_it_does_if_no_peer_has_the_blocks_of_their_time() {
+async fn forged_handovers_are_given_up_though_no_peer_has_the_blocks_of_their_time() {
     let (world, node, _validators) = beside_true_lists(1, 1..22).await;
     let is_mended = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
     assert!(is_mended == Ok(true), "the forged handover is served as final");
@@ -552,74 +515,13 @@ async fn a_forged_block_does_not_discredit_the_true_handovers() {
     let child = world.certify(Block::seal(header, Vec::new()), &real.set);
     let node = start_without(&mut world, FOLLOWER, |height| (10..=18).contains(&height)).await;
     node.add(&[child]).await;
-    let (faulty, reply) = (world.start(2, Options::default()), reply_with(&forged[13]));
-    let asked = Arc::new(AtomicUsize::new(0));
-    let count = asked.clone();
-    faulty.network.register(ServiceId::new("blocks"), move |_, _, mut request: Bytes| {
-        let is_wanted = request.get_u64() == 14;
-        count.fetch_add(is_wanted.into(), Relaxed);
-        std::future::ready(if is_wanted { reply.clone() } else { Bytes::new() })
-    });
+    let _faulty = offers(&mut world, &forged[13]);
     node.chain.allow_backfill(true);
-    eventually(async || asked.load(Relaxed) > 0).await;
     let is_discredited = happens(async || node.chain.lacks_handovers_from(0));
     assert!(timeout(Duration::from_secs(10), is_discredited).await.is_err());
 }
 
-/// Validator 1 was misled, and knows by now that keys have leaked.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_validator_does_not_vouch_for_a_forged_block_that_it_withholds() {
-    let (mut world, forged) = forked(10, 8);
-    let dir = disk_with(&mut world, &forged, 0).await;
-    let keeper = validator_without(&mut world, 0, |height| height == 19 || height == 20).await;
-    let misled = world.start(1, Options { dir, ..Options::default() });
-    eventually(async || misled.chain.block(11).await == Err(Absent::NotYet)).await;
-    assert!(!vouches_for_11(&misled, &keeper).await, "it vouches for a block that it withholds");
-}
-
-/// A known issue, which the README describes. Nobody has a true block to show it.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it vouches for a forged block")]
-async fn nor_does_one_that_has_seen_no_rival() {
-    let (mut world, forged) = forked(10, 8);
-    let dir = disk_with(&mut world, &forged, 0).await;
-    let keeper = validator_without(&mut world, 0, |height| (11..=20).contains(&height)).await;
-    let misled = world.start(1, Options { dir, ..Options::default() });
-    assert!(!vouches_for_11(&misled, &keeper).await, "it vouches for a forged block");
-}
-
-async fn vouches_for_11(validator: &Node, asker: &Node) -> bool {
-    let (request, vouch) =
-        ([&11_u64.to_be_bytes()[..], &[0; 32]].concat(), ServiceId::new("vouch"));
-    let ask = || {
-        asker.network.call(validator.network.address(), vouch, Lane::Bulk, request.clone().into())
-    };
-    // A busy node gives the empty reply too.
-    happens(async || ask().await.is_ok_and(|reply| !reply.is_empty())).await
-}
-
-/// Three validators have the true blocks, and each withholds them from its start.
-#[tokio::test(flavor = "multi_thread")]
-async fn validators_that_all_withhold_the_true_blocks_confirm_them_to_each_other() {
-    let (mut world, forged) = forked(13, 1);
-    let faulty = offers(&mut world, &forged[0]);
-    let mut dirs = Vec::new();
-    for index in 0..3 {
-        let node = world.start(FOLLOWER + index, via(&[&faulty]));
-        node.chain.holds_genesis().await;
-        node.add(&[&world.tips[..14], &world.tips[16..]].concat()).await;
-        eventually(async || node.chain.block(14).await == Err(Absent::NotYet)).await;
-        node.chain.flush().await.unwrap();
-        dirs.push(Some(node.stop()));
-    }
-    let start = |(index, dir)| world.start(index, Options { dir, ..Options::default() });
-    let validators = Vec::from_iter([0, 1, 3].into_iter().zip(dirs).map(start));
-    for node in &validators {
-        eventually(async || node.chain.block(14).await.as_ref() == Ok(&world.tips[13].block)).await;
-    }
-}
-
-/// Waits until `node` serves the true block 14, and sees it stay so through two rounds of questions.
+/// Waits until `node` serves the true block 14, and sees it stay so.
 async fn keeps_serving(node: &Node, world: &World) {
     let is_served = async || node.chain.block(14).await.as_ref() == Ok(&world.tips[13].block);
     eventually(is_served).await;
@@ -627,40 +529,64 @@ async fn keeps_serving(node: &Node, world: &World) {
     assert!(is_served().await, "a true block is withheld");
 }
 
-/// Block 16 names block 14, both for its one keeper and for a joiner.
+/// Blocks 15 and 16 meet with damage. The set changes, and a peer offers another block 14.
 #[tokio::test(flavor = "multi_thread")]
-async fn below_one_lost_block_not_even_retired_keys_have_a_true_block_withheld() {
-    let (mut world, forged) = forked(13, 1);
-    let honest = one_keeps_the_history(&mut world, |height| height == 15).await;
-    let joiner = world.start(FOLLOWER, Options::default());
-    joiner.reaches(50).await;
-    joiner.chain.allow_backfill(true);
-    let _faulty = offers(&mut world, &forged[0]);
-    tokio::join!(keeps_serving(&honest[0], &world), keeps_serving(&joiner, &world));
+async fn a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_forgery() {
+    let with = async |damage: fn(&std::path::Path, u64)| {
+        let (mut world, forged) = forked(13, 1);
+        let dir = world.start_full(FOLLOWER).await.stop();
+        [15, 16].into_iter().for_each(|height| damage(dir.path(), height));
+        let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+        assert!(node.chain.block(15).await.is_err() && node.chain.block(16).await.is_err());
+        world.change(Action::Remove(testing::node_key(4).mesh_key()));
+        world.grow(1);
+        node.add(&world.tips[50..]).await;
+        let _faulty = offers(&mut world, &forged[0]);
+        keeps_serving(&node, &world).await;
+    };
+    tokio::join!(with(rot), with(erase));
 }
 
-/// The rival comes with the certificate of the true block, or with one by a single key of its set.
+/// A faulty validator offers another block 14, with the retired set's certificate, with that of the true
+/// block, or with one by a single key.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rival_with_a_false_certificate_has_no_block_withheld() {
-    let with = async |is_borrowed: bool| {
+async fn below_lost_blocks_no_forgery_has_a_true_block_withheld_or_stops_a_node() {
+    let with = async |signers: Option<usize>| {
         let (mut world, mut forged) = forked(13, 1);
         let Tip { block, certificate, set, .. } = &mut forged[0];
-        *certificate = match is_borrowed {
-            true => world.tips[13].certificate.clone(),
-            false => world.committee.certify(block.header(), set, 0..1),
+        *certificate = match signers {
+            Some(count) => world.committee.certify(block.header(), set, 0..count),
+            None => world.tips[13].certificate.clone(),
         };
-        // One node is offered the rival for its gap, and the other compares it with a block that it holds.
-        let lacks_it = |height| [14, 19, 20].contains(&height);
-        let repairing = start_without(&mut world, FOLLOWER, lacks_it).await;
-        let keeper = validator_without(&mut world, 0, |height| (15..=20).contains(&height)).await;
+        let keeper = validator_that_lost(&mut world, 0, |height| (15..=20).contains(&height)).await;
         let _faulty = offers(&mut world, &forged[0]);
-        keeps_serving(&keeper, &world).await;
-        drop(keeper);
-        repairing.chain.allow_backfill(true);
-        assert!(timeout(Duration::from_secs(10), repairing.chain.halted()).await.is_err());
-        assert_eq!(repairing.chain.block(15).await.as_ref(), Ok(&world.tips[14].block));
+        let joiner = world.start(FOLLOWER, Options::default());
+        joiner.chain.allow_backfill(true);
+        tokio::join!(keeps_serving(&keeper, &world), keeps_serving(&joiner, &world));
     };
-    tokio::join!(with(true), with(false));
+    join_all([Some(3), Some(1), None].map(with)).await;
+}
+
+/// Blocks 14 and 15 are lost. A faulty validator has its own block 14, with or without a certificate.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_takes_no_forgery_in_place_of_a_lost_block() {
+    let with = async |(is_certified, has_headers): (bool, bool)| {
+        let ((mut world, forged), is_lost) = (forked(13, 1), |height| height == 14 || height == 15);
+        let Tip { block, certificate, .. } = forged[0].clone();
+        let liar = validator_without(&mut world, 2, is_lost).await;
+        liar.chain.add(block, is_certified.then_some(certificate)).await.unwrap();
+        let _honest = match has_headers {
+            true => validator_that_lost(&mut world, 0, is_lost).await,
+            false => validator_without(&mut world, 0, is_lost).await,
+        };
+        let joiner = world.start(FOLLOWER, Options::default());
+        crate::sources::connects_to(&joiner, 2).await;
+        joiner.chain.allow_backfill(true);
+        eventually(async || missing(&joiner) == Some(if has_headers { 2 } else { 15 })).await;
+        assert_eq!(joiner.chain.download(1..=50).await, Err(Absent::NotYet));
+        assert!(joiner.chain.lacks_any(14..=14).await && joiner.chain.block(14).await.is_err());
+    };
+    join_all([(true, true), (true, false), (false, true), (false, false)].map(with)).await;
 }
 
 fn reply_with(tip: &Tip) -> Bytes {

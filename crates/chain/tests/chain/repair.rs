@@ -1,8 +1,10 @@
 //! A node knows which blocks its own disk lacks or has lost, says so, and gets them back.
 
-use std::{fs, os::unix::fs::FileExt, path::Path, pin::pin, task::Poll, time::Duration};
+use std::{fs, os::unix::fs::FileExt, path::Path, pin::pin, sync::Arc, task::Poll, time::Duration};
 
-use kestrel_chain::verify_archive;
+use futures::FutureExt;
+use kestrel_chain::{Folders, verify_archive};
+use kestrel_disk::MemoryDisk;
 use kestrel_ledger::{Action, Checkpoint, testing};
 
 use crate::{
@@ -14,7 +16,7 @@ pub fn missing(node: &Node) -> Option<u64> {
     node.chain.missing_history().map(|(blocks, _)| blocks)
 }
 
-fn flip(path: &Path, at: u64) {
+pub fn flip(path: &Path, at: u64) {
     let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
     file.read_exact_at(&mut byte, at).unwrap();
     file.write_all_at(&[byte[0] ^ 1], at).unwrap();
@@ -25,6 +27,16 @@ pub fn rot(dir: &Path, height: u64) {
     let (path, mut slot) = (dir.join("0000000000.blocks-v1"), [0; 8]);
     fs::File::open(&path).unwrap().read_exact_at(&mut slot, height * 16).unwrap();
     flip(&path, (u64::from_be_bytes(slot) >> 8) + 100);
+}
+
+/// Overwrites a block's record and its slot with zeros.
+pub fn erase(dir: &Path, height: u64) {
+    let (path, mut slot) = (dir.join("0000000000.blocks-v1"), [0; 16]);
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    file.read_exact_at(&mut slot, height * 16).unwrap();
+    let slot = u128::from_be_bytes(slot);
+    file.write_all_at(&vec![0; (slot >> 32) as u32 as usize], (slot >> 72) as u64).unwrap();
+    file.write_all_at(&[0; 16], height * 16).unwrap();
 }
 
 #[tokio::test]
@@ -107,7 +119,7 @@ async fn validators_that_have_lost_only_their_handovers_go_on_once_a_peer_has_gi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn those_that_were_blank_before_stay_so() {
+async fn blank_validators_stay_so_when_a_peer_gives_them_their_handovers() {
     let nodes = three_without_handovers(true).await;
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert!(nodes.iter().all(|node| !node.chain.is_current()));
@@ -148,7 +160,7 @@ async fn a_checkpoint_above_their_blocks_does_not_make_validators_blank() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_does_it_end_their_blankness() {
+async fn a_checkpoint_above_their_blocks_does_not_end_the_blankness_of_validators() {
     let nodes = three_below_their_checkpoint(true).await;
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert!(nodes.iter().all(|node| !node.chain.is_current()));
@@ -184,7 +196,7 @@ async fn a_checkpoint_above_all_blocks_that_are_left_does_not_halt_the_chain() {
 
 /// The runbook's way round that issue.
 #[tokio::test(flavor = "multi_thread")]
-async fn they_may_vote_once_that_checkpoint_is_taken_away() {
+async fn validators_may_vote_once_a_checkpoint_above_all_blocks_is_taken_away() {
     let mut world = World::new();
     world.hand_over(&[3], 1);
     let mut disks = Vec::new();
@@ -303,5 +315,45 @@ async fn a_cancelled_fetch_leaves_no_block_that_is_only_in_memory() {
         if is_done {
             break;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_keeps_refusing_a_block_says_so_and_then_must_stop() {
+    let mut world = World::new();
+    let (node, _mend) = with_failing_disk(&mut world).await;
+    assert!(!node.chain.has_failing_writes());
+    let tip = world.grow(1)[0].clone();
+    node.chain.add(tip.block, Some(tip.certificate)).await.unwrap_err();
+    assert!(node.chain.has_failing_writes() && node.chain.unwritable().now_or_never().is_none());
+    eventually(async || node.chain.unwritable().now_or_never().is_some()).await;
+}
+
+/// No peer can help, since each has the same fault.
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_that_all_start_while_no_read_works_go_on_once_that_has_passed() {
+    let mut world = World::new();
+    world.hand_over(&[], 1);
+    world.grow(3);
+    let (device, mut stopped) = (MemoryDisk::new(), Vec::new());
+    for index in 0..4 {
+        let disk = device.folder(&index.to_string());
+        let folders =
+            Some(Folders { voted: Arc::new(disk.folder("voted")), archive: Arc::new(disk) });
+        let node =
+            world.start(FOLLOWER, Options { folders: folders.clone(), ..Options::default() });
+        node.chain.holds_genesis().await;
+        node.add(&world.tips).await;
+        stopped.push(Options { dir: Some(node.stop()), folders, ..Options::default() });
+    }
+    device.fail_reads(1.0, 0);
+    let nodes = Vec::from_iter(stopped.into_iter().enumerate().map(|(i, it)| world.start(i, it)));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(nodes.iter().all(|node| node.height() == 0 && !node.chain.is_current()));
+    device.fail_reads(0.0, 0);
+    for node in &nodes {
+        node.chain.allow_backfill(true);
+        eventually(async || node.chain.is_current() && missing(node) == Some(0)).await;
+        assert!(holds_all(node, &world).await);
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     history::holds_all,
-    repair::missing,
+    repair::{erase, missing},
     world::{FOLLOWER, Node, Options, World, eventually, via},
 };
 
@@ -40,7 +40,7 @@ fn strip_certificates(liar: &Node, source: &Node) {
     });
 }
 
-async fn connects_to(node: &Node, peers: usize) {
+pub async fn connects_to(node: &Node, peers: usize) {
     let connected = || node.network.peers().iter().filter(|info| info.connected).count();
     eventually(async || connected() == peers).await;
 }
@@ -200,7 +200,7 @@ async fn a_block_that_nobody_has_does_not_stop_the_repair_of_older_gaps() {
     // The gaps are in the time of a retired set, with no handover between them.
     world.change(Action::Add(testing::candidate(4)));
     world.grow(20);
-    let _source = start_without(&mut world, 0, |height| height == 30).await;
+    let _source = validator_that_lost(&mut world, 0, |height| height == 30).await;
     let node = start_without(&mut world, FOLLOWER, |height| height == 10 || height == 30).await;
     node.chain.allow_backfill(true);
     eventually(async || node.chain.block(10).await.is_ok()).await;
@@ -221,20 +221,9 @@ async fn blocks_that_nobody_has_do_not_keep_the_older_ones_from_a_joiner() {
     }
 }
 
-/// Blocks 1 to 9 are of the first set, 10 to 29 of the second, and 30 to 50 of the third. No block
-/// names its grandparent, so one lost block parts this chain as two in a row part a real one.
-fn three_sets() -> World {
-    with_three_sets(World::new())
-}
-
-/// The same where each block names its grandparent, as on a real chain.
-fn three_linked_sets() -> World {
+/// Blocks 1 to 9 are of the first set, 10 to 29 of the second, and 30 to 50 of the third.
+pub fn three_sets() -> World {
     let mut world = World::new();
-    world.committee = world.committee.with_contexts();
-    with_three_sets(world)
-}
-
-fn with_three_sets(mut world: World) -> World {
     world.change(Action::Add(testing::candidate(4)));
     world.grow(10);
     world.change(Action::Remove(testing::node_key(4).mesh_key()));
@@ -254,8 +243,24 @@ pub async fn validator_without(
     node
 }
 
+/// A validator that has held every block, and has lost some of them since. It still has their headers.
+pub async fn validator_that_lost(
+    world: &mut World,
+    index: usize,
+    is_lost: impl Fn(u64) -> bool,
+) -> Node {
+    let node = world.start(FOLLOWER, Options::default());
+    // A forger may be up already.
+    node.network.close();
+    node.chain.holds_genesis().await;
+    node.add(&world.tips).await;
+    let dir = node.stop();
+    (1..=world.height()).filter(|it| is_lost(*it)).for_each(|it| erase(dir.path(), it));
+    world.start(index, Options { dir: Some(dir), ..Options::default() })
+}
+
 /// A faulty validator has the keys of both retired sets. It forges block 14, and also the handover in
-/// block 9, which leads to the true next set all the same. It vouches for both.
+/// block 9, which leads to the true next set all the same.
 #[tokio::test(flavor = "multi_thread")]
 async fn below_a_lost_block_neither_retired_keys_nor_one_validator_are_believed() {
     let mut world = three_sets();
@@ -274,9 +279,9 @@ async fn below_a_lost_block_neither_retired_keys_nor_one_validator_are_believed(
     assert_eq!(joiner.chain.handovers(0, 1)[0].0.header, *served[8].block.header());
 
     let _honest = [
-        validator_without(&mut world, 0, is_lost).await,
-        validator_without(&mut world, 1, is_lost).await,
-        validator_without(&mut world, 3, is_lost).await,
+        validator_that_lost(&mut world, 0, is_lost).await,
+        validator_that_lost(&mut world, 1, is_lost).await,
+        validator_that_lost(&mut world, 3, is_lost).await,
     ];
     connects_to(&joiner, 4).await;
     joiner.chain.allow_backfill(true);
@@ -285,57 +290,6 @@ async fn below_a_lost_block_neither_retired_keys_nor_one_validator_are_believed(
     assert_eq!(joiner.chain.block(9).await.as_ref(), Ok(&world.tips[8].block));
     eventually(async || missing(&joiner).is_some_and(|blocks| blocks <= 6)).await;
     assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
-    assert_eq!(missing(&joiner), Some(6));
-}
-
-/// The forger above is an honest node, which may come to doubt what it was given. This one has no cause to,
-/// and the joiner cannot tell its true block from a forged one.
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_is_one_validator_believed_that_stands_by_its_block() {
-    let mut world = three_sets();
-    let is_lost = |height| (10..=15).contains(&height);
-    let _validators = [
-        validator_without(&mut world, 0, is_lost).await,
-        validator_without(&mut world, 1, is_lost).await,
-        validator_without(&mut world, 2, |height| is_lost(height) && height != 14).await,
-        validator_without(&mut world, 3, is_lost).await,
-    ];
-    let joiner = world.start(FOLLOWER, Options::default());
-    joiner.reaches(50).await;
-    connects_to(&joiner, 4).await;
-    joiner.chain.allow_backfill(true);
-    eventually(async || joiner.chain.block(9).await.is_ok()).await;
-    assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
-}
-
-/// This forger runs no honest code for old blocks, so nothing that it learns makes it take its block back.
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_is_the_certificate_of_a_retired_set_that_a_forger_keeps_offering() {
-    let mut world = three_sets();
-    let mut validators = Vec::new();
-    for index in 0..4 {
-        let is_lost = |height| (10..=15).contains(&height);
-        validators.push(validator_without(&mut world, index, is_lost).await);
-    }
-    let Tip { block, set, .. } = world.tips[13].clone();
-    let header = Header { timestamp: block.header().timestamp + 1, ..block.header().clone() };
-    let forged = world.certify(Block::seal(header, Vec::new()), &set);
-    let field = |bytes: Vec<u8>| [&(bytes.len() as u32).to_be_bytes(), &bytes[..]].concat();
-    let record = [field(forged.certificate.to_bytes()), field(forged.block.to_bytes())].concat();
-    let offer = Bytes::from([1_u32.to_be_bytes().to_vec(), field(record)].concat());
-    let forger = world.start(FOLLOWER + 1, Options::default());
-    forger.network.register(BLOCKS, move |_, _, mut request: Bytes| {
-        std::future::ready(if request.get_u64() == 14 { offer.clone() } else { Bytes::new() })
-    });
-
-    let joiner = world.start(FOLLOWER, via(&[&forger]));
-    joiner.reaches(50).await;
-    connects_to(&joiner, 5).await;
-    joiner.chain.allow_backfill(true);
-    // Heights are tried from the top, so block 14 has had its turn by then.
-    eventually(async || joiner.chain.block(9).await.is_ok()).await;
-    assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
-    eventually(async || missing(&joiner).is_some_and(|blocks| blocks <= 6)).await;
     assert_eq!(missing(&joiner), Some(6));
 }
 
@@ -377,70 +331,6 @@ pub async fn exposes(node: &Node, forged: &[Tip]) {
     assert!(forged.iter().any(|tip| tip.block.digest() == held));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_tip_that_retired_keys_forged_does_not_outlast_the_news_of_their_retirement() {
-    let mut world = three_sets();
-    let (dir, forged) = misled(&mut world, 14, 14).await;
-    let _honest = [
-        validator_without(&mut world, 0, |height| height == 15).await,
-        validator_without(&mut world, 1, |height| height == 15).await,
-        validator_without(&mut world, 3, |height| height == 15).await,
-    ];
-    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    joiner.reaches(50).await;
-    joiner.chain.allow_backfill(true);
-    exposes(&joiner, &forged).await;
-}
-
-/// Only block 12 is both forged and held by the validators. The backfill is never allowed.
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_a_forged_history_that_ends_among_the_lost_blocks() {
-    let mut world = three_sets();
-    let (dir, forged) = misled(&mut world, 12, 14).await;
-    let is_lost = |height| (13..=15).contains(&height);
-    let _honest = [
-        validator_without(&mut world, 0, is_lost).await,
-        validator_without(&mut world, 1, is_lost).await,
-        validator_without(&mut world, 3, is_lost).await,
-    ];
-    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    exposes(&joiner, &forged).await;
-}
-
-/// A faulty validator vouches for another block 14 than the true one, which the node holds.
-#[tokio::test(flavor = "multi_thread")]
-async fn one_validator_cannot_stop_a_node_over_the_blocks_below_a_lost_one() {
-    let mut world = three_sets();
-    let real = world.tips[13].block.header().clone();
-    let forged = Block::seal(Header { timestamp: real.timestamp + 1, ..real }, Vec::new());
-    let faulty = validator_without(&mut world, 2, |height| height == 14 || height == 15).await;
-    faulty.chain.add(forged.into(), None).await.unwrap();
-    let honest = one_keeps_the_history(&mut world, |height| height == 15).await;
-    honest[0].chain.caught_up().await;
-    // Long enough for two rounds of questions.
-    assert!(timeout(Duration::from_secs(10), honest[0].chain.halted()).await.is_err());
-    assert_eq!(honest[0].chain.block(14).await.as_ref(), Ok(&world.tips[13].block));
-}
-
-/// With the retired keys, it looks to the node as the one honest keeper looks to a node that was misled.
-#[tokio::test(flavor = "multi_thread")]
-async fn with_retired_keys_it_can_only_have_them_withheld_until_two_others_vouch() {
-    let mut world = three_sets();
-    let (dir, _) = misled(&mut world, 14, 14).await;
-    let honest = one_keeps_the_history(&mut world, |height| height == 15).await;
-    let _faulty = world.start(2, Options { dir, ..Options::default() });
-    let node = &honest[0].chain;
-    node.caught_up().await;
-    assert!(timeout(Duration::from_secs(10), node.halted()).await.is_err());
-    eventually(async || node.block(14).await == Err(Absent::NotYet)).await;
-    assert!(node.block(16).await.is_ok());
-
-    for other in &honest[1..] {
-        other.add(&world.tips[..14]).await;
-    }
-    eventually(async || node.block(14).await.as_ref() == Ok(&world.tips[13].block)).await;
-}
-
 /// The true block 15 exposes the forgery. Once written, it would hide that there had been a gap.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_stopped_over_a_forged_block_stops_again_after_a_restart() {
@@ -466,28 +356,6 @@ pub async fn one_keeps_the_history(world: &mut World, is_lost: impl Fn(u64) -> b
     ]
 }
 
-/// Nobody even has the true block 14.
-#[tokio::test(flavor = "multi_thread")]
-async fn the_block_above_a_lost_one_exposes_a_forged_block_below_it() {
-    let mut world = three_linked_sets();
-    let (dir, forged) = misled(&mut world, 14, 14).await;
-    let _honest = one_keeps_the_history(&mut world, |height| height == 14 || height == 15).await;
-    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    joiner.chain.allow_backfill(true);
-    exposes(&joiner, &forged).await;
-}
-
-/// Block 20 does not give the view of block 19, so it takes the true block 18 to expose the other.
-#[tokio::test(flavor = "multi_thread")]
-async fn so_it_does_where_the_lost_block_ends_an_epoch_and_one_peer_has_the_true_one() {
-    let mut world = three_linked_sets();
-    let (dir, forged) = misled(&mut world, 18, 18).await;
-    let _honest = one_keeps_the_history(&mut world, |height| height == 19).await;
-    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
-    joiner.chain.allow_backfill(true);
-    exposes(&joiner, &forged).await;
-}
-
 /// Too few validators keep the true block to contradict it, but its certificate shows that keys have leaked.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_forged_tip_below_two_lost_blocks_is_given_up_though_one_validator_has_the_history() {
@@ -502,9 +370,8 @@ async fn timed_a_forged_tip_below_two_lost_blocks_is_given_up_within_10_seconds(
     is_given_up_within_10_seconds(15..=16).await;
 }
 
-/// A known issue, which the README describes: no node has anything that contradicts the forgery.
+/// No node has anything that contradicts the forgery.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the forged block is served as final")]
 async fn a_forged_tip_below_two_lost_blocks_is_given_up_though_nobody_has_the_true_one() {
     is_given_up_within_10_seconds(14..=16).await;
 }
@@ -518,7 +385,7 @@ async fn is_given_up_within_10_seconds(lost: RangeInclusive<u64>) {
 
 /// A node that holds a forged block 14, and has followed the true chain above the `lost` blocks since.
 async fn misled_below(lost: RangeInclusive<u64>) -> (Node, [Node; 3], Tip) {
-    let mut world = three_linked_sets();
+    let mut world = three_sets();
     let (dir, mut forged) = misled(&mut world, 14, 14).await;
     let honest = one_keeps_the_history(&mut world, |height| lost.contains(&height)).await;
     let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
@@ -527,26 +394,8 @@ async fn misled_below(lost: RangeInclusive<u64>) -> (Node, [Node; 3], Tip) {
     (joiner, honest, forged.remove(0))
 }
 
-#[tokio::test]
-async fn a_stranger_gets_a_vouch_only_for_a_block_that_is_held() {
-    let mut world = World::new();
-    world.grow(5);
-    let node = start_without(&mut world, 0, |height| height == 3).await;
-    let stranger = world.start(FOLLOWER, Options::default());
-    let vouch = ServiceId::new("vouch");
-    for height in [2, 0, 3, 6, u64::MAX / 2, u64::MAX] {
-        let request = Bytes::from([&height.to_be_bytes()[..], &[0; 32]].concat());
-        let ask =
-            || stranger.network.call(node.network.address(), vouch, Lane::Bulk, request.clone());
-        // A busy node gives the empty reply too, but a held block is vouched for in the end.
-        let expected = (height == 2).then_some(world.tips[1].block.digest().0);
-        eventually(async || ask().await.is_ok_and(|it| it.first_chunk() == expected.as_ref()))
-            .await;
-    }
-}
-
 /// A joiner that starts from a checkpoint of the third set, and has all above the lost block 15.
-async fn join_above_lost_block(world: &mut World, dir: Option<Arc<tempfile::TempDir>>) -> Node {
+pub async fn join_above_lost_block(world: &mut World, dir: Option<Arc<tempfile::TempDir>>) -> Node {
     let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
     let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
     let joiner = world.start(FOLLOWER, Options { checkpoint, dir, ..Options::default() });
@@ -555,83 +404,9 @@ async fn join_above_lost_block(world: &mut World, dir: Option<Arc<tempfile::Temp
     joiner
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn two_validators_of_four_vouch_for_the_blocks_below_a_lost_one_of_a_retired_set() {
-    let mut world = three_sets();
-    let _validators = [
-        validator_without(&mut world, 0, |height| height == 15).await,
-        validator_without(&mut world, 1, |height| height == 15).await,
-        validator_without(&mut world, 2, |height| height < 29 && height != 9).await,
-        validator_without(&mut world, 3, |height| height < 29 && height != 9).await,
-    ];
-    let joiner = join_above_lost_block(&mut world, None).await;
-    eventually(async || missing(&joiner) == Some(1)).await;
-    for tip in &world.tips[..14] {
-        assert_eq!(joiner.chain.block(tip.height()).await.as_ref(), Ok(&tip.block));
-    }
-}
-
-/// Too few validators keep those blocks to vouch for them, but block 16 names block 14.
-#[tokio::test]
-async fn a_lost_block_of_a_retired_set_does_not_keep_the_older_ones_from_a_joiner() {
-    let mut world = three_linked_sets();
-    let _validators = [
-        validator_without(&mut world, 0, |height| height == 15).await,
-        validator_without(&mut world, 1, |height| height < 29 && height != 9).await,
-        validator_without(&mut world, 2, |height| height < 29 && height != 9).await,
-        validator_without(&mut world, 3, |height| height < 29 && height != 9).await,
-    ];
-    let joiner = join_above_lost_block(&mut world, None).await;
-    eventually(async || missing(&joiner) == Some(1)).await;
-    for tip in &world.tips[..14] {
-        assert_eq!(joiner.chain.block(tip.height()).await.as_ref(), Ok(&tip.block));
-    }
-}
-
-#[tokio::test]
-#[ignore = "timed: `cargo xtask faults` runs it"]
-async fn timed_the_blocks_below_a_lost_one_come_within_20_seconds() {
-    for is_certified in [true, false] {
-        let (joiner, _validators) = join_one_keeper(&mut three_linked_sets(), is_certified).await;
-        sleep(Duration::from_secs(20)).await;
-        assert!(joiner.chain.block(14).await.is_ok(), "the blocks below the lost one did not come");
-    }
-}
-
-/// Block 14 became final only through block 15.
-#[tokio::test]
-async fn a_lost_block_above_one_without_a_certificate_does_not_keep_the_older_ones_from_a_joiner() {
-    let mut world = three_linked_sets();
-    let (joiner, _validators) = join_one_keeper(&mut world, false).await;
-    eventually(async || missing(&joiner) == Some(1)).await;
-    for tip in &world.tips[..14] {
-        assert_eq!(joiner.chain.block(tip.height()).await.as_ref(), Ok(&tip.block));
-    }
-}
-
-/// Without block 15, only a certificate of its own proves block 14 to a client.
-#[tokio::test]
-async fn a_block_below_a_lost_one_gets_its_certificate_from_any_peer_that_has_it() {
-    let mut world = three_linked_sets();
-    let (joiner, [_keeper, other, _second, _third]) = join_one_keeper(&mut world, false).await;
-    eventually(async || missing(&joiner) == Some(1)).await;
-    other.add(&world.tips[13..14]).await;
-    eventually(async || joiner.chain.proof(14).await.is_ok()).await;
-}
-
-/// A known issue, which the README describes: no node has a certificate of block 14.
-#[tokio::test]
-#[should_panic(expected = "the block is held, and cannot be proven to a client")]
-async fn a_block_that_became_final_through_a_lost_one_can_be_proven() {
-    let (joiner, _validators) = join_one_keeper(&mut three_linked_sets(), false).await;
-    eventually(async || missing(&joiner) == Some(1)).await;
-    let proof = joiner.chain.proof(14).await;
-    assert!(proof.is_ok(), "the block is held, and cannot be proven to a client");
-}
-
 /// The header of block 15 is still whole on the disk.
 #[tokio::test]
-async fn it_can_by_a_node_on_which_only_the_rest_of_that_block_has_rotted() {
+async fn a_block_that_became_final_through_a_rotten_one_can_be_proven_without_a_peer() {
     let mut world = World::new();
     world.grow(30);
     let node = start_without(&mut world, FOLLOWER, |height| height == 14).await;
@@ -643,68 +418,6 @@ async fn it_can_by_a_node_on_which_only_the_rest_of_that_block_has_rotted() {
     let proof = node.chain.proof(14).await.expect("the block cannot be proven to a client");
     let trust = kestrel_ledger::Trust::new(world.genesis());
     assert_eq!(trust.verify_final(&proof), Ok(world.tips[13].block.header()));
-}
-
-/// Block 15 is lost, and the first validator of four keeps the blocks below it.
-async fn join_one_keeper(world: &mut World, is_certified: bool) -> (Node, [Node; 4]) {
-    let keeper = validator_without(world, 0, |height| height == 14 || height == 15).await;
-    let Tip { block, certificate, .. } = world.tips[13].clone();
-    keeper.chain.add(block, is_certified.then_some(certificate)).await.unwrap();
-    eventually(async || keeper.chain.block(14).await.is_ok()).await;
-    let validators = [
-        keeper,
-        validator_without(world, 1, |height| height < 29 && height != 9).await,
-        validator_without(world, 2, |height| height < 29 && height != 9).await,
-        validator_without(world, 3, |height| height < 29 && height != 9).await,
-    ];
-    (join_above_lost_block(world, None).await, validators)
-}
-
-/// A faulty validator offers its own block 14, and it is the only one on offer.
-#[tokio::test(flavor = "multi_thread")]
-async fn no_forged_block_passes_for_the_one_that_the_block_above_a_lost_one_names() {
-    let mut world = three_linked_sets();
-    let (dir, _) = misled(&mut world, 14, 14).await;
-    let is_lost = |height| height == 14 || height == 15;
-    let _honest = [
-        validator_without(&mut world, 0, is_lost).await,
-        validator_without(&mut world, 1, is_lost).await,
-        validator_without(&mut world, 3, is_lost).await,
-    ];
-    let _faulty = world.start(2, Options { dir, ..Options::default() });
-    let joiner = join_above_lost_block(&mut world, None).await;
-    // Heights are tried from the top, so block 14 has had its turn by then.
-    eventually(async || joiner.chain.block(13).await.is_ok()).await;
-    assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
-}
-
-/// The same for a forgery that comes without a certificate.
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_a_forged_block_without_a_certificate() {
-    let mut world = three_linked_sets();
-    let (is_lost, real) = (|height| height == 14 || height == 15, world.tips[13].block.clone());
-    let forged = Header { timestamp: real.header().timestamp + 1, ..real.header().clone() };
-    let liar = validator_without(&mut world, 2, is_lost).await;
-    liar.chain.add(Block::seal(forged, Vec::new()).into(), None).await.unwrap();
-    let _honest = [
-        validator_without(&mut world, 0, is_lost).await,
-        validator_without(&mut world, 1, is_lost).await,
-        validator_without(&mut world, 3, is_lost).await,
-    ];
-    let joiner = join_above_lost_block(&mut world, None).await;
-    eventually(async || joiner.chain.block(13).await.is_ok()).await;
-    assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
-}
-
-/// A known issue, which the README describes: too few validators keep those blocks to vouch for them.
-#[tokio::test]
-#[should_panic(expected = "the blocks below the lost ones did not come")]
-async fn two_lost_blocks_of_a_retired_set_do_not_keep_the_older_ones_from_a_joiner() {
-    let mut world = three_linked_sets();
-    let _honest = one_keeps_the_history(&mut world, |height| height == 14 || height == 15).await;
-    let joiner = join_above_lost_block(&mut world, None).await;
-    sleep(Duration::from_secs(20)).await;
-    assert!(joiner.chain.block(13).await.is_ok(), "the blocks below the lost ones did not come");
 }
 
 /// Clients that trust only genesis need the older handovers, so they are part of the history.
@@ -780,9 +493,8 @@ async fn a_fetch_of_the_handovers_from_before_a_checkpoint_goes_on_where_it_was_
     assert_eq!(asked, epochs[..2], "it began again at genesis");
 }
 
-/// The runbook's way round that issue.
 #[tokio::test]
-async fn files_of_blocks_can_be_copied_from_a_node_that_is_trusted() {
+async fn files_of_blocks_can_be_copied_from_another_node_and_pinned() {
     const FILE: &str = "0000000000.blocks-v1";
     let mut world = three_sets();
     let source = start_without(&mut world, 0, |height| height == 15).await;
@@ -790,6 +502,8 @@ async fn files_of_blocks_can_be_copied_from_a_node_that_is_trusted() {
     std::fs::copy(source.dir.path().join(FILE), dir.path().join("copy")).unwrap();
     std::fs::rename(dir.path().join("copy"), dir.path().join(FILE)).unwrap();
     let joiner = join_above_lost_block(&mut world, Some(dir)).await;
+    drop(source);
+    joiner.chain.pin(14, world.tips[13].block.digest());
     eventually(async || missing(&joiner) == Some(1)).await;
     assert_eq!(joiner.chain.block(14).await.as_ref(), Ok(&world.tips[13].block));
 }

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use kestrel_chain::{Chain, Config};
+use kestrel_chain::{Chain, Config, Folders};
 use kestrel_ledger::{
     Action, Block, Checkpoint, Genesis, Header, Tip, Transfer, ValidatorSet,
     testing::{self, Committee},
@@ -67,6 +67,8 @@ impl Drop for Node {
 pub struct Options {
     pub seeds: Vec<Peer>,
     pub dir: Option<Arc<TempDir>>,
+    /// In place of those in `dir`.
+    pub folders: Option<Folders>,
     pub checkpoint: Option<Checkpoint>,
     pub keep_blocks: Option<u64>,
     /// Whether consensus has yet to find that no earlier process voted above the tip.
@@ -131,7 +133,8 @@ impl World {
             accepts_expired: false,
             background: Default::default(),
         };
-        let chain = Chain::open(config, network.clone()).unwrap();
+        let folders = options.folders.unwrap_or_else(|| Folders::at(dir.path()).unwrap());
+        let chain = Chain::open_on(config, network.clone(), folders).unwrap();
         if !options.may_have_voted {
             chain.past_earlier_votes();
         }

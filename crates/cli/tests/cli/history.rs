@@ -1,13 +1,9 @@
-//! The runbook's recipes that remove data leave a copy of every block, and one lost block does not
-//! part the chain.
+//! The runbook's recipes that remove data leave a copy of every block, and a node that cannot keep
+//! its blocks says so.
 
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, sync::mpsc, thread, time::Duration};
 
-use kestrel_client::{BlockAnswer, Handovers};
-use kestrel_ledger::{Genesis, Header, Trust};
-use kestrel_node::home::read_json;
 use rustix::process::Signal;
-use serde_json::from_value;
 
 use crate::{
     runbook::Machine,
@@ -115,56 +111,6 @@ fn a_disk_is_checked_and_replaced_without_the_loss_of_a_block() {
     assert!(!shell.path("net/node4/data.old").exists());
 }
 
-/// A node stops if this fails, so it must hold for what consensus really makes. A leader is down, so
-/// views are skipped, and the set changes.
-#[test]
-fn every_real_header_names_its_grandparent_and_no_other_block() {
-    let shell = Shell::with_testnet("--followers 1 --epoch-blocks 4");
-    let _nodes = [0, 1, 2, 4].map(|node| shell.start_node(&format!("net/node{node}"), ""));
-    shell.await_status("net/node0", |status| status["height"].as_u64() >= Some(5));
-    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
-    let governors = "--key net/governance/0.key --key net/governance/1.key";
-    shell.ok(&format!("validator add new.json {governors} --force --home net/node0"));
-    let newest = shell.get(0, "/v1/status").1["height"].as_u64().unwrap() + 10;
-    shell.await_status("net/node0", |status| status["height"].as_u64() >= Some(newest));
-
-    let genesis: Genesis = read_json(&shell.path("net/genesis.json")).unwrap();
-    let (mut trust, epochs) = (Trust::new(&genesis), genesis.epochs());
-    let Handovers { handovers } = from_value(shell.get(0, "/v1/handovers").1).unwrap();
-    trust.advance(&handovers[0]).unwrap();
-    let proof = |height| {
-        let answer = || from_value::<BlockAnswer>(shell.get(0, &format!("/v1/blocks/{height}")).1);
-        eventually(|| answer().is_ok());
-        answer().unwrap().proof()
-    };
-    let proofs = Vec::from_iter((1..=newest).map(proof));
-    let certified = proofs.windows(3).filter(|it| it[0].headers.len() == 1);
-    assert!(certified.clone().count() > 4);
-    for three in certified {
-        let (older, header) = (&three[0].headers[0], &three[2].headers[0]);
-        let set = trust.set_for(epochs.of(older.height + 1)).unwrap();
-        let verdict = |older, certificate| header.is_grandchild_of(older, certificate, set, epochs);
-        assert_eq!(verdict(older, &three[0].certificate), Some(true), "block {}", older.height);
-
-        let forged = Header { timestamp: older.timestamp + 1, ..older.clone() };
-        let mut certificate = three[0].certificate.clone();
-        let real = certificate.proposal.payload;
-        certificate.proposal.payload =
-            (forged.digest().into(), real.root(), real.context(), real.config()).into();
-        let is_sure = !epochs.is_last(older.height + 1);
-        assert_eq!(verdict(&forged, &certificate), is_sure.then_some(false));
-    }
-
-    // The commitment that a node works out for itself must be the one that the engine made.
-    for (height, above) in (1..).zip(&proofs[2..]) {
-        let answer = shell.get(0, &format!("/v1/blocks/{height}")).1;
-        let BlockAnswer { header, transfers, .. } = from_value(answer).unwrap();
-        let older = kestrel_ledger::Block::seal(header, transfers);
-        let [signers, set] = [height, height + 1].map(|it| trust.set_for(epochs.of(it)).unwrap());
-        assert!(above.headers[0].is_grandchild_of_block(&older, signers, set, epochs), "{height}");
-    }
-}
-
 /// The crate `chain` tests that a safety violation leaves this mark.
 #[test]
 fn a_node_that_is_marked_with_a_safety_violation_exits_with_3_before_it_opens_its_state() {
@@ -196,4 +142,22 @@ fn a_stop_is_not_clean_if_the_archive_has_refused_a_final_block() {
     let follower = shell.start_node(home, "");
     shell.await_status(home, |status| status["ready"] == true);
     assert!(follower.stop(Signal::TERM).success());
+}
+
+#[test]
+fn a_validator_that_cannot_archive_says_that_it_is_not_voting_stops_and_votes_once_it_can() {
+    let (shell, home) = (Shell::with_testnet(""), "net/node0");
+    let node = shell.start_node(home, "");
+    eventually(|| shell.read("net/node0.log").contains("started"));
+    let file = shell.path("net/node0/data/chain/0000000000.blocks-v1");
+    fs::create_dir(&file).unwrap();
+    let _others = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    eventually(|| shell.read("net/node0.log").contains("cannot keep a final block"));
+    assert_eq!(shell.get(0, "/v1/status").1["voting"], false);
+    assert_eq!(node.wait().code(), Some(1));
+    assert!(shell.read("net/node0.log").contains("cannot write final blocks to data/chain"));
+
+    fs::remove_dir(file).unwrap();
+    let _node = shell.start_node(home, "");
+    shell.await_status(home, |it| it["voting"] == true && it["history_blocks_left"] == 0);
 }

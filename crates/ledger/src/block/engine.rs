@@ -1,17 +1,15 @@
 //! The consensus engine's types as Kestrel fills them in, and the traits it asks of a block.
 
-use commonware_codec::Encode;
-use commonware_coding::{ReedSolomon, Scheme as _};
+use commonware_coding::ReedSolomon;
 use commonware_consensus::{
     CertifiableBlock, Heightable,
-    marshal::coding::types::{coding_config_for_participants, hash_context},
+    marshal::coding::types::coding_config_for_participants,
     simplex::{self, scheme::bls12381_multisig},
     types::{Epoch, Height, Round, View, coding},
 };
 use commonware_cryptography::{
     Digestible, Sha256, bls12381::primitives::variant::MinSig, ed25519, sha256,
 };
-use commonware_parallel::Sequential;
 
 pub use crate::validators::Votes;
 use crate::{Block, ChainId, Digest, ValidatorSet};
@@ -37,20 +35,6 @@ pub(crate) fn bare_commitment(block: Digest, set: &ValidatorSet) -> Commitment {
     let none = sha256::Digest([0; 32]);
     let shards = u16::try_from(set.len()).expect("a set's size is bounded");
     (block.into(), none, none, coding_config_for_participants(shards)).into()
-}
-
-/// The commitment on which `set` votes for `block`. It erasure-codes the block as the engine does, so it
-/// is not for async threads.
-pub(crate) fn commitment(block: &Block, set: &ValidatorSet) -> Commitment {
-    let counts = bare_commitment(block.digest(), set).config();
-    let coded = [block.encode(), counts.encode()].concat();
-    let (root, _) = Coding::encode(&counts, &coded[..], &Sequential).expect("a block can be coded");
-    (block.digest().into(), root, context_digest(&block.header().context), counts).into()
-}
-
-/// What a block's commitment holds of its context.
-pub(crate) fn context_digest(context: &Context) -> sha256::Digest {
-    hash_context::<Sha256, _>(context)
 }
 
 /// The engine's name for a view of an epoch.

@@ -1,0 +1,220 @@
+//! Old blocks are believed only if headers link them to the newest set or to a pin.
+
+use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use kestrel_chain::{Absent, verify_archive};
+use kestrel_ledger::{Action, Header, Trust, Wire, testing};
+use kestrel_net::ServiceId;
+use tokio::time::sleep;
+
+use crate::{
+    history::holds_all,
+    repair::{missing, rot},
+    sources::{join_above_lost_block, one_keeps_the_history, three_sets, validator_that_lost},
+    world::{FOLLOWER, Node, Options, World, eventually, via},
+};
+
+const FIRST_HEADERS: &str = "0000000000.headers-v1";
+
+fn has_sound_headers(dir: &Path) -> bool {
+    dir.join(FIRST_HEADERS).exists() && verify_archive(dir, None).unwrap().damaged_files.is_empty()
+}
+
+async fn assert_serves(node: &Node, world: &World, heights: RangeInclusive<u64>) {
+    for height in heights {
+        let expected = &world.tips[height as usize - 1].block;
+        assert_eq!(node.chain.block(height).await.as_ref(), Ok(expected));
+    }
+}
+
+/// One validator keeps the history, and no other is up.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_blocks_of_a_retired_set_do_not_keep_the_older_ones_from_a_joiner() {
+    let with = async |lost: RangeInclusive<u64>| {
+        let mut world = three_sets();
+        let _keeper = validator_that_lost(&mut world, 0, |it| lost.contains(&it)).await;
+        let joiner = join_above_lost_block(&mut world, None).await;
+        eventually(async || missing(&joiner) == Some(lost.clone().count() as u64)).await;
+        assert_serves(&joiner, &world, 1..=lost.start() - 1).await;
+    };
+    join_all([15..=15, 14..=15, 5..=15].map(with)).await;
+}
+
+#[tokio::test]
+#[ignore = "timed: `cargo xtask faults` runs it"]
+async fn timed_the_blocks_below_a_lost_one_come_within_20_seconds() {
+    for is_certified in [true, false] {
+        let (joiner, _keeper) = join_one_keeper(&mut three_sets(), is_certified).await;
+        sleep(Duration::from_secs(20)).await;
+        assert!(joiner.chain.block(14).await.is_ok(), "the blocks below the lost one did not come");
+    }
+}
+
+/// Block 15 is lost, and the first validator keeps all others.
+async fn join_one_keeper(world: &mut World, is_14_certified: bool) -> (Node, Node) {
+    let keeper = validator_that_lost(world, 0, |height| height == 14 || height == 15).await;
+    let tip = world.tips[13].clone();
+    keeper.chain.add(tip.block, is_14_certified.then_some(tip.certificate)).await.unwrap();
+    (join_above_lost_block(world, None).await, keeper)
+}
+
+#[tokio::test]
+async fn a_block_that_became_final_through_a_lost_one_can_be_proven() {
+    let mut world = three_sets();
+    let (joiner, _keeper) = join_one_keeper(&mut world, false).await;
+    eventually(async || missing(&joiner) == Some(1)).await;
+    assert_serves(&joiner, &world, 1..=14).await;
+    let proof = joiner.chain.proof(14).await.expect("the block cannot be proven to a client");
+    let mut trust = Trust::new(world.genesis());
+    trust.advance(&world.tips[8].handover().unwrap()).unwrap();
+    assert_eq!(trust.verify_final(&proof), Ok(world.tips[13].block.header()));
+    assert_eq!(joiner.chain.proof(15).await, Err(Absent::NotYet));
+}
+
+#[tokio::test]
+async fn a_block_below_a_lost_one_gets_its_certificate_from_any_peer_that_has_it() {
+    let mut world = three_sets();
+    let (joiner, _keeper) = join_one_keeper(&mut world, false).await;
+    eventually(async || missing(&joiner) == Some(1)).await;
+    let _other = validator_that_lost(&mut world, 1, |height| height < 29 && height != 14).await;
+    eventually(async || joiner.chain.proof(14).await.is_ok_and(|it| it.headers.len() == 1)).await;
+}
+
+/// No node has ever had the headers of the lost blocks. The first pin is a slip of the hand.
+#[tokio::test(flavor = "multi_thread")]
+async fn below_lost_headers_a_retired_sets_blocks_are_refused_until_one_is_pinned() {
+    let with = async |lost: RangeInclusive<u64>| {
+        let (mut world, top) = (three_sets(), lost.start() - 1);
+        let [keeper, _others @ ..] =
+            one_keeps_the_history(&mut world, |it| lost.contains(&it)).await;
+        let joiner = join_above_lost_block(&mut world, None).await;
+        for node in [&joiner, &keeper] {
+            node.chain.pin(top, world.tips[0].block.digest());
+            sleep(Duration::from_secs(3)).await;
+            assert_eq!(node.chain.block(top).await, Err(Absent::NotYet));
+            eventually(async || missing(node) == Some(15)).await;
+
+            node.chain.pin(top, world.tips[top as usize - 1].block.digest());
+            eventually(async || missing(node) == Some(15 - top)).await;
+            assert_serves(node, &world, 1..=top).await;
+        }
+    };
+    join_all([15..=15, 14..=15].map(with)).await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_short_history_keeps_every_header_and_passes_them_on() {
+    let mut world = World::new();
+    world.grow(1100);
+    let short = Options { keep_blocks: Some(3), ..Options::default() };
+    let pruned = world.start(0, short);
+    pruned.add(&world.tips).await;
+    assert!(!pruned.dir.path().join("0000000000.blocks-v1").exists());
+
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.reaches(1100).await;
+    for tip in &world.tips {
+        assert_eq!(joiner.chain.header(tip.height()).await.as_ref(), Ok(tip.block.header()));
+    }
+    assert_eq!(joiner.chain.header(1101).await, Err(Absent::NotYet));
+}
+
+#[tokio::test]
+async fn a_joiner_fetches_no_old_header_until_that_is_allowed_and_no_old_block_with_them() {
+    let mut world = World::new();
+    world.grow(100);
+    let _source = world.start_full(0).await;
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.reaches(100).await;
+    joiner.chain.sync_tip().await.unwrap();
+    let size = || fs::metadata(joiner.dir.path().join(FIRST_HEADERS)).unwrap().len();
+    let headers = || (size() - (16 << 10)) / world.tips[0].block.header().to_bytes().len() as u64;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(headers(), 1);
+    joiner.chain.allow_old_headers();
+    eventually(async || headers() == 100).await;
+    assert_eq!(missing(&joiner), Some(99));
+}
+
+/// The archive of an earlier release has none. In block 20 only the certificate has rotted.
+#[tokio::test]
+async fn files_of_headers_that_are_absent_or_rotten_are_made_from_the_blocks_without_a_peer() {
+    let mut world = three_sets();
+    world.grow(300);
+    let mut dir = world.start_full(FOLLOWER).await.stop();
+    rot(dir.path(), 20);
+    let harms: [fn(&Path); 2] = [
+        |file| fs::remove_file(file).unwrap(),
+        |file| fs::write(file, vec![0xaa; 100_000]).unwrap(),
+    ];
+    for harm in harms {
+        harm(&dir.path().join(FIRST_HEADERS));
+        let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+        eventually(async || node.chain.block(1).await.is_ok()).await;
+        assert_serves(&node, &world, 1..=19).await;
+        assert_serves(&node, &world, 21..=350).await;
+        eventually(async || has_sound_headers(node.dir.path())).await;
+        dir = node.stop();
+    }
+}
+
+#[tokio::test]
+async fn a_rotten_header_whose_block_was_dropped_is_fetched_again() {
+    let mut world = World::new();
+    world.grow(30);
+    let _source = world.start_full(0).await;
+    let node = world.start(FOLLOWER, Options { keep_blocks: Some(3), ..Options::default() });
+    eventually(async || node.chain.header(1).await.is_ok()).await;
+    let file = node.dir.path().join(FIRST_HEADERS);
+    crate::repair::flip(&file, 20_000);
+    assert!(!has_sound_headers(node.dir.path()));
+    node.chain.allow_backfill(true);
+    eventually(async || has_sound_headers(node.dir.path())).await;
+}
+
+/// The liar is a follower, and so is asked first.
+#[tokio::test]
+async fn false_headers_from_a_peer_are_not_taken() {
+    let mut world = World::new();
+    let tips = world.grow(20).to_vec();
+    let _honest = world.start_full(0).await;
+    let liar = world.start(FOLLOWER + 1, Options::default());
+    let false_one = Header { timestamp: 1, ..tips[17].block.header().clone() };
+    let reply = [tips[18].block.header(), &false_one].map(Wire::to_bytes);
+    let reply = reply.map(|it| [&(it.len() as u32).to_be_bytes(), &it[..]].concat()).concat();
+    let reply = Bytes::from([&2_u32.to_be_bytes(), &reply[..]].concat());
+    liar.network
+        .register(ServiceId::new("headers"), move |_, _, _| std::future::ready(reply.clone()));
+    let joiner = world.start(FOLLOWER, via(&[&liar]));
+    joiner.reaches(20).await;
+    crate::sources::connects_to(&joiner, 2).await;
+    assert_eq!(joiner.chain.header(18).await.as_ref(), Ok(tips[17].block.header()));
+}
+
+#[tokio::test]
+async fn no_old_block_is_withheld_for_a_moment_while_the_set_changes() {
+    let mut world = three_sets();
+    let node = world.start_full(FOLLOWER).await;
+    world.change(Action::Add(testing::candidate(4)));
+    world.grow(2);
+    for tip in world.tips[50..].chunks(1) {
+        node.add(tip).await;
+        assert_serves(&node, &world, 1..=tip[0].height()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_range_far_below_the_tip_is_downloaded_without_the_blocks_between() {
+    let mut world = three_sets();
+    let _source = validator_that_lost(&mut world, 0, |height| height == 7).await;
+    let node = world.start(FOLLOWER, Options::default());
+    node.reaches(50).await;
+    assert_eq!(node.chain.download(10..=12).await, Ok(()));
+    assert_eq!(node.chain.download(3..=12).await, Err(Absent::NotYet));
+    assert_serves(&node, &world, 3..=6).await;
+    let lacking = [3..=6, 3..=12, 3..=50].map(|it| node.chain.highest_lacking(it));
+    assert_eq!(join_all(lacking).await, [None, Some(7), Some(49)]);
+    assert!(!holds_all(&node, &world).await);
+}
