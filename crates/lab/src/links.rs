@@ -6,6 +6,7 @@
 //! kernel removes it all when the processes end, and no packet can reach a real network.
 
 mod device;
+mod lateness;
 mod shape;
 
 use std::{
@@ -28,8 +29,10 @@ use nix::{
 use parking_lot::{Condvar, Mutex, RwLock, RwLockWriteGuard};
 
 use self::device::{Batcher, Device};
+use self::lateness::Histogram;
+pub use self::lateness::Lateness;
 pub use self::shape::Paths;
-use self::shape::Wire;
+use self::shape::{Trail, Wire};
 use crate::scenario::{Links, Network, Node};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
@@ -51,6 +54,7 @@ struct Port {
     namespace: File,
     inbox: Mutex<Inbox>,
     arrived: Condvar,
+    lateness: Mutex<Histogram>,
 }
 
 /// Packets on their way to one port's link, by the time they are due and then in order of sending.
@@ -95,10 +99,15 @@ impl Switch {
         self.paths.write()
     }
 
+    /// By how much this process has itself delayed packets so far, if it has carried any.
+    pub fn lateness(&self) -> Option<Lateness> {
+        Lateness::of(self.ports.iter().map(|port| port.lateness.lock().clone()))
+    }
+
     /// Sends what one node writes on its way.
     fn collect(&self, from: usize, mut wire: Wire) {
         let lab = self.ports.len() - 1;
-        let mut batcher = Batcher::default();
+        let (mut batcher, mut trails) = (Batcher::default(), vec![Trail::default(); lab]);
         self.ports[from].device.collect(|packets| {
             // The packets of one segment all go to one port.
             let to = packets.first().and_then(|packet| destination(packet));
@@ -108,9 +117,10 @@ impl Switch {
             }
             for packet in packets {
                 if let Some(sent) = wire.pass(Instant::now(), packet.len())
-                    && let Some(delay) = self.paths.read().cross(from, to, rand::random())
+                    && let Some(due) =
+                        self.paths.read().cross((from, to), sent, &mut trails[to], &mut rand::rng())
                 {
-                    self.ports[to].post(sent + delay, packet.to_vec());
+                    self.ports[to].post(due, packet.to_vec());
                 }
             }
         });
@@ -125,7 +135,13 @@ impl Port {
             .and_then(|loopback| loopback.set_up(true))
             .map_err(|error| anyhow!("cannot bring loopback up: {error}"))?;
         let namespace = File::open("/proc/thread-self/ns/net")?;
-        Ok(Self { device, namespace, inbox: Mutex::default(), arrived: Condvar::new() })
+        Ok(Self {
+            device,
+            namespace,
+            inbox: Mutex::default(),
+            arrived: Condvar::new(),
+            lateness: Mutex::default(),
+        })
     }
 
     fn post(&self, due: Instant, packet: Vec<u8>) {
@@ -164,7 +180,10 @@ impl Port {
             }
             let now = Instant::now();
             let passed = std::iter::from_fn(|| queue.pop_front_if(|(passed, _)| *passed <= now));
-            self.device.deliver(&Vec::from_iter(passed.map(|(_, packet)| packet)), &mut batcher);
+            let (due, packets): (Vec<_>, Vec<_>) = passed.unzip();
+            self.device.deliver(&packets, &mut batcher);
+            let done = Instant::now();
+            self.lateness.lock().extend(due.into_iter().map(|due| done - due));
             thread::sleep(self.device.coalescing());
         }
     }

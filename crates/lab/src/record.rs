@@ -109,6 +109,7 @@ pub enum Entry {
     },
     /// Measuring is over. The closing audits follow.
     Finish,
+    Lateness(crate::links::Lateness),
     End,
 }
 

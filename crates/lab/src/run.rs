@@ -186,6 +186,11 @@ impl Args {
             .enable_all()
             .build()?;
         let directed = runtime.block_on(Director::new(lab.clone(), &stage).run());
+        if let Stage::Local(local) = &stage
+            && let Some(lateness) = local.lateness()
+        {
+            lab.recorder.note(Entry::Lateness(lateness));
+        }
         lab.recorder.note(Entry::End);
         drop((runtime, stage));
         writer.join().map_err(|_| anyhow!("the record's writer panicked"))??;

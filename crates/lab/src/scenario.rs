@@ -119,6 +119,12 @@ pub struct Links {
     pub mtu: u16,
     /// The share of packets between nodes that is lost. This is no fault, and no `heal` ends it.
     pub loss: f64,
+    /// How many packets in a row a path loses, on average. At 1 each is lost by itself.
+    pub loss_burst: f64,
+    /// Each way of each path is longer by up to this much, which changes all the time.
+    pub jitter_ms: f64,
+    /// The nodes get Cubic and buffers of 208 KB, as on a Linux that nobody has tuned.
+    pub stock_host: bool,
 }
 
 impl Default for Links {
@@ -131,6 +137,9 @@ impl Default for Links {
             queue_ms: 100.0,
             mtu: 60_000,
             loss: 0.0,
+            loss_burst: 1.0,
+            jitter_ms: 0.0,
+            stock_host: false,
         }
     }
 }
@@ -363,7 +372,11 @@ impl Scenario {
         }
         ensure!((12..=28).contains(&load.ground_bits), "`ground_bits` is from 12 to 28");
         ensure!(watch.streak > 0 && watch.status_ms > 0, "`streak` and `status_ms` cannot be 0");
-        if let Some(Links { round_trip_ms: table, joiner_site, .. }) = &self.links {
+        if let Some(Links { round_trip_ms: table, joiner_site, loss_burst, jitter_ms, .. }) =
+            &self.links
+        {
+            ensure!(*loss_burst >= 1.0, "`loss_burst` is at least 1");
+            ensure!((0.0..=1e4).contains(jitter_ms), "`jitter_ms` is from 0 to 10000");
             let sites = table.len();
             let square = sites > 0 && table.iter().all(|row| row.len() == sites);
             ensure!(square, "`round_trip_ms` must be a square table");

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use super::replay::Replay;
 use crate::{
+    links::Lateness,
     record::{Audit, Done, Entry, Line, Query, Reply, Run, Serials, Time, Usage},
     scenario::{Action, Node},
 };
@@ -35,6 +36,7 @@ pub struct Facts {
     pub finish: Option<Time>,
     /// The promises that were seen broken on the way in.
     pub broken: Vec<String>,
+    pub lateness: Option<Lateness>,
     latest: Time,
 }
 
@@ -91,6 +93,7 @@ impl Facts {
             heads: Vec::new(),
             failures: Vec::new(),
             finish: None,
+            lateness: None,
             latest: 0.0,
             broken: Vec::new(),
         }
@@ -158,6 +161,7 @@ impl Facts {
                 self.failures.push(format!("node {node} ended: {how}"))
             }
             Entry::Failure { why } => self.failures.push(why),
+            Entry::Lateness(lateness) => self.lateness = Some(lateness),
             Entry::Finish => self.finish = Some(t),
             _ => {}
         }

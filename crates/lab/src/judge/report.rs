@@ -15,6 +15,7 @@ use super::{
     window::{Slowdown, Upload, Window},
 };
 use crate::{
+    links::Lateness,
     record::{Reply, Time, Timing},
     scenario::Action,
 };
@@ -64,6 +65,7 @@ pub struct Conditions {
     /// Of the last node, which is a joiner if there are any. 0 if the lab pinned nothing.
     pub cores_per_node: usize,
     pub emulated_links: bool,
+    pub emulator_lateness: Option<Lateness>,
     /// Whether the time of a measured start was given to the lab beforehand, or seen in the API.
     pub planned_starts: bool,
     pub detected_starts: bool,
@@ -141,6 +143,7 @@ impl Conditions {
             attached: run.attached,
             cores_per_node: run.nodes.last().map_or(0, |node| node.cores.len()),
             emulated_links: !run.attached && scenario.links_needed().is_some(),
+            emulator_lateness: facts.lateness,
             planned_starts: any(Timing::Planned),
             detected_starts: any(Timing::Detected),
         }

@@ -45,6 +45,10 @@ impl Display for Report {
             "{}: {} validators, {} accounts, {} transfers a second{remarks}, seed {}",
             self.scenario, conditions.validators, conditions.accounts, conditions.rate, self.seed
         )?;
+        if let Some(late) = conditions.emulator_lateness {
+            let (p50, p99, max) = (late.p50_ms, late.p99_ms, late.max_ms);
+            writeln!(f, "the emulator itself was late by p50 {p50}, p99 {p99}, at most {max} ms")?;
+        }
 
         let mut joins: Vec<&Join> = self.joins.iter().collect();
         if joins.len() > MAX_JOINS {

@@ -9,7 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rand::{Rng, RngExt};
+
 use crate::scenario::{Links, Network, Node};
+
+/// How long one draw of the jitter holds. With one for each packet, a busy path would always have the most.
+const JITTER_HOLDS: Duration = Duration::from_millis(20);
 
 /// One direction of one node's link.
 #[derive(Debug)]
@@ -50,6 +55,17 @@ pub struct Paths {
     loss: Vec<f64>,
     /// What every path loses, with or without a fault.
     least_loss: f64,
+    loss_burst: f64,
+    jitter: Duration,
+}
+
+/// What one way of one path remembers of its last packet.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Trail {
+    was_lost: bool,
+    /// And until when it holds.
+    jitter: Option<(Duration, Instant)>,
+    arrival: Option<Instant>,
 }
 
 impl Paths {
@@ -67,15 +83,34 @@ impl Paths {
             blocked: HashSet::new(),
             loss: vec![0.0; network.nodes()],
             least_loss: links.loss,
+            loss_burst: links.loss_burst,
+            jitter: Duration::from_secs_f64(links.jitter_ms / 1000.0),
         }
     }
 
-    /// The delay one way, or `None` if the packet is lost. `luck` is uniform in [0, 1).
-    pub fn cross(&self, from: Node, to: Node, luck: f64) -> Option<Duration> {
+    /// When a packet arrives, or `None` if it is lost. It does not pass the one before it.
+    pub fn cross(
+        &self,
+        (from, to): (Node, Node),
+        sent: Instant,
+        trail: &mut Trail,
+        rng: &mut impl Rng,
+    ) -> Option<Instant> {
         let loss = self.least_loss.max(self.loss[from]).max(self.loss[to]);
-        let lost = self.blocked.contains(&(from, to)) || luck < loss;
+        // Gilbert's model: these two chances give the share and the length of a burst.
+        let goes_on = loss.max(1.0 - 1.0 / self.loss_burst);
+        let begins = if loss < 1.0 { loss * (1.0 - goes_on) / (1.0 - loss) } else { 1.0 };
+        trail.was_lost = rng.random::<f64>() < if trail.was_lost { goes_on } else { begins };
+        if trail.was_lost || self.blocked.contains(&(from, to)) {
+            return None;
+        }
+        trail.jitter.take_if(|(_, until)| *until <= sent);
+        let draw = || (self.jitter.mul_f64(rng.random()), sent + JITTER_HOLDS);
+        let jitter = trail.jitter.get_or_insert_with(draw).0;
         let round_trip_ms = self.round_trip_ms[self.sites[from]][self.sites[to]];
-        (!lost).then(|| Duration::from_secs_f64(round_trip_ms / 2000.0))
+        let arrival = sent + Duration::from_secs_f64(round_trip_ms / 2000.0) + jitter;
+        trail.arrival = trail.arrival.max(Some(arrival));
+        trail.arrival
     }
 
     pub fn block(&mut self, senders: &[Node], receivers: &[Node]) {
@@ -96,9 +131,13 @@ impl Paths {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+    const PACKETS: usize = 50_000;
 
     fn layout() -> (Links, Network) {
         let links = Links {
@@ -109,6 +148,18 @@ mod tests {
             ..Links::default()
         };
         (links, Network { blank: 1, ..Network::default() })
+    }
+
+    /// Of packets that are sent a millisecond apart.
+    fn delays(paths: &Paths, way: (Node, Node)) -> Vec<Option<Duration>> {
+        let (start, mut trail, mut rng) =
+            (Instant::now(), Trail::default(), ChaCha8Rng::seed_from_u64(1));
+        let times = (0..PACKETS as u32).map(|packet| start + packet * MS);
+        times.map(|sent| Some(paths.cross(way, sent, &mut trail, &mut rng)? - sent)).collect()
+    }
+
+    fn percent_lost(delays: &[Option<Duration>]) -> usize {
+        (100 * delays.iter().filter(|delay| delay.is_none()).count() + PACKETS / 2) / PACKETS
     }
 
     #[test]
@@ -127,12 +178,25 @@ mod tests {
     fn joiners_are_apart_and_faults_last_until_healed() {
         let (links, network) = layout();
         let mut paths = Paths::new(&links, &network);
-        assert_eq!(paths.cross(0, 1, 0.0), Some(Duration::ZERO));
+        assert_eq!(delays(&paths, (0, 1)), vec![Some(Duration::ZERO); PACKETS]);
         paths.block(&[3], &[0]);
         paths.lose(1, 0.5);
-        assert_eq!((paths.cross(3, 0, 0.0), paths.cross(0, 3, 0.0)), (None, Some(50 * MS)));
-        assert_eq!((paths.cross(3, 1, 0.4), paths.cross(3, 1, 0.6)), (None, Some(50 * MS)));
+        assert_eq!(delays(&paths, (0, 3)), vec![Some(50 * MS); PACKETS]);
+        assert_eq!([(3, 0), (3, 1)].map(|way| percent_lost(&delays(&paths, way))), [100, 50]);
         paths.heal();
-        assert!(paths.cross(3, 0, 0.0).is_some() && paths.cross(3, 1, 0.0).is_some());
+        assert!([(3, 0), (3, 1)].iter().all(|way| !delays(&paths, *way).contains(&None)));
+    }
+
+    #[test]
+    fn bursts_keep_the_share_that_is_lost_and_jitter_keeps_the_order() {
+        let (links, network) = layout();
+        let links = Links { loss: 0.03, loss_burst: 5.0, jitter_ms: 10.0, ..links };
+        let delays = delays(&Paths::new(&links, &network), (0, 3));
+        let bursts = Vec::from_iter(delays.split(Option::is_some).filter(|it| !it.is_empty()));
+        let length = bursts.concat().len() as f64 / bursts.len() as f64;
+        assert_eq!((percent_lost(&delays), length.round()), (3, 5.0));
+        let millis = HashSet::<_>::from_iter(delays.iter().flatten().map(Duration::as_millis));
+        assert_eq!(millis, (50..60).collect());
+        assert!((0..).zip(delays).filter_map(|(sent, delay)| Some(MS * sent + delay?)).is_sorted());
     }
 }

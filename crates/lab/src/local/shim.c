@@ -9,6 +9,8 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <pthread.h>
 #include <stdarg.h>
 #include <stdint.h>
@@ -16,6 +18,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -243,4 +246,28 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
         *now = (struct timespec){ns / 1000000000, ns % 1000000000};
     }
     return failed;
+}
+
+// With KESTREL_LAB_STOCK_HOST, sockets are as on a Linux that nobody has tuned. The kernel's own
+// settings for that belong to the whole machine.
+
+int socket(int domain, int type, int protocol) {
+    int made = REAL(socket)(domain, type, protocol);
+    int is_tcp = (domain == AF_INET || domain == AF_INET6) && (type & 0xf) == SOCK_STREAM;
+    if (made >= 0 && is_tcp && getenv("KESTREL_LAB_STOCK_HOST") &&
+        REAL(setsockopt)(made, IPPROTO_TCP, TCP_CONGESTION, "cubic", 5)) {
+        perror("a stock host needs Cubic");
+        abort();
+    }
+    return made;
+}
+
+int setsockopt(int socket, int level, int name, const void *value, socklen_t length) {
+    static const int most = 212992;
+    if (getenv("KESTREL_LAB_STOCK_HOST")) {
+        if (level == IPPROTO_TCP && name == TCP_CONGESTION) return errno = ENOENT, -1;
+        int is_buffer = level == SOL_SOCKET && (name == SO_RCVBUF || name == SO_SNDBUF);
+        if (is_buffer && *(const int *)value > most) value = &most;
+    }
+    return REAL(setsockopt)(socket, level, name, value, length);
 }
