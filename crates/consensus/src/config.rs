@@ -8,6 +8,7 @@ use std::{
 };
 
 use kestrel_ledger::BLOCK_TIME;
+use kestrel_net::Sockets;
 
 use crate::params::REST_SHARE;
 
@@ -18,6 +19,8 @@ pub struct Config {
     pub directory: PathBuf,
     /// Where other validators connect.
     pub listen: SocketAddr,
+    /// Shared with the node's other connections.
+    pub sockets: Sockets,
     /// The mean time between blocks. All validators must agree on it.
     pub block_time: Duration,
     /// A moment by which every earlier process with this key had ended. The earlier it is, the
@@ -45,6 +48,7 @@ impl Config {
         Self {
             directory,
             listen,
+            sockets: Sockets::default(),
             block_time: BLOCK_TIME,
             started: Instant::now(),
             direct_up_to: 20,

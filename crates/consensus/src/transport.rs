@@ -4,6 +4,7 @@
 //! `channel`s. `dialing` makes those connections, `links` and `keepalive` watch them, and `gate`
 //! bounds what a peer may cost. `demux` sorts a channel's messages by epoch. In a large set `routes`
 //! draws the few validators that do a job for all, and passes over the `newcomers`.
+//! `flows` shows long messages as they come off the `sockets`, so that `fetching` asks for none twice.
 
 mod backlog;
 pub(crate) mod channel;
@@ -11,6 +12,8 @@ pub(crate) mod demux;
 mod dialing;
 #[cfg(feature = "adversary")]
 pub(crate) mod divert;
+pub(crate) mod fetching;
+pub(crate) mod flows;
 mod gate;
 mod keepalive;
 mod links;
@@ -18,6 +21,7 @@ pub(crate) mod members;
 pub(crate) mod mesh;
 mod newcomers;
 pub(crate) mod routes;
+mod sockets;
 
 use std::sync::Arc;
 

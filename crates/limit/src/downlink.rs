@@ -52,6 +52,7 @@ struct Link {
 #[derive(Debug, Default)]
 struct Connection {
     rate: Rate,
+    bytes: u64,
     arriving: usize,
     /// Since it was last idle, it has had its share of a link that seemed to have room.
     is_slow: bool,
@@ -99,6 +100,7 @@ impl Flow {
     /// Counts bytes as they are read from the connection.
     pub fn received(&self, now: Instant, bytes: usize) {
         let (mut own, mut link) = (self.own.lock(), self.link.0.lock());
+        own.bytes += bytes as u64;
         link.fastest.raise(now, own.rate.add(now, bytes));
         link.capacity = link.total.add(now, bytes).max(link.capacity);
     }
@@ -106,6 +108,16 @@ impl Flow {
     /// The bytes a second that all connections on its link have lately received.
     pub fn link_rate(&self, now: Instant) -> f64 {
         self.link.0.lock().total.at(now)
+    }
+
+    /// How many bytes it has received.
+    pub fn bytes(&self) -> u64 {
+        self.own.lock().bytes
+    }
+
+    /// Whether a reply has begun and not ended.
+    pub fn is_arriving(&self) -> bool {
+        self.own.lock().arriving > 0
     }
 
     /// Says that a reply has begun.

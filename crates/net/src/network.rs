@@ -4,8 +4,8 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PrivateKey;
-use kestrel_limit::{Downlink, Flow};
-use tokio::{sync::watch, time::Instant};
+use kestrel_limit::Flow;
+use tokio::{net::TcpListener, sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     directory::Directory,
     discovery::{Discovery, GREETING, answer_greeting},
     server::Server,
-    socket::{self, Counters},
+    socket::{self, Counters, ReceiveBuffer, Sockets},
     wire::Identity,
 };
 
@@ -46,7 +46,8 @@ pub struct Network {
 impl Network {
     /// Starts listening and dials the seeds. Must be called inside a tokio runtime.
     pub fn bind(config: Config) -> io::Result<Self> {
-        let listener = socket::listen(config.listen)?;
+        let listener = TcpListener::from_std(socket::listen(config.listen)?)?;
+        socket::set_receive_buffer(&listener, ReceiveBuffer::Full);
         let address = config.advertise.unwrap_or(listener.local_addr()?.into());
         let identity = Arc::new(Identity::new(config.network_id, rand::random(), address.clone()));
         let counters = Arc::new(Counters::default());
@@ -127,9 +128,9 @@ impl Network {
         self.discovery.client.flow(peer, lane)
     }
 
-    /// The link into this node. Its other connections should be counted there too.
-    pub fn downlink(&self) -> &Downlink {
-        &self.discovery.client.downlink
+    /// For the node's other connections.
+    pub fn sockets(&self) -> Sockets {
+        self.discovery.client.sockets.clone()
     }
 
     /// About how many bytes of a reply the urgent connection to `peer` carries in one round trip

@@ -7,7 +7,7 @@ pub(crate) const MAX_NAME_LEN: usize = 253 + 6;
 
 /// A node, named by its state address: `host:port`, where the host is a name or an IP address.
 ///
-/// Cheap to clone. A host name is resolved anew for every connection.
+/// Cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Peer(Arc<str>);
 
@@ -25,6 +25,12 @@ impl Peer {
     /// The address, unless the host is a name.
     pub(crate) fn socket_addr(&self) -> Option<SocketAddr> {
         self.0.parse().ok()
+    }
+
+    /// The host and the port, if the host is a name.
+    pub(crate) fn name(&self) -> Option<(&str, u16)> {
+        let (host, port) = self.0.rsplit_once(':').filter(|_| self.socket_addr().is_none())?;
+        Some((host, port.parse().ok()?))
     }
 }
 

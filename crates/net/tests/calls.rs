@@ -3,6 +3,7 @@
 
 use std::{
     future::{pending, ready},
+    net::SocketAddr,
     time::Duration,
 };
 
@@ -164,4 +165,16 @@ async fn a_node_with_two_names_counts_once() {
     node.set_validators([name.clone()]);
     until_connected(&node, &name, true).await;
     assert_eq!(node.peers().len(), 1);
+}
+
+#[tokio::test]
+async fn a_node_that_listens_everywhere_is_called_by_both_families_and_names_its_callers_plainly() {
+    let (a, b) = (start(config()), start(Config { listen: "[::]:0".parse().unwrap(), ..config() }));
+    b.register(OTHER, |caller: Caller, _, _| ready(Bytes::from(caller.ip.to_string())));
+    let port = b.address().as_str().parse::<SocketAddr>().unwrap().port();
+    let has_address = |ip: &&str| std::net::TcpListener::bind((*ip, 0)).is_ok();
+    for ip in ["127.0.0.1", "::1"].into_iter().filter(has_address) {
+        let to = Peer::from(SocketAddr::new(ip.parse().unwrap(), port));
+        assert_eq!(a.call(&to, OTHER, Lane::Urgent, Bytes::new()).await, Ok(ip.into()));
+    }
 }

@@ -77,13 +77,16 @@ impl<'a> Layout<'a> {
     }
 
     pub fn config(&self, index: usize, population: &Population) -> Config {
-        let interface: IpAddr = match self.args.hosts {
-            None => Ipv4Addr::LOCALHOST.into(),
-            Some(_) if self.hosts[index].contains(':') => Ipv6Addr::UNSPECIFIED.into(),
+        // Peers may reach a name by either family.
+        let interface = |offset| match self.args.hosts {
+            None => IpAddr::from(Ipv4Addr::LOCALHOST),
+            Some(_) if offset > 0 || self.hosts[index].contains(':') => {
+                Ipv6Addr::UNSPECIFIED.into()
+            }
             Some(_) => Ipv4Addr::UNSPECIFIED.into(),
         };
         let [api, mesh, state] =
-            [0, 1, 2].map(|offset| (interface, self.endpoint(index, offset).port()).into());
+            [0, 1, 2].map(|offset| (interface(offset), self.endpoint(index, offset).port()).into());
 
         // Each node has its own draw, so that a herd does not start at one peer.
         let mut others: Vec<usize> = (0..self.args.validators).filter(|&i| i != index).collect();

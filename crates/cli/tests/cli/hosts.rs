@@ -32,16 +32,16 @@ fn a_node_names_what_is_wrong_with_its_host_for_as_long_as_that_lasts() {
     shell.await_status("net/node3", |it| !warns(it, "wrong_clock") && warns(it, "few_files"));
 }
 
-/// The mesh cannot choose its sockets' congestion control, so the host's default must be right.
 #[test]
-fn the_kernel_settings_give_the_mesh_bbr_and_a_node_warns_of_another_default() {
-    let settings = include_str!("../../../../deploy/90-kestrel.conf");
-    assert!(settings.lines().any(|line| line == "net.ipv4.tcp_congestion_control = bbr"));
-
+fn every_socket_between_nodes_asks_for_bbr_whatever_the_default_is() {
     let mut shell = Shell::with_testnet("");
+    let _others = [1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let _node = start_with(&mut shell, include_str!("default_not_bbr.c"), "net/node0", "");
-    shell.await_status("net/node0", |status| warns(status, "no_bbr"));
-    assert!(shell.ok("status --home net/node0").contains("net.ipv4.tcp_congestion_control"));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(1));
+    let log = shell.read("net/node0.log");
+    let plain =
+        Vec::from_iter(log.lines().filter_map(|line| line.strip_prefix("no BBR for port ")));
+    assert_eq!(plain, [shell.base_port.to_string()], "only the API may do without");
 }
 
 #[test]

@@ -44,6 +44,7 @@ use crate::{
     signing::scheme::Schemes,
     transport::{
         channel::{Inlet, Outlet},
+        fetching::patiently,
         members::Members,
     },
 };
@@ -204,13 +205,15 @@ pub(crate) async fn start(context: Sparing, parts: Parts) -> Result<Started, Err
         priority_requests: true,
         priority_responses: false,
     };
-    let fetching = resolver::p2p::init(context.child("fetching"), fetching, parts.requests);
+    let flows = parts.requests.0.flows.clone();
+    let requests = patiently(parts.requests, flows.clone(), PEER_TIMEOUT);
+    let fetching = resolver::p2p::init(context.child("fetching"), fetching, requests);
     let (delivery, queue) = Delivery::new(marshal.clone());
     let recent = Recent::default();
     let ordering = actor.start(queue, recent.clone(), fetching);
 
     let leaps = Arc::new(Leaps::new(marshal.clone(), schemes));
-    let blocks = Blocks { marshal, leaps: leaps.clone(), relay, recent, strategy, origin };
+    let blocks = Blocks { marshal, leaps: leaps.clone(), relay, flows, recent, strategy, origin };
     let task = async move {
         tokio::select! {
             _ = ordering => Error::Stopped(Part::Blocks),

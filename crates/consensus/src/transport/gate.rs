@@ -22,6 +22,7 @@ use tokio::{sync::oneshot, time::sleep};
 
 use super::{
     backlog::{Backlog, Backlogs},
+    flows::Metered,
     links::{Call, Line, Links},
 };
 
@@ -78,8 +79,8 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
 
     type PublicKey = PublicKey;
     type Error = Refusal<U::Error>;
-    type Sender<I: Stream, O: Sink> = U::Sender<I, Watched<O>>;
-    type Receiver<I: Stream, O: Sink> = Line<Bounded<U::Receiver<I, Watched<O>>>>;
+    type Sender<I: Stream, O: Sink> = U::Sender<Metered<I>, Watched<O>>;
+    type Receiver<I: Stream, O: Sink> = Line<Bounded<U::Receiver<Metered<I>, Watched<O>>>>;
 
     fn public_key(&self) -> PublicKey {
         self.inner.public_key()
@@ -95,11 +96,12 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), Self::Error> {
         let _call = Call::begin(self.links.clone(), peer.clone());
-        let sink = Watched { sink, handshake: None };
+        let flow = self.links.downlink.flow();
+        let (stream, sink) = (Metered(stream, flow.clone()), Watched { sink, handshake: None });
         let dialing = self.inner.dial(context, namespace, max_size, peer.clone(), stream, sink);
         let (sender, receiver) = dialing.await.map_err(Refusal::Handshake)?;
         let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
-        Ok((sender, Line::new(receiver, peer, self.links)))
+        Ok((sender, Line::new(receiver, peer, self.links, flow)))
     }
 
     async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
@@ -120,7 +122,8 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         let permit =
             Arc::new(self.handshakes.acquire(handshake, 1, guard).ok_or(Refusal::Crowded)?);
         let sink = Watched { sink, handshake: Some((handshake, Arc::downgrade(&permit))) };
-        let links = &self.links;
+        let (links, flow) = (&self.links, self.links.downlink.flow());
+        let stream = Metered(stream, flow.clone());
         let bouncer = |peer| async {
             links.give_way(&peer).await;
             links.make_way(&peer).await;
@@ -133,7 +136,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
             _ = pushed_out => return Err(Refusal::Crowded),
         };
         let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
-        Ok((peer.clone(), sender, Line::new(receiver, peer, self.links)))
+        Ok((peer.clone(), sender, Line::new(receiver, peer, self.links, flow)))
     }
 }
 

@@ -16,7 +16,7 @@ use crate::params::{ANSWER_TIMEOUT, PEER_TIMEOUT};
 
 const QUIET_PER_PEER: Duration = Duration::from_millis(25);
 const LEAST_QUIET: Duration = Duration::from_secs(2);
-pub(super) const MOST_QUIET: Duration = Duration::from_secs(8);
+const MOST_QUIET: Duration = Duration::from_secs(8);
 /// The side with the higher key waits this much longer, so that one question serves both.
 const DEFERENCE: Duration = Duration::from_millis(750);
 /// Anyone can cast doubt on a connection, so that counts only after it has been quiet for this long.
@@ -40,7 +40,10 @@ pub(super) struct Keepalive {
     opened: Instant,
     heard: Instant,
     in_doubt: bool,
-    asked: Option<Instant>,
+    /// The bytes that have come, whole messages or not.
+    pub received: u64,
+    /// When a question was sent, and how many had come by then.
+    asked: Option<(Instant, u64)>,
     /// What this node last said of itself, and when.
     told: Option<(Standing, Instant)>,
     /// What the peer last said of itself, if it has yet on this connection.
@@ -95,6 +98,7 @@ impl Keepalive {
             opened: now,
             heard: now,
             in_doubt: false,
+            received: 0,
             asked: None,
             told: None,
             peer: None,
@@ -115,12 +119,15 @@ impl Keepalive {
     }
 
     pub fn poll(&mut self, connections: usize, own: Standing, now: Instant) -> Option<Action> {
-        if let Some(asked) = self.asked {
-            return (now - asked >= ANSWER_TIMEOUT).then_some(Action::HangUp);
+        match self.asked {
+            Some((asked, _)) if now - asked < ANSWER_TIMEOUT => return None,
+            Some((_, received)) if received == self.received => return Some(Action::HangUp),
+            // The answer is behind a long message. So is the peer's own question, which another of ours answers.
+            _ => {}
         }
         let usual = usual_quiet(connections) + DEFERENCE * u32::from(self.defers);
         let allowed = if self.in_doubt { QUIET_IN_DOUBT } else { usual };
-        self.asked = (now - self.heard >= allowed).then_some(now);
+        self.asked = (now - self.heard >= allowed).then_some((now, self.received));
         // A node that is hurrying to its first vote leaves a new connection alone. One that is signing says
         // so at once, for until then the peer counts it as missing.
         let is_due = own.signing || now - self.opened >= usual;
@@ -150,6 +157,17 @@ mod tests {
         assert_eq!(keepalive.poll(6, SIGNING, at(60)), Some(Action::Ask));
         assert_eq!(keepalive.poll(6, SIGNING, at(62)), None);
         assert_eq!(keepalive.poll(6, SIGNING, at(63)), Some(Action::HangUp));
+    }
+
+    #[test]
+    fn a_peer_whose_long_message_is_still_arriving_is_asked_again_and_not_dropped() {
+        let start = Instant::now();
+        let mut keepalive = Keepalive::new(false, start);
+        let actions = [(2, 1), (5, 2), (8, 3), (11, 3)].map(|(seconds, megabytes)| {
+            keepalive.received = megabytes << 20;
+            keepalive.poll(6, SIGNING, start + Duration::from_secs(seconds))
+        });
+        assert_eq!(actions, [Action::Ask, Action::Ask, Action::Ask, Action::HangUp].map(Some));
     }
 
     #[test]

@@ -14,6 +14,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender as _};
 use commonware_runtime::{IoBuf, IoBufs};
 use commonware_stream::Receiver;
+use kestrel_limit::{Downlink, Flow};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -22,6 +23,7 @@ use tokio::{
 
 use super::{
     channel::{Inlet, Outlet},
+    flows::Flows,
     keepalive::{Action, Keepalive, Signers, Standing, settling_time},
 };
 use crate::{
@@ -39,6 +41,8 @@ const ANSWER: u8 = 1;
 pub(super) struct Links {
     me: PublicKey,
     open: watch::Sender<BTreeMap<PublicKey, Arc<Link>>>,
+    pub downlink: Downlink,
+    pub flows: Flows,
     doubts: Notify,
     /// When each peer last began a handshake while it seemed connected.
     returned: Mutex<HashMap<PublicKey, Instant>>,
@@ -49,12 +53,13 @@ pub(super) struct Links {
 pub(super) struct Link {
     keepalive: Mutex<Keepalive>,
     hang_up: Notify,
+    flow: Flow,
 }
 
 impl Links {
-    pub fn new(me: PublicKey) -> Arc<Self> {
-        let (open, doubts, returned, calling) = Default::default();
-        Arc::new(Self { me, open, doubts, returned, calling })
+    pub fn new(me: PublicKey, downlink: Downlink) -> Arc<Self> {
+        let (open, flows, doubts, returned, calling) = Default::default();
+        Arc::new(Self { me, open, downlink, flows, doubts, returned, calling })
     }
 
     pub fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
@@ -88,6 +93,7 @@ impl Links {
             let mut filling = Vec::new();
             for (peer, link) in open.iter() {
                 let mut keepalive = link.keepalive.lock();
+                keepalive.received = link.flow.bytes();
                 match keepalive.poll(open.len(), own, now) {
                     Some(Action::Ask) => to_ask.push(peer.clone()),
                     Some(Action::Tell) => to_tell.push(peer.clone()),
@@ -192,12 +198,13 @@ pub(super) struct Line<R> {
     receiver: R,
     peer: PublicKey,
     links: Arc<Links>,
+    flow: Flow,
     link: Option<Arc<Link>>,
 }
 
 impl<R> Line<R> {
-    pub fn new(receiver: R, peer: PublicKey, links: Arc<Links>) -> Self {
-        Self { receiver, peer, links, link: None }
+    pub fn new(receiver: R, peer: PublicKey, links: Arc<Links>, flow: Flow) -> Self {
+        Self { receiver, peer, links, flow, link: None }
     }
 }
 
@@ -215,7 +222,9 @@ impl<R: Receiver> Receiver for Line<R> {
     async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
         let link = self.link.get_or_insert_with(|| {
             let keepalive = Mutex::new(Keepalive::new(self.links.me > self.peer, Instant::now()));
-            let link = Arc::new(Link { keepalive, hang_up: Notify::new() });
+            let link =
+                Arc::new(Link { keepalive, hang_up: Notify::new(), flow: self.flow.clone() });
+            self.links.flows.0.lock().insert(self.peer.clone(), self.flow.clone());
             self.links.open.send_modify(|open| drop(open.insert(self.peer.clone(), link.clone())));
             link
         });
@@ -234,6 +243,7 @@ impl<R> Drop for Line<R> {
         self.links.open.send_if_modified(|open| {
             let both = open.get(&self.peer).zip(self.link.as_ref());
             let is_ours = both.is_some_and(|(listed, ours)| Arc::ptr_eq(listed, ours));
+            is_ours.then(|| self.links.flows.0.lock().remove(&self.peer));
             is_ours && open.remove(&self.peer).is_some()
         });
     }

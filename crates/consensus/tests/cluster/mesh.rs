@@ -1,6 +1,9 @@
 //! The connections between validators, and what one of them may send.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::Ordering::SeqCst,
+    time::{Duration, Instant},
+};
 
 use commonware_codec::Encode;
 use commonware_cryptography::{ChaCha20Poly1305, Signer};
@@ -95,4 +98,17 @@ async fn a_validator_does_not_lead_while_it_fills_and_does_once_it_is_complete()
     assert!(network.handle(6).settling() && !has_led(&network.record.lock()));
     network.handle(6).set_filling(false);
     network.until("it leads", has_led).await;
+}
+
+#[tokio::test]
+async fn a_joiner_gets_an_open_block_although_every_reply_comes_after_its_timeout() {
+    let mut network = crate::strand_a_block(1000, 3).await;
+    network.kill([1, 3]).await;
+    let delay_ms = network.delay_links().await;
+    delay_ms.store(550, SeqCst);
+    network.start([0, 1, 3]);
+    let has_executed = |log: &Log| log.executed.iter().any(|(node, _)| *node == 0);
+    network.until("the joiner to execute the open block", has_executed).await;
+    delay_ms.store(0, SeqCst);
+    network.all_vote([0]).await;
 }
