@@ -120,7 +120,7 @@ fn calls_in_the_first_bytes(service: &str, pass: Option<&str>) -> Vec<u8> {
     let mut head = vec![0x83, 0x86];
     for (name, value) in [
         (":path", &path[..]),
-        ("kestrel-version", "0.2.0 1 1 1"),
+        ("kestrel-version", "0.2.0 1 2 2"),
         ("kestrel-network", &chain),
         ("kestrel-instance", "1"),
         ("kestrel-lane", "urgent"),
