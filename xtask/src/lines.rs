@@ -29,7 +29,7 @@ pub fn print(commits: &[&str]) -> Result<()> {
     for name in counts.iter().flat_map(BTreeMap::keys).collect::<BTreeSet<_>>() {
         row(name, &|other| other == name);
     }
-    row("all but lab", &|name| name != "lab");
+    row("no lab or sim", &|name| !["lab", "sim"].contains(&name));
     Ok(())
 }
 

@@ -1,0 +1,150 @@
+//! All that clients sent and got back, and when.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
+
+use serde::Deserialize;
+
+/// A digest, a root or an address.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Hash {
+    pub fn of(parts: &[&[u8]]) -> Self {
+        use sha2::Digest;
+        Self(sha2::Sha256::digest(parts.concat()).into())
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0[..4]))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Transfer {
+    pub from: Hash,
+    pub to: Hash,
+    #[serde(deserialize_with = "decimal")]
+    pub amount: u64,
+    #[serde(deserialize_with = "decimal")]
+    pub nonce: u64,
+}
+
+#[derive(Clone, PartialEq, Deserialize)]
+pub struct Block {
+    #[serde(with = "hex")]
+    pub header: Vec<u8>,
+    pub transfers: Vec<Transfer>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+pub struct Account {
+    pub exists: bool,
+    #[serde(deserialize_with = "decimal")]
+    pub balance: u64,
+    #[serde(deserialize_with = "decimal")]
+    pub nonce: u64,
+}
+
+/// A node's word that a height is final.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Final {
+    pub height: u64,
+    pub state_root: Hash,
+    pub block: Option<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    Notarize,
+    Finalize,
+    Nullify,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Vote {
+    pub step: Step,
+    pub epoch: u64,
+    pub view: u64,
+    pub height: Option<u64>,
+    pub block: Option<Hash>,
+    pub state_root: Option<Hash>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    pub height: u64,
+    pub address: Hash,
+    pub account: Account,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Seen<T> {
+    pub node: usize,
+    pub time: Duration,
+    pub what: T,
+}
+
+/// A promise that a run has broken.
+#[derive(Clone, Debug)]
+pub struct Breach {
+    /// Its name in `docs/promises.md`.
+    pub promise: &'static str,
+    /// What was seen.
+    pub evidence: String,
+}
+
+#[derive(Clone, Default)]
+pub struct Record {
+    pub sent: BTreeSet<Transfer>,
+    /// The first that any node gave for each height.
+    pub blocks: BTreeMap<u64, Block>,
+    /// From events, statuses and answers, each with the time of its arrival.
+    pub finals: Vec<Seen<Final>>,
+    pub votes: Vec<Seen<Vote>>,
+    pub answers: Vec<Seen<Answer>>,
+    /// The heights of answers that had to be current, each with the time of asking.
+    pub current_heights: Vec<Seen<u64>>,
+    /// The same for statuses that said `ready`.
+    pub ready_heights: Vec<Seen<u64>>,
+    /// Each wipe, old disk and damage.
+    pub losses: Vec<Seen<Loss>>,
+    /// What was plain at once, and needs no judge.
+    pub breaches: Vec<Breach>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Loss {
+    Disk,
+    Pages,
+}
+
+impl Record {
+    pub fn breach(&mut self, promise: &'static str, evidence: String) {
+        self.breaches.push(Breach { promise, evidence });
+    }
+
+    /// The highest that any node has called final.
+    pub fn height(&self) -> u64 {
+        self.finals.iter().map(|seen| seen.what.height).max().unwrap_or(0)
+    }
+
+    /// Whether pages of the node's disk have ever been harmed.
+    pub fn has_damage(&self, node: usize) -> bool {
+        self.losses_of(node).any(|loss| loss.what == Loss::Pages)
+    }
+
+    pub fn losses_of(&self, node: usize) -> impl Iterator<Item = &Seen<Loss>> {
+        self.losses.iter().filter(move |loss| loss.node == node)
+    }
+}
+
+fn decimal<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+}
