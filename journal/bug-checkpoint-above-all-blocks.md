@@ -16,4 +16,4 @@ set has signed that block. Its keys can forge another that leads to the same set
 those keys out, which is why [an earlier fix refused the same step](bug-checkpoint-at-a-handover.md). A fork is worse than this halt, so the operator decides whether to believe that set.
 
 **The tests** are in `crates/chain`. `a_checkpoint_above_all_blocks_that_are_left_does_not_halt_the_chain` is an expected failure, and
-`they_may_vote_once_that_checkpoint_is_taken_away` shows the way out. Neither they nor the tester tried it on nodes that had expired.
+`validators_may_vote_once_a_checkpoint_above_all_blocks_is_taken_away` shows the way out. Neither they nor the tester tried it on nodes that had expired.

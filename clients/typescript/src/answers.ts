@@ -70,7 +70,10 @@ export interface Block {
   transfers: Transfer[];
 }
 
-/** Throws unless the answer is the final block at `height`, with just its transfers. */
+/**
+ * Throws unless the answer is the final block at `height`, with just its transfers. That takes the
+ * word of the set of that height. If it has retired, use `Client.block`.
+ */
 export function verifyBlock(trust: Trust, height: number, answer: BlockAnswer): Block {
   check(Array.isArray(answer?.certificate?.headers) && Array.isArray(answer.transfers), "no block");
   const { encoded, headers } = answer.certificate;

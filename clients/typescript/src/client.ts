@@ -2,6 +2,7 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressToHex, checkRecipient } from "./address.js";
+import { Ancestors, type Named, PAGE, UNLINKED } from "./ancestors.js";
 import type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 import { verifyAccount, verifyBlock, verifyRawBlock } from "./answers.js";
 import { type Hex, toHex } from "./bytes.js";
@@ -86,6 +87,7 @@ export class Client {
    * then either below the next set's or false.
    */
   #proven = { height: 0, set: 0 };
+  #linked = new Ancestors(0);
 
   constructor(options: ClientOptions) {
     this.#trust = given(
@@ -191,12 +193,9 @@ export class Client {
     this.#checkVerifiable(first);
     const watch = new Watch(this.#trust, first, (height) => {
       this.#checkVerifiable(height);
-      return this.#nodes.ask(signal, async (node) => {
-        const answer = await node.bytes(`/v1/blocks/${height}/raw?proof=true`, signal);
-        return this.#verifyAt(node, signal, height, () =>
-          verifyRawBlock(this.#trust, height, answer),
-        );
-      });
+      return this.#nodes.ask(signal, async (node) =>
+        this.#ifLinked(node, await this.#rawBlock(node, height, signal), signal),
+      );
     });
     for (const address of addresses) watch.add(address);
     return watch;
@@ -439,12 +438,51 @@ export class Client {
     }
   }
 
-  /** The same for an answer that proves `height` final. */
-  #verifyAt<T>(node: Http, signal: AbortSignal, height: number, verify: () => T): Promise<T> {
+  /** The same for a block. That takes the word of its own set, retired or not. */
+  #verifyAt<T extends { header: Named }>(node: Http, signal: AbortSignal, verify: () => T) {
     return this.#verify(node, signal, () => {
-      const verified = verify();
-      this.#raiseFloor(height);
-      return verified;
+      const block = verify();
+      this.#raiseFloor(block.header.height);
+      this.#ancestors.startAt(block.header);
+      return block;
+    });
+  }
+
+  /** The blocks that are linked to the newest set. */
+  get #ancestors(): Ancestors {
+    const { firstHeight } = this.#trust;
+    if (this.#linked.set !== firstHeight) this.#linked = new Ancestors(firstHeight);
+    return this.#linked;
+  }
+
+  /** Throws if a block's set has retired, and no headers link it to the newest set. */
+  async #ifLinked<T extends { header: Named }>(node: Http, block: T, signal: AbortSignal) {
+    const { height, digest } = block.header;
+    if (height >= this.#trust.firstHeight) return block;
+    await this.#findStart(node, signal);
+    for (;;) {
+      const ancestors = this.#ancestors;
+      const top = ancestors.nearest(height);
+      if (!top)
+        throw new ApiError("not_yet_available", "the validator set has changed since", true);
+      if (top.height === height) {
+        check(top.digest === digest, UNLINKED);
+        return block;
+      }
+      const path = `/v1/headers/${top.height}?down_to=${height}`;
+      ancestors.descend(top, height, (await node.json<{ headers: Hex[] }>(path, signal)).headers);
+    }
+  }
+
+  /** Verifies a block of the newest set, unless one near its first is known. */
+  async #findStart(node: Http, signal: AbortSignal): Promise<void> {
+    const { set, start } = this.#ancestors;
+    if (start && start.height - set < PAGE) return;
+    await this.#rawBlock(node, set, signal).catch(async (error) => {
+      if (start) return;
+      const { height } = await node.json<{ height: number }>("/v1/status", signal);
+      if (!(Number.isSafeInteger(height) && height > set)) throw error;
+      await this.#rawBlock(node, height, signal);
     });
   }
 
@@ -477,6 +515,7 @@ export class Client {
     if (account.height < set || set !== this.#trust.firstHeight)
       throw new ApiError("not_yet_available", "the validator set has changed since", true);
     this.#raiseFloor(account.height);
+    if (account.height > 0) this.#ancestors.startAt(decodeHeader(answer.proof.headers[0]!));
     // A set need not vote on the block after its last, so its word that there is none shows nothing.
     const isLast = (account.height + 1) % this.#trust.genesis.epoch_blocks === 0;
     if (skipsHandover && isLast && decodeHeader(answer.proof.headers[0]!).changes.length > 0) {
@@ -487,7 +526,13 @@ export class Client {
 
   async #block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
     const answer = await node.json<BlockAnswer>(`/v1/blocks/${height}`, signal);
-    return this.#verifyAt(node, signal, height, () => verifyBlock(this.#trust, height, answer));
+    const verify = () => verifyBlock(this.#trust, height, answer);
+    return this.#ifLinked(node, await this.#verifyAt(node, signal, verify), signal);
+  }
+
+  async #rawBlock(node: Http, height: number, signal: AbortSignal) {
+    const answer = await node.bytes(`/v1/blocks/${height}/raw?proof=true`, signal);
+    return this.#verifyAt(node, signal, () => verifyRawBlock(this.#trust, height, answer));
   }
 
   /** A receipt if the node can prove one. Otherwise whether it says that it holds the transfer. */

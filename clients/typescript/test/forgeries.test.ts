@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Ancestors, PAGE } from "../src/ancestors.js";
 import { fromHex, hash, join, list, text, toHex, uint } from "../src/bytes.js";
 import { ApiError } from "../src/errors.js";
 import { decodeHeader } from "../src/header.js";
 import { AccountKey, Client, encodeTransfer, isAnyones, Trust } from "../src/index.js";
-import { verifyAccount, verifyBlock } from "../src/index.js";
+import { type BlockAnswer, verifyAccount, verifyBlock } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
 import { lookUp } from "../src/trie.js";
 import { encodeGovernance } from "../src/validators.js";
@@ -40,6 +41,30 @@ function splice(header: string) {
   return certify(genesis, { ...byFounders, height: 2, parent: decodeHeader(header).digest });
 }
 
+const successors = new Trust(genesis);
+successors.advance(handover);
+const bySuccessors = { set: successors.checkpoint.set, signers: 4 };
+
+/** The answer of `/v1/blocks/HEIGHT/raw?proof=true` for a block that holds the gift. */
+function raw({ header, certificate }: BlockAnswer) {
+  const proof = join(list([fromHex(header)]), fromHex(certificate.encoded));
+  return join(proof, fromHex(header), list([encodeTransfer(gift)]));
+}
+
+/** The blocks and headers of a chain that leads from `second`, at height 2, to the successors. */
+function chainFrom(second: BlockAnswer) {
+  const digest = (it: { header: string }) => decodeHeader(it.header).digest;
+  const third = certify(genesis, { ...byFounders, height: 3, parent: digest(second) });
+  const fourth = { ...bySuccessors, height: 4, parent: digest(third) };
+  const block = forgeBlock(genesis, gift, fourth);
+  const reply = (url: string, top = block.header) => {
+    if (url.includes("/headers/")) return { headers: [top, third.header, second.header] };
+    if (url.includes("/blocks/4")) return raw(block);
+    if (url.includes("/blocks/")) return url.includes("/raw") ? raw(second) : second;
+  };
+  return { fourth, reply };
+}
+
 const broken = { name: "VerificationError", message: /not a chain/ };
 
 test("a retired set cannot vouch for a later balance through a header of its own time", async () => {
@@ -62,8 +87,9 @@ test("nor for a block of its own, once it has been retired for the trusting peri
   const trust = new Trust(genesis);
   trust.advance(handover);
   const { set } = trust.checkpoint;
+  const { reply } = chainFrom(own);
   const current = () => forge(genesis, customer, { set, signers: 4, height: 9 });
-  const client = await clientOf((url) => (url.includes("/blocks/") ? own : current()));
+  const client = await clientOf((url) => reply(url) ?? current());
   await client.block(2);
 
   // The newest set is seen in office all along.
@@ -78,7 +104,47 @@ test("nor for a block of its own, once it has been retired for the trusting peri
   assert.throws(() => verifyBlock(trust, 2, own), /retired longer ago/);
 });
 
-test("nor for a balance that was asked for before the client heard that it had retired", async () => {
+test("a retired set's block gives no deposit or receipt unless headers link it to the newest set", async () => {
+  const payment = AccountKey.generate().sign(genesis.chain_id, gift);
+  const at2 = (it = gift, ageMs = 0) =>
+    forgeBlock(genesis, it, { ...byFounders, height: 2, ageMs });
+  const [real, forged, receipt] = [chainFrom(at2()), chainFrom(at2(gift, 9000)), at2(payment)];
+  const deposit = (client: Client) => client.watch([customer], 2)[Symbol.asyncIterator]().next();
+  assert.equal((await deposit(await clientOf((url) => real.reply(url)))).value.height, 2);
+
+  const unlinked = { name: "VerificationError", message: /no headers link/ };
+  for (const lies of [/blocks\/2/, /blocks\/2|headers/]) {
+    const client = await clientOf((url) => (lies.test(url) ? forged : real).reply(url));
+    await assert.rejects(deposit(client), unlinked);
+    await assert.rejects(client.block(2), unlinked);
+  }
+  const sender = forge(genesis, payment.from, real.fourth, 1);
+  const payer = await clientOf((url) => {
+    if (url.includes("/accounts/")) return sender;
+    if (url.endsWith("/blocks/2")) return receipt;
+    return real.reply(url, sender.proof.headers[0]) ?? { status: "final", height: 2 };
+  });
+  await assert.rejects(payer.send({ ...payment, unusedAt: 1 }), unlinked);
+});
+
+test("reading old blocks upwards takes each page of headers at most twice", () => {
+  const headers = [certify(genesis, { ...byFounders, height: 0 }).header];
+  const named = (height: number) => decodeHeader(headers[height]!);
+  for (let height = 1; height <= 3000; height++) {
+    headers.push(toHex(uint(8, height)) + named(height - 1).digest + headers[0]!.slice(80));
+  }
+  const ancestors = new Ancestors(3000);
+  ancestors.startAt(named(3000));
+  for (let [height, pages] = [7, 0]; height < 3000; height++) {
+    for (let top; (top = ancestors.nearest(height)!).digest !== named(height).digest;) {
+      const bottom = Math.max(height, top.height - (top.height % PAGE));
+      ancestors.descend(top, height, headers.slice(bottom, top.height + 1).reverse());
+      assert.ok(++pages <= 6);
+    }
+  }
+});
+
+test("a retired set cannot vouch for a balance that was asked for before the client heard that it had retired", async () => {
   let [hasHeard, asked] = [false, 0];
   const fetch = async (url: unknown) => {
     if (`${url}`.includes("/handovers"))
@@ -118,10 +184,6 @@ function unaware(reply: (url: string) => unknown, url = ["http://a"]) {
   };
   return new Client({ url, genesis, fetch });
 }
-
-const successors = new Trust(genesis);
-successors.advance(handover);
-const bySuccessors = { set: successors.checkpoint.set, signers: 4 };
 
 test("nor for one that it kept, if that names a height of the next set", async () => {
   const client: Client = unaware(
@@ -245,11 +307,12 @@ test("nor for a receipt from before the payment was prepared", async () => {
 test("nor can it make up a rival of a payment, which would then be made again", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const block = forgeBlock(genesis, { ...payment, amount: 11n }, { ...byFounders, height: 2 });
-  const client: Client = await clientOf((url) => {
-    if (url.includes("/blocks/")) return block;
-    if (!url.includes("/accounts/")) return { status: "final", height: 2 };
-    const now = { set: client.checkpoint.set, signers: 4, height: 9 };
-    return forge(genesis, payment.from, now, 1);
+  // The next set may have retired too, and its keys can forge the headers as well.
+  const { fourth, reply } = chainFrom(block);
+  const sender = forge(genesis, payment.from, fourth, 1);
+  const client = await clientOf((url) => {
+    if (url.includes("/accounts/")) return sender;
+    return reply(url, sender.proof.headers[0]) ?? { status: "final", height: 2 };
   });
   const refusal = { name: "VerificationError", message: /sender has not signed/ };
   await assert.rejects(client.send({ ...payment, unusedAt: 1 }), refusal);
@@ -313,9 +376,7 @@ test("no balance is taken from below a block that a watch has given", async () =
   const client: Client = await clientOf((url) => {
     const now = { set: client.checkpoint.set, signers: 4 };
     if (url.includes("/accounts/")) return forge(genesis, customer, { ...now, height: 8 });
-    const { header, certificate } = forgeBlock(genesis, gift, { ...now, height: 9 });
-    const proof = join(list([fromHex(header)]), fromHex(certificate.encoded));
-    return join(proof, fromHex(header), list([encodeTransfer(gift)]));
+    return raw(forgeBlock(genesis, gift, { ...now, height: 9 }));
   });
   assert.equal((await client.account(customer)).height, 8);
   await client.watch([customer], 9)[Symbol.asyncIterator]().next();

@@ -5,6 +5,7 @@ import { after, before, describe, test } from "node:test";
 import { hash, toHex, uint, fromHex } from "../src/bytes.js";
 import { AccountKey, type AccountAnswer, Client, ConflictError } from "../src/index.js";
 import { addressToHex, formatAddress, loadPayment, savePayment } from "../src/index.js";
+import { Trust, verifyBlock } from "../src/index.js";
 import { forge, forgeBlock } from "./forge.js";
 import { derive, Network } from "./network.js";
 
@@ -285,15 +286,18 @@ describe("a real network", () => {
     const payment = await network.client().prepare(spender(7), stranger(7), 1n);
     const rival = spender(7).sign(network.genesis.chain_id, { ...payment, amount: 2n });
     for (const shown of [payment, rival]) {
+      const forged = forgeBlock(network.genesis, shown, { height: 2, set, signers: 4 });
       const liar: typeof fetch = async (url, init) => {
         if (init?.body) return Response.json({ accepted: 1, rejected: [] });
         if (`${url}`.includes("/transfers/")) return Response.json({ status: "final", height: 2 });
         if (!`${url}`.includes("/blocks/")) return fetch(url, init);
-        return Response.json(forgeBlock(network.genesis, shown, { height: 2, set, signers: 4 }));
+        return Response.json(forged);
       };
       const client = network.client({ fetch: liar });
       await client.sync();
-      assert.equal((await client.block(2)).transfers.length, 1, "the forger must be sound");
+      const sound = verifyBlock(new Trust(network.genesis), 2, forged);
+      assert.equal(sound.transfers.length, 1, "the forger must be sound");
+      await assert.rejects(client.block(2), { name: "VerificationError" });
       await assert.rejects(client.send(payment), /not in the block/);
     }
   });

@@ -164,6 +164,16 @@ impl Client {
         ProvenBlock::from_bytes(&body).map_err(Error::malformed)
     }
 
+    /// The final headers of one [page](crate::Headers::page), from `top` downwards.
+    pub async fn headers(
+        &self,
+        top: u64,
+        bottom: u64,
+    ) -> Result<Vec<kestrel_ledger::Header>, Error> {
+        let request = self.get(&format!("/v1/headers/{top}?down_to={bottom}"));
+        self.json(request).await.map(|crate::Headers { headers }| headers)
+    }
+
     /// Opens the stream of what the node says was paid to or from up to [`crate::MAX_WATCHED`]
     /// addresses. For a stream that no node can falsify, use [`crate::VerifyingClient::watch`].
     pub async fn payments(

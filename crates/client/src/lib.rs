@@ -21,6 +21,7 @@
 //! # }
 //! ```
 
+mod ancestors;
 mod client;
 mod downloads;
 mod error;

@@ -13,7 +13,7 @@ mod transfer;
 mod validators;
 
 pub use account::{AccountAnswer, AccountProof, AccountQuery};
-pub use block::{BlockAnswer, BlockCertificate};
+pub use block::{BlockAnswer, BlockCertificate, Headers};
 pub use error::{ApiError, ErrorCode};
 pub use event::{Event, Step};
 pub use payments::{BlockPayments, FinalTransfer, MAX_WATCHED};

@@ -55,6 +55,8 @@ pub enum VerifyError {
     Contradiction,
     #[error("it holds another block than was asked for, or other transfers than that block's")]
     OtherBlock,
+    #[error("no headers link the retired set's block to the newest set")]
+    Unlinked,
     #[error("it rejects a transfer that is well signed and moves money")]
     FalseRejection,
     #[error("its block holds a transfer that its sender has not signed")]
@@ -101,7 +103,8 @@ pub(crate) fn verify_proven(
     fits.then_some(()).ok_or(VerifyError::OtherBlock)
 }
 
-/// Checks that an answer holds the final block at `height`, with just its transfers.
+/// Checks that an answer holds the final block at `height`, with just its transfers. That takes the word
+/// of the set of that height. If it has retired, use [`crate::VerifyingClient::block`].
 pub fn verify_block(
     trust: &Trust,
     height: u64,

@@ -4,17 +4,20 @@
 //! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
 //! answers never go back, unless a handover shows that their signers had already retired.
 
+mod retired;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kestrel_ledger::{
-    Address, Block, Checkpoint, Digest, Genesis, Poll, PollError, ProofError, ProvenBlock, Trust,
-    unix_ms,
+    Address, Block, Checkpoint, Digest, Genesis, Header, Poll, PollError, ProofError, ProvenBlock,
+    Trust, unix_ms,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
     AccountQuery, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
+    ancestors::Ancestors,
     downloads::Downloads,
     params::{MAX_AHEAD_MS, MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
     verify::verify_proven,
@@ -33,6 +36,7 @@ pub struct VerifyingClient {
     /// The first height of the newest set under which anything was verified, and the highest height
     /// verified under it, also by a clone, such as that of a watch.
     height: Arc<Mutex<(u64, u64)>>,
+    ancestors: Arc<Mutex<Ancestors>>,
 }
 
 impl VerifyingClient {
@@ -52,7 +56,14 @@ impl VerifyingClient {
 
     fn trusting(nodes: Nodes, trust: Trust) -> Self {
         let (shared, height) = (Arc::new(Mutex::new(trust.clone())), Arc::default());
-        Self { nodes, trust, shared, retry_timeout: Duration::from_secs(15), height }
+        Self {
+            nodes,
+            trust,
+            shared,
+            retry_timeout: Duration::from_secs(15),
+            height,
+            ancestors: Arc::default(),
+        }
     }
 
     /// Sets for how long retryable refusals are retried. The default is 15 s.
@@ -249,7 +260,13 @@ impl VerifyingClient {
             return Err(ApiError::not_yet("the validator set has changed since").into());
         }
         self.note(verified.height, verified.timestamp)?;
+        let certified = answer.proof.filter(|proof| proof.certificate.is_some());
+        certified.iter().for_each(|proof| self.start_ancestors_at(&proof.headers[0]));
         Ok(verified)
+    }
+
+    fn start_ancestors_at(&self, verified: &Header) {
+        self.ancestors.lock().start_at(self.set_begins(), verified);
     }
 
     /// Takes note of a block that was verified just now. Fails if a clone has learnt a set since.
@@ -268,8 +285,9 @@ impl VerifyingClient {
         Ok(())
     }
 
-    /// A final block. Height 0 is that of genesis. It fails with [`Error::Expired`] if the block's set
-    /// retired longer ago than the trusting period.
+    /// A final block. Height 0 is that of genesis. If its set has retired, the headers from it up
+    /// to the newest set are fetched too. It fails with [`Error::Expired`] if that was longer ago than the
+    /// trusting period.
     pub async fn block(&mut self, height: u64) -> Result<Block, Error> {
         let genesis = self.trust.genesis();
         if height == 0 {
@@ -285,10 +303,11 @@ impl VerifyingClient {
             self.trust.check_age_at(height, unix_ms())?;
             let node = call.next_node().await;
             let (source, proven) = downloads.next(&node).await;
-            let result = match proven {
-                Ok(proven) => self.accept(&source, height, proven).await,
-                Err(error) => Err(error),
+            let result = async {
+                let block = self.accept(&source, height, proven?).await?;
+                self.ensure_linked(&source, &block).await.map(|()| block)
             };
+            let result = result.await;
             if downloads.is_under_way() && began.elapsed() < MAX_DOWNLOAD {
                 call.extend(self.retry_timeout.max(node.timeout));
             }
@@ -303,6 +322,7 @@ impl VerifyingClient {
         }
     }
 
+    /// On the word of the block's own set, retired or not.
     async fn block_from(&mut self, node: &Client, height: u64) -> Result<Block, Error> {
         let proven = node.proven_block(height).await?;
         self.accept(node, height, proven).await
@@ -316,6 +336,7 @@ impl VerifyingClient {
     ) -> Result<Block, Error> {
         self.verify(node, |trust| verify_proven(trust, height, &proven)).await?;
         self.note(height, proven.block.header().timestamp)?;
+        self.start_ancestors_at(proven.block.header());
         Ok(proven.block)
     }
 

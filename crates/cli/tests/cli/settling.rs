@@ -13,7 +13,8 @@ use std::{
 
 use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Payment};
 use kestrel_ledger::{
-    Account, Action, Address, Block, FinalProof, Poll, ProvenBlock, Tip, Transfer, Trust, Wire,
+    Account, Action, Address, Block, FinalProof, Handover, Poll, ProvenBlock, Tip, Transfer, Trust,
+    Wire,
     testing::{Committee, attestation, candidate},
 };
 use kestrel_node::home::Secret;
@@ -48,25 +49,19 @@ impl Scene {
         let (root, founded) = (Hash::of_leaf(&leaf), Committee::new(4, 4, Hash::EMPTY));
         let transfer = key.unique_transfer(founded.genesis().chain_id(), FRIEND, 10, 0);
 
-        let (mut chain, mut trust) = (founded.clone(), Trust::new(founded.genesis()));
-        let change = chain.change(Action::Add(candidate(4)));
-        let paid = chain.extend(root, vec![transfer], vec![change]);
-        let tips = [paid, chain.step(), chain.step(), chain.step()];
+        let (chain, mut trust) = (founded.clone(), Trust::new(founded.genesis()));
         let payment = Payment { transfer, unused_at: 0 };
         let mut saved = json!(payment);
         saved["checkpoint"] = json!(trust.checkpoint());
         shell.write("invoice", saved.to_string());
         shell.write("record", json!({"payment": saved, "stage": "accepted"}).to_string());
-        trust.advance(&tips[2].handover().unwrap()).unwrap();
-        shell.write("checkpoint.json", json!(trust.checkpoint()).to_string());
         shell.variables.push(("KESTREL_CHECKPOINT", "checkpoint.json".into()));
 
         let mut scene = Self { shell, founded, chain, transfer, root, replies: HashMap::new() };
         scene.reply("/v1/transfers", json!({"accepted": 1, "rejected": []}));
-        scene.reply(HANDOVERS, json!({"handovers": [tips[2].handover()]}));
         scene.reply("/v1/handovers?from_epoch=1", json!({"handovers": []}));
-        tips.iter().for_each(|tip| scene.show(tip));
-        scene.show_sender(&tips[3]);
+        trust.advance(&scene.begin_with(transfer)).unwrap();
+        scene.shell.write("checkpoint.json", json!(trust.checkpoint()).to_string());
         scene
     }
 
@@ -99,6 +94,21 @@ impl Scene {
             FinalProof { headers: vec![block.header().clone()], certificate: certificate.clone() };
         let proven = ProvenBlock { proof, block: Block::clone(block) };
         self.replies.insert(format!("/v1/blocks/{}/", block.height()), proven.to_bytes());
+    }
+
+    /// Shows the four blocks of a chain whose first one holds `transfer`. Returns its handover.
+    fn begin_with(&mut self, transfer: Transfer) -> Handover {
+        let mut chain = self.founded.clone();
+        let change = chain.change(Action::Add(candidate(4)));
+        let paid = chain.extend(self.root, vec![transfer], vec![change]);
+        let tips = [paid, chain.step(), chain.step(), chain.step()];
+        let headers = Vec::from_iter(tips.iter().rev().map(|it| it.block.header()));
+        self.reply("/v1/headers/4", json!({"headers": headers}));
+        self.reply(HANDOVERS, json!({"handovers": [tips[2].handover()]}));
+        tips.iter().for_each(|tip| self.show(tip));
+        self.show_sender(&tips[3]);
+        self.chain = chain;
+        tips[2].handover().unwrap()
     }
 
     fn serve(&mut self) -> Proxy {
@@ -134,15 +144,40 @@ fn is_refused(shell: &Shell, flags: &str, advice: &str) {
 fn retired_keys_cannot_make_up_a_rival_and_so_have_a_payment_made_again() {
     let mut scene = Scene::new();
     let honest = scene.replies.clone();
-    let rival = Transfer { amount: 11, ..scene.transfer };
-    let forged = scene.founded.clone().extend(scene.root, vec![rival], Vec::new());
-    scene.show(&forged);
+    scene.show(&scene.founded.clone().extend(scene.root, vec![scene.rival()], Vec::new()));
+    let _liar = scene.serve();
+    is_refused(&scene.shell, "--once invoice", "no headers link");
+
+    // The checkpoint's set may have retired too, and its keys can forge the headers as well.
+    scene.begin_with(Transfer { amount: 11, ..scene.transfer });
     let _liar = scene.serve();
     is_refused(&scene.shell, "--once invoice", "its sender has not signed");
 
     scene.replies = honest;
     let _honest = scene.serve();
     assert!(scene.shell.ok(&send("--once invoice")).contains("final at 1"));
+}
+
+/// The true block 1 holds a rival, so the payment was never made.
+#[test]
+fn retired_keys_cannot_make_up_a_receipt_or_a_deposit_in_a_block_of_their_own_time() {
+    let mut scene = Scene::new();
+    let forged = scene.replies.clone();
+    scene.begin_with(scene.rival());
+    scene.shell.variables.retain(|(name, _)| *name != "KESTREL_CHECKPOINT");
+    for path in ["/v1/blocks/1/", "/v1/headers/4"] {
+        scene.replies.insert(path.into(), forged[path].clone());
+        let liar = scene.serve();
+        is_refused(&scene.shell, "--once invoice", "no headers link");
+
+        let node = kestrel_client::Client::new(&liar.url).unwrap();
+        let mut client = kestrel_client::VerifyingClient::new(node, scene.founded.genesis());
+        let deposit = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            client.follow_sets().await.unwrap();
+            client.watch([FRIEND], 1).next().await
+        });
+        assert!(deposit.unwrap_err().to_string().contains("no headers link"));
+    }
 }
 
 #[test]
@@ -262,7 +297,7 @@ fn a_payment_that_another_command_has_proven_lost_is_signed_anew_once_that_block
         let _pruned = scene.serve();
         is_refused(&scene.shell, "--once invoice", "keeps the history");
 
-        scene.show(&scene.founded.clone().extend(scene.root, vec![scene.rival()], Vec::new()));
+        scene.begin_with(scene.rival());
         let _whole = scene.serve();
         let resume = format!("send --key my.key --resume {}", scene.transfer.id());
         let next = send("--nonce 7");
@@ -280,7 +315,7 @@ fn a_payment_that_another_command_has_proven_lost_is_signed_anew_once_that_block
 fn a_link_to_a_lost_payment_can_be_used_again_after_a_run_that_signed_nothing() {
     let mut scene = Scene::new();
     std::os::unix::fs::symlink("invoice", scene.shell.path("link")).unwrap();
-    scene.show(&scene.founded.clone().extend(scene.root, vec![scene.rival()], Vec::new()));
+    scene.begin_with(scene.rival());
     let _node = scene.serve();
     for _ in 0..2 {
         let said = scene.shell.output(&send("--once link --nonce 7")).stderr;
@@ -522,7 +557,7 @@ fn a_payment_is_not_shown_with_the_id_of_an_equal_one_that_is_paid_in_its_place(
     assert!(said.contains("may or may not be paid"), "{said}");
     assert!(!said.contains(&transfer.id().to_string()), "{said}");
 
-    scene.show(&scene.founded.clone().extend(scene.root, vec![transfer], Vec::new()));
+    scene.begin_with(transfer);
     let _whole = scene.serve();
     let again = send("--record record --once invoice --nonce 7");
     scene.shell.fails(&again, "the sender's next nonce is 1");

@@ -1,4 +1,6 @@
-//! A final block in JSON.
+//! Final blocks and headers in JSON.
+
+use std::ops::RangeInclusive;
 
 use kestrel_ledger::{Block, Certificate, Digest, FinalProof, Header, Transfer};
 use kestrel_trie::Hash;
@@ -88,5 +90,23 @@ impl BlockAnswer {
             headers: headers.cloned().collect(),
             certificate: self.certificate.encoded.clone(),
         }
+    }
+}
+
+/// The answer of `GET /v1/headers/HEIGHT`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Headers {
+    /// From that height downwards.
+    #[schema(value_type = Vec<Hex>)]
+    pub headers: Vec<Header>,
+}
+
+impl Headers {
+    /// A page ends at a multiple of this.
+    pub const PAGE: u64 = 1024;
+
+    /// The heights in the answer for those from `top` down to `bottom`.
+    pub fn page(top: u64, bottom: u64) -> RangeInclusive<u64> {
+        bottom.max(top - top % Self::PAGE).max(1)..=top
     }
 }

@@ -1,4 +1,4 @@
-//! Final blocks, in JSON and as they are.
+//! Final blocks, in JSON and as they are, and their headers.
 //!
 //! A full block is 7 MB of JSON, so few are written at once, on blocking threads, and their bytes
 //! count against a budget until the socket has taken them.
@@ -11,7 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use kestrel_chain::Absent;
-use kestrel_client::{ApiError, BlockAnswer, ErrorCode, schema::Number};
+use kestrel_client::{ApiError, BlockAnswer, ErrorCode, Headers, schema::Number};
 use kestrel_ledger::{Block, FinalProof, ProvenBlock, Transfer, Wire};
 use kestrel_work::blocking;
 use serde::Deserialize;
@@ -98,6 +98,32 @@ pub(super) async fn raw_block(
     Ok(([(CONTENT_TYPE, BINARY)], body.await?).into_response())
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DownTo {
+    /// The lowest height that is wanted. A page ends at a multiple of 1,024 in any case.
+    #[serde(default)]
+    #[param(value_type = Option<Number>)]
+    down_to: u64,
+}
+
+/// Final headers from a height downwards, which link the blocks of retired sets to the newest set.
+#[utoipa::path(get, path = "/v1/headers/{height}", params(("height" = Number, Path), DownTo), responses(
+    (status = 200, description = "A page of them", body = Headers),
+    (status = 400, description = "Not a height", body = ApiError),
+    (status = 503, description = "The node does not have them yet", body = ApiError),
+))]
+pub(super) async fn headers(
+    State(api): State<Api>,
+    sender: Sender,
+    Path(height): Path<u64>,
+    Query(DownTo { down_to }): Query<DownTo>,
+) -> Reply<Response> {
+    let read = api.node()?.chain.own_headers(Headers::page(height, down_to));
+    let encode = |headers| serde_json::to_vec(&Headers { headers }).expect("plain data");
+    Ok(([(CONTENT_TYPE, JSON)], send(&api, &sender, read, encode).await?).into_response())
+}
+
 async fn write(
     api: &Api,
     sender: &Sender,
@@ -108,14 +134,28 @@ async fn write(
     if height == 0 {
         return Err(Refusal::new(ErrorCode::NotFound, "height 0 is the genesis file"));
     }
-    let (chain, budget) = (&api.node()?.chain, &api.0.blocks);
+    let chain = &api.node()?.chain;
+    let read = async { Ok((chain.block(height).await?, chain.proof(height).await?)) };
+    let encode = move |(block, proof): (Arc<Block>, _)| {
+        encode(&block, proof, HEADER_BYTES + block.transfers().len() * transfer_bytes)
+    };
+    send(api, sender, read, encode).await
+}
+
+/// Reads, encodes and sends something large, in its turn and within the budget.
+async fn send<T: Send + 'static>(
+    api: &Api,
+    sender: &Sender,
+    read: impl Future<Output = Result<T, Absent>>,
+    encode: impl FnOnce(T) -> Vec<u8> + Send + 'static,
+) -> Reply<Response> {
+    let budget = &api.0.blocks;
     let _turn = sender.acquire(1.0 / WRITERS as f64).await;
     let writer = budget.writers.clone().acquire_owned().await;
-    let (block, proof) = (chain.block(height).await?, chain.proof(height).await?);
-    let size = HEADER_BYTES + block.transfers().len() * transfer_bytes;
+    let contents = read.await?;
     let write = move || {
         let _writer = writer;
-        encode(&block, proof, size)
+        encode(contents)
     };
     let reply = blocking(write).await;
     let length = [(CONTENT_LENGTH, reply.len())];

@@ -34,6 +34,7 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(transfers::fate))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::raw_block))
+        .routes(routes!(blocks::headers))
         .routes(routes!(payments::payments))
         .routes(routes!(events::events))
         .routes(routes!(validators::genesis))

@@ -1,0 +1,50 @@
+//! Believes a block of a retired set only if headers link it to one of the newest set. The retired set's
+//! own certificate shows nothing, since its keys may have leaked.
+
+use kestrel_ledger::Block;
+
+use super::VerifyingClient;
+use crate::{ApiError, Client, Error, Headers, VerifyError};
+
+impl VerifyingClient {
+    /// Fails if `block` is of a retired set, and `node` does not give the headers that lead to it.
+    pub(super) async fn ensure_linked(
+        &mut self,
+        node: &Client,
+        block: &Block,
+    ) -> Result<(), Error> {
+        let height = block.height();
+        if height >= self.set_begins() {
+            return Ok(());
+        }
+        self.find_start(node).await?;
+        loop {
+            self.share_trust();
+            let nearest = self.ancestors.lock().nearest(self.set_begins(), height);
+            let top =
+                nearest.ok_or_else(|| ApiError::not_yet("the validator set has changed since"))?;
+            if top.0 == height {
+                return (top.1 == block.digest()).then_some(()).ok_or(VerifyError::Unlinked.into());
+            }
+            let headers = node.headers(top.0, height).await?;
+            self.ancestors.lock().descend(top, height, &headers)?;
+        }
+    }
+
+    /// Verifies a block of the newest set, unless one near its first is known. The lower it is, the fewer
+    /// headers it takes.
+    async fn find_start(&mut self, node: &Client) -> Result<(), Error> {
+        let first = self.set_begins();
+        let known = self.ancestors.lock().nearest(first, first).map(|(height, _)| height);
+        if known.is_some_and(|height| height - first < Headers::PAGE) {
+            return Ok(());
+        }
+        match self.block_from(node, first).await {
+            Err(error) if known.is_none() => {
+                let newest = node.status().await?.height.filter(|it| *it > first).ok_or(error)?;
+                self.block_from(node, newest).await.map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+}
