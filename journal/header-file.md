@@ -30,7 +30,9 @@ true blocks. All five needed a header that had gone with its block.
 - **What is proven is never saved.** A mark on the disk would need rules for a change of the set, a torn write, an earlier
   release and files that were copied in. Instead each start follows the hashes down from its tip, in the background.
   The same walk makes the files for an archive that has none, mends rot in them, and fetches what a joiner lacks.
-  The price is that after a start, a retired set's block is a 503 until the walk has reached it.
+  The price is that after a start, a retired set's block is a 503 until the walk has reached it. On 30,000
+  blocks it covered 75,000 to 101,000 a second in three runs, which is five to seven minutes for a year of them. From an
+  archive without headers it covered 32,000 to 39,000. That was a build for tests on three cores, with a warm page cache.
 - **A certificate of the newest set still suffices.** Otherwise one lost header would cut off a chain whose set has never
   changed, and every start would withhold recent blocks.
 - **Without the headers a node refuses,** until its operator pins a digest. An archive of `385e602` from which a retired
@@ -51,7 +53,8 @@ second time.
 
 Both ends had a fixed rate of 4 MB a second, which is not twice what a chain at 15,000 transfers a second adds. Now the asker
 keeps up to eight requests under way: one more after each reply within 600 ms, and half as many after a slower one. Both
-ends take only the share that [the votes leave to background work](background-work.md).
+ends take only the share that [the votes leave to background work](background-work.md). From one peer on the same three
+cores, 199 blocks of 15,000 transfers came at 145, 150 and 48 MB a second. The disk was shared with builds, and we did not trace the slow run.
 
 To find where lost blocks end, a node used to try heights at doubling steps and at random. Now it asks its peers which runs
 they hold, which also tells it how many copies there are.
