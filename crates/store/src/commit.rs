@@ -7,14 +7,13 @@ use std::sync::{Arc, Weak};
 use kestrel_trie::Hash;
 use parking_lot::Mutex;
 
-use crate::anchor::Anchor;
 use crate::config::Config;
 use crate::cores::Cores;
 use crate::draft::{Draft, Target};
 use crate::error::{Error, Result};
 use crate::files::Files;
 use crate::log::Log;
-use crate::log::frame::{Frame, Header, Spares};
+use crate::log::frame::{Frame, Header};
 use crate::log::record::{Change, Records};
 use crate::merge::{Aim, Schedule};
 use crate::params::FRAMES_TO_SECOND_CROWN;
@@ -65,12 +64,8 @@ pub(crate) struct Writer {
     crowned: u64,
     /// The frame that is to repeat the crown, unless the root changes first.
     crown_again: u64,
-    /// The last frame at the time when a damaged file was last found. The device may lack it.
-    pub doubted: Option<u64>,
-    /// It does lack it. Merging waits for a later frame, or until a damaged file is found again.
-    pub is_doubt_proven: bool,
-    /// A check has found a damaged file, so the disk is not trusted with a run that it does not give back.
-    pub reads_back: bool,
+    /// Counts this process's frames that are not those of blocks.
+    pub imports: u64,
     /// Recovery found a frame or a run missing, and not every cell has been hashed since.
     pub is_suspect: bool,
     pub is_poisoned: bool,
@@ -90,9 +85,7 @@ impl Writer {
             has_stale_state: false,
             crowned: 0,
             crown_again: 0,
-            doubted: None,
-            is_doubt_proven: false,
-            reads_back: false,
+            imports: 0,
             is_suspect: false,
             is_poisoned: false,
         }
@@ -144,20 +137,14 @@ impl Writer {
             has_stale_state: self.has_stale_state || (is_jump && top.hash != Hash::EMPTY),
             suspect: self.is_suspect,
         };
-        if is_jump {
-            self.anchor_head(files)?;
-        }
         // A recovery must find the head's crown, but a fill writes too many frames for each to have it.
         let ends_a_fill = missing == Share::NONE && top.missing != Share::NONE;
         let is_due = self.crowned < header.start.max(1) || sequence == self.crown_again;
         let is_crowned = top.hash != root || ends_a_fill || is_due;
         let levels = if is_crowned { self.config.crown_levels(top.sizes.bases) } else { 0 };
         let (crown, file_bytes) = (target.crown(&self.stored, levels), self.config.file_bytes);
-        // A block's records lie all over the trie. Those of an import lie together, so that the crown
-        // confines their loss.
-        let spares = Spares { has_parity: is_block, gap: self.config.parity_gap(), crown: &crown };
         announce(missing);
-        self.log.append(files, header, records.all(), &extents, spares, file_bytes)?;
+        self.log.append(files, header, records.all(), &extents, &crown, file_bytes)?;
         if is_crowned {
             // A crown goes no deeper than the tree before its frame, which a fill's last may divide.
             self.crowned = if ends_a_fill { 0 } else { sequence };
@@ -172,6 +159,7 @@ impl Writer {
         if is_block {
             self.merges.earn(bytes, &self.config);
         } else {
+            self.imports += 1;
             self.merges.spend(top.sizes.bases.saturating_sub(before), &self.config);
         }
         self.advance(&header, top);
@@ -179,20 +167,6 @@ impl Writer {
         let watches = self.watches.iter().filter_map(Weak::upgrade);
         watches.for_each(|frames| frames.lock().push(frame.clone()));
         Ok(())
-    }
-
-    /// Comes before a jump, so that it can be undone. A better anchor from an earlier jump stays.
-    fn anchor_head(&mut self, files: &Files) -> Result<()> {
-        let Some(head) = self.restorable.back() else { return Ok(()) };
-        let (sequence, missing) = (*self.stored.sequence, self.missing());
-        let anchor =
-            Anchor { sequence, height: head.height, last_heap: files.last_number(), missing };
-        let is_best = files.anchor().is_none_or(|it| it.is_outdone_by(missing, self.is_suspect));
-        if !anchor.is_worth_making() || !is_best {
-            return Ok(());
-        }
-        self.log.close_segment();
-        files.make_anchor(anchor)
     }
 
     /// What the frame makes of `top`, whose older versions stay readable.
@@ -242,16 +216,14 @@ impl Writer {
         self.restorable.range(end.saturating_sub(self.config.restored_versions())..end)
     }
 
-    /// Nothing is merged while a part of the state may be lost, or there is no head.
     pub fn merge_due(&mut self, files: &Files) -> Option<Aim> {
-        if !self.may_merge() {
-            return None;
-        }
+        self.trusted_head()?;
         self.merges.due(&self.stored.top, &self.log, files, &self.config)
     }
 
-    pub fn may_merge(&self) -> bool {
-        !self.is_suspect && !self.restorable.is_empty()
+    /// The head, unless a part of the state may be lost. Nothing else is merged or sealed.
+    pub fn trusted_head(&self) -> Option<Restorable> {
+        self.restorable.back().filter(|_| !self.is_suspect).cloned()
     }
 
     /// Puts a run that was made from the watch's snapshot into the head, with what has changed there
@@ -262,37 +234,24 @@ impl Writer {
         let top = watch.frames().iter().fold(top, |top, it| self.replayed(&top, it, Cores::ONE));
         let (old, new) = (&self.stored.top, &top);
         assert_eq!((new.hash, new.missing), (old.hash, old.missing), "a merge changed the state");
-        self.replace_top(top);
-    }
-
-    /// Has everything written anew, which is what repairs a rotten frame or a run's outline. It is
-    /// done at the usual pace unless it is urgent, and then only once for a frame: a second copy would free nothing.
-    pub fn rewrite_all(&mut self, is_urgent: bool) {
-        (self.doubted, self.is_doubt_proven) = (Some(*self.stored.sequence), false);
-        if is_urgent
-            || self.stored.top.unmerged.min(*self.stored.sequence) > self.merges.rewrite_through
-        {
-            self.merges.rewrite_through = *self.stored.sequence;
-            self.replace_top(self.stored.top.all_unmerged(self.merges.rewrite_through));
-        }
-        if is_urgent {
-            self.merges.hurry();
-            self.reads_back = true;
-        }
-    }
-
-    /// Whether any range has yet to be written anew.
-    pub fn is_rewriting(&self) -> bool {
-        (1..=self.merges.rewrite_through).contains(&self.stored.top.unmerged.max(1))
-    }
-
-    pub fn pay_for_rewrite(&mut self) {
-        self.merges.earn(0, &self.config);
-    }
-
-    fn replace_top(&mut self, top: Arc<Top>) {
         self.stored.top = top;
         self.restorable.back_mut().into_iter().for_each(|head| head.snapshot = self.stored.clone());
+    }
+
+    /// The segment that begins with the frame `first` has rotted. No later frame goes into it, and all
+    /// changes up to its end are to be merged.
+    pub fn merge_past(&mut self, first: u64) {
+        let next = self.log.segments.iter().find(|segment| segment.first > first).copied();
+        let through = next.map_or(*self.stored.sequence, |next| next.first - 1);
+        self.merges.rewrite_through = self.merges.rewrite_through.max(through);
+        if next.is_none() {
+            self.log.close_segment();
+        }
+    }
+
+    /// Has what is due merged at once, and not at the pace of the blocks.
+    pub fn hurry(&mut self) {
+        self.merges.hurry();
     }
 }
 

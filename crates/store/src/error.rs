@@ -1,7 +1,6 @@
-//! What can go wrong. Missing or damaged state is not among it: that is an ordinary result.
+//! What can go wrong. Missing, damaged or unreadable state is not among it: that is an ordinary result.
 
 use std::io;
-use std::path::PathBuf;
 
 use kestrel_trie::{Hash, Key};
 
@@ -14,21 +13,18 @@ pub enum Error {
     /// The operating system refused.
     #[error("cannot read or write the state: {0}")]
     Io(io::Error),
-    /// A read keeps failing, with an error that does not say that the bytes are lost.
-    #[error(
-        "every read of {file} in the state has failed for {seconds} s ({error}): check the disk"
-    )]
-    Unreadable {
-        /// The file's name in the store's folder.
-        file: String,
-        /// Since the first failure.
-        seconds: u64,
-        /// The last failure.
-        error: io::Error,
-    },
+    /// Something is missing, and the disk does not even give back what it has just taken.
+    #[error("the disk that holds the state does not give back what it writes: check the disk")]
+    DiskAway,
     /// Another store has the folder open.
-    #[error("{0} is in use by another process")]
-    InUse(PathBuf),
+    #[error("{0}")]
+    InUse(io::Error),
+    /// A release without seals left this file or folder, in the middle of a repair.
+    #[error(
+        "{0} in the state's folder shows that an older release was repairing it: run that release \
+         until the node is complete and {0} is gone, and upgrade then"
+    )]
+    Unfinished(String),
     /// The folder was written by a release with another layout.
     #[error("the state is in format {found}, and this build reads format {expected}")]
     Format {
@@ -58,6 +54,7 @@ impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            io::ErrorKind::WouldBlock if error.raw_os_error().is_none() => Self::InUse(error),
             _ => Self::Io(error),
         }
     }

@@ -7,19 +7,20 @@ use twox_hash::XxHash3_64;
 
 use crate::cell::{Cell, Editor};
 use crate::cores::Cores;
-use crate::disk::Disk;
 use crate::draft::{Drafter, Target};
-use crate::files::{Files, Trust};
+use crate::files::{Files, SealName, Trust};
+use crate::keys::{Keys, below};
 use crate::log::frame::{Frame, Header};
 use crate::log::record::{Batch, Change, Path};
 use crate::read::audit::{Report, audit};
 use crate::read::cells::Cells;
 use crate::run::{Outline, Run};
+use crate::seal::pages;
 use crate::share::Share;
 use crate::tree::Snapshot;
 use crate::tree::index::Mode;
 use crate::tree::top::Top;
-use crate::{Config, MemoryDisk, Store};
+use crate::{Config, Disk, MemoryDisk, Store, pieces_in};
 
 const CONFIG: Config =
     Config { retain: 0, memory_bytes: 1 << 20, page_cache_bytes: 0, file_bytes: 4 << 10 };
@@ -121,8 +122,8 @@ fn decode_run(bytes: &[u8]) -> Option<Run> {
     let start = u32::from_le_bytes(footer[0]) as usize + u32::from_le_bytes(footer[1]) as usize;
     let bytes = [bytes, &XxHash3_64::oneshot(bytes.get(start..)?).to_le_bytes()].concat();
     let file =
-        Files::new(Arc::new(MemoryDisk::new()), &[]).write_run(1, &bytes, Trust::Sync).ok()?;
-    Outline::read(&file).ok()??.decode(&CONFIG).ok()?
+        Files::new(Arc::new(MemoryDisk::new()), &[]).write_run(1, &bytes, Trust::Sync).ok()??;
+    Outline::read(&file)?.decode(&CONFIG)
 }
 
 /// The first run of a store that has loaded the fragment's leaves, in that form.
@@ -133,9 +134,24 @@ pub fn run_of(fragment: &Fragment) -> Option<Vec<u8>> {
     Some(run[..run.len() - 8].to_vec())
 }
 
+/// The content of a seal, which is put into pages. Every cell is then read, though no file has it.
+pub fn seal(content: &[u8]) -> Option<()> {
+    let name = SealName { height: 0, number: 1, position: Position::ROOT };
+    let disk = disk(&[(name.to_string(), pages::encode(name, content.to_vec(), 0))]).ok()?;
+    pieces_in(Arc::new(disk)).ok()?.first()?.read(Position::ROOT).map(drop)
+}
+
+/// That of a store that has loaded the fragment's leaves.
+pub fn seal_of(fragment: &Fragment) -> Option<Vec<u8>> {
+    let store = Store::open_on(MemoryDisk::new(), CONFIG).ok()?;
+    let snapshot = store.load(fragment.leaves().to_vec()).ok()?.snapshot()?;
+    Some(crate::seal::encode(&snapshot, Keys::from_iter([below(Position::ROOT)])).1)
+}
+
 fn read_all(top: Arc<Top>) -> Option<()> {
     let (snapshot, from) = (Snapshot { sequence: Arc::new(2), top }, Position::ROOT.first_key());
-    audit(&Cells::new(0), &snapshot, from, usize::MAX, &mut Report::default()).ok().map(drop)
+    audit(&Cells::new(0), &snapshot, from, usize::MAX, &mut Report::default());
+    Some(())
 }
 
 /// The name and the bytes of each file.

@@ -2,7 +2,8 @@
 //!
 //! It keeps every cell's position and hash, so the log's later records fit the run as they fitted
 //! what it replaces. It hashes nothing: it cannot make a wrong cell pass for right, since the next
-//! read compares that cell with the same hash as before.
+//! read compares that cell with the same hash as before. The older piece stays until the new one
+//! has been hashed.
 
 mod schedule;
 
@@ -11,7 +12,6 @@ use std::sync::Arc;
 use kestrel_trie::{Hash, Position};
 
 pub(crate) use self::schedule::{Aim, Caller, Schedule};
-use crate::error::Result;
 use crate::read::cells::Cells;
 use crate::run::RunWriter;
 use crate::tree::top::{Kind, Sizes, Top};
@@ -38,7 +38,7 @@ impl Unit {
             let goes_right = match aim {
                 Aim::Log => right.unmerged < left.unmerged,
                 Aim::Memory => density(right) > density(left),
-                Aim::Rescue(key) => position.children().1.covers(&key),
+                Aim::Rot(key) => position.children().1.covers(&key),
             };
             let at = position.children();
             (top, position) = if goes_right { (right, at.1) } else { (left, at.0) };
@@ -47,7 +47,7 @@ impl Unit {
     }
 
     /// The bytes of the run. `None` if a cell is damaged, which has to be repaired first.
-    pub fn run(&self, cells: &Cells, snapshot: &Snapshot) -> Result<Option<Vec<u8>>> {
+    pub fn run(&self, cells: &Cells, snapshot: &Snapshot) -> Option<Vec<u8>> {
         let mut outline = Outline::default();
         snapshot.root().seek(self.position, Reach::Stale, &mut |cursor| outline.add(cursor));
         let mut run = RunWriter::new(self.position, &self.masks, self.bytes as usize);
@@ -58,8 +58,8 @@ impl Unit {
             }
             let CellRef { id, missing, .. } = outline.cell_refs[number];
             is_sound &= cell.inspect(|cell| run.push_cell(id, missing, cell.fringe())).is_some();
-        })?;
-        Ok(is_sound.then(|| run.finish()))
+        });
+        is_sound.then(|| run.finish())
     }
 }
 

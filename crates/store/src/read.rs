@@ -1,4 +1,4 @@
-//! The walks that read a stored trie. None writes, and to all a damaged cell is a hole.
+//! The walks that read a stored trie. None writes, and to all a damaged or unreadable cell is a hole.
 //!
 //! Each first goes through the tree in memory and collects references, and then reads those cells
 //! together.
@@ -7,7 +7,6 @@ pub(crate) mod audit;
 mod cache;
 pub(crate) mod cells;
 pub(crate) mod extract;
-pub(crate) mod failure;
 pub(crate) mod holes;
 pub(crate) mod missing;
 pub(crate) mod region;

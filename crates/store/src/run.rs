@@ -18,7 +18,6 @@ use twox_hash::XxHash3_64;
 
 use crate::cell::{Cell, Editor};
 use crate::config::Config;
-use crate::error::Result;
 use crate::files::{CellFile, Name};
 use crate::share::Share;
 use crate::tree::index::Index;
@@ -97,45 +96,34 @@ pub(crate) struct Run {
     pub position: Position,
     pub masks: Vec<Option<Hash>>,
     pub subtree: Arc<Top>,
-    /// There is no hole in it or above it.
-    pub is_whole: bool,
 }
 
 impl Outline {
     /// `None` if it is damaged.
-    pub fn read(file: &Arc<CellFile>) -> Result<Option<Self>> {
+    pub fn read(file: &Arc<CellFile>) -> Option<Self> {
         let mut footer = [0; FOOTER_BYTES];
-        let Some(start) = file.bytes().checked_sub(FOOTER_BYTES as u64) else { return Ok(None) };
-        if !file.handle.read(start, &mut footer)? {
-            return Ok(None);
-        }
+        let start = file.bytes().checked_sub(FOOTER_BYTES as u64)?;
+        file.handle.read_what_is_left(start, &mut footer);
         let mut footer = &footer[..];
         let lengths = [(); 4].map(|()| footer.get_u32_le() as usize);
         if lengths.iter().sum::<usize>() as u64 != start {
-            return Ok(None);
+            return None;
         }
         let mut bytes = vec![0; file.bytes() as usize - lengths[0]];
-        let is_read = file.handle.read(lengths[0] as u64, &mut bytes)?;
+        file.handle.read_what_is_left(lengths[0] as u64, &mut bytes);
         let (hashes, rest) = bytes[..bytes.len() - 8].split_at(lengths[1]);
         let has_sound_hashes = XxHash3_64::oneshot(hashes) == footer.get_u64_le();
-        let is_sound = is_read && XxHash3_64::oneshot(rest) == footer.get_u64_le();
-        Ok(is_sound.then(|| Self { file: file.clone(), bytes, lengths, has_sound_hashes }))
-    }
-
-    /// Where in the file it is.
-    pub fn place(&self) -> std::ops::Range<u64> {
-        self.lengths[0] as u64..self.file.bytes()
+        let is_sound = XxHash3_64::oneshot(rest) == footer.get_u64_le();
+        is_sound.then(|| Self { file: file.clone(), bytes, lengths, has_sound_hashes })
     }
 
     /// Its subtree. `None` if it is malformed.
-    pub fn decode(&self, config: &Config) -> Result<Option<Run>> {
-        let Name::Run { sequence, .. } = self.file.name else { return Ok(None) };
+    pub fn decode(&self, config: &Config) -> Option<Run> {
+        let Name::Run { sequence, .. } = self.file.name else { return None };
         let (hashes, rest) = self.bytes.split_at(self.lengths[1]);
         let (tags, rest) = rest.split_at(self.lengths[2]);
         let mut cells = vec![0; if self.has_sound_hashes { 0 } else { self.lengths[0] }];
-        if !self.file.handle.read(0, &mut cells)? {
-            return Ok(None);
-        }
+        self.file.handle.read_what_is_left(0, &mut cells);
         let mut decoder = Decoder {
             file: &self.file,
             cells: (!self.has_sound_hashes).then_some(&cells),
@@ -146,7 +134,7 @@ impl Outline {
             age: Age::of_run(sequence),
             config,
         };
-        Ok(decoder.run())
+        decoder.run()
     }
 }
 
@@ -171,8 +159,7 @@ impl Decoder<'_> {
             _ => take_hash(&mut self.extras).map(Some),
         };
         let masks: Vec<_> = (0..depth).map(mask).collect::<Option<_>>()?;
-        let is_whole = self.extras.is_empty() && masks.iter().all(Option::is_none);
-        Some(Run { position, masks, subtree: self.top(position)?, is_whole })
+        Some(Run { position, masks, subtree: self.top(position)? })
     }
 
     fn top(&mut self, position: Position) -> Option<Arc<Top>> {
@@ -232,6 +219,6 @@ impl Decoder<'_> {
     }
 }
 
-fn take_hash(bytes: &mut &[u8]) -> Option<Hash> {
+pub(crate) fn take_hash(bytes: &mut &[u8]) -> Option<Hash> {
     Some(Hash(*bytes.split_off(..32)?.first_chunk()?))
 }

@@ -80,8 +80,7 @@ impl Version {
             return Ok(proof);
         }
         let (stored, layers) = self.layers();
-        let stored =
-            stored.map(|stored| extract::prove(&self.0.cells, &stored, &keys)).transpose()?;
+        let stored = stored.map(|stored| extract::prove(&self.0.cells, &stored, &keys));
         Ok(match stored {
             Some(proof) if layers.is_empty() && proof.hash() == self.root() => proof,
             _ => self.paths(&layers, &keys, stored),
@@ -100,7 +99,7 @@ impl Version {
         let (keys, (stored, layers)) = (sorted(keys), self.layers());
         let newer = self.paths(&layers, &keys, None);
         match stored {
-            Some(stored) => holes::find(&self.0.cells, &stored, &newer, &keys),
+            Some(stored) => Ok(holes::find(&self.0.cells, &stored, &newer, &keys)),
             None => Ok(newer.holes(&keys)),
         }
     }
@@ -110,7 +109,7 @@ impl Version {
         let (stored, layers) = self.layers();
         let is_only_stored = stored.is_some() && layers.is_empty();
         let stored = stored.map(|stored| extract::subtree(&self.0.cells, &stored, position, limit));
-        let (stored, reached) = stored.transpose()?.flatten().unzip();
+        let (stored, reached) = stored.flatten().unzip();
         if is_only_stored {
             return Ok(stored);
         }
@@ -130,10 +129,8 @@ impl Version {
     /// Only checksums vouch for these bytes. They are for a peer, who will hash them.
     pub fn export(&self, id: NodeId, most_leaves: usize) -> Result<Option<Vec<u8>>> {
         let trusted_from = self.0.cells.trusted_from.load(Relaxed);
-        match self.snapshot().filter(|stored| *stored.sequence >= trusted_from) {
-            Some(stored) => extract::export(&self.0.cells, &stored, id, most_leaves),
-            None => Ok(None),
-        }
+        let stored = self.snapshot().filter(|stored| *stored.sequence >= trusted_from);
+        Ok(stored.and_then(|stored| extract::export(&self.0.cells, &stored, id, most_leaves)))
     }
 
     /// The subtree at `position`, for comparing it with another store's. `None` until this version
@@ -151,7 +148,7 @@ impl Version {
     #[cfg(feature = "bench")]
     pub fn time_bare_reads(&self, keys: &[Key]) -> Result<std::time::Duration> {
         let time = |stored| extract::time_bare_reads(&self.0.cells, &stored, &sorted(keys));
-        self.layers().0.map_or(Ok(Default::default()), time)
+        Ok(self.layers().0.map(time).unwrap_or_default())
     }
 
     /// The paths of `keys`, as far as `layers` and a proof under the nearest stored root have them.

@@ -21,7 +21,7 @@ use crate::version::Version;
 impl Store {
     /// Stores these leaves, in ascending order of key, as height 0 of a store that has no head.
     ///
-    /// It is durable once it returns, and if it is cut short there is still no head.
+    /// It is durable and sealed once it returns. If it is cut short, there is all of it or no head.
     pub fn load(&self, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
         let (_maintenance, files) = (self.0.maintenance.lock(), &self.0.files);
         if self.head().is_some() || self.is_opening() {
@@ -29,9 +29,11 @@ impl Store {
         }
         // Recovery would take the runs of a failed load for a part of whatever is written next.
         let head = self.write_all(leaves).inspect_err(|_| {
-            files.unused(u64::MAX).into_iter().for_each(|name| drop(files.delete(name, u64::MAX)));
+            files.unused(u64::MAX).into_iter().for_each(|name| files.delete(name, u64::MAX));
         })?;
-        self.sync().map(|()| head)
+        self.sync()?;
+        while self.seal_next()? {}
+        Ok(head)
     }
 
     fn write_all(&self, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {

@@ -5,7 +5,6 @@
 //! damaged cell becomes a hole, which the fill then fetches like any other.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -14,15 +13,14 @@ use parking_lot::Mutex;
 
 use super::Store;
 use crate::cores::Cores;
-use crate::disk::keeper::Keeper;
 use crate::draft::{Target, collides};
 use crate::error::{Error, Result};
-use crate::files::{CellFile, Name};
-use crate::gap::Gap;
+use crate::files::{CellFile, or_unopened};
+use crate::keys::{Keys, below};
 use crate::log::Segment;
 use crate::params::SCRUB_SLICE_BYTES;
-use crate::read::audit::{Report, audit, slice_of};
-use crate::rewrites::Rewrites;
+use crate::piece::Piece;
+use crate::read::audit::{Report, audit};
 use crate::run::Outline;
 use crate::tree::{CellRef, Reach, Shape, Snapshot};
 
@@ -33,8 +31,6 @@ pub(super) struct Scrub {
     lap: Mutex<Option<Lap>>,
     /// Counts the files that the slow scrub has read.
     scrubbed_files: AtomicUsize,
-    /// The file for which [`Store::has_sound_files`] last said no.
-    unsound: Mutex<Option<Name>>,
 }
 
 struct Lap {
@@ -50,10 +46,10 @@ enum Needed {
 }
 
 impl Needed {
-    fn name(&self) -> Name {
+    fn name(&self) -> String {
         match self {
-            Self::Segment(segment, _) => Name::Segment(segment.first),
-            Self::Run(run) => run.name,
+            Self::Segment(segment, _) => segment.name(),
+            Self::Run(run) => run.name.to_string(),
         }
     }
 }
@@ -65,145 +61,54 @@ impl Store {
         self.0.cells.damaged_reads.load(Relaxed) != self.0.scrub.settled.load(Relaxed)
     }
 
-    /// Starts that search, for an owner that knows of damage which no read has met yet.
-    pub fn suspect(&self) {
-        self.0.cells.damaged_reads.fetch_add(1, Relaxed);
-    }
-
-    /// The changes that its log has been found to have lost since it was last complete, in order. They
-    /// may overlap.
-    pub fn gaps(&self) -> Vec<Gap> {
-        self.0.files.gaps()
-    }
-
-    /// The subtrees that have such changes all the same. It may read a file.
-    pub fn rewrites(&self) -> Rewrites {
-        self.0.files.rewrites()
-    }
-
-    /// What keeps the state from before sectors were lost, if the disk has one.
-    pub fn keeper(&self) -> Option<&Keeper> {
-        self.0.files.disk.keeper()
-    }
-
-    /// Hashes about so many bytes of the head's cells, starting at the key `from`, and checks one
-    /// of the files that a restart would read. So rot is found where nobody else reads. Returns
-    /// where to go on next time, which wraps round at the end.
-    ///
-    /// It looks at the device too, and writes anew the cells that only the page cache still has.
+    /// Hashes about so many bytes of the head's cells, starting at the key `from`. From the device it also
+    /// reads the pieces that begin among those keys, and one of the files that a restart would read. So
+    /// rot is found where nobody else reads. Returns where to go on next time, which wraps round.
     pub fn scrub(&self, from: Key, bytes: usize) -> Result<Key> {
-        let Some(head) = self.snapshot() else { return Ok(from) };
-        let next = audit(&self.0.cells, &head, from, bytes, &mut Report::default())?;
-        self.rescue(&slice_of(&head, from, bytes).0)?;
+        let Some(head) = self.snapshot().filter(|_| !self.is_opening()) else { return Ok(from) };
+        let next = audit(&self.0.cells, &head, from, bytes, &mut Report::default());
+        for piece in self.pieces(Position::ROOT) {
+            let first = piece.position().first_key();
+            if from <= first && next.is_none_or(|next| first < next) {
+                self.check_if_kept(&piece)?;
+            }
+        }
 
         let _maintenance = self.0.maintenance.lock();
         let (needed, turn) = (self.needed(), self.0.scrub.scrubbed_files.fetch_add(1, Relaxed));
-        if let Some(file) = turn.checked_rem(needed.len()).map(|at| &needed[at])
-            && let Some(name) = self.damage_in(file)?
-        {
-            tracing::warn!(file = %name, "a file of the state is damaged, and will be replaced");
-            self.replace(name);
+        if let Some(at) = turn.checked_rem(needed.len()) {
+            self.check_file(&needed[at])?;
         }
         Ok(next.unwrap_or(Position::ROOT.first_key()))
     }
 
-    /// Whether the device has all the segments and outlines without which a restart would lose part of
-    /// the head. If not, the state is written anew at the usual pace. It does not look at the cells.
-    pub fn has_sound_files(&self) -> Result<bool> {
-        let (mut needed, mut unsound) = (self.needed(), self.0.scrub.unsound.lock());
-        // An owner that waits for a rewrite asks again and again, which then reads only one file.
-        needed.sort_by_key(|file| Some(file.name()) != *unsound);
-        for file in needed {
-            let _maintenance = self.0.maintenance.lock();
-            if !self.is_merged(&file)
-                && let Some(name) = self.damage_in(&file)?
-            {
-                if unsound.replace(name) != Some(name) {
-                    tracing::warn!(file = %name, "a file of the state is damaged, so no kept state is deleted yet");
-                }
-                self.replace(name);
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// Pays for one run of a pending rewrite, as a block does. What that run replaces keeps its room
-    /// until blocks come, so the owner must see to it that the disk has room.
-    pub fn pay_for_rewrite(&self) {
-        self.0.writer.lock().pay_for_rewrite();
-    }
-
-    /// Whether it is a segment whose changes are all in runs, and which a durable frame follows. Only older
-    /// versions need it then, and on a halted chain they do so for ever.
-    fn is_merged(&self, file: &Needed) -> bool {
-        let writer = self.0.writer.lock();
-        let merged = writer.stored.top.unmerged.min(writer.log.synced);
-        matches!(file, Needed::Segment(segment, _) if segment.end <= merged)
-    }
-
-    fn replace(&self, damaged: Name) {
-        self.save_segment(damaged);
-        if !self.is_in_runs(damaged) {
-            self.rewrite_all(false);
-        }
-    }
-
-    /// Whether it is a segment whose changes are all in runs. Another copy of the state would then free
-    /// nothing, and until blocks come each start or check would write one.
-    fn is_in_runs(&self, name: Name) -> bool {
-        let writer = self.0.writer.lock();
-        let mut merged =
-            writer.log.segments.iter().filter(|it| it.end <= writer.stored.top.unmerged);
-        merged.any(|it| Name::Segment(it.first) == name)
-    }
-
-    /// No later frame goes into a damaged segment. It is copied at once if it can be, since a rewrite
-    /// takes blocks. Any other file is left alone.
-    pub(super) fn save_segment(&self, damaged: Name) {
-        let Name::Segment(first) = damaged else { return };
-        if let Err(error) = self.rescue_segment(first) {
-            tracing::warn!(file = %damaged, %error, "cannot copy a damaged segment of the log");
-        }
-    }
-
-    /// Reads and hashes all of the head, and all else that a restart needs. What it finds damaged
-    /// is then repaired like any other damage.
+    /// Reads and hashes all of the head. From the device it also reads every piece, and all else that a
+    /// restart needs. [`Self::maintain`] then repairs at once what this has found.
     pub fn check(&self) -> Result<Report> {
         let (mut report, mut next) = (Report::default(), Some(Position::ROOT.first_key()));
-        let Some(head) = self.snapshot() else { return Ok(report) };
+        let Some(head) = self.snapshot().filter(|_| !self.is_opening()) else { return Ok(report) };
         while let Some(from) = next {
-            next = audit(&self.0.cells, &head, from, 16 * SCRUB_SLICE_BYTES, &mut report)?;
+            next = audit(&self.0.cells, &head, from, 16 * SCRUB_SLICE_BYTES, &mut report);
         }
-        drop(head);
-        let mut damaged = self.rescue_all()?;
+        let mut damaged = BTreeSet::new();
+        for piece in self.pieces(Position::ROOT) {
+            damaged.extend(self.check_if_kept(&piece)?);
+        }
         let _maintenance = self.0.maintenance.lock();
         for file in self.needed() {
-            damaged.extend(self.damage_in(&file)?);
+            damaged.extend((!self.check_file(&file)?).then(|| file.name()));
         }
-        damaged.iter().for_each(|name| self.save_segment(*name));
-        report.damaged_files = damaged.iter().map(Name::to_string).collect();
-        if !damaged.iter().all(|name| self.is_in_runs(*name)) {
-            self.rewrite_all(true);
+        if !damaged.is_empty() {
+            self.0.writer.lock().hurry();
         }
-        Ok(report)
+        Ok(Report { damaged_files: Vec::from_iter(damaged), ..report })
     }
 
-    /// Each slice is of the newest head, so that what was just saved is not saved again.
-    fn rescue_all(&self) -> Result<BTreeSet<Name>> {
-        let (mut rotten, mut next) = (BTreeSet::new(), Some(Position::ROOT.first_key()));
-        while let Some((from, head)) = next.zip(self.snapshot()) {
-            let (cell_refs, after) = slice_of(&head, from, 16 * SCRUB_SLICE_BYTES);
-            rotten.extend(self.rescue(&cell_refs)?);
-            next = after;
-        }
-        Ok(rotten)
-    }
-
-    fn rewrite_all(&self, is_urgent: bool) {
-        let mut writer = self.0.writer.lock();
-        writer.rewrite_all(is_urgent);
-        self.publish_head(&writer);
+    /// Returns the files of a piece that are found damaged. It may have been replaced since it was listed.
+    fn check_if_kept(&self, piece: &Piece) -> Result<BTreeSet<String>> {
+        let _maintenance = self.0.maintenance.lock();
+        let is_kept = self.0.shelf.lock().has(piece);
+        if is_kept { self.check_piece(piece).ok_or(Error::DiskAway) } else { Ok(BTreeSet::new()) }
     }
 
     fn needed(&self) -> Vec<Needed> {
@@ -214,42 +119,44 @@ impl Store {
         let segments: Vec<_> = segments.map(|segment| Needed::Segment(*segment, start)).collect();
         drop(writer);
         let mut runs = BTreeMap::new();
-        top.each_range(&mut |index| runs.extend(index.origin.clone().map(|run| (run.name, run))));
+        top.each_range(Position::ROOT, &mut |_, index| {
+            runs.extend(index.origin.clone().map(|run| (run.name, run)))
+        });
         segments.into_iter().chain(runs.into_values().map(Needed::Run)).collect()
     }
 
-    fn damage_in(&self, file: &Needed) -> Result<Option<Name>> {
-        let hides_rot = |name: Name, bytes| self.0.files.disk.hides_rot(&name.to_string(), bytes);
-        Ok(match file {
-            Needed::Segment(segment, start) => {
-                let name = file.name();
-                let frames = match segment.read(&self.0.files) {
-                    Err(Error::Io(it)) if it.kind() == io::ErrorKind::NotFound => {
-                        return Ok(Some(name));
-                    }
-                    frames => frames?,
-                };
-                let is_whole = segment.is_whole(&frames, *start);
-                (!is_whole || hides_rot(name, 0..segment.bytes)?).then_some(name)
-            }
-            Needed::Run(run) => match Outline::read(run)?.filter(|it| it.has_sound_hashes) {
-                // It has just been read from the device.
-                Some(_) if run.handle.alignment() > 1 => None,
-                Some(outline) => hides_rot(run.name, outline.place())?.then_some(run.name),
-                None => Some(run.name),
-            },
-        })
+    /// Whether the device has what a restart needs of it. If not, merges will make it needless.
+    fn check_file(&self, needed: &Needed) -> Result<bool> {
+        let (files, file) = (&self.0.files, needed.name());
+        let on_device = or_unopened(files.disk.open_on_device(&file));
+        let is_sound = match needed {
+            Needed::Segment(segment, start) => segment.is_whole(&*on_device, *start),
+            Needed::Run(run) => Outline::read(&CellFile::new(run.name, on_device))
+                .is_some_and(|outline| outline.has_sound_hashes),
+        };
+        if is_sound {
+            return Ok(true);
+        }
+        if files.is_away() {
+            return Err(Error::DiskAway);
+        }
+        tracing::warn!(file, "a file of the state is damaged, and will be replaced");
+        match needed {
+            Needed::Run(run) => run.mark_rotten(),
+            Needed::Segment(segment, _) => self.0.writer.lock().merge_past(segment.first),
+        }
+        Ok(false)
     }
 
     /// Does a slice of the search, and returns whether there was one to do.
-    pub(super) fn search_for_damage(&self) -> Result<bool> {
+    pub(super) fn search_for_damage(&self) -> bool {
         let (cells, mut lap) = (&self.0.cells, self.0.scrub.lap.lock());
-        let Some(head) = self.snapshot().filter(|_| self.is_suspect()) else { return Ok(false) };
+        let Some(head) = self.snapshot().filter(|_| self.is_suspect()) else { return false };
         let Lap { damaged_before, next } = lap.take().unwrap_or_else(|| Lap {
             damaged_before: cells.damaged_reads.load(Relaxed),
             next: Position::ROOT.first_key(),
         });
-        match audit(cells, &head, next, SCRUB_SLICE_BYTES, &mut Report::default())? {
+        match audit(cells, &head, next, SCRUB_SLICE_BYTES, &mut Report::default()) {
             Some(next) => *lap = Some(Lap { damaged_before, next }),
             None => self.0.scrub.settled.store(damaged_before, Relaxed),
         }
@@ -257,17 +164,27 @@ impl Store {
             self.0.writer.lock().is_suspect = false;
             let _ = cells.trusted_from.compare_exchange(u64::MAX, *head.sequence, Relaxed, Relaxed);
         }
-        Ok(true)
+        true
     }
 
-    /// Turns the damaged cells that readers met into holes, so that the fill sees them.
+    /// Turns the damaged cells that readers met into holes, so that the fill sees them. While
+    /// the device is away they wait, and are tried again once it is back.
     pub(super) fn damage_to_holes(&self) -> Result<()> {
-        let cells = &self.0.cells;
+        let (files, cells) = (&self.0.files, &self.0.cells);
         while !cells.damaged.lock().is_empty() && !self.is_opening() && self.head().is_some() {
+            if files.was_away() || files.is_away() {
+                break;
+            }
             // Two statements, so that the first lock is released before the writer's is taken.
             let damaged = cells.damaged.lock().clone();
             let watch = self.0.writer.lock().watch();
-            let lost = self.still_damaged(&watch.snapshot, &damaged)?;
+            let lost = self.still_damaged(&watch.snapshot, &damaged);
+            if !lost.is_empty() && files.is_away() {
+                break;
+            }
+            let keys = Keys::from_iter(lost.iter().map(|cell_ref| below(cell_ref.id.position)));
+            self.pieces(Position::ROOT).iter().for_each(|piece| piece.doubt_for(&keys));
+            cells.damaged_reads.fetch_add(lost.len() as u64, Relaxed);
             let draft = self.drafter(Cores::ONE).holes(&lost)?;
 
             let mut writer = self.0.writer.lock();
@@ -284,7 +201,7 @@ impl Store {
     }
 
     /// The damage may have been in an old version, so the head's cells there are read again.
-    fn still_damaged(&self, head: &Snapshot, at: &BTreeSet<Position>) -> Result<Vec<CellRef>> {
+    fn still_damaged(&self, head: &Snapshot, at: &BTreeSet<Position>) -> Vec<CellRef> {
         let (mut cell_refs, mut is_lost) = (Vec::new(), Vec::new());
         for &position in at {
             head.root().seek(position, Reach::Stale, &mut |cursor| {
@@ -296,7 +213,7 @@ impl Store {
                 })
             });
         }
-        self.0.cells.verified(&cell_refs, &mut |_, node| is_lost.push(node.is_none()))?;
-        Ok(cell_refs.into_iter().zip(is_lost).filter(|it| it.1).map(|it| it.0).collect())
+        self.0.cells.verified(&cell_refs, &mut |_, node| is_lost.push(node.is_none()));
+        cell_refs.into_iter().zip(is_lost).filter(|it| it.1).map(|it| it.0).collect()
     }
 }

@@ -23,7 +23,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_trie::{Fragment, Fringe, Hash, Leaf, Node, NodeId, Position, View};
+use kestrel_trie::{Fragment, Fringe, Hash, Node, NodeId, Position, View};
 
 use super::revealed::Revealed;
 use super::walk::{CellBytes, Goal};
@@ -81,9 +81,9 @@ impl<'a> Rewriter<'a> {
         self.new = new;
     }
 
-    /// Makes a cell its hash, with these leaves as stale state below it.
-    pub fn hole(&mut self, id: NodeId, stale: &[Leaf]) {
-        let fringe = Fringe { leaves: stale, stubs: &[id] };
+    /// Makes a cell its bare hash.
+    pub fn hole(&mut self, id: NodeId) {
+        let fringe = Fringe { leaves: &[], stubs: &[id] };
         self.write(id, if id.hash == Hash::EMPTY { Fringe::default() } else { fringe });
     }
 
@@ -116,7 +116,7 @@ impl<'a> Rewriter<'a> {
             (Hash::of_branch(&left, &right) == hash).then_some([left, right])
         });
         // The old cell was wrong although its checksum was right, as after the loss of a file.
-        let Some(hashes) = hashes else { return self.hole(id, &[]) };
+        let Some(hashes) = hashes else { return self.hole(id) };
         for (side, revealed) in revealed.split(position).iter().enumerate() {
             let child = NodeId { position: positions[side], hash: hashes[side] };
             self.divide(child, fringes[side], revealed);

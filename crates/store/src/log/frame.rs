@@ -4,20 +4,16 @@
 //! own checksum, so rot costs at most the records that it hit. The first slice also lists the frame's
 //! extents.
 //!
-//! Up to three *spare* slices follow: for a block the [`parity`] of the others, and perhaps the
-//! head's crown (`draft/crown.rs`). Their headers' checksums have another seed. So a build that does
-//! not know of them passes over them, and builds with and without them open each other's folders.
+//! One more slice may follow, with the head's crown (`draft/crown.rs`).
 
-use std::io;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use kestrel_trie::{Hash, Position};
+use kestrel_trie::Hash;
 use twox_hash::XxHash3_64;
 
-use super::parity;
-use super::record::{Batch, Change, Content, Path, Records};
+use super::record::{Batch, Change, Content, Records};
 use crate::files::{CellFile, Extent, Files, Name, Span};
 use crate::share::Share;
 
@@ -27,8 +23,8 @@ const SLICE_HEADER_BYTES: usize = 117;
 const SPAN_BYTES: usize = 20;
 const STALE_STATE: u8 = 1;
 const SUSPECT: u8 = 2;
-/// The number of spare slices is in the two bits of the flags from this one on.
-const SPARES_SHIFT: u8 = 2;
+/// The two bits below this one have no meaning, and may be set.
+const CROWNED: u8 = 16;
 
 /// All that recovery needs to know, if this frame is the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,33 +57,19 @@ pub(crate) struct Frame {
     starts: Vec<u32>,
     /// Those that its records name, but for any that merges have made needless and that are gone.
     heaps: Vec<Arc<CellFile>>,
-    /// Only after a gap in the log does it take a read to apply a frame. If one fails, so must the recovery.
-    pub failed_read: OnceLock<io::Error>,
-    /// `None` unless it was read from the disk, and is a block's. Slices are lost before the records
-    /// with these numbers, of which the last may be that of no record.
-    pub breaks: Option<Vec<usize>>,
 }
 
 impl Frame {
     pub fn new(header: Header, records: Batch, extents: &[Extent]) -> Self {
         let (bytes, starts) = records.into_parts();
-        let mut frame = Self::of_parts(header, Bytes::new(), bytes.into(), starts);
+        let mut frame =
+            Self { header, crown: Bytes::new(), bytes: bytes.into(), starts, heaps: Vec::new() };
         extents.iter().for_each(|extent| frame.use_heap(extent.heap.clone()));
         frame
     }
 
-    fn of_parts(header: Header, crown: Bytes, bytes: Bytes, starts: Vec<u32>) -> Self {
-        let (heaps, failed_read, breaks) = Default::default();
-        Self { header, crown, bytes, starts, heaps, failed_read, breaks }
-    }
-
     pub fn records(&self) -> Records<'_> {
         Records::new(&self.bytes, &self.starts)
-    }
-
-    /// Drops the records at the positions that are not kept.
-    pub fn retain(&mut self, is_kept: impl Fn(Position) -> bool) {
-        self.starts.retain(|start| is_kept(Path::of(&self.bytes[*start as usize..]).position()));
     }
 
     pub fn heap(&self, number: u32) -> Option<&Arc<CellFile>> {
@@ -102,22 +84,13 @@ impl Frame {
     }
 }
 
-/// What is written after a frame's records, in case some of the log or a run is lost.
-#[derive(Clone, Copy)]
-pub(crate) struct Spares<'a> {
-    pub has_parity: bool,
-    /// So many zeros lie between a frame's only slice and its parity.
-    pub gap: usize,
-    /// Empty if there is none.
-    pub crown: &'a [u8],
-}
-
-/// The bytes of the frame that has this header, these records, and its cells in these extents.
+/// The bytes of the frame that has this header, these records, and its cells in these extents. The
+/// `crown` may be empty.
 pub(crate) fn encode(
     header: Header,
     records: Records<'_>,
     extents: &[Extent],
-    Spares { has_parity, gap, crown }: Spares<'_>,
+    crown: &[u8],
 ) -> Vec<u8> {
     let mut body = Vec::with_capacity(SPAN_BYTES * extents.len() + records.most_bytes());
     for Extent { span: Span { heap, offset, length, checksum }, .. } in extents {
@@ -132,10 +105,6 @@ pub(crate) fn encode(
         }
         body.put_slice(record);
     }
-    // No slice is shorter than a sector, unless it is the only one, so a sector hits at most two.
-    if has_parity && body.len() - start < SLICE_BYTES {
-        ends.pop();
-    }
     ends.push(body.len());
 
     let (attempt, count, mut start) = (XxHash3_64::oneshot(&body), ends.len() as u32, 0);
@@ -143,20 +112,12 @@ pub(crate) fn encode(
         let spans = if number == 0 { extents.len() as u32 } else { 0 };
         (number, (spans, &body[std::mem::replace(&mut start, end)..end]))
     }));
-    let parity = |number| parity::of(number, count, slices.iter().copied());
-    let after_parity = count + parity::groups(count);
-    let parity = Vec::from_iter((count..after_parity).filter(|_| has_parity).map(parity));
-    slices.extend((count..).zip(parity.iter().map(|body| (0, &body[..]))));
-    slices.extend((!crown.is_empty()).then_some((after_parity, (0, crown))));
+    let is_crowned = !crown.is_empty();
+    slices.extend(is_crowned.then_some((count, (0, crown))));
 
-    let spares = (slices.len() - count as usize) as u8;
-    // A lone slice's parity is a copy of it, and one sector must not hit both. Readers pass over the gap.
-    let gap = if has_parity && count == 1 && !body.is_empty() { gap } else { 0 };
-    let bytes: usize = slices.iter().map(|(_, (_, body))| SLICE_HEADER_BYTES + body.len()).sum();
-    let mut out = Vec::with_capacity(bytes + gap);
+    let mut out = Vec::with_capacity(SLICE_HEADER_BYTES * slices.len() + body.len() + crown.len());
     for (number, (spans, body)) in slices {
-        out.put_bytes(0, if number == count { gap } else { 0 });
-        Slice { header, attempt, number, count, spares, spans }.encode(body, &mut out);
+        Slice { header, attempt, number, count, is_crowned, spans }.encode(body, &mut out);
     }
     out
 }
@@ -168,17 +129,18 @@ struct Slice {
     /// A checksum of the whole frame. A write that failed may have left slices of another frame
     /// with the same header.
     attempt: u64,
-    /// It is this one, from 0, of so many. The spare ones are numbered on from there.
+    /// It is this one, from 0, of so many. That of the crown comes after those.
     number: u32,
     count: u32,
-    spares: u8,
+    is_crowned: bool,
     /// Its body starts with so many extents.
     spans: u32,
 }
 
 impl Slice {
     fn encode(&self, body: &[u8], out: &mut Vec<u8>) {
-        let (Self { header, attempt, number, count, spares, spans }, start) = (*self, out.len());
+        let (Self { header, attempt, number, count, is_crowned, spans }, start) =
+            (*self, out.len());
         out.put_u64_le(0);
         for field in [header.sequence, header.synced, header.restore, header.start, header.height] {
             out.put_u64_le(field);
@@ -187,14 +149,14 @@ impl Slice {
         out.put_u8(
             (STALE_STATE * u8::from(header.has_stale_state))
                 | (SUSPECT * u8::from(header.suspect))
-                | (spares << SPARES_SHIFT),
+                | (CROWNED * u8::from(is_crowned)),
         );
         for field in [header.missing.to_bits(), number, count, spans, body.len() as u32] {
             out.put_u32_le(field);
         }
         out.put_u64_le(attempt);
         out.put_u64_le(XxHash3_64::oneshot(body));
-        let checksum = XxHash3_64::oneshot_with_seed(u64::from(number >= count), &out[start + 8..]);
+        let checksum = XxHash3_64::oneshot(&out[start + 8..]);
         out[start..start + 8].copy_from_slice(&checksum.to_le_bytes());
         out.put_slice(body);
     }
@@ -210,11 +172,8 @@ impl Slice {
         }
         let (root, flags) = (Hash(*bytes.split_off(..32)?.first_chunk()?), bytes.get_u8());
         let [missing, number, count, spans, length] = [(); 5].map(|()| bytes.get_u32_le());
-        let spares = (flags >> SPARES_SHIFT) & 3;
-        if count > u32::MAX / 2
-            || number > count + parity::groups(count)
-            || checksum != XxHash3_64::oneshot_with_seed(u64::from(number >= count), checked)
-        {
+        let is_crowned = flags & CROWNED != 0;
+        if number > count || checksum != XxHash3_64::oneshot(checked) {
             return None;
         }
         let header = Header {
@@ -228,12 +187,12 @@ impl Slice {
             has_stale_state: flags & STALE_STATE != 0,
             suspect: flags & SUSPECT != 0,
         };
-        let slice = Self { header, attempt: bytes.get_u64_le(), number, count, spares, spans };
+        let slice = Self { header, attempt: bytes.get_u64_le(), number, count, is_crowned, spans };
         Some((slice, length as usize, bytes.get_u64_le()))
     }
 
     fn follows(&self, other: &Self) -> bool {
-        let frame = |it: &Self| (it.header, it.attempt, it.count, it.spares);
+        let frame = |it: &Self| (it.header, it.attempt, it.count, it.is_crowned);
         frame(self) == frame(other) && self.number > other.number
     }
 }
@@ -259,20 +218,14 @@ pub(crate) struct Found {
     pub header: Header,
     /// Whether no slice is lost.
     pub is_whole: bool,
-    /// Whether all its records are there or rebuilt, or else its crown tells which parts lack some.
-    pub is_usable: bool,
+    /// Whether none is lost but that of the crown.
+    pub has_all_records: bool,
     /// Where its cells were written.
     pub spans: Vec<Span>,
-    /// Where in the segment its last intact slice ends.
-    pub end: u64,
-    /// The segment, or a copy of the frame if slices are lost.
+    /// The segment.
     bytes: Bytes,
     /// The parts of the bytes that are its records.
     records: Vec<Range<usize>>,
-    /// Slices are lost before the parts with these numbers, or after the last.
-    breaks: Vec<usize>,
-    /// Only a block has parity. Another frame of one slice that has lost its crown passes for one.
-    is_block: bool,
     crown: Bytes,
 }
 
@@ -285,57 +238,30 @@ impl Found {
     }
 
     fn of(segment: &Bytes, slices: &[(Slice, Range<usize>)]) -> Option<Self> {
-        let Slice { header, count, spares, .. } = slices[0].0;
-        let end = slices[slices.len() - 1].1.end as u64;
-        let is_whole = slices.len() as u64 == u64::from(count) + u64::from(spares);
-        let after_parity = count + parity::groups(count);
-        let (slices, crown) =
-            slices.split_at(slices.partition_point(|it| it.0.number < after_parity));
+        let Slice { header, count, is_crowned, .. } = slices[0].0;
+        let (own, crown) = slices.split_at(slices.partition_point(|it| it.0.number < count));
         let crown = crown.first().map_or(Bytes::new(), |(_, body)| segment.slice(body.clone()));
+        let has_all_records = own.len() == count as usize;
+        let is_whole = has_all_records && is_crowned != crown.is_empty();
 
-        let own = slices.iter().take_while(|(slice, _)| slice.number < count);
-        let mut parts = Vec::from_iter(own.map(|(slice, body)| (slice.spans, body.clone())));
-        let (mut bytes, mut breaks) = (segment.clone(), Vec::new());
-        if parts.len() != count as usize {
-            (bytes, parts) = rebuilt(segment, slices, count, &mut breaks);
-        }
-        let is_usable = parts.len() == count as usize || !crown.is_empty();
-        let listed = parts.first().map_or(Some(&[][..]), |(spans, body)| {
-            bytes[body.clone()].get(..SPAN_BYTES * *spans as usize)
+        let listed = own.first().map_or(Some(&[][..]), |(slice, body)| {
+            segment[body.clone()].get(..SPAN_BYTES * slice.spans as usize)
         })?;
         let span = |mut bytes: &[u8]| {
             let [heap, offset, length] = [(); 3].map(|()| bytes.get_u32_le());
             Span { heap, offset, length, checksum: bytes.get_u64_le() }
         };
-        let mut records = Vec::from_iter(parts.into_iter().map(|(_, body)| body));
+        let mut records = Vec::from_iter(own.iter().map(|(_, body)| body.clone()));
         records.first_mut().into_iter().for_each(|first| first.start += listed.len());
         let spans = listed.chunks(SPAN_BYTES).map(span).collect();
-        let is_block = spares > 1 || (spares == 1 && count == 1 && crown.is_empty());
-        Some(Self {
-            header,
-            is_whole,
-            is_usable,
-            spans,
-            end,
-            bytes,
-            records,
-            breaks,
-            is_block,
-            crown,
-        })
-    }
-
-    /// Whether each record is there or rebuilt.
-    pub fn has_all_records(&self) -> bool {
-        self.breaks.is_empty()
+        let bytes = segment.clone();
+        Some(Self { header, is_whole, has_all_records, spans, bytes, records, crown })
     }
 
     /// `None` if a record is malformed.
     pub fn frame(self, files: &Files) -> Option<Frame> {
         let (mut starts, mut heaps) = (Vec::new(), Vec::new());
-        let mut firsts = Vec::new();
         for range in self.records {
-            firsts.push(starts.len());
             let mut rest = &self.bytes[range.clone()];
             while !rest.is_empty() {
                 starts.push(u32::try_from(range.end - rest.len()).ok()?);
@@ -347,45 +273,10 @@ impl Found {
                 }
             }
         }
-        firsts.push(starts.len());
-        let Self { header, bytes, crown, breaks, is_block, .. } = self;
-        let mut frame = Frame::of_parts(header, crown, bytes, starts);
-        frame.breaks = is_block.then(|| breaks.iter().map(|part| firsts[*part]).collect());
+        let Self { header, bytes, crown, .. } = self;
+        let mut frame = Frame { header, crown, bytes, starts, heaps: Vec::new() };
         let heaps = heaps.into_iter().filter_map(|number| files.get(Name::Heap(number)));
         heaps.for_each(|heap| frame.use_heap(heap));
         Some(frame)
     }
-}
-
-/// The bodies of a frame's `count` slices, as far as they are `intact` or can be rebuilt. Each is
-/// given by its number of extents and its place in the bytes. It notes the `breaks` between them.
-fn rebuilt(
-    segment: &[u8],
-    intact: &[(Slice, Range<usize>)],
-    count: u32,
-    breaks: &mut Vec<usize>,
-) -> (Bytes, Vec<(u32, Range<usize>)>) {
-    let intact = intact.iter().map(|(it, body)| (it.number, (it.spans, &segment[body.clone()])));
-    let intact = Vec::from_iter(intact);
-    let (mut bytes, mut parts) = (Vec::new(), Vec::new());
-    let mut expected = 0;
-    let mut push = |number: u32, spans, body: &[u8]| {
-        breaks.extend((number != expected).then_some(parts.len()));
-        expected = number + 1;
-        parts.push((spans, bytes.len()..bytes.len() + body.len()));
-        bytes.extend_from_slice(body);
-    };
-    let mut next = 0;
-    for &(number, (spans, body)) in &intact {
-        // A longer gap has two slices of each group.
-        for lost in (next..number.min(count)).take(2) {
-            parity::rebuild(lost, count, &intact).inspect(|(spans, body)| push(lost, *spans, body));
-        }
-        if number < count {
-            push(number, spans, body);
-        }
-        next = number + 1;
-    }
-    breaks.extend((expected != count).then_some(parts.len()));
-    (bytes.into(), parts)
 }

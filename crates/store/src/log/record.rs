@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
-use kestrel_trie::{Hash, Key, Position, Side};
+use kestrel_trie::{Hash, Key, Position};
 
 use crate::files::Extent;
 use crate::share::Share;
@@ -232,22 +232,6 @@ impl<'a> Records<'a> {
         let ((top, sides), (other_top, other_sides)) = (self.split(depth), others.split(depth));
         top.or(other_top).is_some()
             || (0..2).any(|side| sides[side].overlap(other_sides[side], depth + 1))
-    }
-
-    /// Whether they give every part of the subtree at `position` a new base, as a division does. They
-    /// lie in a subtree above it, at `depth`.
-    pub fn give_all_of(self, position: Position, depth: usize) -> bool {
-        // Records that are out of order are never used up.
-        if self.is_empty() || depth > Position::MAX_DEPTH {
-            return false;
-        }
-        let (top, sides) = self.split(depth);
-        if depth < position.depth() {
-            let is_right = position.first_key().side(depth) == Side::Right;
-            return sides[usize::from(is_right)].give_all_of(position, depth + 1);
-        }
-        matches!(top, Some(Change::Cell { content: Content::Stored(_), .. }))
-            || sides.iter().all(|side| side.give_all_of(position, depth + 1))
     }
 
     pub fn paths(self) -> impl DoubleEndedIterator<Item = Path<'a>> {

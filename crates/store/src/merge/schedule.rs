@@ -16,8 +16,8 @@ pub(crate) enum Aim {
     Log,
     /// To free memory: the subtree with the most edits for its size.
     Memory,
-    /// To save a cell that only the page cache still has: the subtree with this key.
-    Rescue(Key),
+    /// To do without a file that has rotted: the subtree with this key.
+    Rot(Key),
 }
 
 /// Spreads merging evenly over the blocks.
@@ -25,16 +25,16 @@ pub(crate) enum Aim {
 pub(crate) struct Schedule {
     /// Bytes that merging may write. It is below zero while a fill writes faster than blocks earn.
     credit: i64,
-    /// Every change up to this frame is to be merged, because a file has rotted.
+    /// Every change up to this frame is to be merged, because a segment has rotted.
     pub rewrite_through: u64,
     /// Whether some of those changes were left when a merge was last considered.
     is_rewriting: bool,
 }
 
 impl Schedule {
-    /// A block has added so many bytes to the log, not counting headers and parity.
+    /// A block has added so many bytes to the log, not counting headers.
     ///
-    /// While a rotten file waits to be replaced, even an empty block pays for a run.
+    /// While a rotten segment waits to be replaced, even an empty block pays for a run.
     pub fn earn(&mut self, logged: u64, config: &Config) {
         let least = if self.is_rewriting { config.run_bytes() } else { 0 };
         self.credit = self.credit.saturating_add_unsigned(least.max(MERGE_PACE * logged));

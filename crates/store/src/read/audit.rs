@@ -3,7 +3,6 @@
 use kestrel_trie::{Key, NodeId};
 
 use super::cells::Cells;
-use crate::error::Result;
 use crate::tree::{CellRef, Cursor, Shape, Snapshot};
 
 /// A report lists at most so many cells.
@@ -22,8 +21,8 @@ pub struct Report {
     pub damaged_cells: u64,
     /// The first of those.
     pub damaged: Vec<NodeId>,
-    /// Files in which a part that a restart needs is damaged, or that have rotted under the page cache.
-    /// Merging replaces them.
+    /// Files in which the device has lost a part that a restart or a piece needs.
+    /// Maintenance replaces them.
     pub damaged_files: Vec<String>,
 }
 
@@ -42,7 +41,7 @@ pub(crate) fn audit(
     from: Key,
     bytes: usize,
     report: &mut Report,
-) -> Result<Option<Key>> {
+) -> Option<Key> {
     let mut slice = Slice::new(from, bytes);
     slice.add(snapshot.root(), true);
     report.cells += slice.cell_refs.len() as u64;
@@ -57,19 +56,8 @@ pub(crate) fn audit(
                 .damaged
                 .extend((report.damaged.len() < LISTED).then_some(slice.cell_refs[number].id));
         }
-    })?;
-    Ok(slice.next)
-}
-
-/// The cells that [`audit`] would hash, and where it would go on.
-pub(crate) fn slice_of(
-    snapshot: &Snapshot,
-    from: Key,
-    bytes: usize,
-) -> (Vec<CellRef>, Option<Key>) {
-    let mut slice = Slice::new(from, bytes);
-    slice.add(snapshot.root(), true);
-    (slice.cell_refs, slice.next)
+    });
+    slice.next
 }
 
 struct Slice {

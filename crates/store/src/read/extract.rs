@@ -18,7 +18,6 @@ use kestrel_trie::{
 };
 
 use super::cells::Cells;
-use crate::error::Result;
 use crate::params::MAX_ENTRY_BYTES;
 use crate::selection::{Limit, Selection};
 use crate::share::Share;
@@ -28,7 +27,7 @@ use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 const NODES_A_KEY: usize = 36;
 
 /// The least proof of sorted `keys`, which every vote waits for.
-pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<Fragment> {
+pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragment {
     let part = |keys: &[Key]| {
         snapshot.prefetch(keys);
         let builder =
@@ -40,8 +39,7 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<
         return part(keys);
     }
     let parts = side_by_side(keys.chunks(keys.len().div_ceil(threads)), part);
-    let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
-    Ok(parts[0].merge(&parts[1..]))
+    parts[0].merge(&parts[1..])
 }
 
 /// The paths of sorted `keys` down to the cells, which are stubs.
@@ -65,12 +63,12 @@ pub(crate) fn time_bare_reads(
     cells: &Cells,
     snapshot: &Snapshot,
     keys: &[Key],
-) -> Result<std::time::Duration> {
+) -> std::time::Duration {
     let cell_refs = Plan::new(snapshot.root(), Selection::Keys(keys), usize::MAX).cell_refs;
     let parts = cell_refs.chunks(cell_refs.len().div_ceil(threads_for(keys.len())).max(1));
     let began = std::time::Instant::now();
-    let done = side_by_side(parts, |cell_refs| cells.read_and_discard(cell_refs));
-    done.into_iter().collect::<Result<()>>().map(|()| began.elapsed())
+    side_by_side(parts, |cell_refs| cells.read_and_discard(cell_refs));
+    began.elapsed()
 }
 
 /// What is held from `position` down, and the limit up to which nothing held was left out. That is
@@ -80,22 +78,22 @@ pub(crate) fn subtree(
     snapshot: &Snapshot,
     position: Position,
     limit: Limit,
-) -> Result<Option<(Fragment, Limit)>> {
+) -> Option<(Fragment, Limit)> {
     let plan = snapshot.root().seek(position, Reach::Current, &mut |cursor| {
         let is_above = cursor.position != position;
         let limit = if is_above { Limit::Leaves(usize::MAX) } else { limit };
         (cursor.position, Plan::new(cursor, Selection::Limit(limit), usize::MAX))
     });
-    let Some((top, plan)) = plan else { return Ok(None) };
+    let (top, plan) = plan?;
     let left_out = plan.left_out;
-    let found = plan.assemble(cells, HashingBuilder::with_capacity(top, 0, 0))?;
+    let found = plan.assemble(cells, HashingBuilder::with_capacity(top, 0, 0));
     let read = found.leaves().len() + found.root().stub_count() - left_out;
-    Ok(match limit {
+    match limit {
         Limit::Leaves(most) if top == position && found.leaves().len() <= most => {
             Some((found, Limit::Leaves(if left_out > 0 { read.min(most) } else { most })))
         }
         _ => found.node(position).map(|node| (limited(node, position, limit), limit)),
-    })
+    }
 }
 
 /// The part of `node`, which is at `position`, that is within `limit`.
@@ -130,7 +128,7 @@ pub(crate) fn export(
     snapshot: &Snapshot,
     id: NodeId,
     most: usize,
-) -> Result<Option<Vec<u8>>> {
+) -> Option<Vec<u8>> {
     let plan = |most_cells| {
         snapshot.root().seek(id.position, Reach::Current, &mut |cursor| {
             let is_it = cursor.id() == id && cursor.missing() == Share::NONE;
@@ -140,8 +138,8 @@ pub(crate) fn export(
     let Some(mut whole) = plan(usize::MAX).flatten() else {
         // It may be inside a cell.
         let is_it = |found: &Fragment| found.id() == id && found.root().is_whole();
-        let found = subtree(cells, snapshot, id.position, Limit::Leaves(most.max(256)))?;
-        return Ok(found.map(|(found, _)| found).filter(is_it).map(|found| found.encode()));
+        let found = subtree(cells, snapshot, id.position, Limit::Leaves(most.max(256)));
+        return found.map(|(found, _)| found).filter(is_it).map(|found| found.encode());
     };
     let (mut leaves, mut ends, mut is_sound) = (Vec::<Leaf>::new(), vec![0], true);
     cells.decoded(&whole.cell_refs, &mut |_, cell| {
@@ -150,7 +148,7 @@ pub(crate) fn export(
             leaves.extend_from_slice(cell.map_or(&[], |cell| &cell.leaves));
             ends.push(leaves.len());
         }
-    })?;
+    });
     // The plan could only guess how many cells it would take.
     if ends.len() - 1 < whole.cell_refs.len() {
         whole = plan(ends.len() - 1).flatten().expect("a snapshot does not change");
@@ -167,7 +165,7 @@ pub(crate) fn export(
             }
         }
     }
-    Ok(is_sound.then(|| encoder.finish()))
+    is_sound.then(|| encoder.finish())
 }
 
 /// The nodes of a fragment in pre-order, down to the cells that have yet to be read.
@@ -181,11 +179,15 @@ struct Plan<'k> {
     left_out: usize,
 }
 
-enum Step<'k> {
+pub(crate) enum Step<'k> {
     Branch,
     Hash(Hash),
     /// That of the next reference.
     Cell(Selection<'k>),
+}
+
+impl Step<'_> {
+    pub const WHOLE_CELL: Self = Self::Cell(Selection::Limit(Limit::Leaves(usize::MAX)));
 }
 
 impl<'k> Plan<'k> {
@@ -235,27 +237,45 @@ impl<'k> Plan<'k> {
         });
     }
 
-    /// Reads the cells and hashes every branch above them again, so that all of the result is
-    /// verified or computed here.
-    fn assemble(self, cells: &Cells, builder: HashingBuilder) -> Result<Fragment> {
-        let mut assembly = Assembly { builder, steps: self.steps.into_iter(), open: Vec::new() };
-        cells.verified(&self.cell_refs, &mut |number, node| {
-            let (selection, id) = (assembly.next_cell(), self.cell_refs[number].id);
-            match node.zip(selection) {
-                Some((node, Selection::Keys(keys))) => {
-                    assembly.builder.push_paths(node, id.position.depth(), keys);
-                }
-                Some((node, Selection::Limit(Limit::Levels(levels)))) => {
-                    assembly.builder.push_top(node, levels);
-                }
-                Some((node, Selection::Limit(Limit::Leaves(_)))) => assembly.builder.push(node),
-                None => assembly.builder.push_hash(id.hash),
-            }
-            assembly.close();
-        })?;
-        assembly.next_cell();
-        Ok(assembly.builder.finish())
+    fn assemble(self, cells: &Cells, builder: HashingBuilder) -> Fragment {
+        assemble(cells, self.steps, &self.cell_refs, builder)
     }
+}
+
+/// The fragment from the root that has these nodes.
+pub(crate) fn assemble_from_root(
+    cells: &Cells,
+    steps: Vec<Step<'_>>,
+    cell_refs: &[CellRef],
+) -> Fragment {
+    assemble(cells, steps, cell_refs, HashingBuilder::with_capacity(Position::ROOT, 0, 0))
+}
+
+/// Reads the cells and hashes every branch above them again, so that all of the result is verified or
+/// computed here.
+fn assemble(
+    cells: &Cells,
+    steps: Vec<Step<'_>>,
+    cell_refs: &[CellRef],
+    builder: HashingBuilder,
+) -> Fragment {
+    let mut assembly = Assembly { builder, steps: steps.into_iter(), open: Vec::new() };
+    cells.verified(cell_refs, &mut |number, node| {
+        let (selection, id) = (assembly.next_cell(), cell_refs[number].id);
+        match node.zip(selection) {
+            Some((node, Selection::Keys(keys))) => {
+                assembly.builder.push_paths(node, id.position.depth(), keys);
+            }
+            Some((node, Selection::Limit(Limit::Levels(levels)))) => {
+                assembly.builder.push_top(node, levels);
+            }
+            Some((node, Selection::Limit(Limit::Leaves(_)))) => assembly.builder.push(node),
+            None => assembly.builder.push_hash(id.hash),
+        }
+        assembly.close();
+    });
+    assembly.next_cell();
+    assembly.builder.finish()
 }
 
 struct Assembly<'k> {

@@ -3,7 +3,6 @@
 use kestrel_trie::{Fragment, Fringe, Hole, Key, NodeId, Position};
 
 use super::cells::Cells;
-use crate::error::Result;
 use crate::share::Share;
 use crate::tree::{CellRef, Cursor, Shape, Snapshot};
 
@@ -18,12 +17,7 @@ struct PartialCells<'k> {
 }
 
 /// The holes on the paths of sorted `keys`, in order, in the version that is `newer` over `stored`.
-pub(crate) fn find(
-    cells: &Cells,
-    stored: &Snapshot,
-    newer: &Fragment,
-    keys: &[Key],
-) -> Result<Vec<Hole>> {
+pub(crate) fn find(cells: &Cells, stored: &Snapshot, newer: &Fragment, keys: &[Key]) -> Vec<Hole> {
     let (mut old, mut partial) = (Vec::new(), PartialCells::default());
     in_tree(stored.root(), keys, &mut old, &mut partial);
     let PartialCells { cell_refs, keys: their_keys } = partial;
@@ -33,7 +27,7 @@ pub(crate) fn find(
             Some(cell) => in_cell(cell.fringe(), id.position, keys, &mut old),
             None => old.push((id, keys)),
         }
-    })?;
+    });
     old.sort_unstable_by_key(|(_, keys)| keys[0]);
 
     // A key is missing only if both lack it, and then from where the deeper of them ends.
@@ -49,7 +43,7 @@ pub(crate) fn find(
             holes.push(Hole { id, keys: keys.to_vec() });
         }
     });
-    Ok(holes)
+    holes
 }
 
 fn in_tree<'k>(

@@ -4,7 +4,6 @@
 use kestrel_trie::{Node, NodeId, Position, View};
 
 use super::cells::Cells;
-use crate::error::Result;
 use crate::share::Share;
 use crate::tree::{CellRef, Cursor, Shape, Snapshot};
 
@@ -16,17 +15,17 @@ pub(crate) fn list_missing(
     from: Position,
     depth: usize,
     limit: usize,
-) -> Result<Vec<(NodeId, Share)>> {
+) -> Vec<(NodeId, Share)> {
     let mut listing = Listing { from, depth, limit, found: Vec::new(), cell_refs: Vec::new() };
     listing.in_tree(snapshot.root());
     let cell_refs = std::mem::take(&mut listing.cell_refs);
     cells.verified(&cell_refs, &mut |number, node| match node {
         Some(node) => listing.in_cell(node, cell_refs[number].id.position),
         None => listing.found.push((cell_refs[number].id, Share::ALL)),
-    })?;
+    });
     listing.found.sort_unstable_by_key(|(id, _)| id.position);
     listing.found.truncate(limit);
-    Ok(listing.found)
+    listing.found
 }
 
 struct Listing {

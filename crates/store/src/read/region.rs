@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kestrel_trie::{Hash, Key, Leaf, NodeId, Position};
+use kestrel_trie::{Hash, Leaf, NodeId, Position};
 
 use super::cells::Cells;
 use crate::error::Result;
@@ -97,7 +97,7 @@ impl Region {
                 let node = cell.and_then(|cell| sides.try_fold(cell, |it, side| it.child(side)));
                 *hash = node.map(|node| node.hash());
             }
-        })?;
+        });
         Ok(hashes)
     }
 
@@ -116,48 +116,8 @@ impl Region {
             for part in reads.parts[number].0 {
                 leaves.extend_from_slice(part.select(cell.map_or(&[], |cell| &cell.leaves)));
             }
-        })?;
-        Ok((leaves.len() <= most).then_some(leaves))
-    }
-
-    /// Where the cell lies that has `key` or would have it, whether stale or not.
-    pub fn cell_of(&self, key: &Key) -> Position {
-        let deepest = Position::of(key, Position::MAX_DEPTH);
-        let cell = self.snapshot.root().seek(deepest, Reach::Stale, &mut |cell| cell.position);
-        cell.unwrap_or(deepest)
-    }
-
-    /// The holes below its top that cover any of the sorted `keys`, also those in stale state. The
-    /// hash of such a one is as old as the stale state around it.
-    pub fn inner_holes(&self, keys: &[Key]) -> Result<Vec<NodeId>> {
-        fn add(
-            cursor: Cursor<'_>,
-            keys: &[Key],
-            holes: &mut Vec<NodeId>,
-            cells: &mut Vec<CellRef>,
-        ) {
-            let keys = cursor.position.select(keys);
-            if keys.is_empty() || cursor.missing() == Share::NONE {
-                return;
-            }
-            cursor.open(|cursor, shape| match shape {
-                Shape::Branch { children, masked } => {
-                    holes.extend(masked.then(|| cursor.id()));
-                    children.into_iter().for_each(|child| add(child, keys, holes, cells));
-                }
-                Shape::Cell(cell) => cells.push(cell.cell_ref()),
-            });
-        }
-        let (mut holes, mut cell_refs) = (Vec::new(), Vec::new());
-        add(self.snapshot.root(), self.position.select(keys), &mut holes, &mut cell_refs);
-        self.cells.decoded(&cell_refs, &mut |_, cell| {
-            holes.extend(cell.iter().flat_map(|cell| &cell.stubs));
-        })?;
-        holes.retain(|NodeId { position, .. }| {
-            let is_below = *position != self.position && self.position.contains(position);
-            is_below && !position.select(keys).is_empty()
         });
-        Ok(holes)
+        Ok((leaves.len() <= most).then_some(leaves))
     }
 }
 

@@ -117,6 +117,13 @@ pub(crate) struct CellRef {
     pub is_for_key: bool,
 }
 
+impl CellRef {
+    /// The size of its base and its edits.
+    pub fn bytes(&self) -> usize {
+        self.base.as_ref().map_or(0, |base| usize::from(base.length)) + self.edits.len()
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Base {
     pub file: Arc<CellFile>,

@@ -4,8 +4,6 @@
 //! Nothing here is ever freed or moved, so an old value of a node stays meaningful, and keeping
 //! those is all that old versions need. A merge makes a new index in place of this one.
 
-mod inherit;
-
 use std::sync::Arc;
 
 use bytes::Buf;
@@ -53,8 +51,6 @@ pub(crate) struct Index {
     bases: Bases,
     /// The run that it was read from, which recovery needs even if no cell is left there.
     pub origin: Option<Arc<CellFile>>,
-    /// The files from which cells have [inherited](inherit) leaves. A recovery would read them again.
-    inherited_from: Vec<Arc<CellFile>>,
     /// The length of the head's bases.
     pub base_bytes: u64,
 }
@@ -64,8 +60,8 @@ impl Index {
     pub fn new(origin: Option<Arc<CellFile>>, nodes: usize) -> Self {
         let mut nodes = Vec::with_capacity(nodes);
         nodes.push(Node::EMPTY);
-        let (history, overlay, bases, inherited_from) = Default::default();
-        Self { nodes, history, overlay, bases, origin, inherited_from, base_bytes: 0 }
+        let (history, overlay, bases) = Default::default();
+        Self { nodes, history, overlay, bases, origin, base_bytes: 0 }
     }
 
     pub fn overlay_bytes(&self) -> usize {
@@ -74,7 +70,7 @@ impl Index {
 
     /// Every file that it takes to build this index again.
     pub fn files(&self) -> impl Iterator<Item = &Arc<CellFile>> {
-        self.bases.files().chain(&self.origin).chain(&self.inherited_from)
+        self.bases.files().chain(&self.origin)
     }
 
     /// The file and the offset of a cell's base, if it has one.
@@ -173,7 +169,6 @@ impl Index {
     ///
     /// A record that does not fit the tree can come only after a gap in the log, and is passed over.
     /// But where a lost run has left nothing, a mask is kept, so that the paths beside it still count.
-    /// And where a division is lost, the parts of the cell [inherit] its leaves.
     pub fn apply(&mut self, depth: usize, frame: &Frame, records: Records<'_>, mode: Mode) {
         let is_live = matches!(mode, Mode::Live { .. });
         // Only nodes that are older than this frame have a value to remember.
@@ -181,7 +176,7 @@ impl Index {
         if is_live {
             self.history.begin(frame.header.sequence, self.nodes[0]);
         }
-        let (mut to_rehash, top) = (Vec::new(), depth);
+        let mut to_rehash = Vec::new();
         'records: for (path, change) in records.iter().filter(|(path, _)| path.depth() >= depth) {
             // Go down to the record's node. A cell on the way is being divided.
             let mut step = Step { at: 0, parent: 0, level: 0 };
@@ -192,14 +187,6 @@ impl Index {
                         if !self.takes_mask(step.at, path.depth(), change) =>
                     {
                         continue 'records;
-                    }
-                    (Kind::Cell(address), Change::Cell { .. })
-                        if self.nodes[step.at as usize].hash != Hash::EMPTY
-                            && !records.give_all_of(path.position().ancestor(depth), top) =>
-                    {
-                        self.remember(step, old_nodes);
-                        let position = path.position().ancestor(depth);
-                        self.divide_with_leaves(step.at, position, address, frame)
                     }
                     (Kind::Cell(_), _) => {
                         self.remember(step, old_nodes);
@@ -363,7 +350,6 @@ impl Index {
     /// The subtree `at` of the head as an index of its own.
     pub fn subtree(&self, at: u32) -> Self {
         let mut copy = Self::new(self.origin.clone(), self.count(at));
-        copy.inherited_from.clone_from(&self.inherited_from);
         copy.copy(0, self, at);
         copy
     }

@@ -71,11 +71,6 @@ impl Top {
         Self::of_index(Index::new(None, 1), Age::of_run(0))
     }
 
-    /// An empty subtree of the same age.
-    pub fn emptied(&self) -> Arc<Self> {
-        Self::of_index(Index::new(None, 1), self.own)
-    }
-
     pub fn of_index(index: Index, own: Age) -> Arc<Self> {
         Self::of_range(Arc::new(RwLock::new(index)), own)
     }
@@ -238,23 +233,14 @@ impl Top {
         (halves.map(|half| Self::of_index(half, self.own)), masked.then_some(self.hash))
     }
 
-    /// The same tree, with all of it due for a merge as if the frame `sequence` had changed it.
-    pub fn all_unmerged(&self, sequence: u64) -> Arc<Self> {
-        let own = Age { unmerged: self.own.unmerged.min(sequence), ..self.own };
+    /// Calls `visit` with each range and its position, from left to right. This node is at `position`.
+    pub fn each_range(&self, position: Position, visit: &mut impl FnMut(Position, &Index)) {
         match &self.kind {
-            Kind::Range(_) => Arc::new(Self { unmerged: own.unmerged, own, ..self.clone() }),
-            Kind::Branch { children, .. } => {
-                let children = children.each_ref().map(|child| child.all_unmerged(sequence));
-                Self::of_branch(children, self.mask(), own)
+            Kind::Range(range) => visit(position, &range.read()),
+            Kind::Branch { children: [left, right], .. } => {
+                left.each_range(position.child(Side::Left), visit);
+                right.each_range(position.child(Side::Right), visit);
             }
-        }
-    }
-
-    /// Calls `visit` with each range, from left to right.
-    pub fn each_range(&self, visit: &mut impl FnMut(&Index)) {
-        match &self.kind {
-            Kind::Range(range) => visit(&range.read()),
-            Kind::Branch { children, .. } => children.iter().for_each(|it| it.each_range(visit)),
         }
     }
 }

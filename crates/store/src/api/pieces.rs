@@ -1,0 +1,173 @@
+//! Making pieces, checking them, and deleting those that newer ones have replaced.
+//!
+//! All but the public calls need the lock of maintenance, or a store that is opening.
+
+use std::collections::BTreeSet;
+
+use kestrel_trie::Position;
+
+use super::{Shared, Store};
+use crate::commit::Restorable;
+use crate::cores::Cores;
+use crate::error::Result;
+use crate::files::{Name, SealName, Trust};
+use crate::keys::{self, Keys, without};
+use crate::params::SEALS_A_THREAD;
+use crate::piece::Piece;
+use crate::seal::{self, pages};
+use crate::shelf::schedule::{complete_keys, is_worth_sealing};
+use crate::shelf::{Sealed, Shelved};
+
+impl Store {
+    /// Its pieces that overlap `within`, newest first. They are there while it opens, and without a head.
+    pub fn pieces(&self, within: Position) -> Vec<Piece> {
+        self.0.shelf.lock().pieces(within).cloned().collect()
+    }
+
+    /// What its pieces come to. While it opens, only their heights are known.
+    pub fn sealed(&self) -> Sealed {
+        self.0.shelf.lock().sealed
+    }
+
+    /// The first subtrees of which no piece is known to have a sound copy.
+    pub fn unsealed(&self, limit: usize) -> Vec<Position> {
+        let mut found = Vec::new();
+        keys::list(&self.0.shelf.lock().lacking_from(0), Position::ROOT, limit, &mut found);
+        found
+    }
+
+    /// Says that the owner has synced its blocks up to this height. A piece above it replaces none.
+    ///
+    /// Until the first call the owner is taken to keep no blocks. So one that does must call this
+    /// before any maintenance, if only with 0.
+    pub fn set_synced_blocks(&self, height: u64) {
+        self.0.shelf.lock().set_synced_blocks(height);
+    }
+
+    /// Has [`Self::maintain`] seal at once whatever the head holds of the keys that have no piece at
+    /// this height or above, or at the head's if that is lower. The last call counts.
+    pub fn seal_from(&self, height: u64) {
+        let head = self.head().map_or(0, |head| head.height());
+        self.0.sealing.lock().wanted_height = height.min(head);
+    }
+
+    /// Reads the summaries of the seals that the opening found, so that each keeps its files.
+    pub(super) fn read_seals(&self) {
+        let (files, pieces) = (&self.0.files, self.pieces(Position::ROOT));
+        let read_all = |cores: Cores| cores.map(&pieces, Piece::read_summary);
+        let sizes = Cores::share(pieces.len() / SEALS_A_THREAD, read_all);
+        let mut newer = Keys::new();
+        let shelve = |(piece, seal_bytes): (Piece, u64)| {
+            let its_files = match piece.cell_files() {
+                Some(names) => names.iter().filter_map(|name| files.get(*name)).collect(),
+                None => files.before(piece.name().number),
+            };
+            let sound_files = its_files.iter().filter(|file| !file.is_rotten()).count();
+            let has_its_files = piece.cell_files().is_some_and(|names| names.len() == sound_files);
+            if !has_its_files {
+                piece.set_sound(Keys::new());
+            }
+            // One that outlasts a newer piece may do so because it was found damaged.
+            let claimed = piece.claimed();
+            if !has_its_files || without(&claimed, &newer) != claimed {
+                piece.doubt();
+            }
+            newer.extend(claimed);
+            Shelved { piece, files: its_files, seal_bytes }
+        };
+        let shelved = Vec::from_iter(pieces.into_iter().zip(sizes).map(shelve));
+        self.0.shelf.lock().extend(shelved);
+    }
+
+    /// Seals one range of the head where it lies if that is due, and returns whether it did.
+    pub(super) fn seal_next(&self) -> Result<bool> {
+        let Shared { config, shelf, sealing, .. } = &*self.0;
+        let writer = self.0.writer.lock();
+        let (head, imports, synced) = (writer.trusted_head(), writer.imports, writer.log.synced);
+        drop(writer);
+        let Some(head) = head else { return Ok(false) };
+
+        let mut sealing = sealing.lock();
+        let due = sealing.begin_turn(head.height, imports, &shelf.lock());
+        let Some(range) = sealing.choose(&head.snapshot.top, &due, config) else {
+            return Ok(false);
+        };
+        drop(sealing);
+        let keys = complete_keys(&head.snapshot, range);
+        if !is_worth_sealing(&without(&keys, &without(&keys, &due)), range, &shelf.lock()) {
+            return Ok(false);
+        }
+        if *head.snapshot.sequence > synced {
+            self.sync()?;
+        }
+        self.seal(&head, range, keys)
+    }
+
+    /// Makes these `keys` of a version a piece. They lie in `range`, and their cells are complete and
+    /// synced. False if the seal did not read back.
+    pub(super) fn seal(&self, version: &Restorable, range: Position, keys: Keys) -> Result<bool> {
+        let Shared { config, files, shelf, .. } = &*self.0;
+        let number = files.next_number();
+        let name = SealName { height: version.height, number, position: range };
+        let (summary, content) = seal::encode(&version.snapshot, keys);
+        let (draft, bytes) =
+            (Name::Scratch(number), pages::encode(name, content, config.seal_copies_apart()));
+        if files.write_whole(draft, &name.to_string(), &bytes, Trust::ReadBack)?.is_none() {
+            return Ok(false);
+        }
+        let its_files = summary.files.iter().filter_map(|name| files.get(*name)).collect();
+        let piece = Piece::new(files.disk.clone(), name);
+        piece.believe(summary);
+        shelf.lock().extend([Shelved { piece, files: its_files, seal_bytes: bytes.len() as u64 }]);
+        Ok(true)
+    }
+
+    /// Deletes some pieces that newer ones have replaced, and returns whether there may be more.
+    pub(super) fn delete_replaced(&self) -> bool {
+        let replacements = self.0.shelf.lock().replacements();
+        if replacements.is_empty() || replacements.iter().any(|it| self.check_piece(it).is_none()) {
+            return false;
+        }
+        let replaced = self.0.shelf.lock().take_replaced(&replacements);
+        for Shelved { piece, files, seal_bytes } in replaced {
+            self.0.files.remove(piece.name(), seal_bytes);
+            drop(files);
+        }
+        true
+    }
+
+    /// Checks one piece that may be less sound than is thought, and returns whether it did.
+    pub(super) fn check_doubted(&self) -> bool {
+        let doubted =
+            self.0.shelf.lock().pieces(Position::ROOT).find(|it| it.is_doubted()).cloned();
+        doubted.is_some_and(|piece| self.check_piece(&piece).is_some())
+    }
+
+    /// Reads a piece from the device and hashes it. What is lost no longer counts, and is merged anew
+    /// if the head has it. Returns the files in which more was lost, or `None` if the device is away.
+    pub(super) fn check_piece(&self, piece: &Piece) -> Option<BTreeSet<String>> {
+        let Shared { files, cells, shelf, .. } = &*self.0;
+        let (before, mut finding) = (piece.sound(), piece.check());
+        if finding.sound != piece.claimed() {
+            // An error that has passed is not worth a merge.
+            (!files.is_away()).then_some(())?;
+            finding = Some(piece.check()).filter(|_| !files.is_away())?;
+        }
+        let (lost, has_changed) = (without(&before, &finding.sound), finding.sound != before);
+        piece.set_sound(finding.sound);
+        if has_changed {
+            shelf.lock().refresh();
+        }
+
+        let rotten = finding.rotten_files.iter().filter_map(|name| files.get(*name));
+        rotten.for_each(|file| file.mark_rotten());
+        finding.lost_cells.into_iter().for_each(|cell| cells.doubt(cell));
+        let mut damaged = BTreeSet::from_iter(finding.rotten_files.iter().map(Name::to_string));
+        damaged.extend((!finding.has_whole_seal).then(|| piece.name().to_string()));
+        damaged.retain(|_| !lost.is_empty() || before.is_empty());
+        for file in &damaged {
+            tracing::warn!(file, "a file of the state is damaged, and will be replaced");
+        }
+        Some(damaged)
+    }
+}

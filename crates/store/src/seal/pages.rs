@@ -1,0 +1,66 @@
+//! How a seal lies in its file: twice, in pages that each have a checksum.
+//!
+//! The two halves of the file are the same, and each page is taken from whichever has it. So a seal is
+//! lost only if both copies of one page are.
+
+use bytes::BufMut;
+use kestrel_disk::File;
+use twox_hash::XxHash3_64;
+
+use crate::files::SealName;
+
+const PAGE_BYTES: usize = 256;
+const CHECKSUM_BYTES: usize = 4;
+const BODY_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
+
+/// The file for this `content`, whose copies are at least `apart` bytes from each other.
+pub(crate) fn encode(name: SealName, mut content: Vec<u8>, apart: usize) -> Vec<u8> {
+    content.resize(content.len().next_multiple_of(BODY_BYTES), 0);
+    let mut file = Vec::with_capacity(2 * apart.max(content.len() / BODY_BYTES * PAGE_BYTES));
+    for (number, body) in content.chunks(BODY_BYTES).enumerate() {
+        file.put_slice(body);
+        file.put_slice(&checksum(name, number, body));
+    }
+    file.resize(file.len().max(apart), 0);
+    file.extend_from_within(..);
+    file
+}
+
+/// The first `length` bytes of the content. `None` if any is missing for now.
+pub(super) fn read(name: SealName, file: &dyn File, length: usize) -> Option<Vec<u8>> {
+    let (size, bytes) = (file.size().ok()?, length.div_ceil(BODY_BYTES) * PAGE_BYTES);
+    if bytes as u64 > size {
+        return None;
+    }
+    let copy_at = |offset| {
+        let mut copy = vec![0; bytes];
+        file.read_what_is_left(offset, &mut copy);
+        copy
+    };
+    let (first, mut second, mut content) = (copy_at(0), None, Vec::with_capacity(bytes));
+    for number in 0..bytes / PAGE_BYTES {
+        content.put_slice(match body(name, &first, number) {
+            Some(body) => body,
+            None => body(name, second.get_or_insert_with(|| copy_at(size / 2)), number)?,
+        });
+    }
+    content.truncate(length);
+    Some(content)
+}
+
+/// Whether the halves are the same. If so, and the content can be read, both copies are sound.
+pub(crate) fn has_both_copies(file: &dyn File) -> bool {
+    let mut bytes = vec![0; file.size().unwrap_or(0) as usize];
+    file.is_read(0, &mut bytes) && bytes[..bytes.len() / 2] == bytes[bytes.len() / 2..]
+}
+
+fn body(name: SealName, copy: &[u8], number: usize) -> Option<&[u8]> {
+    let (body, sum) = copy[number * PAGE_BYTES..][..PAGE_BYTES].split_at(BODY_BYTES);
+    (checksum(name, number, body) == sum).then_some(body)
+}
+
+/// A page of another seal or another place does not pass.
+fn checksum(name: SealName, number: usize, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let seed = (u64::from(name.number) << 32 | number as u64) ^ name.height.rotate_left(16);
+    (XxHash3_64::oneshot_with_seed(seed, body) as u32).to_le_bytes()
+}

@@ -1,0 +1,153 @@
+//! A store's own pieces: which keys they cover, and which of them newer ones have replaced. No I/O.
+
+pub(crate) mod schedule;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_trie::Position;
+use rangemap::RangeMap;
+
+use crate::files::{CellFile, SealName};
+use crate::keys::{Edge, Keys, below, overlap, share, without};
+use crate::piece::Piece;
+
+/// What a store's [pieces](Piece) come to.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Sealed {
+    /// The height of the oldest, whether it can be read or not. The owner must keep all later blocks.
+    pub oldest: Option<u64>,
+    /// That of the newest. It is above the head's if the end of the log was lost.
+    pub newest: Option<u64>,
+    /// The part of all keys that have a copy which is not known to be damaged, from 0 to 1.
+    pub share: f64,
+    /// If every key has such a copy: each has one at this height or above.
+    pub whole_from: Option<u64>,
+}
+
+pub(crate) struct Shelved {
+    pub piece: Piece,
+    /// Keeps on the disk the files in which its cells are, or may be.
+    pub files: Vec<Arc<CellFile>>,
+    pub seal_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Shelf {
+    pieces: BTreeMap<SealName, Shelved>,
+    /// The owner's word. `None` if it keeps no blocks.
+    synced_blocks: Option<u64>,
+    /// Files that may have the only copy of keys without a piece.
+    unexplained: Vec<Arc<CellFile>>,
+    // The rest follows from those.
+    /// The height of the newest sound copy of each key.
+    heights: RangeMap<Edge, u64>,
+    /// The oldest piece that newer ones with synced blocks seem to cover.
+    replaceable: Option<Piece>,
+    pub sealed: Sealed,
+    pub seal_bytes: u64,
+}
+
+impl Shelf {
+    pub fn len(&self) -> usize {
+        self.pieces.len()
+    }
+
+    pub fn has(&self, piece: &Piece) -> bool {
+        self.pieces.contains_key(&piece.name())
+    }
+
+    /// Those that overlap `within`, newest first.
+    pub fn pieces(&self, within: Position) -> impl Iterator<Item = &Piece> {
+        let pieces = self.pieces.values().rev().map(|shelved| &shelved.piece);
+        pieces.filter(move |piece| overlap(piece.position(), within))
+    }
+
+    pub fn extend(&mut self, pieces: impl IntoIterator<Item = Shelved>) {
+        self.pieces.extend(pieces.into_iter().map(|shelved| (shelved.piece.name(), shelved)));
+        self.refresh();
+    }
+
+    /// For an opening that has lost track of some cells, which a later one may find in these files.
+    pub fn keep_until_whole(&mut self, files: Vec<Arc<CellFile>>) {
+        self.unexplained = files;
+        self.refresh();
+    }
+
+    pub fn set_synced_blocks(&mut self, height: u64) {
+        let old = self.synced_blocks.replace(height).unwrap_or(u64::MAX);
+        if old != height && self.sealed.newest > Some(old.min(height)) {
+            self.refresh();
+        }
+    }
+
+    /// The keys that have no sound copy at `height` or above.
+    pub fn lacking_from(&self, height: u64) -> Keys {
+        let all = below(Position::ROOT);
+        let older = self.heights.iter().filter(|it| *it.1 < height).map(|it| it.0.clone());
+        self.heights.gaps(&all).chain(older).collect()
+    }
+
+    /// Whether any of these keys has a sound copy.
+    pub fn has_any(&self, keys: &Keys) -> bool {
+        keys.iter().any(|stretch| self.heights.overlaps(stretch))
+    }
+
+    /// Some pieces that would replace an older one, if they are as sound as they seem.
+    pub fn replacements(&self) -> Vec<Piece> {
+        let Some(old) = &self.replaceable else { return Vec::new() };
+        let mut left = old.claimed();
+        let newer = self.pieces(old.position()).take_while(|new| new.name() > old.name());
+        let is_needed = |new: &&Piece| {
+            let rest = without(&left, &new.sound());
+            std::mem::replace(&mut left, rest) != left
+        };
+        newer.filter(|new| self.has_synced_block(new)).filter(is_needed).cloned().collect()
+    }
+
+    /// The one rule by which a piece goes: all that it may have is in newer pieces whose blocks are
+    /// synced, and which have just been `checked` on the device. The caller deletes the seals.
+    pub fn take_replaced(&mut self, checked: &[Piece]) -> Vec<Shelved> {
+        let checked = Vec::from_iter(checked.iter().filter(|new| self.has_synced_block(new)));
+        let is_replaced = |name: &SealName, old: &mut Shelved| {
+            let newer = checked.iter().filter(|new| new.name() > *name);
+            let mut newer = newer.filter(|new| overlap(new.position(), name.position)).peekable();
+            newer.peek().is_some()
+                && newer
+                    .fold(old.piece.claimed(), |left, new| without(&left, &new.sound()))
+                    .is_empty()
+        };
+        let replaced = Vec::from_iter(self.pieces.extract_if(.., is_replaced).map(|it| it.1));
+        self.refresh();
+        replaced
+    }
+
+    /// Call it whenever a piece has turned out more or less sound.
+    pub fn refresh(&mut self) {
+        let (mut heights, mut replaced, mut replaceable) = (RangeMap::new(), Keys::new(), None);
+        for piece in self.pieces(Position::ROOT) {
+            if without(&piece.claimed(), &replaced).is_empty() {
+                replaceable = Some(piece.clone());
+            }
+            for stretch in piece.sound() {
+                let gaps = Vec::from_iter(heights.gaps(&stretch));
+                heights.extend(gaps.into_iter().map(|gap| (gap, piece.height())));
+                replaced.extend(self.has_synced_block(piece).then_some(stretch));
+            }
+        }
+        (self.heights, self.replaceable) = (heights, replaceable);
+        let lacking = self.lacking_from(0);
+        self.sealed = Sealed {
+            oldest: self.pieces.first_key_value().map(|(name, _)| name.height),
+            newest: self.pieces.last_key_value().map(|(name, _)| name.height),
+            share: 1.0 - share(&lacking),
+            whole_from: self.heights.iter().map(|it| *it.1).min().filter(|_| lacking.is_empty()),
+        };
+        self.unexplained.retain(|_| !lacking.is_empty());
+        self.seal_bytes = self.pieces.values().map(|shelved| shelved.seal_bytes).sum();
+    }
+
+    fn has_synced_block(&self, piece: &Piece) -> bool {
+        self.synced_blocks.is_none_or(|synced| piece.height() <= synced)
+    }
+}

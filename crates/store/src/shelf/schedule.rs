@@ -1,0 +1,94 @@
+//! Which range of the head is to be sealed next.
+//!
+//! A complete range is sealed as soon as any of its keys lacks a recent enough piece. One with holes
+//! waits until the imports have stopped, or a fill would seal it again with every chunk.
+
+use kestrel_trie::Position;
+
+use super::Shelf;
+use crate::config::Config;
+use crate::keys::{Keys, below, share};
+use crate::params::{
+    BLOCKS_A_PIECE, LEAST_SEALED_PART, MIN_PIECE_LIFE_BLOCKS, TURNS_WITHOUT_IMPORTS,
+};
+use crate::share::Share;
+use crate::tree::top::{Kind, Top};
+use crate::tree::{Cursor, Reach, Shape, Snapshot};
+
+#[derive(Default)]
+pub(crate) struct SealSchedule {
+    /// The owner wants a piece of every key at this height or above.
+    pub wanted_height: u64,
+    /// The head's height at the last turn.
+    height: u64,
+    /// How many imports there had been then, and for how many turns that has been so.
+    imports: (u64, u32),
+    /// The range with holes that was looked at last.
+    last_partial: Option<Position>,
+}
+
+impl SealSchedule {
+    /// Begins a turn, and returns the keys whose pieces are too old, if they have any. Each new block
+    /// earns one turn for pieces that have merely aged, so that an idle chain can drop its blocks too.
+    pub fn begin_turn(&mut self, height: u64, imports: u64, shelf: &Shelf) -> Keys {
+        let quiet = if imports == self.imports.0 { self.imports.1.saturating_add(1) } else { 0 };
+        self.imports = (imports, quiet);
+        let life = (BLOCKS_A_PIECE * shelf.len() as u64).max(MIN_PIECE_LIFE_BLOCKS);
+        let is_new_block = std::mem::replace(&mut self.height, height) != height;
+        let by_age = if is_new_block { height.saturating_sub(life) } else { 0 };
+        shelf.lacking_from(self.wanted_height.min(height).max(by_age))
+    }
+
+    /// A range in which some of the `due` keys may be held.
+    pub fn choose(&mut self, top: &Top, due: &Keys, config: &Config) -> Option<Position> {
+        let ranges = ranges(top, due, config);
+        if let Some((complete, _)) = ranges.iter().find(|(_, missing)| *missing == Share::NONE) {
+            return Some(*complete);
+        }
+        let next = ranges.iter().find(|(position, _)| Some(*position) > self.last_partial);
+        self.last_partial = next.or(ranges.first()).map(|(position, _)| *position);
+        self.last_partial.filter(|_| self.imports.1 >= TURNS_WITHOUT_IMPORTS)
+    }
+}
+
+/// The subtrees of about a run's size that have any of these `keys`, with how much of each is missing.
+pub(crate) fn ranges(top: &Top, keys: &Keys, config: &Config) -> Vec<(Position, Share)> {
+    let (mut awaited, mut ranges) = (vec![(top, Position::ROOT)], Vec::new());
+    while let Some((top, position)) = awaited.pop() {
+        match &top.kind {
+            _ if top.missing == Share::ALL || !keys.overlaps(&below(position)) => {}
+            Kind::Branch { children: [left, right], .. }
+                if top.sizes.bases + top.sizes.overlay > config.run_bytes() =>
+            {
+                let at = position.children();
+                awaited.extend([(&**right, at.1), (&**left, at.0)]);
+            }
+            _ => ranges.push((position, top.missing)),
+        }
+    }
+    ranges
+}
+
+/// The keys of the complete cells in a `range` that are not stale.
+pub(crate) fn complete_keys(snapshot: &Snapshot, range: Position) -> Keys {
+    fn add(cursor: Cursor<'_>, keys: &mut Keys) {
+        if cursor.missing() == Share::NONE {
+            return keys.insert(below(cursor.position));
+        }
+        cursor.open(|_, shape| {
+            if let Shape::Branch { children, masked: false } = shape {
+                children.into_iter().for_each(|child| add(child, keys));
+            }
+        });
+    }
+    let mut keys = Keys::new();
+    snapshot.root().seek(range, Reach::Current, &mut |cursor| add(cursor, &mut keys));
+    keys
+}
+
+/// Whether a new piece of a `range` is worth its file for these `keys`. A few scattered cells are not,
+/// unless an older piece is waiting to be replaced.
+pub(crate) fn is_worth_sealing(keys: &Keys, range: Position, shelf: &Shelf) -> bool {
+    let least = LEAST_SEALED_PART * share(&Keys::from_iter([below(range)]));
+    !keys.is_empty() && (share(keys) >= least || shelf.has_any(keys))
+}
