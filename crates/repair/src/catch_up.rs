@@ -1,0 +1,186 @@
+//! Whether to replay the blocks between the head and the tip, or to jump over them.
+//!
+//! A jump harms no piece, so nothing here decides whether the state survives. But if no peer has the state
+//! of the tip, all of it must be rolled, which takes minutes. So that gap is replayed, unless it cannot
+//! be or that would take longer still.
+
+mod situation;
+
+use std::time::Duration;
+
+use kestrel_ledger::Block;
+use kestrel_store::Store;
+use kestrel_sync::{Priority, Syncer, Unavailable};
+use kestrel_trie::Key;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use self::situation::Situation;
+pub use self::situation::Step;
+use crate::keep::{Durability, Wanted};
+use crate::params::{
+    A_TRANSFER, ASK_AGAIN, LONG_REPLAY, NEARLY_WHOLE, PROBE_TIME, REPORT_AFTER,
+    ROLLED_BYTES_A_SECOND, SEAL_TIME, STANDSTILL,
+};
+use crate::report::Missing;
+use crate::shared::Shared;
+use crate::sources::Sources;
+
+/// How far the state is behind.
+#[derive(Clone, Copy)]
+pub struct Gap<'a> {
+    /// The height of the newest state, which may be on its way to the store.
+    pub head: u64,
+    /// The newest final block, which is above it.
+    pub tip: &'a Block,
+    /// Replays from this head that failed although peers were in reach.
+    pub failures: u32,
+    /// Whether the head has not moved since the start.
+    pub is_starting: bool,
+}
+
+pub(crate) struct CatchUp {
+    syncer: Syncer,
+    /// The blocks of a gap that is replayed because it may not be jumped over.
+    pub wanted: Wanted,
+    stay: Mutex<Option<Stay>>,
+    refused: Mutex<Option<Instant>>,
+}
+
+/// A head that is behind the tip.
+struct Stay {
+    head: u64,
+    since: Instant,
+    missing: Option<Missing>,
+}
+
+impl CatchUp {
+    pub fn new(syncer: Syncer) -> Self {
+        let (wanted, stay, refused) = Default::default();
+        Self { syncer, wanted, stay, refused }
+    }
+
+    pub async fn step(&self, shared: &Shared, gap: Gap<'_>) -> Step {
+        let situation = self.situation(shared, gap).await;
+        let is_stuck = self.stuck_for(shared, &situation).await >= STANDSTILL;
+        let step = situation.step();
+        if step != Step::Jump && !is_stuck && !is_rolling_faster(shared, &situation) {
+            return step;
+        }
+        // Asking takes seconds if nobody answers, which a replay that works must not pay for.
+        let is_refused = self.refused.lock().is_some_and(|at| at.elapsed() < ASK_AGAIN);
+        if is_stuck || gap.failures > 0 || !is_refused {
+            if self.may_jump(shared, &situation, gap.tip, is_stuck).await {
+                self.wanted.send_replace(None);
+                return Step::Jump;
+            }
+            *self.refused.lock() = Some(Instant::now());
+        }
+        self.wanted.send_replace(Some(situation.head + 1..=situation.tip));
+        situation.replay()
+    }
+
+    async fn situation(&self, shared: &Shared, gap: Gap<'_>) -> Situation {
+        let (Shared { store, blocks, .. }, Gap { head, tip, failures, is_starting }) =
+            (shared, gap);
+        // A store that is opening holds nothing yet, but a jump would cost it all the same.
+        let saved = store.saved();
+        let last = if tip.height() > head + 1 { blocks.block(head).await } else { None };
+        Situation {
+            head,
+            tip: tip.height(),
+            transfers: tip.transfers().len().max(last.map_or(0, |it| it.transfers().len())),
+            complete: store.is_complete() || saved.complete,
+            held: store.progress().max(saved.share),
+            has_next_block: tip.height() == head + 1
+                || blocks.highest_lacking(head + 1..=head + 1).await.is_none(),
+            disk_is_slow: self.syncer.is_disk_slow(),
+            window: shared.config.retain,
+            failures,
+            is_starting,
+        }
+    }
+
+    /// How long the head has been where it is. After a while it notes which blocks keep it there.
+    async fn stuck_for(&self, shared: &Shared, situation: &Situation) -> Duration {
+        let Situation { head, tip, has_next_block, .. } = *situation;
+        let since = self.stay.lock().as_ref().filter(|it| it.head == head).map(|it| it.since);
+        let (since, mut missing) = (since.unwrap_or_else(Instant::now), None);
+        if !has_next_block && since.elapsed() >= REPORT_AFTER {
+            missing = shared.blocks.lacking(head + 1..=tip).await.map(Missing::Blocks);
+        }
+        let mut stay = self.stay.lock();
+        if stay.as_ref().is_some_and(|stay| stay.missing.is_none()) {
+            missing.iter().for_each(Missing::warn);
+        }
+        *stay = Some(Stay { head, since, missing });
+        since.elapsed()
+    }
+
+    /// The blocks for want of which the head of `store` does not move.
+    pub fn missing(&self, store: &Store) -> Option<Missing> {
+        let head = store.head()?.height();
+        self.stay.lock().as_ref().filter(|stay| stay.head == head)?.missing.clone()
+    }
+
+    async fn may_jump(
+        &self,
+        shared: &Shared,
+        situation: &Situation,
+        tip: &Block,
+        is_stuck: bool,
+    ) -> bool {
+        let store = &shared.store;
+        if situation.step() == Step::Jump {
+            let is_empty = store.stats().head_bytes == 0 && !store.is_opening();
+            if is_empty || self.is_served(store, tip).await {
+                return situation.held < NEARLY_WHOLE || seal(shared).await;
+            }
+        }
+        // Pieces are never rolled back, so those above the head are of use only after a jump.
+        let may_roll_here =
+            !situation.complete && shared.config.fill && shared.report.lock().missing.is_empty();
+        let newer = situation.head + 1..=situation.tip;
+        let helps = is_rolling_faster(shared, situation)
+            || is_stuck && !may_roll_here && Sources::new(shared).await.offer_any(newer).await;
+        helps && !store.is_opening() && seal(shared).await
+    }
+
+    /// Whether a peer shows the node below the root of `tip`.
+    pub async fn is_served(&self, store: &Store, tip: &Block) -> bool {
+        let version = store.bare(tip.height(), tip.header().state_root);
+        let key = tip.transfers().first().map_or(Key(tip.digest().0), |it| it.from.key());
+        let deadline = Instant::now() + PROBE_TIME;
+        match self.syncer.load(&version, &[key], Priority::Witness, deadline).await {
+            Ok(_) => true,
+            Err(Unavailable::Late { partial, .. }) => !partial.root().is_stub(),
+            Err(_) => false,
+        }
+    }
+}
+
+/// Whether a whole state gets to the tip sooner by a roll than by a replay.
+fn is_rolling_faster(Shared { store, config, .. }: &Shared, situation: &Situation) -> bool {
+    let transfers = (situation.tip - situation.head) as f64 * situation.transfers as f64;
+    let roll = || Duration::from_secs(store.stats().head_bytes / ROLLED_BYTES_A_SECOND);
+    let replay = A_TRANSFER.mul_f64(transfers);
+    situation.complete && config.fill && replay > LONG_REPLAY && replay > roll()
+}
+
+/// Dates all that the head holds and the pieces cannot rebuild. Says whether that is done.
+async fn seal(shared: &Shared) -> bool {
+    let (store, durability) = (&shared.store, Durability::of(shared).await);
+    if store.is_opening() {
+        // The names of its files are all that it has read.
+        return store.sealed().oldest.is_some() && durability.useful_from() == 0;
+    }
+    if durability.is_durable() {
+        return true;
+    }
+    store.seal_from(durability.useful_from());
+    let maintain = async {
+        while shared.on_store(Store::maintain).await? {}
+        Ok::<_, kestrel_store::Error>(())
+    };
+    matches!(timeout(SEAL_TIME, maintain).await, Ok(Ok(())))
+}

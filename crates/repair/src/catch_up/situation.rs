@@ -1,0 +1,153 @@
+//! Whether a replay or a jump is the better way over a gap, if peers have the state of the tip. No I/O.
+//!
+//! A jump puts the node back on duty at once, whatever the gap. But the node is then incomplete
+//! until the fill has compared the hash of every cell with a peer's and repaired those that differ.
+//! A replay keeps the node complete, and off duty meanwhile. So a gap is replayed if that is quick.
+
+use std::ops::RangeInclusive;
+
+use crate::params::{
+    A_TRANSFER, BARE_GAP, BARE_SHARE, BEYOND_A_CRASH, COMPLETE_GAP, PARTIAL_GAP, REPLAY_BATCH,
+    REPLAY_TIME, REPLAY_TRIES,
+};
+
+/// What the decision rests on.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Situation {
+    pub head: u64,
+    pub tip: u64,
+    /// How many transfers the tip or the head has, whichever has more. It stands for those between.
+    pub transfers: usize,
+    pub complete: bool,
+    /// The share of the state that is held.
+    pub held: f64,
+    /// Whether this node's own archive has the block after the head.
+    pub has_next_block: bool,
+    /// Whether the disk has lately been too slow for a block's reads.
+    pub disk_is_slow: bool,
+    /// How many versions peers can be expected to keep.
+    pub window: u64,
+    /// Replays from this head that failed although peers were in reach.
+    pub failures: u32,
+    /// Whether the head has not moved since the start.
+    pub is_starting: bool,
+}
+
+/// What to do next about a gap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Execute these blocks.
+    Replay(RangeInclusive<u64>),
+    /// Sync the tip's block, and make its root the head.
+    Jump,
+}
+
+impl Situation {
+    /// `tip` must be above `head`.
+    pub fn step(&self) -> Step {
+        let gap = self.tip - self.head;
+        let longest = match self {
+            // Peers have pruned the witnesses that would stand in for the disk, so it would only
+            // fall further behind.
+            Self { disk_is_slow: true, .. } if gap > self.window.max(BEYOND_A_CRASH) => 0,
+            // Were every complete node to jump after a power cut, nobody would hold the new root.
+            Self { complete: true, has_next_block: true, .. } => {
+                return Step::Replay(self.head + 1..=self.head + 1);
+            }
+            Self { failures: REPLAY_TRIES.., .. } => 0,
+            Self { failures: 0, complete: true, .. } => COMPLETE_GAP.min(self.affordable()),
+            Self { failures: 0, held, .. } if *held >= BARE_SHARE => {
+                // The witnesses hang from the head's root, which peers must not have pruned.
+                PARTIAL_GAP.min(self.window).min(self.affordable())
+            }
+            _ => BARE_GAP.min(self.window),
+        };
+        if gap > longest { Step::Jump } else { self.replay() }
+    }
+
+    /// The next few blocks, however long the gap.
+    pub fn replay(&self) -> Step {
+        Step::Replay(self.head + 1..=self.tip.min(self.head + REPLAY_BATCH))
+    }
+
+    /// How many blocks can be replayed in good time. A node that has the next one, and not just
+    /// from before its start, is running late, and its next blocks are probably executed already.
+    fn affordable(&self) -> u64 {
+        let blocks = REPLAY_TIME.div_duration_f64(A_TRANSFER * self.transfers as u32) as u64;
+        if self.has_next_block && !self.is_starting { u64::MAX } else { blocks.max(BARE_GAP) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn behind(gap: u64, held: f64) -> Situation {
+        let (complete, has_next_block) = (held == 1.0, false);
+        Situation {
+            head: 100,
+            tip: 100 + gap,
+            transfers: 0,
+            complete,
+            held,
+            has_next_block,
+            disk_is_slow: false,
+            window: 120,
+            failures: 0,
+            is_starting: false,
+        }
+    }
+
+    #[test]
+    fn the_more_is_held_the_longer_the_gap_that_is_replayed() {
+        for (held, longest) in [(0.0, 3), (0.5, 16), (1.0, 24)] {
+            assert_eq!(behind(1, held).step(), Step::Replay(101..=101));
+            assert!(matches!(behind(longest, held).step(), Step::Replay(_)));
+            assert_eq!(behind(longest + 1, held).step(), Step::Jump);
+        }
+    }
+
+    #[test]
+    fn few_large_blocks_are_replayed_by_a_node_that_was_away() {
+        for held in [0.5, 1.0] {
+            let large = |gap| Situation { transfers: 3500, ..behind(gap, held) };
+            assert_eq!(large(4).step(), Step::Replay(101..=104));
+            assert_eq!(large(5).step(), Step::Jump);
+            assert_ne!(Situation { has_next_block: true, ..large(16) }.step(), Step::Jump);
+        }
+    }
+
+    #[test]
+    fn a_block_that_a_crash_left_unwritten_does_not_make_a_joiner_replay_its_absence() {
+        let late = Situation { transfers: 3000, has_next_block: true, ..behind(14, 0.5) };
+        assert_eq!(Situation { is_starting: true, ..late }.step(), Step::Jump);
+    }
+
+    #[test]
+    fn a_complete_node_never_jumps_over_a_block_that_it_has() {
+        let after_a_power_cut = Situation { has_next_block: true, failures: 9, ..behind(500, 1.0) };
+        assert_eq!(after_a_power_cut.step(), Step::Replay(101..=101));
+    }
+
+    #[test]
+    fn a_slow_disk_replays_for_as_long_as_peers_have_the_witnesses() {
+        let slow = |gap| Situation { has_next_block: true, disk_is_slow: true, ..behind(gap, 1.0) };
+        assert_eq!(slow(120).step(), Step::Replay(101..=101));
+        assert_eq!(slow(121).step(), Step::Jump);
+        assert_eq!(Situation { window: 5, ..slow(40) }.step(), Step::Replay(101..=101));
+    }
+
+    #[test]
+    fn only_a_complete_node_replays_from_a_root_that_peers_have_pruned() {
+        assert_eq!(Situation { window: 5, ..behind(8, 0.5) }.step(), Step::Jump);
+        assert_eq!(Situation { window: 5, ..behind(8, 1.0) }.step(), Step::Replay(101..=106));
+    }
+
+    #[test]
+    fn no_gap_is_tried_for_ever() {
+        for held in [0.0, 0.5, 1.0] {
+            assert_eq!(Situation { failures: 1, ..behind(4, held) }.step(), Step::Jump);
+            assert_eq!(Situation { failures: REPLAY_TRIES, ..behind(1, held) }.step(), Step::Jump);
+        }
+    }
+}

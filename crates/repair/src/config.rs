@@ -1,0 +1,79 @@
+//! What the owner chooses, and the sizes that follow from it.
+
+use std::sync::Arc;
+use std::thread::available_parallelism;
+
+use kestrel_ledger::Fees;
+use kestrel_store::Disk;
+use kestrel_sync::Threads;
+use kestrel_work::{Background, Job};
+
+use crate::params::WIDTH;
+use crate::wire::MAX_LEAVES;
+
+/// How a [`Repair`](crate::Repair) works.
+#[derive(Clone)]
+pub struct Config {
+    /// The chain's fees.
+    pub fees: Fees,
+    /// Whether the node is to hold the whole state. If not, it never rolls.
+    pub fill: bool,
+    /// How many old versions of the state peers can be expected to keep.
+    pub retain: u64,
+    /// About the most memory for the changes that a roll adds. With less, it reads the blocks more often.
+    pub memory_bytes: usize,
+    /// Where disks are read and hashes computed.
+    pub threads: Threads,
+    /// What that work gives way to.
+    pub background: Background,
+    /// Further folders with pieces.
+    pub backups: Vec<Arc<dyn Disk>>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            fees: Fees::ZERO,
+            fill: true,
+            retain: kestrel_store::Config::default().retain as u64,
+            memory_bytes: 512 << 20,
+            threads: Threads::default(),
+            background: Background::default(),
+            backups: Vec::new(),
+        }
+    }
+}
+
+impl Config {
+    /// A subtree with so many leaves is rolled in parts.
+    pub(crate) fn chunk_leaves(&self) -> usize {
+        (self.memory_bytes >> 12).clamp(64, MAX_LEAVES)
+    }
+
+    /// So many holes share a reading of the blocks.
+    pub(crate) fn most_holes(&self) -> usize {
+        (self.memory_bytes >> 9).max(1)
+    }
+
+    /// Further pieces are expected within so many blocks of one that was used.
+    pub(crate) fn piece_spread(&self) -> u64 {
+        (self.memory_bytes as u64 >> 18).min(2048)
+    }
+
+    pub(crate) fn worker(&self) -> Worker {
+        let threads = available_parallelism().map_or(1, usize::from).min(WIDTH / 2);
+        Worker((self.threads == Threads::Dedicated).then(|| self.background.job(threads)))
+    }
+}
+
+/// Does blocking work in background turns, or in a simulation at once.
+pub(crate) struct Worker(Option<Job>);
+
+impl Worker {
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        match &self.0 {
+            Some(job) => job.run(work).await,
+            None => work(),
+        }
+    }
+}

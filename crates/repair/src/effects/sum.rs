@@ -1,0 +1,95 @@
+//! Adding the effects of transfers to old accounts. No I/O.
+
+use kestrel_ledger::{Account, Transfer};
+use kestrel_trie::{Key, Leaf};
+
+use crate::cover::Patch;
+
+/// Where a transfer stands in the chain, and which of its two accounts is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub height: u64,
+    pub index: u32,
+    pub is_recipient: bool,
+}
+
+/// What some transfers do to one account. No piece that it is added to has a height among theirs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Effect {
+    pub key: Key,
+    /// The earliest of them.
+    pub first: Place,
+    pub nonce: u64,
+    pub balance: i128,
+}
+
+impl AsRef<Key> for Effect {
+    fn as_ref(&self) -> &Key {
+        &self.key
+    }
+}
+
+impl Effect {
+    /// On the sender, who pays `cost`, and on the recipient.
+    pub fn of(transfer: &Transfer, cost: u64, height: u64, index: u32) -> [Self; 2] {
+        let first = |is_recipient| Place { height, index, is_recipient };
+        [
+            Self {
+                key: transfer.from.key(),
+                first: first(false),
+                nonce: 1,
+                balance: -i128::from(cost),
+            },
+            Self {
+                key: transfer.to.key(),
+                first: first(true),
+                nonce: 0,
+                balance: transfer.amount.into(),
+            },
+        ]
+    }
+}
+
+/// Sorts `effects` by key and then by time.
+pub(crate) fn sort(effects: &mut [Effect]) {
+    effects.sort_unstable_by(|a, b| a.key.cmp(&b.key).then_with(|| a.first.cmp(&b.first)));
+}
+
+/// Leaves one effect for each key of sorted `effects`.
+pub(crate) fn net(effects: &mut Vec<Effect>) {
+    effects.dedup_by(|later, sum| {
+        if later.key == sum.key {
+            sum.nonce += later.nonce;
+            sum.balance += later.balance;
+        }
+        later.key == sum.key
+    });
+}
+
+/// The account in a verified leaf. A value that is none gives a wrong hash later.
+pub(crate) fn account(leaf: &Leaf) -> Account {
+    Account::from_value(&leaf.value).unwrap_or_default()
+}
+
+/// The leaves of `patches`, each with those of the sorted `effects` that came after it.
+pub(crate) fn rolled(patches: &[Patch<'_>], effects: &[Effect]) -> Vec<Leaf> {
+    let mut leaves = Vec::new();
+    for patch in patches {
+        let (mut rest, effects) = (patch.leaves, patch.position.select(effects));
+        for effect in effects.iter().filter(|effect| effect.first.height > patch.height) {
+            let passed = rest.iter().take_while(|leaf| leaf.key <= effect.key).count();
+            leaves.extend_from_slice(&rest[..passed]);
+            rest = &rest[passed..];
+            let old = leaves.pop_if(|leaf| leaf.key == effect.key);
+            let old = old.as_ref().map(account).unwrap_or_default();
+            let new = Account {
+                // Only a wrong guess at a fee takes it out of range.
+                balance: (i128::from(old.balance) + effect.balance) as u64,
+                nonce: old.nonce + effect.nonce,
+            };
+            leaves.push(Leaf { key: effect.key, value: new.to_value() });
+        }
+        leaves.extend_from_slice(rest);
+    }
+    leaves
+}

@@ -1,0 +1,70 @@
+//! The handle through which a node uses all of this.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_ledger::Block;
+use kestrel_store::Store;
+use kestrel_sync::{Syncer, Transport};
+
+use crate::blocks::Blocks;
+use crate::catch_up::{CatchUp, Gap, Step};
+use crate::config::Config;
+use crate::keep::{Wanted, fetch, keep};
+use crate::params::STANDSTILL;
+use crate::report::Report;
+use crate::shared::Shared;
+use crate::standstill::roll_at_standstills;
+
+/// Keeps a store recoverable, and recovers it. Clones share one repair.
+#[derive(Clone)]
+pub struct Repair {
+    shared: Arc<Shared>,
+    catch_up: Arc<CatchUp>,
+}
+
+impl Repair {
+    /// The calls of `transport` must reach the peers' [`Server`](crate::Server)s.
+    pub fn new(
+        store: Store,
+        syncer: Syncer,
+        blocks: impl Blocks,
+        transport: impl Transport,
+        config: Config,
+    ) -> Self {
+        let shared = Arc::new(Shared::new(store, blocks, transport, config));
+        Self { shared, catch_up: Arc::new(CatchUp::new(syncer)) }
+    }
+
+    /// Keeps and fetches blocks, and rolls when the fill stands still. Run it once, from the start. The
+    /// owner must still call [`Store::maintain`].
+    pub async fn run(&self) -> Infallible {
+        let (shared, above_pieces) = (&*self.shared, Wanted::default());
+        tokio::select! {
+            biased;
+            never = keep(shared, &above_pieces) => never,
+            // A node that has just jumped needs its link to get on duty.
+            never = fetch(shared, &above_pieces, STANDSTILL) => never,
+            never = fetch(shared, &self.catch_up.wanted, Duration::ZERO) => never,
+            never = roll_at_standstills(shared) => never,
+        }
+    }
+
+    /// What to do next about a gap. It may take some seconds to ask peers.
+    pub async fn step(&self, gap: Gap<'_>) -> Step {
+        self.catch_up.step(&self.shared, gap).await
+    }
+
+    /// Whether a peer shows anything of the state after `tip`.
+    pub async fn is_served(&self, tip: &Block) -> bool {
+        self.catch_up.is_served(&self.shared.store, tip).await
+    }
+
+    /// How things stand. It never waits.
+    pub fn report(&self) -> Report {
+        let mut report = self.shared.report.lock().clone();
+        report.missing.extend(self.catch_up.missing(&self.shared.store));
+        report
+    }
+}

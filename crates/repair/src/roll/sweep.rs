@@ -1,0 +1,280 @@
+//! Goes once through some holes in key order, a few chunks at a time.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use kestrel_store::{Error, Store};
+use kestrel_trie::{NodeId, Position};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::chunk::{Chunk, Rebuilt, Top};
+use super::holes::Holes;
+use crate::cover::Cover;
+use crate::effects::fees::NewAccounts;
+use crate::effects::scan::{Scan, Unread};
+use crate::params::{LEAST_PACE, LOOK_FOR_NEWER, MOST_REPORTED, RECENT_BLOCKS, STANDSTILL, WIDTH};
+use crate::report::Missing;
+use crate::shared::Shared;
+use crate::sources::Sources;
+
+/// Why a roll ended early.
+pub(crate) enum Stop {
+    /// The fill is moving again, the head has jumped, or a newer piece has turned up.
+    Overtaken,
+    Store(Error),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Store(error)
+    }
+}
+
+/// What one sweep leaves to the next.
+pub(super) struct Roll<'a> {
+    pub shared: &'a Shared,
+    pub new_accounts: Arc<Mutex<NewAccounts>>,
+    /// With an account fee: the oldest piece so far, above which it matters who has paid.
+    pub oldest: Option<u64>,
+    sources: Sources<'a>,
+    began: Instant,
+    /// The share that the store would hold if only this roll had changed it.
+    held: f64,
+}
+
+impl<'a> Roll<'a> {
+    pub async fn new(shared: &'a Shared) -> Self {
+        let (sources, began, held) =
+            (Sources::new(shared).await, Instant::now(), shared.store.progress());
+        Self { shared, new_accounts: Arc::default(), oldest: None, sources, began, held }
+    }
+
+    pub fn check_fill(&self) -> Result<(), Stop> {
+        let trickle = LEAST_PACE * (self.began.elapsed() + STANDSTILL).as_secs_f64();
+        let moved = (self.shared.store.progress() - self.held).abs();
+        if moved > trickle { Err(Stop::Overtaken) } else { Ok(()) }
+    }
+
+    /// Returns once the fill moves, or all `wanted` keys can be had at these `heights`. Without this, a liar
+    /// that offered an ancient piece while the others were away would have the node read years of blocks.
+    async fn overtaken(
+        &self,
+        position: Position,
+        wanted: &[Position],
+        heights: RangeInclusive<u64>,
+    ) {
+        let mut cover = Cover::new(position);
+        while self.check_fill().is_ok()
+            && !self.shared.store.is_complete()
+            && !cover.heights(wanted).is_ok_and(|dates| heights.contains(&dates[0]))
+        {
+            sleep(LOOK_FOR_NEWER).await;
+            Sources::new(self.shared).await.improve(&mut cover, wanted, heights.clone()).await;
+        }
+    }
+
+    /// Does `jobs` that store something side by side.
+    async fn store<V: Send + 'static>(
+        &mut self,
+        jobs: Vec<impl FnOnce(&Store) -> Result<V, Error> + Send + 'static>,
+    ) -> Result<Vec<V>, Error> {
+        let (shared, before) = (self.shared, self.shared.store.progress());
+        let outcomes = join_all(jobs.into_iter().map(|job| shared.on_store(job))).await;
+        self.held += shared.store.progress() - before;
+        outcomes.into_iter().collect()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Swept {
+    pub missing: Vec<Missing>,
+    /// The top of a large hole was stored.
+    pub has_divided: bool,
+    /// Something was rebuilt that has not its hole's hash.
+    pub has_mismatch: bool,
+}
+
+pub(super) struct Sweep<'a, 'b> {
+    roll: &'b mut Roll<'a>,
+    holes: &'b Holes,
+    scan: Scan<'a>,
+    /// The blocks above this height are few, and on the disk.
+    recent: u64,
+    /// The highest block that nobody has delivered.
+    lost_block: Option<u64>,
+    ready: Vec<Chunk>,
+    /// Of the holes that are larger than a chunk. `None` once a part cannot be had.
+    tops: BTreeMap<NodeId, Option<Top>>,
+    swept: Swept,
+}
+
+/// Why a cover did not become a chunk.
+enum Unfit {
+    TooManyEffects,
+    Lacks(Missing),
+    Overtaken,
+}
+
+impl<'a, 'b> Sweep<'a, 'b> {
+    pub async fn run(roll: &'b mut Roll<'a>, holes: &'b Holes) -> Result<Swept, Stop> {
+        let (shared, recent) = (roll.shared, holes.height.saturating_sub(RECENT_BLOCKS));
+        let lacking = shared.blocks.highest_lacking(recent + 1..=holes.height).await;
+        let scan = Scan::new(shared, roll.new_accounts.clone(), holes.positions.clone());
+        let recent = lacking.unwrap_or(recent);
+        let (lost_block, ready, tops, swept) = Default::default();
+        let mut sweep = Self { roll, holes, scan, recent, lost_block, ready, tops, swept };
+        sweep.divide(Position::ROOT, 0).await?;
+        sweep.rebuild().await?;
+        for (hole, top) in take(&mut sweep.tops) {
+            let Some(top) = top else { continue };
+            if sweep.roll.store(vec![move |store: &Store| top.store(store, hole)]).await? == [true]
+            {
+                sweep.swept.has_divided = true;
+            } else {
+                sweep.note(hole, Rebuilt::Mismatch);
+            }
+        }
+        Ok(sweep.swept)
+    }
+
+    /// Goes through the positions that lie so many `levels` below this one.
+    async fn divide(&mut self, position: Position, levels: usize) -> Result<(), Stop> {
+        let halve = |all: Vec<Position>, _| {
+            all.into_iter().flat_map(|it| <[_; 2]>::from(it.children())).collect()
+        };
+        for batch in (0..levels).fold(vec![position], halve).chunks(WIDTH) {
+            self.roll.check_fill()?;
+            let mut batch = Vec::from_iter(batch.iter().filter_map(|it| self.holes.narrow(*it)));
+            batch.retain(|it| !self.around(*it).is_some_and(|it| self.is_given_up(it)));
+            for cover in join_all(batch.into_iter().map(|it| self.gather(it))).await {
+                let position = cover.position;
+                match cover.levels_to_chunks(self.roll.shared.config.chunk_leaves()) {
+                    0 => self.take(cover).await?,
+                    // The last step is the widest, so that few covers are fetched only for their size.
+                    levels => Box::pin(self.divide(position, (levels - 1) % 6 + 1)).await?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Every disk is asked for a newer piece before older blocks are fetched or read.
+    async fn gather(&self, position: Position) -> Cover {
+        let at_hand = self.scan.read_above(position).map_or(self.recent, |it| it.min(self.recent));
+        let (mut cover, good) = (Cover::new(position), at_hand..=self.holes.height);
+        let wanted = &self.holes.positions[self.holes.at(position)];
+        self.roll.sources.improve(&mut cover, wanted, good).await;
+        cover
+    }
+
+    async fn take(&mut self, cover: Cover) -> Result<(), Stop> {
+        let position = cover.position;
+        match self.prepare(cover).await {
+            Ok(chunk) => self.ready.push(chunk),
+            Err(Unfit::TooManyEffects) => Box::pin(self.divide(position, 1)).await?,
+            Err(Unfit::Overtaken) => return Err(Stop::Overtaken),
+            Err(Unfit::Lacks(missing)) => {
+                self.lacks(missing);
+                self.tops.extend(self.around(position).map(|hole| (hole, None)));
+            }
+        }
+        if self.ready.len() == WIDTH {
+            self.rebuild().await?;
+        }
+        Ok(())
+    }
+
+    /// Gets the effects that the holes in `cover` need.
+    async fn prepare(&mut self, cover: Cover) -> Result<Chunk, Unfit> {
+        let (roll, last, holes) =
+            (&mut *self.roll, self.holes.height, self.holes.at(cover.position));
+        let wanted = &self.holes.positions[holes.clone()];
+        let mut dates = cover.heights(wanted).map_err(|keys| Unfit::Lacks(Missing::Keys(keys)))?;
+        let (first, has_account_fee) = (dates[0], roll.shared.config.fees.account > 0);
+        if has_account_fee && roll.oldest.is_none_or(|oldest| first < oldest) {
+            roll.oldest = Some(first);
+            roll.new_accounts.lock().has_changed = true;
+        }
+        dates.extend(roll.oldest);
+        let read = async {
+            fetch(roll.shared, first + 1..=last, &mut self.lost_block).await?;
+            let most = self.scan.budget() / WIDTH;
+            let effects = self.scan.effects(cover.position, &dates, last, most).await;
+            effects.map_err(|Unread(height)| height..=height)
+        };
+        let effects = tokio::select! {
+            biased;
+            effects = read => effects.map_err(|heights| Unfit::Lacks(Missing::Blocks(heights)))?,
+            () = roll.overtaken(cover.position, wanted, first.midpoint(last) + 1..=last) => {
+                return Err(Unfit::Overtaken);
+            }
+        };
+        let effects = effects.ok_or(Unfit::TooManyEffects)?;
+        let holes = holes.map(|index| self.holes.id(index)).collect();
+        let new_accounts = has_account_fee.then(|| roll.new_accounts.clone());
+        Ok(Chunk { cover, effects, holes, new_accounts })
+    }
+
+    async fn rebuild(&mut self) -> Result<(), Error> {
+        let jobs = self.ready.drain(..).map(|chunk| move |store: &Store| chunk.rebuild(store));
+        for (hole, outcome) in self.roll.store(jobs.collect()).await?.into_iter().flatten() {
+            self.note(hole, outcome);
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, hole: NodeId, outcome: Rebuilt) {
+        match outcome {
+            Rebuilt::Stored { leaves } => {
+                self.roll.shared.report.lock().rolled_accounts += leaves as u64;
+            }
+            Rebuilt::Mismatch => {
+                self.swept.has_mismatch = true;
+                self.lacks(Missing::Keys(hole.position));
+            }
+            Rebuilt::Part(part) => {
+                if let Some(top) = self.tops.entry(hole).or_insert_with(|| Some(Top::default())) {
+                    top.append(part);
+                }
+            }
+        }
+    }
+
+    fn lacks(&mut self, missing: Missing) {
+        let undated = self.roll.sources.undated.lock().map(|it| Missing::Blocks(it..=it));
+        for missing in [missing].into_iter().chain(undated) {
+            if self.swept.missing.len() < MOST_REPORTED && !self.swept.missing.contains(&missing) {
+                self.swept.missing.push(missing);
+            }
+        }
+    }
+
+    /// The hole of which `position` is a part.
+    fn around(&self, position: Position) -> Option<NodeId> {
+        let first = self.holes.at(position).next().map(|index| self.holes.id(index));
+        first.filter(|hole| hole.position < position)
+    }
+
+    fn is_given_up(&self, hole: NodeId) -> bool {
+        matches!(self.tops.get(&hole), Some(None))
+    }
+}
+
+/// Brings these blocks to the disk, or says which are lacking. One that was `lost` is not asked for again.
+async fn fetch(
+    shared: &Shared,
+    heights: RangeInclusive<u64>,
+    lost: &mut Option<u64>,
+) -> Result<(), RangeInclusive<u64>> {
+    let Some(lacking) = shared.blocks.lacking(heights).await else { return Ok(()) };
+    if !lost.is_some_and(|lost| lacking.contains(&lost)) {
+        shared.blocks.fetch(lacking.clone()).await;
+    }
+    let Some(lacking) = shared.blocks.lacking(lacking).await else { return Ok(()) };
+    *lost = Some(*lacking.end());
+    Err(lacking)
+}

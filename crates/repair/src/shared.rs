@@ -1,0 +1,60 @@
+//! What all parts of a repair work with.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use kestrel_store::Store;
+use kestrel_sync::{Contact, Lane, Transport, Unreachable};
+use parking_lot::Mutex;
+
+use crate::blocks::Blocks;
+use crate::config::{Config, Worker};
+use crate::report::Report;
+use crate::wire::MAX_REPLY_BYTES;
+
+/// One round trip to a peer's [`Server`](crate::Server).
+pub(crate) type Call =
+    Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, Unreachable>> + Send + Sync>;
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub store: Store,
+    pub blocks: Box<dyn Blocks>,
+    pub peers: Box<dyn Fn() -> Vec<Call> + Send + Sync>,
+    pub worker: Worker,
+    pub report: Mutex<Report>,
+}
+
+impl Shared {
+    pub fn new<T: Transport>(
+        store: Store,
+        blocks: impl Blocks,
+        transport: T,
+        config: Config,
+    ) -> Self {
+        let transport = Arc::new(transport);
+        let peers = Box::new(move || {
+            transport.peers().into_iter().map(|it| call_to(transport.clone(), it)).collect()
+        });
+        let (worker, report) = (config.worker(), Mutex::default());
+        Self { config, store, blocks: Box::new(blocks), peers, worker, report }
+    }
+
+    /// Does blocking `work` on the store, in its turn.
+    pub async fn on_store<V: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Store) -> V + Send + 'static,
+    ) -> V {
+        let store = self.store.clone();
+        self.worker.run(move || work(&store)).await
+    }
+}
+
+fn call_to<T: Transport>(transport: Arc<T>, contact: Contact<T::Peer>) -> Call {
+    Box::new(move |request| {
+        let (transport, peer) = (transport.clone(), contact.peer.clone());
+        async move { transport.call(&peer, Lane::Bulk, request, MAX_REPLY_BYTES).await }.boxed()
+    })
+}

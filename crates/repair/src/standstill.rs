@@ -1,0 +1,114 @@
+//! Rolls whenever the fill stands still, and reports what no disk had.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use tracing::{debug, info, warn};
+
+use crate::params::{
+    LEAST_PACE, LONGEST_REST, REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
+};
+use crate::report::Missing;
+use crate::roll::{Stop, roll};
+use crate::shared::Shared;
+
+/// How the share that the store holds has moved. It is told the time.
+struct Pace {
+    /// The share now, and since when.
+    last: (f64, Instant),
+    /// The share when it last kept up with [`LEAST_PACE`], and when that was.
+    mark: (f64, Instant),
+}
+
+impl Pace {
+    fn new(now: Instant, held: f64) -> Self {
+        Self { last: (held, now), mark: (held, now) }
+    }
+
+    fn note(&mut self, now: Instant, held: f64) {
+        if held != self.last.0 {
+            self.last = (held, now);
+        }
+        if (held - self.mark.0).abs() > LEAST_PACE * TRICKLE.as_secs_f64() {
+            self.mark = (held, now);
+        }
+    }
+
+    fn still_for(&self, now: Instant) -> Duration {
+        now - self.last.1
+    }
+
+    fn stands_still(&self, now: Instant) -> bool {
+        self.still_for(now) >= STANDSTILL || now - self.mark.1 >= TRICKLE
+    }
+}
+
+pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
+    let Shared { store, config, .. } = shared;
+    let (mut pace, mut next_roll) = (Pace::new(Instant::now(), 0.0), Instant::now());
+    let mut missing = Vec::new();
+    loop {
+        sleep(TICK).await;
+        let now = Instant::now();
+        if !config.fill || store.is_opening() || store.is_complete() || store.head().is_none() {
+            (pace, next_roll) = (Pace::new(now, store.progress()), now);
+            missing.clear();
+        }
+        pace.note(now, store.progress());
+        report(shared, if pace.still_for(now) >= REPORT_AFTER { &missing } else { &[] });
+        if now >= next_roll && pace.stands_still(now) {
+            let is_alone = pace.still_for(now) >= STANDSTILL;
+            missing = try_to_roll(shared).await;
+            let took = now.elapsed();
+            let rest = if is_alone { took.min(LONGEST_REST) } else { took * RESTS_A_ROLL };
+            next_roll = Instant::now() + rest.max(STANDSTILL);
+        }
+    }
+}
+
+async fn try_to_roll(shared: &Shared) -> Vec<Missing> {
+    let set_rolling = |is_rolling| {
+        let mut report = shared.report.lock();
+        report.is_rolling = is_rolling;
+        report.rolled_accounts
+    };
+    debug!(held = shared.store.progress(), "rolling dated pieces forward");
+    let (began, before) = (Instant::now(), set_rolling(true));
+    let outcome = roll(shared).await;
+    let accounts = set_rolling(false) - before;
+    if accounts > 0 {
+        info!(accounts, took = ?began.elapsed(), "rolled pieces forward");
+    }
+    if let Err(Stop::Store(error)) = &outcome {
+        warn!(%error, "cannot keep rolled state");
+    }
+    outcome.unwrap_or_default()
+}
+
+fn report(shared: &Shared, missing: &[Missing]) {
+    let mut report = shared.report.lock();
+    missing.iter().filter(|it| !report.missing.contains(it)).for_each(Missing::warn);
+    missing.clone_into(&mut report.missing);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After how many seconds a fill that gains so much each second stands still.
+    fn stands_still_after(gain: f64) -> Option<u32> {
+        let start = Instant::now();
+        let mut pace = Pace::new(start, 0.0);
+        (1..100).find(|second| {
+            let now = start + Duration::from_secs(1) * *second;
+            pace.note(now, gain * f64::from(*second));
+            pace.stands_still(now)
+        })
+    }
+
+    #[test]
+    fn a_fill_stands_still_if_it_gains_nothing_or_is_only_dripped_to() {
+        assert_eq!([0.0, 1e-6, 1.0 / 1200.0].map(stands_still_after), [Some(3), Some(15), None]);
+    }
+}

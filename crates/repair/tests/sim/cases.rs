@@ -1,0 +1,231 @@
+//! Single faults, each with the outcome that it must have.
+
+use std::ops::Range;
+
+use kestrel_ledger::Fees;
+use kestrel_repair::{Missing, Report};
+use kestrel_store::Disk;
+
+use crate::faults::{Damage, Fault, Stop, Trouble};
+use crate::run::{Run, simulate};
+use crate::world::{Counts, SECOND, Setup};
+
+const STORE: kestrel_store::Config = kestrel_store::Config {
+    retain: 4,
+    memory_bytes: 1 << 30,
+    page_cache_bytes: 0,
+    file_bytes: 4 << 10,
+};
+const FOUR: Setup = Setup {
+    seed: 4,
+    nodes: 4,
+    liars: 0,
+    accounts: 2000,
+    fees: Fees { transfer: 3, account: 50 },
+    store: STORE,
+    roll_bytes: 1 << 20,
+    history: u64::MAX,
+};
+
+impl Run {
+    /// These nodes vote for so many blocks, and all that run execute them.
+    async fn pay(&mut self, blocks: usize, transfers: usize, voters: Range<usize>) {
+        for _ in 0..blocks {
+            self.grow(transfers, voters.clone());
+            self.wait(SECOND).await;
+        }
+        self.wait(2 * SECOND).await;
+    }
+
+    async fn inflict_on(&mut self, nodes: Range<usize>, faults: &[Fault]) {
+        for (node, fault) in nodes.flat_map(|node| faults.iter().map(move |it| (node, *it))) {
+            self.inflict(node, fault).await;
+        }
+    }
+
+    fn report(&self, node: usize) -> Report {
+        self.world.process(node).unwrap().repair.report()
+    }
+
+    fn take_counts(&self) -> Counts {
+        std::mem::take(&mut self.world.counts.lock())
+    }
+}
+
+const KILL: Fault = Fault::Stop(Stop::Kill);
+const WIPE_STATE: Fault = Fault::Stop(Stop::WipeState);
+
+#[test]
+fn two_rotten_copies_of_different_heights_and_the_blocks_give_the_state() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 4);
+        for node in 0..2 {
+            run.pay(30, 30, 2..4).await;
+            run.inflict_on(node..node + 1, &[KILL, Fault::Damage(Damage::LostFile(".run"))]).await;
+        }
+        run.pay(30, 30, 2..4).await;
+        run.inflict_on(2..4, &[WIPE_STATE]).await;
+        assert!(run.settle().await);
+    });
+}
+
+#[test]
+fn the_state_comes_back_when_every_log_is_lost_whatever_a_liar_does() {
+    for seed in (0..16).step_by(2) {
+        simulate(async {
+            let mut run = Run::new(Setup { seed, liars: 1, accounts: 500, ..FOUR }, 4);
+            run.pay(20, 10, 0..3).await;
+            run.inflict_on(0..4, &[KILL, Fault::Damage(Damage::LostFiles(".log"))]).await;
+            assert!(run.settle().await);
+            assert!((0..4).any(|node| run.report(node).rolled_accounts > 0));
+        });
+    }
+}
+
+#[test]
+fn the_state_comes_back_when_every_segment_of_every_log_has_rotted() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 4);
+        run.pay(20, 10, 0..4).await;
+        let rot = Fault::Damage(Damage::RotInEveryFile(".log"));
+        run.inflict_on(0..4, &[KILL, rot, rot, rot]).await;
+        assert!(run.settle().await);
+    });
+}
+
+#[test]
+fn lost_blocks_are_named_and_nothing_is_deleted_until_they_are_back() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 4);
+        run.pay(5, 10, 0..4).await;
+        run.inflict_on(0..4, &[KILL]).await;
+        (0..40).for_each(|_| run.grow(10, [3]));
+        let files = run.world.machine(0).disk.list().unwrap();
+        (0..3).for_each(|node| run.start(node));
+        run.wait(60 * SECOND).await;
+        assert_eq!(run.report(0).missing, [Missing::Blocks(6..=44)]);
+        assert_eq!(run.report(0).missing[0].to_string(), "blocks 6 to 44");
+        let left = run.world.machine(0).disk.list().unwrap();
+        assert!(files.iter().all(|name| left.contains(name) || name.ends_with(".synced")));
+        assert!(run.settle().await);
+    });
+}
+
+#[test]
+fn lost_keys_are_named_and_a_backup_folder_brings_them_back() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 4);
+        let backup = run.world.machine(0).disk.synced_copy();
+        run.pay(20, 10, 0..4).await;
+        run.inflict_on(0..4, &[WIPE_STATE]).await;
+        assert!(!run.settle().await);
+        assert_eq!(run.report(0).missing[0].to_string(), "all keys at any height");
+
+        run.world.machine(2).backup = Some(backup);
+        run.inflict(2, KILL).await;
+        assert!(run.settle().await);
+    });
+}
+
+#[test]
+fn a_node_without_the_state_keeps_the_blocks_that_an_absent_copy_needs() {
+    simulate(async {
+        let mut run = Run::new(Setup { history: 2, ..FOUR }, 1);
+        run.inflict(0, KILL).await;
+        run.pay(20, 10, 1..4).await;
+        assert!(run.settle().await);
+    });
+}
+
+#[test]
+fn a_gap_is_replayed_if_nobody_has_the_state_of_the_tip() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 3);
+        (0..40).for_each(|_| run.grow(10, [3]));
+        assert!(run.settle().await);
+        assert!((0..3).all(|node| run.world.machine(node).jumped.is_none()));
+    });
+}
+
+#[test]
+fn a_whole_state_without_seals_is_sealed_before_a_jump() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 4);
+        let [cut_off, no_upkeep] = [Trouble::CutOff, Trouble::NoUpkeep].map(Fault::Trouble);
+        let no_seals = Fault::Damage(Damage::LostFiles(".seal"));
+        run.inflict_on(0..1, &[KILL, no_seals, cut_off, no_upkeep]).await;
+        run.start(0);
+        run.pay(30, 10, 1..4).await;
+        run.world.machine(0).troubles.is_cut_off = false;
+        run.wait(2 * SECOND).await;
+        assert!(run.world.machine(0).jumped.is_some());
+        assert!(run.world.is_durable(0, 0));
+    });
+}
+
+#[test]
+fn a_node_that_jumps_fetches_the_blocks_above_its_pieces() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 4);
+        run.inflict_on(0..1, &[Trouble::CutOff, Trouble::NoUpkeep].map(Fault::Trouble)).await;
+        run.pay(30, 10, 1..4).await;
+        run.world.machine(0).troubles.is_cut_off = false;
+        run.wait(2 * SECOND).await;
+        assert!(!run.report(0).durable);
+        run.wait(5 * SECOND).await;
+        assert!(run.report(0).durable && run.world.is_durable(0, 30));
+    });
+}
+
+#[test]
+fn a_fill_that_stands_still_beside_whole_peers_fetches_no_piece() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 3);
+        run.inflict(3, KILL).await;
+        run.pay(10, 10, 0..3).await;
+        // Its root is one that they no longer have.
+        run.world.machine(3).archive.add(1);
+        run.world.machine(3).troubles.hears_of_no_block = true;
+        run.start(3);
+        run.wait(20 * SECOND).await;
+        assert!(run.settle().await);
+        let Counts { piece_bytes, .. } = run.take_counts();
+        assert!((1..100).contains(&piece_bytes), "it fetched {piece_bytes} bytes of pieces");
+    });
+}
+
+#[test]
+fn an_idle_chain_drops_its_old_blocks() {
+    simulate(async {
+        let mut run = Run::new(Setup { history: 5, accounts: 300, ..FOUR }, 4);
+        run.pay(150, 0, 0..4).await;
+        assert!(run.settle().await);
+        assert!(run.world.machine(0).archive.blocks.first() > Some(&75));
+    });
+}
+
+#[test]
+fn an_ancient_piece_is_given_up_once_a_newer_one_turns_up() {
+    simulate(async {
+        let mut run = Run::new(Setup { liars: 1, accounts: 30, fees: Fees::ZERO, ..FOUR }, 1);
+        run.inflict_on(1..4, &[KILL]).await;
+        (0..3000).for_each(|height| run.grow(usize::from(height % 100 == 99), 0..1));
+        run.wait(400 * SECOND).await;
+        run.inflict_on(0..1, &[KILL, Fault::Damage(Damage::LostFiles(".log"))]).await;
+        run.grow(5, 0..1);
+
+        // The blocks stay in reach, and the only recent pieces do not. To fetch them all takes 150 s.
+        let pieces = std::mem::take(&mut run.world.machine(0).disk);
+        run.world.machine(0).troubles.has_no_repair = true;
+        run.world.machine(3).troubles.has_no_repair = true;
+        [0, 1, 3].into_iter().for_each(|node| run.start(node));
+        run.wait(20 * SECOND).await;
+        assert!(run.report(1).is_rolling);
+        run.world.machine(2).disk = pieces;
+        run.world.machine(2).troubles.has_no_repair = true;
+        run.start(2);
+        run.wait(60 * SECOND).await;
+        assert!(run.world.process(1).unwrap().store.is_complete());
+        assert!(run.world.machine(1).archive.blocks.len() < 1000);
+    });
+}

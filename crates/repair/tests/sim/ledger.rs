@@ -1,0 +1,103 @@
+//! A chain of random transfers, and every state of it as a plain table.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use kestrel_ledger::testing::Committee;
+use kestrel_ledger::{Account, Address, Block, Fees, Header, Signature, Transfer};
+use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, Position};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+type Table = BTreeMap<Key, Account>;
+
+static ANY_HEADER: LazyLock<Header> =
+    LazyLock::new(|| Committee::new(4, 100, Hash([1; 32])).head().header().clone());
+
+pub struct Ledger {
+    fees: Fees,
+    rng: ChaCha8Rng,
+    /// In the order in which they got their accounts.
+    addresses: Vec<Address>,
+    heights: Vec<(Arc<Block>, Table)>,
+}
+
+impl Ledger {
+    pub fn new(seed: u64, accounts: usize, fees: Fees) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let addresses = Vec::from_iter((0..accounts).map(|_| Address(rng.random())));
+        let least = u64::from(fees.account > 0);
+        let balances = [least, least + 2 * fees.account, 500, 100_000, 100_000];
+        let account = |(index, address): (usize, &Address)| {
+            let balance = if index == 0 { 3 << 62 } else { *balances.choose(&mut rng).unwrap() };
+            (address.key(), Account { balance, nonce: 0 })
+        };
+        let table = addresses.iter().enumerate().map(account).collect();
+        let mut ledger = Self { fees, rng, addresses, heights: Vec::new() };
+        ledger.push(Vec::new(), table);
+        ledger
+    }
+
+    pub fn tip(&self) -> u64 {
+        self.heights.len() as u64 - 1
+    }
+
+    pub fn block(&self, height: u64) -> Arc<Block> {
+        self.heights[height as usize].0.clone()
+    }
+
+    pub fn root(&self, height: u64) -> Hash {
+        self.block(height).header().state_root
+    }
+
+    pub fn state(&self, height: u64) -> Fragment {
+        trie(&self.heights[height as usize].1)
+    }
+
+    pub fn get(&self, key: &Key, height: u64) -> Lookup {
+        let account = self.heights[height as usize].1.get(key);
+        account.map_or(Lookup::Absent, |account| Lookup::Present(account.to_value()))
+    }
+
+    /// One address is far busier than the rest, and so are the newest.
+    pub fn any_address(&mut self) -> Address {
+        let among = match self.rng.random_range(0..5) {
+            0 => &self.addresses[..1],
+            1 => &self.addresses[self.addresses.len().saturating_sub(2)..],
+            _ => &self.addresses,
+        };
+        *among.choose(&mut self.rng).unwrap()
+    }
+
+    /// Adds a block of up to so many transfers.
+    pub fn grow(&mut self, most: usize) {
+        let mut table = self.heights.last().unwrap().1.clone();
+        let transfers = (0..most).filter_map(|_| self.pay(&mut table)).collect();
+        self.push(transfers, table);
+    }
+
+    fn pay(&mut self, table: &mut Table) -> Option<Transfer> {
+        let (from, is_new) = (self.any_address(), self.rng.random_bool(0.3));
+        let to = if is_new { Address(self.rng.random()) } else { self.any_address() };
+        let fee = self.fees.transfer + if is_new { self.fees.account } else { 0 };
+        let Account { balance, nonce } = table[&from.key()];
+        let most = balance.checked_sub(fee).filter(|most| *most > 0)?.min(1 << 20);
+        let amount = if self.rng.random_bool(0.2) { most } else { self.rng.random_range(1..=most) };
+        table.insert(from.key(), Account { balance: balance - amount - fee, nonce: nonce + 1 });
+        table.entry(to.key()).or_default().balance += amount;
+        self.addresses.extend(is_new.then_some(to));
+        Some(Transfer { from, to, amount, nonce, signature: Signature([0; 64]) })
+    }
+
+    fn push(&mut self, transfers: Vec<Transfer>, table: Table) {
+        let (height, state_root) = (self.heights.len() as u64, trie(&table).hash());
+        let header = Header { height, state_root, ..ANY_HEADER.clone() };
+        self.heights.push((Arc::new(Block::seal(header, transfers)), table));
+    }
+}
+
+fn trie(table: &Table) -> Fragment {
+    let leaves = table.iter().map(|(key, account)| Leaf { key: *key, value: account.to_value() });
+    Fragment::from_leaves(Position::ROOT, &Vec::from_iter(leaves)).unwrap()
+}

@@ -1,0 +1,151 @@
+//! A storm of random faults, and then calm. `KESTREL_SEEDS=1000..11000` runs other seeds.
+
+use std::hash::Hasher;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::thread;
+
+use kestrel_ledger::Fees;
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tracing::debug;
+
+use crate::faults::{Fault, Stop};
+use crate::run::{Run, simulate};
+use crate::world::{Counts, SECOND, Setup};
+
+const FIXED_SEEDS: Range<u64> = 0..300;
+const STORM_SECONDS: usize = 50;
+
+struct Outcome {
+    has_recovered: bool,
+    counts: Counts,
+    trace: u64,
+}
+
+fn pick<T: Copy>(rng: &mut ChaCha8Rng, among: &[T]) -> T {
+    *among.choose(rng).unwrap()
+}
+
+fn draw_setup(seed: u64, rng: &mut ChaCha8Rng) -> Setup {
+    let (nodes, accounts) = (pick(rng, &[4, 4, 4, 5, 6, 7]), pick(rng, &[1, 30, 150, 150, 400]));
+    Setup {
+        seed,
+        nodes,
+        liars: rng.random_range(0..=(nodes - 1) / 3),
+        accounts,
+        fees: Fees { transfer: pick(rng, &[0, 3]), account: pick(rng, &[0, 0, 1, 50]) },
+        store: kestrel_store::Config {
+            retain: pick(rng, &[2, 4, 30]),
+            memory_bytes: pick(rng, &[1 << 20, 1 << 30]),
+            page_cache_bytes: pick(rng, &[0, 1 << 30]),
+            file_bytes: pick(rng, &[2 << 10, 4 << 10, 32 << 10]),
+        },
+        roll_bytes: pick(rng, &[16 << 10, 64 << 10, 1 << 20, 512 << 20]),
+        history: pick(rng, &[1, 3, 10, u64::MAX]),
+    }
+}
+
+async fn storm(run: &mut Run, rng: &mut ChaCha8Rng) {
+    let (world, nodes) = (run.world.clone(), run.world.setup.nodes);
+    let (transfers, rate) = (pick(rng, &[1, 4, 4, 16]), pick(rng, &[0.2, 0.4, 0.8]));
+    let reach = pick(rng, &[0.1, 0.4, 0.8]);
+    for _ in 0..STORM_SECONDS {
+        // A burst is a time in which none of these nodes executed anything.
+        for _ in 0..if rng.random_ratio(1, 40) { 28 } else { rng.random_range(0..2) } {
+            let voters = [(); 2].map(|()| rng.random_range(world.honest()));
+            run.grow(rng.random_range(0..=transfers), voters);
+        }
+        let moment = SECOND * rng.random_range(0..1000) / 1000;
+        run.wait(moment).await;
+        if rng.random_bool(rate) {
+            let (fault, first) = (Fault::draw(rng), rng.random_range(0..nodes));
+            let is_wipe = matches!(fault, Fault::Stop(Stop::WipeAll | Stop::WipeState));
+            let count = if rng.random_bool(reach) { nodes - 2 * usize::from(is_wipe) } else { 1 };
+            let restarts = matches!(fault, Fault::Damage(_)) && rng.random();
+            for node in (first..first + count).map(|node| node % nodes) {
+                run.inflict(node, fault).await;
+                if restarts {
+                    run.inflict(node, Fault::Stop(pick(rng, &[Stop::Kill, Stop::PowerCut]))).await;
+                    run.start(node);
+                }
+            }
+        }
+        run.wait(SECOND - moment).await;
+        for node in (0..nodes).filter(|_| rng.random_ratio(1, 7)) {
+            world.calm(node);
+            run.start(node);
+        }
+    }
+}
+
+fn run_seed(seed: u64) -> Outcome {
+    simulate(async {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let setup = draw_setup(seed, rng);
+        debug!(?setup);
+        let founders = rng.random_range(2..=setup.nodes);
+        let mut run = Run::new(setup, founders);
+        storm(&mut run, rng).await;
+        let has_recovered = run.settle().await;
+        for node in run.world.honest() {
+            run.kill(node).await;
+        }
+        let (counts, trace) = (*run.world.counts.lock(), run.world.trace.lock().finish());
+        Outcome { has_recovered, counts, trace }
+    })
+}
+
+fn chosen_seeds() -> Option<Range<u64>> {
+    let text = std::env::var("KESTREL_SEEDS").ok()?;
+    let (first, end) = text.split_once("..").expect("KESTREL_SEEDS is a range, such as 17..18");
+    Some(first.parse().unwrap()..end.parse().unwrap())
+}
+
+#[test]
+fn no_node_loses_what_the_faults_have_left() {
+    let seeds = Mutex::new(chosen_seeds().unwrap_or(FIXED_SEEDS));
+    let (outcomes, failed) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let work = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            match catch_unwind(|| run_seed(seed)) {
+                Ok(outcome) => outcomes.lock().push(outcome),
+                Err(_) => {
+                    let command = "cargo test -p kestrel-repair --test sim no_node_loses";
+                    eprintln!(
+                        "repeat it: KESTREL_SEEDS={seed}..{} RUST_LOG=debug {command}",
+                        seed + 1
+                    );
+                    failed.lock().push(seed);
+                }
+            }
+        }
+    };
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+
+    let (outcomes, failed) = (outcomes.into_inner(), failed.into_inner());
+    let count = |is: fn(&Outcome) -> bool| outcomes.iter().filter(|it| is(it)).count();
+    let counts = [
+        ("recovered", count(|it| it.has_recovered)),
+        ("refused", count(|it| !it.has_recovered)),
+        ("rolled", count(|it| it.counts.rolled_accounts > 0)),
+        ("jumped", count(|it| it.counts.jumps > 0)),
+        ("deleted pieces", count(|it| it.counts.deleted_pieces > 0)),
+        ("deleted a block's last copy", count(|it| it.counts.dropped_last_blocks > 0)),
+    ];
+    println!("{} seeds passed: {counts:?}", outcomes.len());
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+    if chosen_seeds().is_none() {
+        assert!(counts.iter().all(|(_, count)| *count >= 10), "the storm tests too little");
+    }
+}
+
+#[test]
+fn a_seed_repeats_every_message() {
+    for seed in 0..5 {
+        assert_eq!(run_seed(seed).trace, run_seed(seed).trace, "seed {seed}");
+    }
+}
