@@ -90,7 +90,6 @@ fn requests() -> Target {
         subtree(Shape::Leaves),
         subtree(Shape::Compare(wire::Fingerprints::new(7, &[(left, id.hash), (right, id.hash)]))),
         subtree(Shape::Changes(wire::Parts(vec![left]), Digest::new(7, &STATE.leaves()[..30]))),
-        Request::Remains { position: left, digest: Digest::new(7, &STATE.leaves()[..30]) },
     ];
     let store = fixture::store(MemoryDisk::new());
     Target::new("sync_request", seeds.map(|it| it.encode().into()).into(), move |bytes| {

@@ -133,22 +133,6 @@ pub(crate) fn subtree(body: Body, id: NodeId, old: Option<Old>) -> Result<Fragme
     }
 }
 
-/// Reads the reply to a request for what a peer has left below `position`. They are mere claims.
-pub(crate) fn remains(body: Body, position: Position) -> Result<Vec<Leaf>, Failure> {
-    let Body::Leaves(bytes) = body else { return Err(unexpected(body)) };
-    let leaves = wire::decode_leaves(&bytes).ok();
-    let is_valid = |leaves: &Vec<Leaf>| Fringe { leaves, stubs: &[] }.is_valid_at(position);
-    leaves.filter(is_valid).ok_or(Failure::Lie)
-}
-
-/// The subtree that has just these sorted leaves, unless it is larger than a chunk may be. It is a
-/// guess until a trusted hash bears it out.
-pub(crate) fn guess(leaves: &[Leaf], position: Position) -> Option<Fragment> {
-    let most_nodes = MAX_NODES_A_LEAF * leaves.len() + MAX_NODES_A_KEY;
-    let is_small = leaves.len() <= 2 * MAX_LEAVES && 2 * branches(leaves, position) <= most_nodes;
-    is_small.then(|| Fragment::from_fringe(position, Fringe { leaves, stubs: &[] }))?
-}
-
 /// How many branches the subtree of these leaves has, without building it.
 fn branches(sorted: &[Leaf], position: Position) -> usize {
     let forks = sorted.windows(2).filter_map(|pair| {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_trie::{Fragment, Value};
+use kestrel_trie::Fragment;
 use tokio::sync::oneshot;
 
 use crate::lookup::Load;
@@ -10,12 +10,7 @@ use crate::lookup::Load;
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
-    /// It ends early if the receiver is dropped.
-    Salvage(Recency, oneshot::Sender<Result<usize, kestrel_store::Error>>),
 }
-
-/// A number that grows with each change of a key's value.
-pub type Recency = fn(&Value) -> u128;
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;
 

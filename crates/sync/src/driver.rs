@@ -2,7 +2,6 @@
 //! they ask for. It makes no protocol decisions, and never blocks.
 
 mod chunk;
-mod salvage;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -15,7 +14,6 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
-use self::salvage::Salvage;
 use self::tasks::Remote;
 use crate::check::{Failure, Found};
 use crate::command::{Command, Delivery, Waiter};
@@ -147,18 +145,6 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_load(now, load, &mut self.peers);
             }
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
-            Command::Salvage(recency, mut done) => {
-                self.refresh(now);
-                let peers = self.names.keys().map(|id| self.remote(*id)).collect();
-                let salvage = Salvage::new(self.shared.clone(), peers, recency, self.rng.random());
-                self.tasks.spawn(async move {
-                    tokio::select! {
-                        biased;
-                        () = done.closed() => {}
-                        outcome = salvage.run() => drop(done.send(outcome)),
-                    }
-                });
-            }
         }
     }
 

@@ -66,7 +66,6 @@ mod transport;
 pub mod wire;
 mod workers;
 
-pub use command::Recency;
 pub use config::Config;
 pub use kestrel_limit::{Downlink, Flow};
 pub use load::Phase;

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId, Update};
 use kestrel_work::Pause;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use crate::command::{Command, Recency};
+use crate::command::Command;
 use crate::driver;
 use crate::load::{Load, Phase};
 use crate::priority::Priority;
@@ -159,17 +159,6 @@ impl Syncer {
     /// that it cannot delay what the node starts with. Call it once the node votes and answers.
     pub fn release_fill(&self) {
         let _ = self.commands.send(Command::Release);
-    }
-
-    /// Tries once to fill each hole from the leaves that this store and its peers have there but
-    /// cannot confirm, taking for each key the most recent value. Only what has the hole's hash is
-    /// stored. Returns how many holes it filled or divided, and ends early if it is dropped.
-    ///
-    /// It is for a fill that stands still, since every peer has to read all that is missing here.
-    pub async fn salvage(&self, recency: Recency) -> Result<usize, kestrel_store::Error> {
-        let (done, outcome) = oneshot::channel();
-        let _ = self.commands.send(Command::Salvage(recency, done));
-        outcome.await.unwrap_or(Ok(0))
     }
 
     /// As [`Background::report_pressure`](kestrel_work::Background::report_pressure).

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use kestrel_store::{Error, Limit, Search, Store, Version};
-use kestrel_trie::{Fragment, Key, NodeId, Position};
+use kestrel_trie::{Fragment, Key, NodeId};
 
 use crate::local::Local;
 use crate::local::source::Lend;
@@ -14,8 +14,7 @@ use crate::params::serve::{
     RECENT_BLOCKS, STEP, UNTIL_WRITTEN,
 };
 use crate::wire::{
-    Asked, Body, Digest, MAX_PADDING, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape,
-    encode_leaves,
+    Asked, Body, MAX_PADDING, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves,
 };
 
 /// An answer that is being built.
@@ -87,7 +86,6 @@ impl Draft {
                     MAX_PADDING.min(local.recent.lock().newest_block_keys() * PADDING_A_KEY);
                 Body::Fragments(vec![0; if stripe > *window as usize { stripe } else { 0 }].into())
             }
-            (Request::Remains { position, digest }, _) => remains(store, *position, digest)?,
             (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
             (Request::Subtree { id, shape, .. }, Ok(version)) => subtree(&version, *id, shape)?,
             (Request::Subtree { id, shape, .. }, Err(refusal)) => {
@@ -227,15 +225,6 @@ fn without_hashing(version: &Version, id: NodeId, shape: &Shape) -> Result<Optio
             })
         }
     })
-}
-
-/// The leaves that are stored below `position`, stale or not, and that are not in the `digest`.
-fn remains(store: &Store, position: Position, digest: &Digest) -> Result<Body, Error> {
-    let region = store.head().and_then(|head| head.region(position));
-    let leaves = region.map(|region| region.leaves(&[position], CHUNK)).transpose()?.flatten();
-    Ok(leaves.map_or(Body::Refused(Refusal::NotHeld), |all| {
-        Body::Leaves(encode_leaves(all.iter().filter(|leaf| !digest.contains(leaf))))
-    }))
 }
 
 /// Pieces that do not fit the reply are left for the asker to ask again.

@@ -21,7 +21,6 @@ const PATHS: u8 = 1;
 const NODES: u8 = 2;
 const SUBTREE: u8 = 3;
 const PADDING: u8 = 4;
-const REMAINS: u8 = 5;
 
 /// A request. Each has one [`Reply`](super::Reply), and none changes anything at the server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,13 +61,6 @@ pub enum Request {
     Padding {
         /// What the connection carries at once already. If that is enough, nothing is sent.
         window: u32,
-    },
-    /// The leaves that are stored below a position, even if the server cannot confirm them.
-    Remains {
-        /// Where.
-        position: Position,
-        /// Those that the asker has, and that are left out.
-        digest: Digest,
     },
 }
 
@@ -112,7 +104,7 @@ impl Request {
         match self {
             Self::Status => None,
             Self::Paths { purpose, .. } | Self::Nodes { purpose, .. } => Some(*purpose),
-            Self::Subtree { .. } | Self::Remains { .. } => Some(Purpose::Fill),
+            Self::Subtree { .. } => Some(Purpose::Fill),
             Self::Padding { .. } => Some(Purpose::Query),
         }
     }
@@ -123,14 +115,14 @@ impl Request {
             Self::Status => 0,
             Self::Paths { holes, .. } => holes.iter().map(|hole| hole.keys.len()).sum(),
             Self::Nodes { ids, .. } => ids.len(),
-            Self::Subtree { .. } | Self::Padding { .. } | Self::Remains { .. } => 1,
+            Self::Subtree { .. } | Self::Padding { .. } => 1,
         }
     }
 
     /// The most bytes that an honest reply can have.
     pub fn max_reply(&self) -> usize {
         let item = match self {
-            Self::Subtree { .. } | Self::Remains { .. } => 96 * MAX_LEAVES,
+            Self::Subtree { .. } => 96 * MAX_LEAVES,
             Self::Padding { .. } => MAX_PADDING,
             // A hash at each of 256 levels, their shape, and a leaf.
             _ => 8400,
@@ -146,11 +138,6 @@ impl Request {
             Self::Padding { window } => {
                 out.put_u8(PADDING);
                 out.put_u32(*window);
-            }
-            Self::Remains { position, digest } => {
-                out.put_u8(REMAINS);
-                put_position(&mut out, position);
-                digest.encode_into(&mut out);
             }
             Self::Paths { purpose, target, is_held, prefix, holes } => {
                 out.put_slice(&[PATHS, *purpose as u8]);
@@ -196,9 +183,6 @@ impl Request {
         let request = match bytes.try_get_u8()? {
             STATUS => Self::Status,
             PADDING => Self::Padding { window: bytes.try_get_u32()? },
-            REMAINS => {
-                Self::Remains { position: get_position(bytes)?, digest: Digest::decode(bytes)? }
-            }
             PATHS => {
                 let (purpose, target) = (get_purpose(bytes)?, get_target(bytes)?);
                 let byte = bytes.try_get_u8()?;

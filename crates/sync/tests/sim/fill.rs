@@ -359,7 +359,7 @@ fn one_honest_peer_is_enough_among_nearer_ones_that_are_always_busy() {
 
 /// A node has 31% of the state, and restarts beside one complete peer that no longer has its root.
 /// Its fill stands still, and then it jumps. Returns all that it has fetched, as a share of the state.
-async fn fetched_across_a_stall_and_a_jump(salvages: bool) -> f64 {
+async fn fetched_across_a_stall_and_a_jump() -> f64 {
     let world = world(1_000_000, 1);
     let first = join(&world, 25_000_000);
     run_until(&world, &first, 30, || first.store.progress() > 0.31).await;
@@ -372,13 +372,7 @@ async fn fetched_across_a_stall_and_a_jump(salvages: bool) -> f64 {
     let second = world.start(host, disk, config(9, true));
     world.net.host(host, |host| host.bytes_a_second = 4_000_000);
     second.syncer.release_fill();
-    sleep(5 * SECOND).await;
-    if salvages {
-        // The node begins this after such a stall. The jump does not end it if another came just before.
-        let syncer = second.syncer.clone();
-        tokio::spawn(async move { syncer.salvage(|_| 0).await });
-    }
-    sleep(SECOND).await;
+    sleep(6 * SECOND).await;
     second.step().await.unwrap();
     timeout(120 * SECOND, second.syncer.completed()).await.unwrap();
     (before + second.syncer.stats().fill.received) as f64 / size(&world) as f64
@@ -386,14 +380,6 @@ async fn fetched_across_a_stall_and_a_jump(salvages: bool) -> f64 {
 
 #[test]
 fn a_stalled_fill_that_jumps_fetches_little_twice() {
-    let share = simulate(fetched_across_a_stall_and_a_jump(false));
-    assert!(share < 1.08, "it fetched {share:.2} times the state");
-}
-
-/// A known issue: see `journal/bug-salvage-beside-the-fill.md`.
-#[test]
-#[should_panic(expected = "times the state")]
-fn a_salvage_that_a_jump_overtakes_fetches_little_twice() {
-    let share = simulate(fetched_across_a_stall_and_a_jump(true));
+    let share = simulate(fetched_across_a_stall_and_a_jump());
     assert!(share < 1.08, "it fetched {share:.2} times the state");
 }

@@ -1,8 +1,8 @@
 //! Fills whose peers are all incomplete, and hold scattered accounts.
 
-use kestrel_store::{Config, Limit, MemoryDisk, Store};
+use kestrel_store::{Config, MemoryDisk, Store};
 use kestrel_sync::Syncer;
-use kestrel_trie::{Key, Position};
+use kestrel_trie::Key;
 use tokio::time::{sleep, timeout};
 
 use crate::chain::{self, Block, Chain};
@@ -189,32 +189,4 @@ fn peers_that_lack_only_a_few_accounts_are_not_waited_out() {
         timeout(25 * SECOND, joiner.syncer.completed()).await.unwrap();
         joiner.audit();
     });
-}
-
-/// What a salvage fetches, as a share of its accounts' size, for a node that has only the top of the trie.
-/// So many `peers` hold the same half of the keys, and nobody has the rest.
-fn salvaged_from(peers: usize) -> f64 {
-    simulate(async {
-        let world = World::new(2, Chain::new(2, 50_000, 8, 0.0));
-        let half = Vec::from_iter(world.chain.keys().into_iter().filter(|key| key.0[0] < 128));
-        (0..peers).for_each(|_| peer_with(&world, half.iter().copied(), 10));
-        let joiner = world.join(config(7, false));
-        let top = world.chain.store.head().unwrap().subtree(Position::ROOT, Limit::Levels(8));
-        joiner.store.import(&[top.unwrap().unwrap()]).unwrap();
-        joiner.syncer.salvage(|_| 0).await.unwrap();
-        assert_eq!(lacking(&joiner, &half), 0);
-        joiner.syncer.stats().fill.received as f64 / (40 * half.len()) as f64
-    })
-}
-
-#[test]
-fn a_salvage_does_not_fetch_an_account_twice_from_one_peer() {
-    let share = salvaged_from(1);
-    assert!(share < 1.1, "it fetched {share:.2} times the accounts");
-}
-
-#[test]
-fn a_salvage_does_not_fetch_an_account_from_every_peer_that_holds_it() {
-    let share = salvaged_from(3);
-    assert!(share < 1.1, "it fetched {share:.2} times the accounts");
 }
