@@ -142,7 +142,9 @@ impl CatchUp {
             !situation.complete && shared.config.fill && shared.report.lock().missing.is_empty();
         let newer = situation.head + 1..=situation.tip;
         let helps = is_rolling_faster(shared, situation)
-            || is_stuck && !may_roll_here && Sources::new(shared).await.offer_any(newer).await;
+            || is_stuck
+                && !may_roll_here
+                && Sources::new(shared, situation.tip).offer_any(newer).await;
         helps && !store.is_opening() && seal(shared).await
     }
 

@@ -26,7 +26,7 @@ pub struct Config {
     pub threads: Threads,
     /// What that work gives way to.
     pub background: Background,
-    /// Further folders with pieces.
+    /// Further folders with pieces of this chain's state. Peers are given those too.
     pub backups: Vec<Arc<dyn Disk>>,
 }
 

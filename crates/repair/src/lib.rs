@@ -13,7 +13,7 @@
 //! `docs/recovery.md` has the rules. In the source, each module uses only those before it:
 //!
 //! 1. `params`, `config`, `report`, `blocks` and `wire` say what goes in and out.
-//! 2. `cover` picks the newest copy of each key, `serve` does so for a peer, and `sources` over all disks.
+//! 2. `cover` picks the newest copy of each key, `shelves` does so on one machine and `sources` on all.
 //! 3. `effects` turns blocks into changes of accounts, and `roll` adds those to a cover.
 //! 4. `keep`, `standstill` and `catch_up` decide when, and `repair` runs them.
 
@@ -29,6 +29,7 @@ mod report;
 mod roll;
 mod serve;
 mod shared;
+mod shelves;
 mod sources;
 mod standstill;
 pub mod wire;

@@ -35,6 +35,8 @@ pub const SURVEY_TIME: Duration = Duration::from_secs(3);
 pub const CALLS_A_PEER: usize = 4;
 pub const CALL_TIME: Duration = Duration::from_secs(30);
 pub const BUSY_REST: Duration = Duration::from_millis(200);
+/// A backup folder is listed again after so long.
+pub const LIST_BACKUPS: Duration = Duration::from_secs(30);
 /// A little more than most accounts take on the disk.
 pub const LEAF_BYTES: usize = 48;
 

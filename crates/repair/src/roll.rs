@@ -19,9 +19,9 @@ use crate::params::MOST_REPORTED;
 use crate::report::Missing;
 use crate::shared::Shared;
 
-/// Returns the first few things that it lacked.
-pub(crate) async fn roll(shared: &Shared) -> Result<Vec<Missing>, Stop> {
-    let (mut roll, most) = (Roll::new(shared).await, shared.config.most_holes());
+/// Returns the first few things that it lacked. It leaves to the fill what peers hold at `tip` or above.
+pub(crate) async fn roll(shared: &Shared, tip: u64) -> Result<Vec<Missing>, Stop> {
+    let (mut roll, most) = (Roll::new(shared, tip), shared.config.most_holes());
     let (mut from, mut missing, mut last) = (Some(Position::ROOT), Vec::new(), None);
     while let Some(start) = from {
         let list = move |store: &Store| Holes::list(store, start, most);

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::blocks::Blocks;
 use crate::config::{Config, Worker};
 use crate::report::Report;
+use crate::shelves::Shelves;
 use crate::wire::MAX_REPLY_BYTES;
 
 /// One round trip to a peer's [`Server`](crate::Server).
@@ -21,6 +22,7 @@ pub(crate) type Call =
 pub(crate) struct Shared {
     pub config: Config,
     pub store: Store,
+    pub shelves: Arc<Shelves>,
     pub blocks: Box<dyn Blocks>,
     pub peers: Box<dyn Fn() -> Vec<Call> + Send + Sync>,
     pub worker: Worker,
@@ -39,7 +41,8 @@ impl Shared {
             transport.peers().into_iter().map(|it| call_to(transport.clone(), it)).collect()
         });
         let (worker, report) = (config.worker(), Mutex::default());
-        Self { config, store, blocks: Box::new(blocks), peers, worker, report }
+        let shelves = Shelves::new(store.clone(), &config);
+        Self { config, store, shelves, blocks: Box::new(blocks), peers, worker, report }
     }
 
     /// Does blocking `work` on the store, in its turn.

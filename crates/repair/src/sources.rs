@@ -1,12 +1,10 @@
 //! Gathers pieces from every disk in reach: the node's own, its backups, and then its peers'.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use kestrel_store::{Piece, pieces_in};
 use kestrel_trie::{Fragment, Hash, NodeId, Position};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
@@ -14,19 +12,17 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cover::Cover;
 use crate::params::{BUSY_REST, CALL_TIME, CALLS_A_PEER, SURVEY_TIME};
-use crate::serve::read;
 use crate::shared::{Call, Shared};
+use crate::shelves::Found;
 use crate::wire::{MAX_REPLY_BYTES, Pieces, Reply};
 
 /// An honest reply has more than ten bytes a node. A false one could ask for four hashes a byte.
 const MAX_REPLY_NODES: usize = MAX_REPLY_BYTES / 10;
 
-type Found = Vec<(u64, Fragment)>;
-
 /// The disks that one roll draws on.
 pub(crate) struct Sources<'a> {
     shared: &'a Shared,
-    backups: Vec<Arc<[Piece]>>,
+    tip: u64,
     /// Those that have any piece. They are looked for only if the local disks will not do.
     peers: OnceCell<Vec<Peer>>,
     /// The highest height of a piece whose header could not be had.
@@ -41,20 +37,23 @@ struct Peer {
 }
 
 impl<'a> Sources<'a> {
-    pub async fn new(shared: &'a Shared) -> Self {
-        let folders = shared.config.backups.clone().into_iter();
-        let list = || folders.filter_map(|it| pieces_in(it).ok()).map(Arc::from).collect();
-        let (backups, (peers, undated)) = (shared.worker.run(list).await, Default::default());
-        Self { shared, backups, peers, undated }
+    pub fn new(shared: &'a Shared, tip: u64) -> Self {
+        Self { shared, tip, peers: OnceCell::new(), undated: Mutex::default() }
+    }
+
+    /// The same, with no peer known or ruled out.
+    pub fn afresh(&self) -> Self {
+        Self::new(self.shared, self.tip)
     }
 
     /// Whether some disk says that it has a piece of one of these `heights`.
     pub async fn offer_any(&self, heights: RangeInclusive<u64>) -> bool {
-        let own = self.shared.store.pieces(Position::ROOT);
-        let is_in = |pieces: &[Piece]| pieces.iter().any(|it| heights.contains(&it.height()));
-        is_in(&own)
-            || self.backups.iter().any(|pieces| is_in(pieces))
+        !self.read_locally(self.any(heights.clone())).await.is_empty()
             || !self.survey(heights).await.is_empty()
+    }
+
+    fn any(&self, heights: RangeInclusive<u64>) -> Pieces {
+        Pieces { position: Position::ROOT, heights, tip: self.tip, most_leaves: 1 }
     }
 
     /// Adds pieces up to the last of the `good` heights, until all `wanted` keys have a copy of such a
@@ -63,13 +62,13 @@ impl<'a> Sources<'a> {
         let (position, most_leaves) = (cover.position, self.shared.config.chunk_leaves());
         let next_request = |cover: &Cover| {
             let newer = cover.heights(wanted).map_or(Some(0), |it| Some(it.first()? + 1))?;
-            let request = Pieces { position, heights: newer..=*good.end(), most_leaves };
+            let request =
+                Pieces { position, heights: newer..=*good.end(), tip: self.tip, most_leaves };
             (newer <= *good.start() && cover.leaves() < most_leaves).then_some(request)
         };
-        for pieces in [&[self.shared.store.pieces(position).into()], &self.backups[..]].concat() {
-            let Some(request) = next_request(cover) else { return };
-            let found = self.read_locally(pieces, request).await;
-            found.iter().for_each(|(height, fragment)| _ = cover.take(*height, fragment));
+        let Some(request) = next_request(cover) else { return };
+        for (height, fragment) in self.read_locally(request).await {
+            cover.take(height, &fragment);
         }
         if next_request(cover).is_none() {
             return;
@@ -90,7 +89,7 @@ impl<'a> Sources<'a> {
 
     /// The peers that have any piece of these `heights`, or are too busy to say.
     async fn survey(&self, heights: RangeInclusive<u64>) -> Vec<Peer> {
-        let request = Pieces { position: Position::ROOT, heights, most_leaves: 1 }.encode();
+        let request = self.any(heights).encode();
         let calls = (self.shared.peers)();
         let replies =
             join_all(calls.iter().map(|it| timeout(SURVEY_TIME, it(request.clone())))).await;
@@ -105,10 +104,10 @@ impl<'a> Sources<'a> {
             .collect()
     }
 
-    /// A folder may be another chain's, so these too must have their headers' roots.
-    async fn read_locally(&self, pieces: Arc<[Piece]>, request: Pieces) -> Found {
-        let mut dated = Vec::new();
-        let found = self.shared.worker.run(move || read(pieces.iter().cloned(), &request)).await;
+    /// These too must have their headers' roots.
+    async fn read_locally(&self, request: Pieces) -> Found {
+        let (shelves, mut dated) = (self.shared.shelves.clone(), Vec::new());
+        let found = self.shared.worker.run(move || shelves.read(&request, |_| false)).await;
         for (height, fragment) in found {
             if self.root(height).await == Some(fragment.hash()) {
                 dated.push((height, fragment));

@@ -48,8 +48,12 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
     let Shared { store, config, .. } = shared;
     let (mut pace, mut next_roll) = (Pace::new(Instant::now(), 0.0), Instant::now());
     let mut missing = Vec::new();
+    // The tips of the last two seconds. A peer that is on duty has executed the first of them.
+    let mut tips = [0; 8];
     loop {
         sleep(TICK).await;
+        tips[0] = shared.blocks.synced_height();
+        tips.rotate_left(1);
         let now = Instant::now();
         if !config.fill || store.is_opening() || store.is_complete() || store.head().is_none() {
             (pace, next_roll) = (Pace::new(now, store.progress()), now);
@@ -59,7 +63,7 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
         report(shared, if pace.still_for(now) >= REPORT_AFTER { &missing } else { &[] });
         if now >= next_roll && pace.stands_still(now) {
             let is_alone = pace.still_for(now) >= STANDSTILL;
-            missing = try_to_roll(shared).await;
+            missing = try_to_roll(shared, tips[0]).await;
             let took = now.elapsed();
             let rest = if is_alone { took.min(LONGEST_REST) } else { took * RESTS_A_ROLL };
             next_roll = Instant::now() + rest.max(STANDSTILL);
@@ -67,7 +71,7 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
     }
 }
 
-async fn try_to_roll(shared: &Shared) -> Vec<Missing> {
+async fn try_to_roll(shared: &Shared, tip: u64) -> Vec<Missing> {
     let set_rolling = |is_rolling| {
         let mut report = shared.report.lock();
         report.is_rolling = is_rolling;
@@ -75,7 +79,7 @@ async fn try_to_roll(shared: &Shared) -> Vec<Missing> {
     };
     debug!(held = shared.store.progress(), "rolling dated pieces forward");
     let (began, before) = (Instant::now(), set_rolling(true));
-    let outcome = roll(shared).await;
+    let outcome = roll(shared, tip).await;
     let accounts = set_rolling(false) - before;
     if accounts > 0 {
         info!(accounts, took = ?began.elapsed(), "rolled pieces forward");

@@ -12,7 +12,7 @@ pub const MAX_LEAVES: usize = 16_384;
 /// The most pieces in a reply.
 pub const MAX_PIECES: usize = 1024;
 /// No request is longer.
-pub const MAX_REQUEST_BYTES: usize = 2 * 8 + 2 * 2 + 32;
+pub const MAX_REQUEST_BYTES: usize = 3 * 8 + 2 * 2 + 32;
 /// No honest reply is longer.
 pub const MAX_REPLY_BYTES: usize = 8 << 20;
 
@@ -23,6 +23,8 @@ pub struct Pieces {
     pub position: Position,
     /// Copies of other heights are of no use.
     pub heights: RangeInclusive<u64>,
+    /// The asker's newest block. Its fill can get what a server holds at this height or above.
+    pub tip: u64,
     /// The reply ends once it has so many leaves there.
     pub most_leaves: usize,
 }
@@ -33,6 +35,7 @@ impl Pieces {
         let mut out = Vec::with_capacity(MAX_REQUEST_BYTES);
         out.put_u64(*self.heights.start());
         out.put_u64(*self.heights.end());
+        out.put_u64(self.tip);
         out.put_u16(self.most_leaves as u16);
         out.put_u16(self.position.depth() as u16);
         out.put_slice(self.position.prefix());
@@ -42,10 +45,11 @@ impl Pieces {
     /// `None` unless these are the bytes of a request.
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         let heights = bytes.try_get_u64().ok()?..=bytes.try_get_u64().ok()?;
+        let tip = bytes.try_get_u64().ok()?;
         let most_leaves = bytes.try_get_u16().ok()?.into();
         let depth = bytes.try_get_u16().ok()?.into();
         let position = Position::from_prefix(bytes, depth)?;
-        (most_leaves <= MAX_LEAVES).then_some(Self { position, heights, most_leaves })
+        (most_leaves <= MAX_LEAVES).then_some(Self { position, heights, tip, most_leaves })
     }
 }
 
@@ -89,7 +93,7 @@ mod tests {
     #[test]
     fn a_request_decodes_only_from_exactly_its_bytes() {
         let position = Position::of(&Key([0xa7; 32]), Position::MAX_DEPTH);
-        let request = Pieces { position, heights: 5..=900, most_leaves: MAX_LEAVES };
+        let request = Pieces { position, heights: 5..=900, tip: 902, most_leaves: MAX_LEAVES };
         let bytes = request.encode();
         assert_eq!(bytes.len(), MAX_REQUEST_BYTES);
         assert_eq!(Pieces::decode(&bytes), Some(request.clone()));

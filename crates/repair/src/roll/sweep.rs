@@ -47,9 +47,9 @@ pub(super) struct Roll<'a> {
 }
 
 impl<'a> Roll<'a> {
-    pub async fn new(shared: &'a Shared) -> Self {
+    pub fn new(shared: &'a Shared, tip: u64) -> Self {
         let (sources, began, held) =
-            (Sources::new(shared).await, Instant::now(), shared.store.progress());
+            (Sources::new(shared, tip), Instant::now(), shared.store.progress());
         Self { shared, new_accounts: Arc::default(), oldest: None, sources, began, held }
     }
 
@@ -73,7 +73,7 @@ impl<'a> Roll<'a> {
             && !cover.heights(wanted).is_ok_and(|dates| heights.contains(&dates[0]))
         {
             sleep(LOOK_FOR_NEWER).await;
-            Sources::new(self.shared).await.improve(&mut cover, wanted, heights.clone()).await;
+            self.sources.afresh().improve(&mut cover, wanted, heights.clone()).await;
         }
     }
 

@@ -212,7 +212,7 @@ fn an_ancient_piece_is_given_up_once_a_newer_one_turns_up() {
         (0..3000).for_each(|height| run.grow(usize::from(height % 100 == 99), 0..1));
         run.wait(400 * SECOND).await;
         run.inflict_on(0..1, &[KILL, Fault::Damage(Damage::LostFiles(".log"))]).await;
-        run.grow(5, 0..1);
+        run.grow(5, 0..4);
 
         // The blocks stay in reach, and the only recent pieces do not. To fetch them all takes 150 s.
         let pieces = std::mem::take(&mut run.world.machine(0).disk);
