@@ -7,7 +7,7 @@ use kestrel_store::{Error, Version};
 use kestrel_trie::{Lookup, Position};
 use parking_lot::Mutex;
 
-use super::sweep::{Roll, Stop};
+use super::attempt::{Roll, Stop};
 use crate::effects::fees::NewAccounts;
 use crate::effects::scan::Scan;
 use crate::effects::sum::{Effect, sort};

@@ -1,0 +1,84 @@
+//! What the sweeps of one roll share, and when it gives way to the fill.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use kestrel_store::{Error, Store};
+use kestrel_trie::Position;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::cover::Cover;
+use crate::effects::fees::NewAccounts;
+use crate::params::{LEAST_PACE, LOOK_FOR_NEWER, STANDSTILL};
+use crate::shared::Shared;
+use crate::sources::Sources;
+
+/// Why a roll ended early.
+pub(crate) enum Stop {
+    /// The fill is moving again, the head has jumped, or a newer piece has turned up.
+    Overtaken,
+    Store(Error),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Store(error)
+    }
+}
+
+/// What one sweep leaves to the next.
+pub(super) struct Roll<'a> {
+    pub shared: &'a Shared,
+    pub new_accounts: Arc<Mutex<NewAccounts>>,
+    /// With an account fee: the oldest piece so far, above which it matters who has paid.
+    pub oldest: Option<u64>,
+    pub sources: Sources<'a>,
+    began: Instant,
+    /// The share that the store would hold if only this roll had changed it.
+    held: f64,
+}
+
+impl<'a> Roll<'a> {
+    pub fn new(shared: &'a Shared, tip: u64) -> Self {
+        let (sources, began, held) =
+            (Sources::new(shared, tip), Instant::now(), shared.store.progress());
+        Self { shared, new_accounts: Arc::default(), oldest: None, sources, began, held }
+    }
+
+    pub fn check_fill(&self) -> Result<(), Stop> {
+        let trickle = LEAST_PACE * (self.began.elapsed() + STANDSTILL).as_secs_f64();
+        let moved = (self.shared.store.progress() - self.held).abs();
+        if moved > trickle { Err(Stop::Overtaken) } else { Ok(()) }
+    }
+
+    /// Returns once the fill moves, or all `wanted` keys can be had at these `heights`. Without this, a liar
+    /// that offered an ancient piece while the others were away would have the node read years of blocks.
+    pub async fn overtaken(
+        &self,
+        position: Position,
+        wanted: &[Position],
+        heights: RangeInclusive<u64>,
+    ) {
+        let mut cover = Cover::new(position);
+        while self.check_fill().is_ok()
+            && !self.shared.store.is_complete()
+            && !cover.heights(wanted).is_ok_and(|dates| heights.contains(&dates[0]))
+        {
+            sleep(LOOK_FOR_NEWER).await;
+            self.sources.afresh().improve(&mut cover, wanted, heights.clone()).await;
+        }
+    }
+
+    /// Does `jobs` that store something side by side.
+    pub async fn store<V: Send + 'static>(
+        &mut self,
+        jobs: Vec<impl FnOnce(&Store) -> Result<V, Error> + Send + 'static>,
+    ) -> Result<Vec<V>, Error> {
+        let (shared, before) = (self.shared, self.shared.store.progress());
+        let outcomes = join_all(jobs.into_iter().map(|job| shared.on_store(job))).await;
+        self.held += shared.store.progress() - before;
+        outcomes.into_iter().collect()
+    }
+}
