@@ -20,7 +20,7 @@ use crate::{
 const PATH: Key = Key([0x5a; 32]);
 
 pub fn targets() -> Vec<Target> {
-    vec![fragments(), requests(), replies()]
+    vec![fragments(), requests(), replies(), requests_for_pieces(), replies_with_pieces()]
 }
 
 /// The first byte is the depth at which the fragment hangs.
@@ -126,5 +126,21 @@ fn replies() -> Target {
             assert_eq!(fragment.id(), hole.id);
         }
         is_canonical(bytes, Some(reply.encode()))
+    })
+}
+
+fn requests_for_pieces() -> Target {
+    use kestrel_repair::wire::Pieces;
+    let seed = Pieces { position: Position::of(&PATH, 9), heights: 3..=8, tip: 9, most_leaves: 64 };
+    Target::new("repair_request", vec![seed.encode().into()], |bytes| {
+        is_canonical(bytes, Pieces::decode(bytes).map(|it| it.encode()))
+    })
+}
+
+fn replies_with_pieces() -> Target {
+    use kestrel_repair::wire::Reply;
+    let seed = Reply(vec![(7, fixture::proof().encode().into())]);
+    Target::new("repair_reply", vec![seed.encode().into()], |bytes| {
+        is_canonical(bytes, Reply::decode(Bytes::copy_from_slice(bytes)).map(|it| it.encode()))
     })
 }

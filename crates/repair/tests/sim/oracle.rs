@@ -69,26 +69,18 @@ impl World {
         }
     }
 
-    fn have_keys(
-        &self,
-        nodes: Range<usize>,
-        below: Position,
-        counts: impl Fn(u64) -> bool,
-    ) -> bool {
+    fn have_keys(&self, below: Position, counts: impl Fn(u64) -> bool) -> bool {
         let mut keys = Keys::from_iter([keys_below(below)]);
-        let disks = |node| {
-            let machine = self.machine(node);
-            [Some(machine.disk.clone()), machine.backup.clone()]
-        };
-        nodes.flat_map(disks).flatten().any(|disk| {
+        self.honest().flat_map(|node| self.disks(node)).any(|disk| {
             self.strike_off(&mut keys, self.device(&disk), &counts);
             keys.is_empty()
         })
     }
 
     /// Consensus keeps the newest block.
-    fn have_block(&self, mut nodes: Range<usize>, height: u64) -> bool {
-        height == self.tip() || nodes.any(|node| self.machine(node).archive.has_sound(height))
+    fn have_block(&self, height: u64) -> bool {
+        height == self.tip()
+            || self.honest().any(|node| self.machine(node).archive.has_sound(height))
     }
 
     fn have_header(&self, height: u64) -> bool {
@@ -96,29 +88,26 @@ impl World {
             || self.honest().any(|node| self.machine(node).archive.headers.contains(&height))
     }
 
-    fn highest_lost(&self, nodes: Range<usize>, top: u64) -> u64 {
-        (1..=top).rfind(|height| !self.have_block(nodes.clone(), *height)).unwrap_or(0)
-    }
-
     /// The fault model: each key has a copy on an honest disk, and so have its header and all later blocks.
     pub fn can_recover(&self) -> bool {
-        let lost = self.highest_lost(self.honest(), self.tip());
-        self.have_keys(self.honest(), Position::ROOT, |it| it >= lost && self.have_header(it))
+        let lost = (1..=self.tip()).rfind(|height| !self.have_block(*height)).unwrap_or(0);
+        self.have_keys(Position::ROOT, |it| it >= lost && self.have_header(it))
     }
 
     /// Whether the state at `height` or a later one follows from this machine alone.
     pub fn is_durable(&self, node: usize, height: u64) -> bool {
         let lost = (1..=height).rfind(|it| !self.machine(node).archive.seems_to_have(*it));
-        self.have_keys(node..node + 1, Position::ROOT, |it| Some(it) >= lost)
+        let (mut keys, disk) =
+            (Keys::from_iter([keys_below(Position::ROOT)]), self.machine(node).disk.clone());
+        self.strike_off(&mut keys, self.device(&disk), |it| Some(it) >= lost);
+        keys.is_empty()
     }
 
     /// Whether no honest disk has it.
     pub fn lacks(&self, missing: &Missing) -> bool {
         match missing {
-            Missing::Keys(below) => !self.have_keys(self.honest(), *below, |_| true),
-            Missing::Blocks(heights) => {
-                heights.clone().any(|it| !self.have_block(self.honest(), it))
-            }
+            Missing::Keys(below) => !self.have_keys(*below, |_| true),
+            Missing::Blocks(heights) => heights.clone().any(|it| !self.have_block(it)),
         }
     }
 
@@ -154,7 +143,7 @@ impl World {
         machine.archive.rotten.retain(|height| !heights.contains(height));
         let knows_its_disk = machine.knows_its_disk();
         drop(machine);
-        if heights.iter().all(|height| self.have_block(self.honest(), *height)) {
+        if heights.iter().all(|height| self.have_block(*height)) {
             return;
         }
         self.counts.lock().dropped_last_blocks += 1;

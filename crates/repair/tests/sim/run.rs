@@ -169,8 +169,7 @@ impl Run {
         let (world, began) = (self.world.clone(), Instant::now());
         for node in 0..world.setup.nodes {
             world.calm(node);
-            let disk = world.machine(node).disk.clone();
-            world.heal(&disk);
+            world.disks(node).for_each(|disk| world.heal(&disk));
             world.machine(node).scrubbed = None;
             self.start(node);
         }

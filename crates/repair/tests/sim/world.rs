@@ -112,6 +112,11 @@ impl World {
         self.machines[node].try_lock().expect("there is one thread")
     }
 
+    pub fn disks(&self, node: usize) -> impl Iterator<Item = MemoryDisk> + use<> {
+        let machine = self.machine(node);
+        [machine.disk.clone()].into_iter().chain(machine.backup.clone())
+    }
+
     pub fn honest(&self) -> std::ops::Range<usize> {
         0..self.setup.nodes - self.setup.liars
     }
