@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Block;
 use kestrel_store::Store;
-use kestrel_sync::{Priority, Syncer, Unavailable};
+use kestrel_sync::{Priority, Unavailable};
 use kestrel_trie::Key;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -39,8 +39,8 @@ pub struct Gap<'a> {
     pub is_starting: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct CatchUp {
-    syncer: Syncer,
     /// The blocks of a gap that is replayed because it may not be jumped over.
     pub wanted: Wanted,
     stay: Mutex<Option<Stay>>,
@@ -55,14 +55,12 @@ struct Stay {
 }
 
 impl CatchUp {
-    pub fn new(syncer: Syncer) -> Self {
-        let (wanted, stay, refused) = Default::default();
-        Self { syncer, wanted, stay, refused }
-    }
-
     pub async fn step(&self, shared: &Shared, gap: Gap<'_>) -> Step {
-        let situation = self.situation(shared, gap).await;
+        let situation = situation(shared, gap).await;
         let is_stuck = self.stuck_for(shared, &situation).await >= STANDSTILL;
+        self.wanted.send_modify(|wanted| {
+            *wanted = wanted.take().map(|it| gap.head + 1..=*it.end()).filter(|it| !it.is_empty());
+        });
         let step = situation.step();
         if step != Step::Jump && !is_stuck && !is_rolling_faster(shared, &situation) {
             return step;
@@ -78,27 +76,6 @@ impl CatchUp {
         }
         self.wanted.send_replace(Some(situation.head + 1..=situation.tip));
         situation.replay()
-    }
-
-    async fn situation(&self, shared: &Shared, gap: Gap<'_>) -> Situation {
-        let (Shared { store, blocks, .. }, Gap { head, tip, failures, is_starting }) =
-            (shared, gap);
-        // A store that is opening holds nothing yet, but a jump would cost it all the same.
-        let saved = store.saved();
-        let last = if tip.height() > head + 1 { blocks.block(head).await } else { None };
-        Situation {
-            head,
-            tip: tip.height(),
-            transfers: tip.transfers().len().max(last.map_or(0, |it| it.transfers().len())),
-            complete: store.is_complete() || saved.complete,
-            held: store.progress().max(saved.share),
-            has_next_block: tip.height() == head + 1
-                || blocks.highest_lacking(head + 1..=head + 1).await.is_none(),
-            disk_is_slow: self.syncer.is_disk_slow(),
-            window: shared.config.retain,
-            failures,
-            is_starting,
-        }
     }
 
     /// How long the head has been where it is. After a while it notes which blocks keep it there.
@@ -133,7 +110,7 @@ impl CatchUp {
         let store = &shared.store;
         if situation.step() == Step::Jump {
             let is_empty = store.stats().head_bytes == 0 && !store.is_opening();
-            if is_empty || self.is_served(store, tip).await {
+            if is_empty || is_served(shared, tip).await {
                 return situation.held < NEARLY_WHOLE || seal(shared).await;
             }
         }
@@ -147,26 +124,48 @@ impl CatchUp {
                 && Sources::new(shared, situation.tip).offer_any(newer).await;
         helps && !store.is_opening() && seal(shared).await
     }
+}
 
-    /// Whether a peer shows the node below the root of `tip`.
-    pub async fn is_served(&self, store: &Store, tip: &Block) -> bool {
-        let version = store.bare(tip.height(), tip.header().state_root);
-        let key = tip.transfers().first().map_or(Key(tip.digest().0), |it| it.from.key());
-        let deadline = Instant::now() + PROBE_TIME;
-        match self.syncer.load(&version, &[key], Priority::Witness, deadline).await {
-            Ok(_) => true,
-            Err(Unavailable::Late { partial, .. }) => !partial.root().is_stub(),
-            Err(_) => false,
-        }
+async fn situation(shared: &Shared, gap: Gap<'_>) -> Situation {
+    let (Shared { store, blocks, .. }, Gap { head, tip, failures, is_starting }) = (shared, gap);
+    // A store that is opening holds nothing yet, but a jump would cost it all the same.
+    let saved = store.saved();
+    let last = if tip.height() > head + 1 { blocks.block(head).await } else { None };
+    Situation {
+        head,
+        tip: tip.height(),
+        transfers: tip.transfers().len().max(last.map_or(0, |it| it.transfers().len())),
+        complete: store.is_complete() || saved.complete,
+        held: store.progress().max(saved.share),
+        has_next_block: tip.height() == head + 1
+            || blocks.highest_lacking(head + 1..=head + 1).await.is_none(),
+        disk_is_slow: shared.syncer.is_disk_slow(),
+        window: shared.config.retain,
+        failures,
+        is_starting,
     }
 }
 
-/// Whether a whole state gets to the tip sooner by a roll than by a replay.
+/// Whether a peer shows the node below the root of `tip`.
+pub(crate) async fn is_served(Shared { store, syncer, .. }: &Shared, tip: &Block) -> bool {
+    let version = store.bare(tip.height(), tip.header().state_root);
+    let key = tip.transfers().first().map_or(Key(tip.digest().0), |it| it.from.key());
+    let deadline = Instant::now() + PROBE_TIME;
+    match syncer.load(&version, &[key], Priority::Witness, deadline).await {
+        Ok(_) => true,
+        Err(Unavailable::Late { partial, .. }) => !partial.root().is_stub(),
+        Err(_) => false,
+    }
+}
+
+/// Whether a whole state gets to the tip sooner by a roll than by a replay. With an account fee, a roll
+/// takes several times as long.
 fn is_rolling_faster(Shared { store, config, .. }: &Shared, situation: &Situation) -> bool {
     let transfers = (situation.tip - situation.head) as f64 * situation.transfers as f64;
     let roll = || Duration::from_secs(store.stats().head_bytes / ROLLED_BYTES_A_SECOND);
     let replay = A_TRANSFER.mul_f64(transfers);
-    situation.complete && config.fill && replay > LONG_REPLAY && replay > roll()
+    let can_roll = situation.complete && config.fill && config.fees.account == 0;
+    can_roll && replay > LONG_REPLAY && replay > roll()
 }
 
 /// Dates all that the head holds and the pieces cannot rebuild. Says whether that is done.

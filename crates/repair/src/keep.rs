@@ -63,7 +63,9 @@ pub(crate) async fn keep(shared: &Shared, wanted: &Wanted) -> Infallible {
         blocks.keep_above(floor);
 
         let durability = Durability::of(shared).await;
-        report.lock().durable = !store.is_opening() && durability.is_durable();
+        let ahead = store.head().map_or(0, |head| head.height()) + 1..=blocks.synced_height();
+        let reaches_tip = blocks.highest_lacking(ahead).await.is_none();
+        report.lock().durable = !store.is_opening() && durability.is_durable() && reaches_tip;
         if store.is_complete() && !durability.is_durable() {
             store.seal_from(durability.useful_from());
         }

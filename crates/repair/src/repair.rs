@@ -9,7 +9,7 @@ use kestrel_store::Store;
 use kestrel_sync::{Syncer, Transport};
 
 use crate::blocks::Blocks;
-use crate::catch_up::{CatchUp, Gap, Step};
+use crate::catch_up::{CatchUp, Gap, Step, is_served};
 use crate::config::Config;
 use crate::keep::{Wanted, fetch, keep};
 use crate::params::STANDSTILL;
@@ -33,8 +33,8 @@ impl Repair {
         transport: impl Transport,
         config: Config,
     ) -> Self {
-        let shared = Arc::new(Shared::new(store, blocks, transport, config));
-        Self { shared, catch_up: Arc::new(CatchUp::new(syncer)) }
+        let shared = Arc::new(Shared::new(store, syncer, blocks, transport, config));
+        Self { shared, catch_up: Arc::default() }
     }
 
     /// Keeps and fetches blocks, and rolls when the fill stands still. Run it once, from the start. The
@@ -58,7 +58,7 @@ impl Repair {
 
     /// Whether a peer shows anything of the state after `tip`.
     pub async fn is_served(&self, tip: &Block) -> bool {
-        self.catch_up.is_served(&self.shared.store, tip).await
+        is_served(&self.shared, tip).await
     }
 
     /// How things stand. It never waits.

@@ -8,7 +8,7 @@ use kestrel_trie::Position;
 /// Whether this node is a safe copy, and what keeps it from becoming one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
-    /// Its pieces cover all keys, and it holds the blocks from them to its head.
+    /// Its pieces cover all keys, and it holds the blocks above them.
     pub durable: bool,
     /// The first few things that it needs and no reachable disk has.
     pub missing: Vec<Missing>,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kestrel_store::Store;
-use kestrel_sync::{Contact, Lane, Transport, Unreachable};
+use kestrel_sync::{Contact, Lane, Syncer, Transport, Unreachable};
 use parking_lot::Mutex;
 
 use crate::blocks::Blocks;
@@ -22,6 +22,7 @@ pub(crate) type Call =
 pub(crate) struct Shared {
     pub config: Config,
     pub store: Store,
+    pub syncer: Syncer,
     pub shelves: Arc<Shelves>,
     pub blocks: Box<dyn Blocks>,
     pub peers: Box<dyn Fn() -> Vec<Call> + Send + Sync>,
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new<T: Transport>(
         store: Store,
+        syncer: Syncer,
         blocks: impl Blocks,
         transport: T,
         config: Config,
@@ -42,7 +44,7 @@ impl Shared {
         });
         let (worker, report) = (config.worker(), Mutex::default());
         let shelves = Shelves::new(store.clone(), &config);
-        Self { config, store, shelves, blocks: Box::new(blocks), peers, worker, report }
+        Self { config, store, syncer, shelves, blocks: Box::new(blocks), peers, worker, report }
     }
 
     /// Does blocking `work` on the store, in its turn.

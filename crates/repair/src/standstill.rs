@@ -3,11 +3,12 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use kestrel_sync::Priority;
 use tokio::time::{Instant, sleep};
-use tracing::{debug, info, warn};
+use tracing::{info, warn};
 
 use crate::params::{
-    LEAST_PACE, LONGEST_REST, REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
+    LEAST_PACE, LONGEST_REST, PROBE_TIME, REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
 };
 use crate::report::Missing;
 use crate::roll::{Stop, roll};
@@ -77,7 +78,6 @@ async fn try_to_roll(shared: &Shared, tip: u64) -> Vec<Missing> {
         report.is_rolling = is_rolling;
         report.rolled_accounts
     };
-    debug!(held = shared.store.progress(), "rolling dated pieces forward");
     let (began, before) = (Instant::now(), set_rolling(true));
     let outcome = roll(shared, tip).await;
     let accounts = set_rolling(false) - before;
@@ -87,7 +87,17 @@ async fn try_to_roll(shared: &Shared, tip: u64) -> Vec<Missing> {
     if let Err(Stop::Store(error)) = &outcome {
         warn!(%error, "cannot keep rolled state");
     }
-    outcome.unwrap_or_default()
+    let missing = outcome.unwrap_or_default();
+    if is_held_by_a_peer(shared, &missing).await { Vec::new() } else { missing }
+}
+
+/// A peer gives no piece of what it holds. So if the fill is only held up, those keys seem to be lost.
+async fn is_held_by_a_peer(Shared { store, syncer, .. }: &Shared, missing: &[Missing]) -> bool {
+    let (Some(Missing::Keys(keys)), Some(head)) = (missing.first(), store.head()) else {
+        return false;
+    };
+    let deadline = Instant::now() + PROBE_TIME;
+    syncer.load(&head, &[keys.first_key()], Priority::Query, deadline).await.is_ok()
 }
 
 fn report(shared: &Shared, missing: &[Missing]) {

@@ -1,7 +1,7 @@
 //! What the sweeps of one roll share, and when it gives way to the fill.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use futures::future::join_all;
 use kestrel_store::{Error, Store};
@@ -35,6 +35,7 @@ pub(super) struct Roll<'a> {
     /// With an account fee: the oldest piece so far, above which it matters who has paid.
     pub oldest: Option<u64>,
     pub sources: Sources<'a>,
+    pub announced: Once,
     began: Instant,
     /// The share that the store would hold if only this roll had changed it.
     held: f64,
@@ -44,7 +45,15 @@ impl<'a> Roll<'a> {
     pub fn new(shared: &'a Shared, tip: u64) -> Self {
         let (sources, began, held) =
             (Sources::new(shared, tip), Instant::now(), shared.store.progress());
-        Self { shared, new_accounts: Arc::default(), oldest: None, sources, began, held }
+        Self {
+            shared,
+            new_accounts: Arc::default(),
+            oldest: None,
+            sources,
+            announced: Once::new(),
+            began,
+            held,
+        }
     }
 
     pub fn check_fill(&self) -> Result<(), Stop> {

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use futures::future::join_all;
 use kestrel_store::{Error, Store};
 use kestrel_trie::{NodeId, Position};
+use tracing::info;
 
 use super::attempt::{Roll, Stop};
 use super::chunk::{Chunk, Rebuilt, Top};
@@ -138,7 +139,10 @@ impl<'a, 'b> Sweep<'a, 'b> {
         dates.extend(roll.oldest);
         let read = async {
             fetch(roll.shared, first + 1..=last, &mut self.lost_block).await?;
-            let most = self.scan.budget() / WIDTH;
+            roll.announced
+                .call_once(|| info!(from = first, to = last, "rolling dated pieces forward"));
+            // An effect may become a leaf with its hashes, which takes about four times as much.
+            let most = self.scan.budget() / WIDTH / 4;
             let effects = self.scan.effects(cover.position, &dates, last, most).await;
             effects.map_err(|Unread(height)| height..=height)
         };
