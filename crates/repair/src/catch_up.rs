@@ -111,7 +111,7 @@ impl CatchUp {
         if situation.step() == Step::Jump {
             let is_empty = store.stats().head_bytes == 0 && !store.is_opening();
             if is_empty || is_served(shared, tip).await {
-                return situation.held < NEARLY_WHOLE || seal(shared).await;
+                return held(store) < NEARLY_WHOLE || seal(shared).await;
             }
         }
         // Pieces are never rolled back, so those above the head are of use only after a jump.
@@ -128,15 +128,13 @@ impl CatchUp {
 
 async fn situation(shared: &Shared, gap: Gap<'_>) -> Situation {
     let (Shared { store, blocks, .. }, Gap { head, tip, failures, is_starting }) = (shared, gap);
-    // A store that is opening holds nothing yet, but a jump would cost it all the same.
-    let saved = store.saved();
     let last = if tip.height() > head + 1 { blocks.block(head).await } else { None };
     Situation {
         head,
         tip: tip.height(),
         transfers: tip.transfers().len().max(last.map_or(0, |it| it.transfers().len())),
-        complete: store.is_complete() || saved.complete,
-        held: store.progress().max(saved.share),
+        complete: store.is_complete() || store.saved().complete,
+        held: held(store),
         has_next_block: tip.height() == head + 1
             || blocks.highest_lacking(head + 1..=head + 1).await.is_none(),
         disk_is_slow: shared.syncer.is_disk_slow(),
@@ -144,6 +142,11 @@ async fn situation(shared: &Shared, gap: Gap<'_>) -> Situation {
         failures,
         is_starting,
     }
+}
+
+/// A store that is opening holds nothing yet, but a jump would cost it all the same.
+fn held(store: &Store) -> f64 {
+    store.progress().max(store.saved().share)
 }
 
 /// Whether a peer shows the node below the root of `tip`.

@@ -173,7 +173,7 @@ impl Node {
         if can_seal && store.is_complete() && !world.is_durable(*index, from) {
             world.fail(format!("node {index} jumped from a whole state that it had not sealed"));
         }
-        debug!(from, to = height, held = store.progress(), "jumps");
+        debug!(from, to = height, held = store.progress(), sealed = ?store.sealed(), "jumps");
         world.counts.lock().jumps += 1;
         let root = world.ledger.lock().root(height);
         store.jump(height, root).map(drop)
