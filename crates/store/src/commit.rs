@@ -62,8 +62,8 @@ pub(crate) struct Writer {
     pub has_stale_state: bool,
     /// The newest frame in which this process has given a crown, or would have if there were one.
     crowned: u64,
-    /// The frame that is to repeat the crown, unless the root changes first.
-    crown_again: u64,
+    /// The newest frame of this process that changed the root.
+    rooted: u64,
     /// Counts this process's frames that are not those of blocks.
     pub imports: u64,
     /// Recovery found a frame or a run missing, and not every cell has been hashed since.
@@ -84,7 +84,7 @@ impl Writer {
             most_missing: Share::ALL,
             has_stale_state: false,
             crowned: 0,
-            crown_again: 0,
+            rooted: 0,
             imports: 0,
             is_suspect: false,
             is_poisoned: false,
@@ -139,7 +139,9 @@ impl Writer {
         };
         // A recovery must find the head's crown, but a fill writes too many frames for each to have it.
         let ends_a_fill = missing == Share::NONE && top.missing != Share::NONE;
-        let is_due = self.crowned < header.start.max(1) || sequence == self.crown_again;
+        let age = sequence - self.rooted;
+        let is_due = self.crowned < header.start.max(1)
+            || (age >= FRAMES_TO_SECOND_CROWN && age.is_power_of_two());
         let is_crowned = top.hash != root || ends_a_fill || is_due;
         let levels = if is_crowned { self.config.crown_levels(top.sizes.bases) } else { 0 };
         let (crown, file_bytes) = (target.crown(&self.stored, levels), self.config.file_bytes);
@@ -150,7 +152,7 @@ impl Writer {
             self.crowned = if ends_a_fill { 0 } else { sequence };
         }
         if top.hash != root {
-            self.crown_again = sequence + FRAMES_TO_SECOND_CROWN;
+            self.rooted = sequence;
         }
 
         let bytes = (records.all().most_bytes() + crown.len()) as u64;

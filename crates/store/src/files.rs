@@ -257,20 +257,19 @@ impl Files {
     }
 
     /// Notes that the log is durable up to this frame, as it must before files are deleted on its word.
-    /// Should the frame be lost, recovery then knows that no crash has torn it.
+    /// Should the frame be lost, recovery then knows that no crash has torn it. This also syncs the
+    /// folder, so no power cut brings back a seal without its files.
     pub fn note_synced(&self, sequence: u64) -> Result<()> {
         let name = Name::Synced(sequence);
-        if self.list.lock().synced.contains(&name) {
-            return Ok(());
-        }
-        let noted = self.disk.create(&name.to_string()).and_then(|_| self.disk.sync());
-        match noted.map_err(Error::from) {
+        let is_noted = self.list.lock().synced.contains(&name);
+        let noted = if is_noted { Ok(()) } else { self.disk.create(&name.to_string()).map(drop) };
+        match self.disk.sync().and(noted).map_err(Error::from) {
             // Deleting is what makes room, so it must go on.
             Err(Error::DiskFull) => return Ok(()),
             noted => noted?,
         }
         let older = std::mem::replace(&mut self.list.lock().synced, vec![name]);
-        older.into_iter().for_each(|name| self.remove(name, 0));
+        older.into_iter().filter(|older| *older != name).for_each(|name| self.remove(name, 0));
         Ok(())
     }
 

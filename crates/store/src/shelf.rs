@@ -42,8 +42,8 @@ pub(crate) struct Shelf {
     // The rest follows from those.
     /// The height of the newest sound copy of each key.
     heights: RangeMap<Edge, u64>,
-    /// The oldest piece that newer ones with synced blocks seem to cover.
-    replaceable: Option<Piece>,
+    /// The pieces that newer ones with synced blocks seem to cover.
+    replaceable: BTreeMap<SealName, Piece>,
     pub sealed: Sealed,
     pub seal_bytes: u64,
 }
@@ -63,21 +63,31 @@ impl Shelf {
         pieces.filter(move |piece| overlap(piece.position(), within))
     }
 
+    /// Takes them in place of any with the same names.
     pub fn extend(&mut self, pieces: impl IntoIterator<Item = Shelved>) {
         self.pieces.extend(pieces.into_iter().map(|shelved| (shelved.piece.name(), shelved)));
-        self.refresh();
+        self.refresh(Position::ROOT);
+    }
+
+    pub fn add(&mut self, shelved: Shelved) {
+        let name = shelved.piece.name();
+        self.pieces.insert(name, shelved);
+        self.refresh(name.position);
     }
 
     /// For an opening that has lost track of some cells, which a later one may find in these files.
     pub fn keep_until_whole(&mut self, files: Vec<Arc<CellFile>>) {
         self.unexplained = files;
-        self.refresh();
+        self.sum_up();
     }
 
     pub fn set_synced_blocks(&mut self, height: u64) {
         let old = self.synced_blocks.replace(height).unwrap_or(u64::MAX);
-        if old != height && self.sealed.newest > Some(old.min(height)) {
-            self.refresh();
+        let is_between = |name: &&SealName| (name.height <= old) != (name.height <= height);
+        match Vec::from_iter(self.pieces.keys().filter(is_between).copied())[..] {
+            [] => {}
+            [only] => self.refresh(only.position),
+            _ => self.refresh(Position::ROOT),
         }
     }
 
@@ -95,7 +105,7 @@ impl Shelf {
 
     /// Some pieces that would replace an older one, if they are as sound as they seem.
     pub fn replacements(&self) -> Vec<Piece> {
-        let Some(old) = &self.replaceable else { return Vec::new() };
+        let Some(old) = self.replaceable.values().next() else { return Vec::new() };
         let mut left = old.claimed();
         let newer = self.pieces(old.position()).take_while(|new| new.name() > old.name());
         let is_needed = |new: &&Piece| {
@@ -118,24 +128,33 @@ impl Shelf {
                     .is_empty()
         };
         let replaced = Vec::from_iter(self.pieces.extract_if(.., is_replaced).map(|it| it.1));
-        self.refresh();
+        // Newer pieces have all that these had, so no key's height changes.
+        self.replaceable.retain(|name, _| self.pieces.contains_key(name));
+        self.sum_up();
         replaced
     }
 
-    /// Call it whenever a piece has turned out more or less sound.
-    pub fn refresh(&mut self) {
-        let (mut heights, mut replaced, mut replaceable) = (RangeMap::new(), Keys::new(), None);
-        for piece in self.pieces(Position::ROOT) {
+    /// Call it whenever a piece at `position` has turned out more or less sound.
+    pub fn refresh(&mut self, position: Position) {
+        // Positions nest, so no piece reaches out of the largest.
+        let region = self.pieces(position).map(Piece::position).fold(position, Position::min);
+        self.heights.remove(below(region));
+        self.replaceable.retain(|name, _| !region.contains(&name.position));
+        let mut replaced = Keys::new();
+        for piece in &Vec::from_iter(self.pieces(region).cloned()) {
             if without(&piece.claimed(), &replaced).is_empty() {
-                replaceable = Some(piece.clone());
+                self.replaceable.insert(piece.name(), piece.clone());
             }
             for stretch in piece.sound() {
-                let gaps = Vec::from_iter(heights.gaps(&stretch));
-                heights.extend(gaps.into_iter().map(|gap| (gap, piece.height())));
+                let gaps = Vec::from_iter(self.heights.gaps(&stretch));
+                self.heights.extend(gaps.into_iter().map(|gap| (gap, piece.height())));
                 replaced.extend(self.has_synced_block(piece).then_some(stretch));
             }
         }
-        (self.heights, self.replaceable) = (heights, replaceable);
+        self.sum_up();
+    }
+
+    fn sum_up(&mut self) {
         let lacking = self.lacking_from(0);
         self.sealed = Sealed {
             oldest: self.pieces.first_key_value().map(|(name, _)| name.height),

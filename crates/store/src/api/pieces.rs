@@ -94,7 +94,7 @@ impl Store {
         };
         drop(sealing);
         let keys = complete_keys(&head.snapshot, range);
-        if !is_worth_sealing(&without(&keys, &without(&keys, &due)), range, &shelf.lock()) {
+        if !is_worth_sealing(&keys, &due, range, &shelf.lock()) {
             return Ok(false);
         }
         if *head.snapshot.sequence > synced {
@@ -118,7 +118,7 @@ impl Store {
         let its_files = summary.files.iter().filter_map(|name| files.get(*name)).collect();
         let piece = Piece::new(files.disk.clone(), name);
         piece.believe(summary);
-        shelf.lock().extend([Shelved { piece, files: its_files, seal_bytes: bytes.len() as u64 }]);
+        shelf.lock().add(Shelved { piece, files: its_files, seal_bytes: bytes.len() as u64 });
         Ok(true)
     }
 
@@ -153,11 +153,9 @@ impl Store {
             (!files.is_away()).then_some(())?;
             finding = Some(piece.check()).filter(|_| !files.is_away())?;
         }
-        let (lost, has_changed) = (without(&before, &finding.sound), finding.sound != before);
+        let lost = without(&before, &finding.sound);
         piece.set_sound(finding.sound);
-        if has_changed {
-            shelf.lock().refresh();
-        }
+        shelf.lock().refresh(piece.position());
 
         let rotten = finding.rotten_files.iter().filter_map(|name| files.get(*name));
         rotten.for_each(|file| file.mark_rotten());

@@ -4,12 +4,9 @@
 //! a folder has an *anchor*: an empty file that kept the files of the state before the jump. That may be
 //! the last whole state anywhere, so it is sealed before the anchor goes.
 
-use kestrel_trie::Position;
-
 use super::{Shared, Store};
 use crate::error::{Error, Result};
 use crate::files::Name;
-use crate::keys::{Keys, below};
 use crate::log::Log;
 use crate::recover::recover;
 use crate::shelf::schedule::{complete_keys, ranges};
@@ -49,8 +46,7 @@ impl Store {
         }));
         let (writer, _) = recover(files, *config, Log::open(files, &names)?, &names);
         let Some(version) = writer.restorable.back() else { return Ok(()) };
-        let all = Keys::from_iter([below(Position::ROOT)]);
-        for (range, _) in ranges(&version.snapshot.top, &all, config) {
+        for (range, _) in ranges(&version.snapshot.top, config, |_| true) {
             let keys = complete_keys(&version.snapshot, range);
             if !keys.is_empty() && !self.seal(version, range, keys)? {
                 return Err(Error::DiskAway);

@@ -7,7 +7,7 @@ use kestrel_trie::Position;
 
 use super::Shelf;
 use crate::config::Config;
-use crate::keys::{Keys, below, share};
+use crate::keys::{Keys, below, share, without};
 use crate::params::{
     BLOCKS_A_PIECE, LEAST_SEALED_PART, MIN_PIECE_LIFE_BLOCKS, TURNS_WITHOUT_IMPORTS,
 };
@@ -41,22 +41,33 @@ impl SealSchedule {
 
     /// A range in which some of the `due` keys may be held.
     pub fn choose(&mut self, top: &Top, due: &Keys, config: &Config) -> Option<Position> {
-        let ranges = ranges(top, due, config);
+        let is_due = |position| due.overlaps(&below(position));
+        let ranges = ranges(top, config, is_due);
         if let Some((complete, _)) = ranges.iter().find(|(_, missing)| *missing == Share::NONE) {
             return Some(*complete);
         }
-        let next = ranges.iter().find(|(position, _)| Some(*position) > self.last_partial);
-        self.last_partial = next.or(ranges.first()).map(|(position, _)| *position);
-        self.last_partial.filter(|_| self.imports.1 >= TURNS_WITHOUT_IMPORTS)
+        if self.imports.1 < TURNS_WITHOUT_IMPORTS {
+            return None;
+        }
+        let (seen, next) =
+            ranges.split_at(ranges.partition_point(|it| Some(it.0) <= self.last_partial));
+        self.last_partial = next.iter().chain(seen).map(|it| it.0).find(|range| is_due(*range));
+        self.last_partial
     }
 }
 
-/// The subtrees of about a run's size that have any of these `keys`, with how much of each is missing.
-pub(crate) fn ranges(top: &Top, keys: &Keys, config: &Config) -> Vec<(Position, Share)> {
+/// The subtrees of about a run's size of which anything is held, with how much of each is missing. A
+/// complete subtree is left out unless it `is_wanted`.
+pub(crate) fn ranges(
+    top: &Top,
+    config: &Config,
+    is_wanted: impl Fn(Position) -> bool,
+) -> Vec<(Position, Share)> {
     let (mut awaited, mut ranges) = (vec![(top, Position::ROOT)], Vec::new());
     while let Some((top, position)) = awaited.pop() {
         match &top.kind {
-            _ if top.missing == Share::ALL || !keys.overlaps(&below(position)) => {}
+            _ if top.missing == Share::ALL
+                || (top.missing == Share::NONE && !is_wanted(position)) => {}
             Kind::Branch { children: [left, right], .. }
                 if top.sizes.bases + top.sizes.overlay > config.run_bytes() =>
             {
@@ -86,9 +97,10 @@ pub(crate) fn complete_keys(snapshot: &Snapshot, range: Position) -> Keys {
     keys
 }
 
-/// Whether a new piece of a `range` is worth its file for these `keys`. A few scattered cells are not,
-/// unless an older piece is waiting to be replaced.
-pub(crate) fn is_worth_sealing(keys: &Keys, range: Position, shelf: &Shelf) -> bool {
-    let least = LEAST_SEALED_PART * share(&Keys::from_iter([below(range)]));
-    !keys.is_empty() && (share(keys) >= least || shelf.has_any(keys))
+/// Whether a new piece with these `keys` of a `range` is worth its file, for the sake of those that are
+/// `due`. A few scattered cells are not, unless an older piece is waiting to be replaced.
+pub(crate) fn is_worth_sealing(keys: &Keys, due: &Keys, range: Position, shelf: &Shelf) -> bool {
+    let (all, gained) = (Keys::from_iter([below(range)]), without(keys, &without(keys, due)));
+    let is_much = *keys == all || share(&gained) >= LEAST_SEALED_PART * share(&all);
+    !gained.is_empty() && (is_much || shelf.has_any(&gained))
 }

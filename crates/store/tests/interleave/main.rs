@@ -59,6 +59,7 @@ fn run(seed: u64, rot: bool, lag: Option<Lag>) -> [u64; 5] {
         store: store.into(),
         rot,
         must_lag: lag.is_some().into(),
+        has_logged: true.into(),
         inside: Inside::Nothing.into(),
         busy: Default::default(),
         seen: Default::default(),

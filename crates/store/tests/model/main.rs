@@ -51,27 +51,27 @@ fn flipped_bits_are_never_served_and_are_refilled() {
 
 #[test]
 fn all_faults_together() {
-    run(Faults { crashes: true, full_disk: true, rot: true, restarts: false, rewinds: false });
+    run(Faults { crashes: true, full_disk: true, rot: true, restarts: false, jumps: false });
 }
 
 #[test]
 fn restarts_with_other_settings_that_crash_or_take_steps_lose_nothing() {
-    run(Faults { crashes: true, full_disk: true, rot: false, restarts: true, rewinds: false });
+    run(Faults { crashes: true, full_disk: true, rot: false, restarts: true, jumps: false });
 }
 
 #[test]
 fn such_restarts_on_a_rotting_disk_give_nothing_wrong() {
-    run(Faults { crashes: true, full_disk: true, rot: true, restarts: true, rewinds: false });
+    run(Faults { crashes: true, full_disk: true, rot: true, restarts: true, jumps: false });
 }
 
 #[test]
-fn a_jump_can_be_undone_whatever_crashes_or_fills_the_disk() {
-    run(Faults { crashes: true, full_disk: true, rot: false, restarts: true, rewinds: true });
+fn a_jump_costs_no_piece_whatever_crashes_or_fills_the_disk() {
+    run(Faults { crashes: true, full_disk: true, rot: false, restarts: true, jumps: true });
 }
 
 #[test]
-fn rewinds_on_a_rotting_disk_give_nothing_wrong() {
-    run(Faults { crashes: true, full_disk: true, rot: true, restarts: true, rewinds: true });
+fn frequent_jumps_on_a_rotting_disk_give_nothing_wrong() {
+    run(Faults { crashes: true, full_disk: true, rot: true, restarts: true, jumps: true });
 }
 
 /// A start with a short window deleted a file that a later start with a long one needed.
@@ -79,7 +79,7 @@ fn rewinds_on_a_rotting_disk_give_nothing_wrong() {
 fn old_versions_stay_whole_when_the_window_shrinks_and_grows() {
     run_one(
         3141,
-        Faults { crashes: true, full_disk: true, rot: false, restarts: true, rewinds: false },
+        Faults { crashes: true, full_disk: true, rot: false, restarts: true, jumps: false },
     );
 }
 
@@ -88,6 +88,6 @@ fn old_versions_stay_whole_when_the_window_shrinks_and_grows() {
 fn a_jump_takes_over_the_segment_that_a_failed_write_left_empty() {
     run_one(
         195,
-        Faults { crashes: true, full_disk: true, rot: false, restarts: true, rewinds: true },
+        Faults { crashes: true, full_disk: true, rot: false, restarts: true, jumps: true },
     );
 }

@@ -1,8 +1,8 @@
 //! One store, what it should know, and the steps that can be taken with it.
 
-mod anchors;
+mod pieces;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::rc::Rc;
 
 use kestrel_store::{Config, Disk, Error, Limit, MemoryDisk, Store, Version};
@@ -24,8 +24,8 @@ pub struct Faults {
     /// Restarts are frequent, find other settings, may crash, and take steps before they finish.
     /// With `rot`, they may also find a file ruined.
     pub restarts: bool,
-    /// Jumps are frequent, and the store is often taken back to its anchor, or told to drop it.
-    pub rewinds: bool,
+    /// Jumps are frequent, and the store is often told to seal its head, and crashes while it does.
+    pub jumps: bool,
 }
 
 /// A head, and the least that must be held under it.
@@ -61,8 +61,6 @@ pub struct World {
     pinned: Vec<(Version, Owed)>,
     /// Once a bit has flipped, anything may be missing, though nothing may be wrong.
     rotten: bool,
-    /// What was held at each height that the store has jumped from.
-    left: BTreeMap<u64, Owed>,
     /// The heights and roots that this chain replaced after the store went back. A real one has none.
     replaced: HashSet<(u64, Hash)>,
 }
@@ -92,7 +90,7 @@ impl World {
             Known::new()
         };
         let history = vec![Owed { block, nodes: nodes.into() }];
-        let (stale, older, forks, pinned, left, replaced) = Default::default();
+        let (stale, older, forks, pinned, replaced) = Default::default();
         Self {
             rng,
             faults,
@@ -106,7 +104,6 @@ impl World {
             forks,
             pinned,
             rotten: false,
-            left,
             replaced,
         }
     }
@@ -123,6 +120,7 @@ impl World {
             self.disk.flip_bit(self.rng.random());
             self.rotten = true;
         }
+        let copies = self.copies_on(self.disk.clone());
         match self.act() {
             Ok(()) => {}
             Err(Error::DiskFull) if self.faults.full_disk => {}
@@ -131,14 +129,14 @@ impl World {
         }
         self.disk.set_capacity(None);
         self.disk.fail_after(None);
+        self.assert_still_has(&copies);
         if crash || self.rng.random_bool(if self.faults.restarts { 0.15 } else { 0.02 }) {
             let power_loss = crash && self.rng.random();
             self.restart(power_loss);
         }
         self.audit();
-        self.audit_anchor();
-        if self.faults.rewinds {
-            self.use_anchor();
+        if self.faults.jumps {
+            self.seal_and_crash();
         }
     }
 
@@ -152,7 +150,7 @@ impl World {
             45..55 => self.import_anything(),
             55..70 => self.fill().map(drop),
             70..75 => self.jump(),
-            95.. if self.faults.rewinds => self.jump(),
+            95.. if self.faults.jumps => self.jump(),
             75..78 => self.flush(),
             78..81 => {
                 self.pinned.truncate(self.rng.random_range(0..2));
@@ -264,7 +262,7 @@ impl World {
         let old = self.owed();
         let height = old.block.height + self.rng.random_range(1..6);
         let block = self.chain.at(&mut self.rng, height);
-        self.jump_to(&block)?;
+        self.store.jump(block.height, block.root)?;
         self.forks.clear();
         if block.root != old.block.root {
             self.stale = Rc::new(self.older.union(&old.nodes).copied().collect());
@@ -294,7 +292,9 @@ impl World {
         self.pinned.clear();
         let (saved, old_head) = (self.store.saved(), self.head());
         if power_loss {
+            let copies = (!self.rotten).then(|| self.copies_on(self.disk.synced_copy()));
             self.disk = self.disk.after_power_loss(self.rng.random());
+            copies.inspect(|copies| self.assert_still_has(copies));
         }
         if self.faults.restarts && self.faults.rot && self.rng.random_bool(0.3) {
             self.ruin_a_file();
@@ -468,13 +468,17 @@ impl World {
             self.store.finalize(&self.store.stage(&self.head(), update).unwrap()).unwrap();
             assert_eq!(self.head().height(), block.height + height);
         }
+        self.store.seal_from(block.height);
         self.maintain().unwrap();
         self.store.flush().unwrap();
 
         let disk = self.disk.after_power_loss(0);
         let store = Store::open_on(disk.clone(), self.config).unwrap();
         let report = store.check().unwrap();
-        assert_eq!(store.anchor(), None);
+        assert!(store.sealed().whole_from.is_some());
+        let pieces =
+            store.pieces(Position::ROOT).into_iter().filter_map(|it| it.read(Position::ROOT));
+        assert!(Fragment::stub(block.full.id()).merge(&Vec::from_iter(pieces)) == block.full);
         assert!(report.is_sound() && store.is_complete(), "{report:?} {:?}", self.config);
         assert_eq!((report.leaves, report.holes), (block.state.len() as u64, 0));
         assert_eq!(

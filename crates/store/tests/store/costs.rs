@@ -52,10 +52,10 @@ fn an_account_that_changes_in_every_block_costs_little() {
     let before = store.stats();
     (1..=5000).for_each(|value| apply(&store, &[leaf(0, value)]));
     let after = store.stats();
-    // The records take under 200 bytes, their parity as much again, and the crown under 400.
-    // A sector of zeros keeps the first two apart. Writing the cell again would take 1,600 more.
+    // The records take under 200 bytes, the crown under 400, and a new seal for each 64 blocks under
+    // 800. Writing the cell again would take 1,600 more.
     let logged = after.written_bytes - before.written_bytes - after.merged_bytes;
-    assert!(logged < 5000 * (800 + 4096), "{logged}");
+    assert!(logged < 5000 * 1400, "{logged}");
     assert!(after.merged_bytes < 2 * before.disk_bytes, "that log is worth one merge: {after:?}");
     assert!(after.memory_bytes - before.memory_bytes < 5000 * 25);
     assert!(store.check().unwrap().is_sound());
@@ -105,7 +105,9 @@ fn a_fill_is_written_once() {
         joiner.import(&[head.subtree(id.position, ALL).unwrap().unwrap()]).unwrap();
         maintain(&joiner);
     }
-    assert!(joiner.stats().written_bytes < full.stats().head_bytes * 6 / 5);
+    let (stats, state) = (joiner.stats(), full.stats().head_bytes);
+    assert!(stats.written_bytes - stats.seal_bytes < state * 6 / 5, "{stats:?}");
+    assert!(joiner.sealed().share == 1.0 && stats.seal_bytes < state / 7, "{stats:?}");
 }
 
 fn random_changes(accounts: u64, count: u64, height: u64) -> Vec<Leaf> {
@@ -137,7 +139,8 @@ fn a_fill_beside_blocks_needs_little_more_room_than_the_state() {
             maintain(&joiner);
             joiner.import(&[head.subtree(id.position, ALL).unwrap().unwrap()]).unwrap();
         }
-        peak = peak.max(joiner.stats().disk_bytes);
+        // With files this small, a seal is mostly its path.
+        peak = peak.max(joiner.stats().disk_bytes - joiner.stats().seal_bytes);
         // The oldest version still has cells with holes that the fill has replaced since.
         let then = height.saturating_sub(12).max(1);
         let changes = random_changes(300_000, 30, then);

@@ -1,8 +1,9 @@
 //! Rot on every disk at once. No store has a whole peer, so each must know what it still holds.
-//! Rot that leaves a part unconfirmed on all of them is tested in `kestrel-sync`, which pools their leaves.
+//! Rot that leaves a part unconfirmed on all of them is made up for by the pieces and the blocks.
 
 use kestrel_store::Disk;
 
+use super::owner::rolled;
 use super::*;
 
 const ACCOUNTS: u64 = 40_000;
@@ -67,6 +68,15 @@ fn assert_whole(stores: &[Store]) {
     stores.iter().for_each(|store| assert_eq!(store.check().unwrap().leaves, ACCOUNTS));
 }
 
+/// Makes it whole at `head` from its own pieces. The first `blocks` had so many `keys`, and the rest none.
+fn roll(store: &Store, head: &Version, blocks: u64, keys: u64) {
+    let changes = |height| if height <= blocks { changes_at(height, keys) } else { Vec::new() };
+    let later = |height| Vec::from_iter((height + 1..=head.height()).flat_map(changes));
+    store.jump(head.height(), head.root()).unwrap();
+    let leaves = rolled(store.pieces(Position::ROOT), |height, _| later(height));
+    store.import(&[Fragment::from_leaves(Position::ROOT, &leaves).unwrap()]).unwrap();
+}
+
 #[test]
 fn stores_that_each_lost_another_run_complete_each_other() {
     let (disk, _) = disk_after_block(100);
@@ -108,22 +118,26 @@ fn the_crown_is_found_after_a_load_a_fill_a_restart_and_any_number_of_empty_bloc
 }
 
 #[test]
-fn a_rotten_sector_anywhere_in_a_large_frame_costs_nothing() {
+fn a_rotten_sector_anywhere_in_a_large_frame_costs_no_account() {
     let (disk, head) = disk_after_block(500);
     for offset in (0..log_bytes(&disk)).step_by(1021) {
         let store = with_rotten_log(&disk, &[(offset, SECTOR)]);
-        assert_eq!((store.head(), store.progress()), (Some(head.clone()), 1.0), "at {offset}");
         assert!(store.is_suspect(), "the rot at {offset} is noticed");
+        roll(&store, &head, 1, 500);
+        assert_eq!(store.progress(), 1.0, "at {offset}");
     }
-    assert_whole(&[with_rotten_log(&disk, &[(3 * SECTOR, SECTOR)])]);
+    let store = with_rotten_log(&disk, &[(3 * SECTOR, SECTOR)]);
+    roll(&store, &head, 1, 500);
+    assert_whole(&[store]);
 }
 
 #[test]
-fn a_rotten_byte_anywhere_in_a_small_frame_costs_nothing() {
+fn a_rotten_byte_anywhere_in_a_small_frame_costs_no_account() {
     let (disk, head) = disk_after_block(3);
     for offset in (0..log_bytes(&disk)).step_by(23) {
         let store = with_rotten_log(&disk, &[(offset, 1)]);
-        assert_eq!((store.head(), store.progress()), (Some(head.clone()), 1.0), "at {offset}");
+        roll(&store, &head, 1, 3);
+        assert_eq!(store.progress(), 1.0, "at {offset}");
     }
 }
 
@@ -142,25 +156,23 @@ fn disk_after_small_blocks(keys: u64) -> (MemoryDisk, u64) {
 
 /// A small block's keys lie in many parts of the crown, so any two such losses would meet in some.
 #[test]
-fn a_rotten_sector_anywhere_among_small_frames_costs_nothing() {
+fn a_rotten_sector_anywhere_among_small_frames_costs_no_account() {
     for keys in [1, 30, 80] {
         let (disk, bytes) = disk_after_small_blocks(keys);
+        let head = with_rotten_log(&disk, &[]).head().unwrap();
         for offset in (0..bytes).step_by(1021) {
-            let held = with_rotten_log(&disk, &[(offset, SECTOR)]).progress();
-            assert_eq!(held, 1.0, "with {keys} keys in a block, at {offset}");
+            let store = with_rotten_log(&disk, &[(offset, SECTOR)]);
+            roll(&store, &head, 10, keys);
+            assert_eq!(store.progress(), 1.0, "with {keys} keys in a block, at {offset}");
         }
     }
 }
 
 #[test]
-fn stores_that_each_lost_another_stretch_of_the_last_frame_complete_each_other() {
+fn stores_that_each_lost_another_stretch_of_the_last_frame_execute_it_again() {
     let (disk, head) = disk_after_block(2000);
     let stores = [2, 14].map(|sector| with_rotten_log(&disk, &[(sector * SECTOR, 4 * SECTOR)]));
-    for store in &stores {
-        assert_eq!(store.head(), Some(head.clone()));
-        assert!((0.5..1.0).contains(&store.progress()), "{}", store.progress());
-    }
-    share(&stores);
+    stores.iter().for_each(|store| assert_eq!(commit(store, 2000), head));
     assert_whole(&stores);
 }
 

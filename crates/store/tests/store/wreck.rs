@@ -1,4 +1,4 @@
-//! Logs that are damaged in any way, at any point of a history with jumps, restarts and rewinds.
+//! Logs that are damaged in any way, at any point of a history with jumps and restarts.
 //! `STORE_SEEDS` chooses other seeds.
 
 use kestrel_store::Disk;
@@ -156,7 +156,8 @@ fn run(seed: u64) {
             }
             9 => it.restart(0),
             10 => {
-                it.store.rewind().unwrap();
+                it.store.seal_from(u64::MAX);
+                maintain(&it.store);
                 let damages = it.rng.random_range(0..2);
                 it.restart(damages);
             }
