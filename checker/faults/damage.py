@@ -24,11 +24,11 @@ TARGETS = [
     ({"under": "state", "endings": [".log"]}, [1]),
     ({"under": "chain", "endings": [".blocks-v1"]}, [1]),
 ]
-#: In one section the state loses whole sectors, which is more than the log's parity can mend.
+#: In one section the state loses whole sectors.
 STRETCHES = [4096, 8192, 12288]
 #: So that no cell is lost everywhere by chance, a disk is wiped only if so many others are left.
 LEAST_COPIES = 4
-#: Long enough for a replay that has to wait, a jump, and a return from that jump.
+#: Long enough for a replay that has to wait, a jump, and a repair from older pieces.
 REPAIR_S = 150
 
 

@@ -30,9 +30,6 @@ class Record:
         arguments = " ".join(self.run["scenario"]["network"].get("testnet_args", []))
         #: About how many accounts the first state has that no number names (docs/lab.md).
         self.filler = int(found[1]) if (found := re.search(r"--filler[= ](\d+)", arguments)) else 0
-        #: For so many seconds a repair stands still before a node undoes its jump.
-        found = re.search(r"--repair-patience-s[= ](\d+)", arguments)
-        self.repair_patience_s = int(found[1]) if found else 300
         #: When the load and the probes stopped.
         self.finish = min((line["t"] for line in self["finish"]), default=self._last_time())
 

@@ -1,10 +1,9 @@
-"""What had been done to each node at any moment. It follows from the steps and the rewinds."""
+"""What had been done to each node at any moment. It follows from the steps."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import pairwise
 from math import inf
 from typing import Any
 
@@ -16,8 +15,6 @@ PASSIVE |= {"replace_governors", "switch_protocol"}
 FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk", "skew"}
 #: The ways to spoil a reply for state, and those with which none is of any use.
 STATE_LIES = ("corrupt", "omit", "missing", "stall", "drip", "junk", "lure")
-#: A status of one process may be stamped so long after the step that starts the next.
-STRAGGLING_S = 2
 WITHHOLDING = {"corrupt", "missing", "junk", "tease"}
 #: A clock that goes back by more makes a validator start consensus again (docs/consensus.md).
 SET_BACK_S = 2
@@ -142,9 +139,7 @@ class Timeline:
         nodes = [Condition(data="blank" if n >= first_blank else "own") for n in record.nodes]
         self.periods = [Period(-inf, inf, "nothing", tuple(nodes))]
         self.faults = 0
-        #: Each time that a node started itself again, as it does to undo a jump.
-        self.rewinds = list(_rewinds(record))
-        for line in sorted(record["step"] + self.rewinds, key=lambda line: line["t"]):
+        for line in record["step"]:
             step = line["step"]
             if step["do"] in PASSIVE:
                 continue
@@ -164,18 +159,6 @@ class Timeline:
 
     def between(self, start: float, end: float) -> list[Period]:
         return self.periods[bisect_right(self._starts, start) - 1 : bisect_right(self._starts, end)]
-
-
-def _rewinds(record: Record) -> Iterator[dict]:
-    """As steps. Each is dated just after the old process's last status, which is its `before`."""
-    for node, statuses in record.by_node("status").items():
-        starts = [x for x in record["step"] if x["step"]["do"] == "start" and node in x["nodes"]]
-        for earlier, line in pairwise(statuses):
-            if earlier["status"].get("started_ms") == line["status"].get("started_ms"):
-                continue
-            if not any(earlier["t"] - STRAGGLING_S <= x["t"] <= line["t"] for x in starts):
-                step = {"step": {"do": "rewind"}, "nodes": [node], "before": earlier}
-                yield {**step, "t": earlier["t"] + 1e-6, "node": node}
 
 
 def _apply(line: dict, nodes: list[Condition]) -> None:
@@ -199,8 +182,6 @@ def _apply(line: dict, nodes: list[Condition]) -> None:
             always = bool(modes) and step.get("misbehave_share") in (None, 1)
             change(who, running=True, paused=False, crashed=False, started=now, woken=now)
             change(who, fill=step["fill"], modes=modes, always=always)
-        case "rewind":
-            change(who, started=now, woken=now)
         case "kill":
             change(who, running=False, paused=False, crashed=step.get("how") != "clean")
         case "pause":

@@ -20,7 +20,7 @@ JUDGES = [
     fates.fates_survive_restarts,
     payments.streams_miss_nothing,
     state.verified_state_is_kept,
-    state.rewinds_undo_jumps,
+    recovery.no_node_restarts_itself,
     state.nothing_is_fetched_twice,
     state.unfinished_fills_are_lean,
     state.complete_is_true,

@@ -3,11 +3,11 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from math import inf
 
 from ..evidence import SLACK_S, Evidence, who
-from ..timeline import STATE_LIES, Period
+from ..timeline import Period
 from ..verdict import Verdict
 
 #: From the end of the faults until a node is on duty again.
@@ -29,8 +29,8 @@ KNOWN_S = 20.0
 PACE_S, LONGEST_FILL_S = 180.0, 2 * 3600.0
 #: For so long after a step, a node may still jump because of it.
 JUMP_S = 60.0
-#: The lies that can bring a node to give up its state.
-LURES = (*STATE_LIES, "tease", "hide_finality", "withhold_blocks", "forged_census", "byzantine")
+#: A status of one process may be stamped so long after the step that starts the next.
+STRAGGLING_S = 2
 #: How a node ends when its disk is full (docs/runbook.md).
 FULL_DISK_EXIT = "exit status: 1"
 
@@ -70,6 +70,19 @@ def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.breaks("true-complete", f"node {node} took back its `complete`")
 
 
+def no_node_restarts_itself(evidence: Evidence, verdict: Verdict) -> None:
+    """Each status names its process, and only a step may bring another."""
+    starts = [line for line in evidence.record["step"] if line["step"]["do"] == "start"]
+    for node, statuses in evidence.record.by_node("status").items():
+        times = [line["t"] for line in starts if node in line["nodes"]]
+        for earlier, line in pairwise(statuses):
+            if earlier["status"].get("started_ms") == line["status"].get("started_ms"):
+                continue
+            was_started = any(earlier["t"] - STRAGGLING_S <= time <= line["t"] for time in times)
+            if evidence.timeline.of(earlier).honest and not was_started:
+                verdict.breaks("no-crash", f"{who(line)} had started itself again")
+
+
 def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
     """Holds every honest node to the limit each time that the faults end, not just the victims."""
     votes, queries = evidence.record.by_node("vote"), evidence.record.by_node("query")
@@ -82,9 +95,6 @@ def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
                 continue
             if not _can_get_state(evidence, period, node):
                 verdict.count("returns excused since nobody in reach had the state")
-                continue
-            if _awaits_a_rewind(evidence, period, node):
-                verdict.count("returns excused since the state had to be rewound")
                 continue
             voting = _voting_from(evidence, node, votes[node], period.start, end)
             answering = _answering_from(evidence, queries[node], period.start, end)
@@ -213,42 +223,6 @@ def _can_get_state(evidence: Evidence, period: Period, node: int) -> bool:
     return any(evidence.has_held_state(holder, period.start + DUTY_S) for holder in holders)
 
 
-def _awaits_a_rewind(evidence: Evidence, period: Period, node: int) -> bool:
-    """Whether the period ends with one, and no node in reach had a whole, recent state by then."""
-    if evidence.timeline.at(period.end).cause != "rewind":
-        return False
-    if not _is_provoked(evidence, period):
-        return False
-    statuses, recent = evidence.record.by_node("status"), evidence.head_at(period.start) - MAX_LAG
-    since = min(period.start + DUTY_S, period.end - SLACK_S)
-    return not any(
-        line["status"]["complete"] and line["status"]["height"] >= recent
-        for holder in [node, *period.useful_peers(node)]
-        for line in statuses[holder]
-        if period.nodes[holder].honest and since <= line["t"] < period.end
-    )
-
-
-def _is_provoked(evidence: Evidence, period: Period) -> bool:
-    """Whether a fault can have cost the last whole state: a node that is still away, rot in a
-    state, which may show at any time, or a liar or a lost disk since the state was last safe."""
-    steps = (line["step"] for line in evidence.record["step"] if line["t"] <= period.start)
-    if any(it["do"] == "flip" and (it.get("under") or "state").startswith("state") for it in steps):
-        return True
-    if any(it.started > -inf and not it.running for it in period.nodes):
-        return True
-    for earlier in reversed([it for it in evidence.timeline.periods if it.start <= period.start]):
-        if any(not it.modes.isdisjoint(LURES) for it in earlier.nodes):
-            return True
-        since = max(earlier.start, earlier.end - DUTY_S)
-        said = [evidence.completeness(node, since, earlier.end) for node in evidence.record.nodes]
-        if said.count({True}) >= evidence.chain.set_after(evidence.head_at(since)).quorum:
-            return False
-        if any(it.harmed >= earlier.start for it in earlier.nodes):
-            return True
-    return False
-
-
 def _should_rest(evidence: Evidence, age: float, now: float) -> bool:
     life = evidence.timeline.between(now - age, now)
     return age < NEWCOMER_S - SLACK_S and not any(period.troubled for period in life)
@@ -264,14 +238,10 @@ def _starvation(evidence: Evidence, until: float) -> str:
 
 
 def _calm_periods(evidence: Evidence) -> Iterator[tuple[Period, float, float]]:
-    """Those in which no fault goes on but for liars and dead nodes, and a quorum runs.
-
-    Each is judged until the next step. A rewind is a node's own doing, so it cuts none short.
-    """
-    steps = [it.start for it in evidence.timeline.periods if it.cause != "rewind"]
+    """Those in which no fault goes on but for liars and dead nodes, and a quorum runs."""
     for period in evidence.timeline.periods:
-        end = min([evidence.record.finish, *(time for time in steps if time >= period.end)])
-        if period.cause not in ("start", "resume", "heal", "rewind") or end - period.start < DUTY_S:
+        end = min(evidence.record.finish, period.end)
+        if period.cause not in ("start", "resume", "heal") or end - period.start < DUTY_S:
             continue
         head = evidence.head_at(period.start)
         running = [node for node, condition in enumerate(period.nodes) if condition.running]

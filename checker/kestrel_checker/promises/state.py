@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from math import inf
 
 from ..evidence import SLACK_S, Evidence, who
 from ..verdict import Verdict
@@ -20,8 +19,6 @@ JUMP_SHARE = 0.005
 UNSTORED_SHARE = 0.01
 #: What a whole fill may cost beyond that, for requests that were sent twice.
 SPARE_BYTES = 1_000_000
-#: A node goes back to a state of which it held so much, even if it now holds more.
-NEARLY_WHOLE = 0.99
 
 
 @dataclass(frozen=True)
@@ -34,8 +31,6 @@ class Change:
     harmed: bool
     #: The heights that it passed without executing their blocks.
     skipped: list[int]
-    #: Whether it undid a jump.
-    rewound: bool
 
 
 def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
@@ -44,34 +39,11 @@ def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
         if change.harmed or change.skipped:
             continue
         before, now = change.earlier["status"], change.line["status"]
-        if change.rewound and now["fill"] >= NEARLY_WHOLE and not before["complete"]:
-            continue
         verdict.count("restarts compared", change.restarted)
         if now["fill"] < before["fill"] - ROUNDING or before["complete"] > now["complete"]:
             lost = f"went from holding {before['fill']:.4f} to {now['fill']:.4f}"
             how = f"{who(change.line)} {lost}" + " by a restart" * change.restarted
             verdict.breaks("keeps-state", how)
-
-
-def rewinds_undo_jumps(evidence: Evidence, verdict: Verdict) -> None:
-    """A node starts itself again only to go back behind a jump whose repair has stood still."""
-    # A jump over blocks that it had executed before a crash shows only in what it holds.
-    jumps = [it.line for it in _changes(evidence) if it.skipped or _has_fallen(it)]
-    statuses = evidence.record.by_node("status")
-    for rewind in evidence.timeline.rewinds:
-        node, now, condition = rewind["node"], rewind["t"], evidence.timeline.of(rewind["before"])
-        if not condition.honest:
-            continue
-        verdict.count("rewinds")
-        # The last status may have come a while before the process ended.
-        ended = next(line["t"] for line in statuses[node] if line["t"] > now)
-        since = ended - evidence.record.repair_patience_s
-        # A node that was told to misbehave is not watched, so it may have jumped unseen.
-        has_lied = any(not it.nodes[node].honest for it in evidence.timeline.between(-inf, now))
-        has_jumped = has_lied or any(it["node"] == node and it["t"] < now for it in jumps)
-        has_waited = condition.fill and condition.started <= since
-        if not (has_jumped and has_waited) or True in evidence.completeness(node, since, now):
-            verdict.breaks("no-crash", f"{who(rewind)} started again with no repair to give up")
 
 
 def nothing_is_fetched_twice(evidence: Evidence, verdict: Verdict) -> None:
@@ -91,8 +63,6 @@ def nothing_is_fetched_twice(evidence: Evidence, verdict: Verdict) -> None:
         if change.skipped:
             changed = CHANGED_ACCOUNT_BYTES * len(evidence.replay.changed_in(change.skipped))
             allowed[node] += changed + JUMP_SHARE * whole
-        if change.rewound:
-            allowed[node] += before["fill"] * whole
         if not change.restarted and _is_undisturbed(evidence, change):
             received[node] += now["fill_bytes"] - before["fill_bytes"]
         if not now["complete"]:
@@ -156,10 +126,6 @@ def partial_state_is_met(evidence: Evidence, verdict: Verdict) -> None:
         verdict.count(f"{what} of incomplete nodes", sum(map(evidence.is_incomplete, lines)))
 
 
-def _has_fallen(change: Change) -> bool:
-    return change.line["status"]["fill"] < change.earlier["status"]["fill"]
-
-
 def _weigh(verdict: Verdict, line: dict, what: str, received: float, most: float) -> None:
     how = f"{who(line)} had fetched {received / 1e6:.1f} MB, where {most / 1e6:.1f} were enough"
     if received > most:
@@ -193,9 +159,7 @@ def _changes(evidence: Evidence) -> Iterator[Change]:
         harmed = wiped or condition.harmed > earlier["t"] or condition.flipped
         heights = range(earlier["status"]["height"] + 1, line["status"]["height"] + 1)
         skipped = [at for at in heights if at not in executed[line["node"], condition.harmed]]
-        rewinds = (it["t"] for it in evidence.timeline.rewinds if it["node"] == line["node"])
-        rewound = any(earlier["t"] < time <= line["t"] for time in rewinds)
-        yield Change(earlier, line, earlier["t"] < condition.started, harmed, skipped, rewound)
+        yield Change(earlier, line, earlier["t"] < condition.started, harmed, skipped)
 
 
 def _may_be_opening(evidence: Evidence, earlier: dict, line: dict) -> bool:
