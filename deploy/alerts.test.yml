@@ -115,6 +115,15 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{alertname="KestrelFewCompleteValidators"}', value: 1}]
 
+  - name: a range of keys that no disk has
+    interval: 1m
+    input_series:
+      - {series: kestrel_ranges_to_restore, values: 0x10 1x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="KestrelRestoreNeeded"}', value: 1}]
+
   - name: a history that outgrows its disk, and a join that only takes its share
     interval: 10m
     input_series:

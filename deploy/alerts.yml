@@ -42,6 +42,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Too few validators hold the whole state. Remove no data and stop none of them. `kestrel validator list --ask` shows who they are."}
 
+      - alert: KestrelRestoreNeeded
+        expr: kestrel_ranges_to_restore > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No disk in reach has a part of the state. Remove no data. `kestrel status` names what to restore."}
+
       - alert: KestrelValidatorMissing
         expr: count by (validator, address) (kestrel_validator_missing) > scalar(count(kestrel_quorum_margin)) / 2
         for: 5m

@@ -111,6 +111,7 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     rows.extend((!status.fees.is_zero()).then(|| ("fees", status.fees.to_string())));
     rows.push(("history", history(status)));
     rows.extend(status.disk.map(|space| ("disk", disk(space))));
+    rows.extend(status.to_restore.iter().map(|it| ("RESTORE", it.escape_debug().to_string())));
     let warnings = status.host_warnings.iter();
     rows.extend(warnings.map(|it| ("WARNING", it.message.replace(char::is_control, " "))));
     let votes = if status.role == Role::Validator { &votes[..] } else { &[] };
@@ -166,7 +167,7 @@ fn fill(status: &Status) -> String {
     let percent = (status.fill * 1000.0).floor().min(999.0) / 10.0;
     match status.fill_seconds_left {
         _ if status.complete => "complete".into(),
-        _ if status.opening => "being read from the disk".into(),
+        _ if status.opening => "being read from the disk and compared with a final block".into(),
         Some(left) => {
             format!("{percent:.1}% held, {:.2}% a second, {left:.0} s left", status.fill_rate * 1e2)
         }

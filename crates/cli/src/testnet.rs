@@ -73,9 +73,6 @@ pub struct Shape {
     /// About the most memory for each node's state, in MiB [default: by the machine's memory]
     #[arg(long, value_name = "MB")]
     memory_mb: Option<NonZeroU32>,
-    /// For how many seconds the repair after a jump may stand still before a node undoes the jump
-    #[arg(long, value_name = "S", default_value_t = State::default().repair_patience_s)]
-    repair_patience_s: NonZeroU32,
     // Setting it bounds each node's history on disk. The gain was not measured. It is off, as on a
     // real node, so that every block can be had. Set it for a long run, or to test pruning. See
     // journal/archive.md.
@@ -235,7 +232,6 @@ impl Shape {
         State {
             retain_blocks: self.retain_blocks,
             memory_mb: self.memory_mb,
-            repair_patience_s: self.repair_patience_s,
             ..State::default()
         }
     }

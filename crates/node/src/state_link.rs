@@ -4,11 +4,14 @@ use bytes::Bytes;
 use kestrel_net::{Caller, Network, Peer, PeerInfo, ServiceId, address_block};
 use kestrel_sync::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Purpose};
 use kestrel_sync::{Contact, Flow, Lane, Server, Transport, Unreachable};
+use kestrel_work::finished;
+use tokio::runtime::Handle;
 
 use crate::upstream::Upstream;
 
 const STATE: ServiceId =
     ServiceId::new("state").max_request(MAX_REQUEST_BYTES).max_reply(MAX_REPLY_BYTES);
+const PIECES: ServiceId = ServiceId::new("pieces").max_request(kestrel_repair::MAX_REQUEST_BYTES).max_reply(kestrel_repair::MAX_REPLY_BYTES);
 
 /// A caller can make up any number of instances, so one address gets at most so many fair shares.
 const SHARES: u64 = 8;
@@ -36,9 +39,26 @@ pub fn serve(network: &Network, server: Server) {
     });
 }
 
-/// The network, as a [`kestrel_sync::Syncer`] needs it.
+/// Answers their requests for dated pieces, on the `background` runtime.
+pub fn serve_pieces(network: &Network, server: kestrel_repair::Server, background: Handle) {
+    let own_network = network.clone();
+    network.register(PIECES, move |caller: Caller, _, request| {
+        let is_busy = own_network.bulk_wait(caller).is_some();
+        let (server, background) = (server.clone(), background.clone());
+        let name = caller.validator.ok_or((address_block(caller.ip), caller.instance % SHARES));
+        async move {
+            if is_busy {
+                return Bytes::new();
+            }
+            finished(background.spawn(async move { server.handle(name, request).await })).await
+        }
+    });
+}
+
+/// The network, as a [`kestrel_sync::Syncer`] or a [`kestrel_repair::Repair`] needs it.
 pub struct StateLink {
     network: Network,
+    service: ServiceId,
     upstream: Upstream,
     #[cfg(feature = "baselines")]
     first_few_only: bool,
@@ -49,10 +69,16 @@ impl StateLink {
     pub fn new(network: Network, upstream: Upstream) -> Self {
         Self {
             network,
+            service: STATE,
             upstream,
             #[cfg(feature = "baselines")]
             first_few_only: false,
         }
+    }
+
+    /// Asks the same peers for dated pieces.
+    pub fn for_pieces(network: Network, upstream: Upstream) -> Self {
+        Self { service: PIECES, ..Self::new(network, upstream) }
     }
 
     /// Asks only the three peers with the lowest addresses, as if everybody kept the same seeds.
@@ -105,7 +131,7 @@ impl Transport for StateLink {
         max_reply: usize,
     ) -> Result<Bytes, Unreachable> {
         self.network
-            .call(peer, STATE.max_reply(max_reply), network_lane(lane), request)
+            .call(peer, self.service.max_reply(max_reply), network_lane(lane), request)
             .await
             .map_err(|_| Unreachable)
     }

@@ -165,8 +165,6 @@ mod tests {
                     complete: true,
                     following: true,
                     signing: false,
-                    may_go_back: false,
-                    pooling: false,
                 };
                 Ok(Report {
                     key: member.mesh_key,

@@ -1,6 +1,7 @@
 //! A state that nobody holds any more, and one that belongs to another chain.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use kestrel_client::Client;
 use kestrel_ledger::{Block, Fees, Population, Transition};
@@ -69,6 +70,8 @@ fn fetch_all_but(store: &Store, version: &Version, depth: u8, lost: &[Key]) {
         }
     }
     store.import(&pieces).unwrap();
+    store.seal_from(version.height());
+    while store.maintain().unwrap() {}
     store.flush().unwrap();
 }
 
@@ -126,11 +129,11 @@ fn a_node_that_cannot_replay_the_one_block_that_it_missed_still_holds_what_it_he
     assert!(fill() >= held, "it went from holding {held} to {}", fill());
 }
 
-/// Four stopped validators, and a payment that their heads allow. Every anchor lacks the sender of an
-/// earlier one. Every head lacks its payee, and cannot work that out. Node 4 is a blank follower.
-fn with_anchors_that_cannot_be_replayed() -> (Shell, String) {
+/// Four stopped validators, and a payment that their heads allow. Their older pieces lack the sender of an
+/// earlier one. No disk has its payee at any height. Node 4 is a blank follower.
+fn with_an_account_lost_everywhere() -> (Shell, String) {
     let shell = Shell::new();
-    let (port, flags) = (shell.base_port, "--accounts 50000 --copy-state --repair-patience-s 5");
+    let (port, flags) = (shell.base_port, "--accounts 50000 --copy-state");
     shell.ok(&format!("testnet net --validators 4 --followers 1 --base-port {port} {flags}"));
     shell.ok("db snapshot --home net/node0 first");
     let people: Population = read_json(&shell.path("net/accounts.json")).unwrap();
@@ -172,125 +175,105 @@ fn has_said(shell: &Shell, node: usize, text: &str) -> bool {
     shell.read(&format!("{}.log", home(node))).contains(text)
 }
 
-#[test]
-fn payments_go_on_after_all_validators_went_back_to_a_state_that_cannot_be_replayed() {
-    let (shell, pay) = with_anchors_that_cannot_be_replayed();
-    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
-    for text in ["goes back to that of height 0", "undoes the rewind"] {
-        eventually(|| (0..4).all(|node| has_said(&shell, node, text)));
-    }
+fn await_request_to_restore(shell: &Shell, node: usize, what: &str) {
+    shell.await_status(&home(node), |it| it["to_restore"].to_string().contains(what));
+    eventually(|| has_said(shell, node, "no reachable disk has") && has_said(shell, node, what));
+}
+
+/// The files of a node's pieces.
+fn seals(shell: &Shell, node: usize) -> Vec<std::path::PathBuf> {
+    let files = fs::read_dir(shell.path(&home(node)).join("data/state")).unwrap();
+    let files = files.map(|file| file.unwrap().path());
+    files.filter(|file| file.extension().is_some_and(|it| it == "seal")).collect()
+}
+
+fn goes_on_without_an_account_until_a_follower_brings_it(validators: usize) {
+    let (shell, pay) = with_an_account_lost_everywhere();
+    let _nodes = Vec::from_iter((0..validators).map(|node| shell.start_node(&home(node), "")));
+    (0..validators).for_each(|node| await_request_to_restore(&shell, node, "the keys"));
+    eventually(|| shell.ok("status --home net/node0").contains("RESTORE  the keys"));
     eventually(|| shell.output(&pay).status.success());
-}
-
-fn go_back_beside_one_that_pools_for_ever(shell: &Shell) {
-    // From the start that goes back, this patience has it report what a liar would.
-    eventually(|| has_said(shell, 3, "started"));
-    let config = shell.read("net/node3/config.toml");
-    let patient = config.replace("repair_patience_s = 5", "repair_patience_s = 3000");
-    assert_ne!(config, patient);
-    fs::write(shell.path("patient.toml"), patient).unwrap();
-    fs::rename(shell.path("patient.toml"), shell.path("net/node3/config.toml")).unwrap();
-    eventually(|| (0..4).all(|node| has_said(shell, node, "goes back to that of height 0")));
-}
-
-#[test]
-fn a_rewind_is_undone_although_a_validator_says_for_ever_that_it_is_pooling() {
-    let (shell, _) = with_anchors_that_cannot_be_replayed();
-    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
-    go_back_beside_one_that_pools_for_ever(&shell);
-    eventually(|| (0..3).all(|node| has_said(&shell, node, "undoes the rewind")));
-}
-
-#[test]
-fn a_validator_that_never_finishes_pooling_does_not_keep_the_others_from_a_complete_follower() {
-    let (shell, pay) = with_anchors_that_cannot_be_replayed();
-    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
-    go_back_beside_one_that_pools_for_ever(&shell);
-    (0..4).for_each(|node| shell.await_status(&home(node), |it| it["height"] == 0));
 
     give_the_follower_all_but(&shell, &[]);
     let _follower = shell.start_node(&home(4), "");
-    (0..3).for_each(|node| shell.await_status(&home(node), |it| it["complete"] == true));
-    eventually(|| shell.output(&pay).status.success());
+    for node in 0..validators {
+        shell.await_status(&home(node), |it| it["complete"] == true && it["to_restore"][0].is_null());
+    }
 }
 
 #[test]
-fn a_validator_takes_back_what_it_had_fetched_before_it_jumps_again() {
-    let (shell, _) = with_anchors_that_cannot_be_replayed();
-    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
-    eventually(|| (0..3).all(|node| has_said(&shell, node, "goes back to that of height 0")));
+fn an_account_that_no_disk_has_is_named_and_stops_no_other_payment() {
+    goes_on_without_an_account_until_a_follower_brings_it(4);
+}
+
+#[test]
+fn an_account_that_no_disk_has_stops_no_other_payment_while_a_validator_is_away() {
+    goes_on_without_an_account_until_a_follower_brings_it(3);
+}
+
+#[test]
+fn a_validator_that_cannot_complete_keeps_what_it_holds_through_a_restart_beside_a_bare_peer() {
+    let (shell, pay) = with_an_account_lost_everywhere();
+    let [node, _others @ ..] = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    await_request_to_restore(&shell, 0, "the keys");
+    let fill = || shell.get(0, "/v1/status").1["fill"].as_f64().unwrap();
+    let held = fill();
+    assert!(held > 0.9, "{held}");
 
     // The follower serves the top of the tip, and next to no accounts.
     give_the_follower_all_but(&shell, &[Key([0; 32]), Key([255; 32])]);
     let _follower = shell.start_node(&home(4), "--fill off");
-
-    for node in 0..3 {
-        let since = |text| {
-            let log = shell.read(&format!("{}.log", home(node)));
-            log.split_once("goes back to that of height 0").unwrap().1.contains(text)
-        };
-        let (jumped, undid) = ("jumping to the head from=0 ", "undoes the rewind");
-        eventually(|| since(jumped) || since(undid));
-        assert!(!since(jumped), "it has left behind what it had fetched");
-        shell.await_status(&home(node), |it| it["height"].as_u64() > Some(0));
-    }
-}
-
-#[test]
-fn a_validator_that_is_restarted_after_a_rewind_also_takes_back_what_it_had_fetched() {
-    let (shell, _) = with_anchors_that_cannot_be_replayed();
-    let [node, others @ ..] = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
-    eventually(|| (0..3).all(|node| has_said(&shell, node, "goes back to that of height 0")));
-    give_the_follower_all_but(&shell, &[]);
-    let _follower = shell.start_node(&home(4), "");
-    eventually(|| has_said(&shell, 4, "the state is complete"));
-    drop((node, others));
-
+    node.stop(Signal::KILL);
     let _node = shell.start_node(&home(0), "");
-    shell.await_status(&home(0), |it| it["height"].as_u64() > Some(0));
-    assert!(!has_said(&shell, 0, "jumping to the head from=0 "));
-}
-
-/// To say falsely that one is complete, or has yet to go back, has the same effect as to say nothing.
-#[test]
-fn a_rewind_is_undone_although_a_validator_is_away() {
-    let (shell, pay) = with_anchors_that_cannot_be_replayed();
-    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
-    for text in ["goes back to that of height 0", "undoes the rewind"] {
-        eventually(|| (0..3).all(|node| has_said(&shell, node, text)));
-    }
+    await_request_to_restore(&shell, 0, "the keys");
     eventually(|| shell.output(&pay).status.success());
+    assert!(fill() >= held, "it went from holding {held} to {}", fill());
 }
 
-/// For how many seconds the repair had stood still before each rewind.
-fn waits_before_rewinds(shell: &Shell, node: usize) -> Vec<u64> {
-    let log = shell.read(&format!("{}.log", home(node)));
-    let seconds = |rest: &str| rest.split_once('\n')?.0.trim().parse().ok();
-    log.split("waited_s=").skip(1).filter_map(seconds).collect()
+/// Ruins the stopped node's only copy of a block. A second call undoes that.
+pub fn flip_block(shell: &Shell, home: &str, height: u64) {
+    // Consensus has its own copies of recent blocks.
+    for entry in fs::read_dir(shell.path(home).join("data/consensus")).unwrap().flatten() {
+        if entry.file_name().to_string_lossy().starts_with("recent-") {
+            fs::remove_dir_all(entry.path()).unwrap();
+        }
+    }
+    let path = shell.path(home).join("data/chain/0000000000.blocks-v1");
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let (mut slot, mut bytes) = ([0; 8], [0; 3]);
+    file.read_exact_at(&mut slot, 16 * height).unwrap();
+    let place = (u64::from_be_bytes(slot) >> 8) + 100;
+    file.read_exact_at(&mut bytes, place).unwrap();
+    file.write_all_at(&bytes.map(|byte| !byte), place).unwrap();
 }
 
 #[test]
-fn validators_that_undo_a_rewind_while_one_is_away_wait_longer_for_the_next() {
-    let (shell, _) = with_anchors_that_cannot_be_replayed();
-    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
-    eventually(|| (0..3).all(|node| has_said(&shell, node, "goes back to that of height 0")));
-    give_the_follower_all_but(&shell, &[Key([0; 32]), Key([255; 32])]);
-    let _follower = shell.start_node(&home(4), "--fill off");
-    eventually(|| has_said(&shell, 0, "undoes the rewind"));
-    eventually(|| waits_before_rewinds(&shell, 0).len() > 1);
-    let waits = waits_before_rewinds(&shell, 0);
-    assert!(waits[1] >= 30, "it does not back off: {waits:?}");
-}
+fn a_block_that_the_only_state_needs_and_no_disk_has_is_named_and_nothing_is_deleted() {
+    let shell = Shell::with_testnet("--copy-state --epoch-blocks 4");
+    shell.ok("db snapshot --home net/node0 first");
+    let start = || [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    let (nodes, friend) = (start(), pay_a_friend(&shell));
+    let has_payment = |at: &u64| shell.get(0, &format!("/v1/blocks/{at}")).1["transfers"][0].is_object();
+    let last = shell.get(0, "/v1/status").1["height"].as_u64().unwrap() + 8;
+    (0..4).for_each(|node| shell.await_status(&home(node), |it| it["height"].as_u64() > Some(last)));
+    let paid = (1..last).find(has_payment).unwrap();
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    for node in 0..4 {
+        flip_block(&shell, &home(node), paid);
+        fs::remove_dir_all(shell.path(&home(node)).join("data/state")).unwrap();
+    }
+    fs::rename(shell.path("first"), shell.path("net/node0/data/state")).unwrap();
+    let pieces = seals(&shell, 0);
 
-/// Three have undone so many rewinds without the fourth that they would wait for hours.
-#[test]
-fn validators_go_back_soon_once_the_one_that_was_away_answers() {
-    let (shell, _) = with_anchors_that_cannot_be_replayed();
-    let file = |node, name| shell.path(&format!("{}/data/state/{name}", home(node)));
-    (0..3).for_each(|node| fs::write(file(node, "cut-short"), [0; 10]).unwrap());
-    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
-    eventually(|| (0..4).all(|node| has_said(&shell, node, "goes back to that of height 0")));
-    assert_eq!(fs::read(file(0, "hastened")).unwrap().len(), 1, "a liar could repeat this");
+    let [_nodes @ .., holder] = start();
+    await_request_to_restore(&shell, 0, "block");
+    assert!(!pieces.is_empty() && pieces.iter().all(|piece| piece.exists()));
+
+    assert!(holder.stop(Signal::TERM).success());
+    flip_block(&shell, &home(3), paid);
+    let _holder = shell.start_node(&home(3), "");
+    shell.await_status(&home(1), |it| it["complete"] == true && it["ready"] == true);
+    assert!(shell.ok(&format!("balance {friend} --home net/node1")).contains("balance  777\n"));
 }
 
 #[test]

@@ -3,13 +3,14 @@
 use std::{
     fs,
     os::unix::fs::{FileExt, MetadataExt},
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use rustix::process::Signal;
 
 use crate::{
     load::Load,
+    lost_state::flip_block,
     shell::{Running, Shell, eventually},
     slow_disk::{preload, start_with},
 };
@@ -70,17 +71,35 @@ fn last_log(shell: &Shell) -> PathBuf {
     files.filter(|it| it.extension().is_some_and(|it| it == "log")).max().unwrap()
 }
 
+/// The fault is over, and no peer is up. So all that node 0 had must come back from its own disk.
+fn assert_recovers_alone(shell: &mut Shell) {
+    shell.variables.clear();
+    let node = shell.start_node(HOME, "");
+    shell.await_status(HOME, |it| it["complete"] == true && it["lag"] == 0);
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(shell);
+}
+
+fn await_duty(shell: &Shell, node: &mut Running) {
+    eventually(|| {
+        assert!(node.is_running(), "the damage ended the node");
+        let status = status(shell, HOME);
+        status["complete"] == true && status["ready"] == true
+    });
+}
+
 #[test]
-fn a_node_stops_rather_than_give_up_a_state_that_it_cannot_read() {
+fn a_running_node_gives_up_nothing_while_its_whole_disk_is_away() {
     let (shell, mut node, _peers, _load) = network();
+    let goal = status(&shell, HOMES[1])["height"].as_u64().unwrap() + 15;
     shell.write("outage", "");
     eventually(|| {
-        let output = shell.output(&format!("status --json --home {HOME}"));
-        let status = serde_json::from_slice(&output.stdout).unwrap_or(serde_json::Value::Null);
-        assert!(status["complete"] != false, "it has given up cells");
-        !node.is_running()
+        assert!(node.is_running(), "the outage ended the node");
+        let status = status(&shell, HOME);
+        assert!(status["fill"].as_f64().is_none_or(|it| it == 1.0), "it has given up cells");
+        status["height"].as_u64() > Some(goal)
     });
-    assert!(shell.read("net/node0.log").contains("reads of different places"));
+    node.stop(Signal::KILL);
     assert_whole(&shell);
 }
 
@@ -88,98 +107,68 @@ fn a_node_stops_rather_than_give_up_a_state_that_it_cannot_read() {
 fn read_errors_cost_nothing_at_a_start_or_in_a_check() {
     let mut shell = stopped();
     shell.write("outage", "");
-    for ending in ["", ".run", ".log"] {
+    for ending in ["", ".run", ".log", ".seal"] {
         shell.variables.push(("ENDING", ending.into()));
         preload(&mut shell, LIBRARY);
-        shell.fails(&format!("db verify --home {HOME}"), "reads of different places");
-        assert_eq!(shell.start_node(HOME, "").wait().code(), Some(1));
+        assert!(!shell.output(&format!("db verify --home {HOME}")).status.success(), "{ending}");
+        let mut node = shell.start_node(HOME, "");
+        eventually(|| !node.is_running() || shell.read("net/node0.log").contains("started"));
+        drop(node);
 
-        // Too few for an outage, and too brief for a bad sector.
         shell.variables.push(("FAILURES", "3".into()));
-        assert_whole(&shell);
-        shell.variables.clear();
+        shell.output(&format!("db verify --home {HOME}"));
+        assert_recovers_alone(&mut shell);
     }
-    assert_whole(&shell);
 }
 
 /// On ext4, one bad sector among its extents makes all of a segment unreadable.
 #[test]
-fn a_segment_whose_map_is_lost_is_given_up_only_while_the_runs_can_be_read() {
+fn a_segment_whose_map_is_lost_ends_no_start() {
     let (mut shell, node, _peers, _load) = network();
     assert!(node.stop(Signal::TERM).success());
     let segment = last_log(&shell).file_name().unwrap().to_str().unwrap().to_owned();
     shell.write("outage", "");
     shell.variables.extend([("NO_MAPS", "1".into()), ("ENDING", String::new())]);
     preload(&mut shell, LIBRARY);
-    shell.fails(&format!("db verify --home {HOME}"), "reads of different places");
+    shell.fails(&format!("db verify --home {HOME}"), "");
 
     shell.variables.push(("ENDING", segment));
     let mut node = shell.start_node(HOME, "");
-    eventually(|| {
-        assert!(node.is_running(), "one bad sector ended the start");
-        let output = shell.output(&format!("status --json --home {HOME}"));
-        let status = serde_json::from_slice(&output.stdout).unwrap_or(serde_json::Value::Null);
-        status["complete"] == true && status["ready"] == true
-    });
+    await_duty(&shell, &mut node);
 }
 
 #[test]
 fn a_run_of_which_over_half_stays_unreadable_counts_as_damaged() {
     let (mut shell, node, _peers, _load) = network();
     assert!(node.stop(Signal::TERM).success());
-    let files = fs::read_dir(shell.path(HOME).join("data/state")).unwrap();
-    let files = files.map(|entry| entry.unwrap().path());
-    let runs = files.filter(|it| it.extension().is_some_and(|it| it == "run"));
-    let (bytes, run) = runs.map(|it| (it.metadata().unwrap().len(), it)).max().unwrap();
-    let name = run.file_name().unwrap().to_str().unwrap().to_owned();
+    let (bytes, run) = largest(&shell, HOME, "run");
     shell.write("outage", "");
-    shell.variables.extend([("ENDING", name.clone()), ("BELOW", (bytes * 3 / 5).to_string())]);
-    preload(&mut shell, LIBRARY);
-    let error = shell.output(&format!("db verify --home {HOME}")).stderr;
-    let is_refused = String::from_utf8_lossy(&error).contains("reads of different places");
-    assert!(!is_refused, "lasting damage is taken for an outage");
-
     shell.variables.extend(only(&[run]));
-    let _node = shell.start_node(HOME, "");
-    // That comes once the node is whole again.
-    eventually(|| shell.path(HOME).join("data/state/damaged").join(&name).exists());
-    shell.await_status(HOME, |it| it["complete"] == true && it["ready"] == true);
+    shell.variables.push(("BELOW", (bytes * 3 / 5).to_string()));
+    assert_damaged_and_fetched_again(&mut shell);
 }
 
-/// Each validator guesses wrongly that the same run is lost, and the chain goes on meanwhile.
-#[test]
-fn a_file_that_every_validator_has_set_aside_is_used_again_once_it_can_be_read() {
-    let (mut shell, runs) = founders(50_000);
-    let (homes, run) = ([0, 1, 2, 3].map(|node| format!("net/node{node}")), &runs[0]);
-    shell.write("outage", "");
-    // The run's outline is at its end, so opening the store does not notice the loss.
-    shell.variables.push(("BELOW", (run.metadata().unwrap().len() * 3 / 5).to_string()));
-    preload(&mut shell, LIBRARY);
-    let state = |shell: &Shell, home: &str| shell.path(home).join("data/state");
-    let name = run.file_name().unwrap();
-    let mut nodes = homes.each_ref().map(|home| {
-        let run = state(&shell, home).join(name);
-        shell.variables.extend(only(&[run]));
-        shell.fails(&format!("db verify --home {home}"), "");
-        shell.start_node(home, "")
-    });
-    for (node, home) in nodes.iter_mut().zip(&homes) {
-        eventually(|| {
-            assert!(node.is_running(), "one file ended the start");
-            let output = shell.output(&format!("status --json --home {home}"));
-            let status = serde_json::from_slice(&output.stdout).unwrap_or(serde_json::Value::Null);
-            status["height"].as_u64() > Some(2) && status["complete"] == false
-        });
-    }
+/// The fault that the variables describe lasts, and the peers are up.
+fn assert_damaged_and_fetched_again(shell: &mut Shell) {
+    // They stay open, so that no new file gets an inode that fails.
+    let _files = Vec::from_iter(files_of(shell, HOME).map(fs::File::open));
+    preload(shell, LIBRARY);
+    shell.fails(&format!("db verify --home {HOME}"), "damaged");
+    await_duty(shell, &mut shell.start_node(HOME, ""));
+}
 
-    fs::remove_file(shell.path("outage")).unwrap();
-    for home in &homes {
-        shell.await_status(home, |it| it["complete"] == true && it["ready"] == true);
-        let is_kept = |it: fs::DirEntry| it.path().is_dir();
-        eventually(|| !fs::read_dir(state(&shell, home)).unwrap().flatten().any(is_kept));
+#[test]
+fn most_of_a_run_that_fails_on_every_validator_is_used_again_once_it_can_be_read() {
+    let (mut shell, _) = founders(50_000);
+    // The run's outline is at its end, so opening the store does not notice the loss.
+    let nodes = all_lose(&mut shell, |shell, home| {
+        let (bytes, run) = largest(shell, home, "run");
+        (run, bytes * 3 / 5)
+    });
+    for home in HOMES {
+        shell.await_status(home, |it| it["height"].as_u64() > Some(2) && it["complete"] == false);
     }
-    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
-    assert_whole(&shell);
+    all_recover(&shell, nodes);
 }
 
 const HOMES: [&str; 4] = [HOME, "net/node1", "net/node2", "net/node3"];
@@ -189,23 +178,23 @@ fn status(shell: &Shell, home: &str) -> serde_json::Value {
     serde_json::from_slice(&output.stdout).unwrap_or(serde_json::Value::Null)
 }
 
-/// Starts every validator while a file fails below an offset, and waits until each has gone on without.
-fn all_lose(shell: &mut Shell, pick: fn(&Shell, &str) -> (PathBuf, u64)) -> [Running; 4] {
+/// Starts every validator while a file fails below an offset.
+fn all_fail(shell: &mut Shell, pick: fn(&Shell, &str) -> (PathBuf, u64)) -> [Running; 4] {
     shell.write("outage", "");
     preload(shell, LIBRARY);
-    let nodes = HOMES.map(|home| {
+    HOMES.map(|home| {
         let (file, below) = pick(shell, home);
         shell.variables.extend(only(&[file]));
         shell.variables.push(("BELOW", below.to_string()));
         shell.start_node(home, "")
-    });
+    })
+}
+
+/// The same, and waits until each has gone on without some accounts.
+fn all_lose(shell: &mut Shell, pick: fn(&Shell, &str) -> (PathBuf, u64)) -> [Running; 4] {
+    let nodes = all_fail(shell, pick);
     for home in HOMES {
-        eventually(|| {
-            let status = status(shell, home);
-            let has_hole = status["fill"].as_f64().is_some_and(|fill| fill < 1.0);
-            let log = shell.read(&format!("{home}.log"));
-            has_hole && (log.contains("a part of the state is lost") || status["ready"] == true)
-        });
+        shell.await_status(home, |it| it["to_restore"][0].is_string());
     }
     nodes
 }
@@ -213,8 +202,7 @@ fn all_lose(shell: &mut Shell, pick: fn(&Shell, &str) -> (PathBuf, u64)) -> [Run
 fn all_recover(shell: &Shell, nodes: [Running; 4]) {
     fs::remove_file(shell.path("outage")).unwrap();
     for home in HOMES {
-        eventually(|| status(shell, home)["complete"] == true);
-        eventually(|| !files_of(shell, home).any(|it| it.is_dir()));
+        shell.await_status(home, |it| it["complete"] == true && it["ready"] == true);
     }
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
     assert_whole(shell);
@@ -235,7 +223,7 @@ fn largest(shell: &Shell, home: &str, kind: &str) -> (u64, PathBuf) {
 }
 
 #[test]
-fn most_of_a_segment_that_every_validator_has_given_up_is_used_again_once_it_can_be_read() {
+fn most_of_a_segment_that_fails_on_every_validator_costs_no_account() {
     let (mut shell, node, peers, load) = network();
     for home in HOMES {
         eventually(|| largest(&shell, home, "log").0 > 50_000);
@@ -246,13 +234,16 @@ fn most_of_a_segment_that_every_validator_has_given_up_is_used_again_once_it_can
         let (bytes, segment) = largest(shell, home, "log");
         (segment, bytes * 3 / 4)
     };
-    let nodes = all_lose(&mut shell, pick);
+    let nodes = all_fail(&mut shell, pick);
+    for home in HOMES {
+ shell.await_status(home, |it| it["ready"] == true);
+}
     all_recover(&shell, nodes);
 }
 
 /// The nodes are running by the time that they meet the loss.
 #[test]
-fn one_sector_that_every_validator_has_given_up_is_used_again_once_it_can_be_read() {
+fn one_sector_that_fails_on_every_validator_is_used_again_once_it_can_be_read() {
     let (mut shell, _) = founders(10_000);
     let nodes = all_lose(&mut shell, first_sector_of_the_run);
     all_recover(&shell, nodes);
@@ -260,433 +251,102 @@ fn one_sector_that_every_validator_has_given_up_is_used_again_once_it_can_be_rea
 
 /// As on a file system without hard links, or if a file of the state belongs to another user.
 #[test]
-fn no_sector_is_given_up_if_the_state_cannot_be_linked() {
+fn a_bad_sector_is_made_up_for_although_no_file_can_be_linked() {
     let (mut shell, runs) = founders(10_000);
+    let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
     shell.write("outage", "");
     shell.write("no-links", "");
     shell.variables.extend(only(&runs));
     shell.variables.push(("BELOW", "4096".into()));
-    preload(&mut shell, LIBRARY);
-    let refusal = shell.output(&format!("db verify --home {HOME}")).stderr;
-    shell.variables.clear();
-    assert_whole(&shell);
-    assert!(String::from_utf8_lossy(&refusal).contains("cannot be kept as hard links"));
-
-    shell.variables.extend(only(&runs));
-    shell.variables.push(("BELOW", "4096".into()));
-    preload(&mut shell, LIBRARY);
-    let node = shell.start_node(HOME, "");
-    shell.variables.clear();
-    let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
-    assert_eq!(node.wait().code(), Some(1));
-    assert!(shell.read("net/node0.log").contains("cannot be kept as hard links"));
-    assert_whole(&shell);
+    assert_damaged_and_fetched_again(&mut shell);
 }
 
-/// An earlier build does not know that the kept state needs the blocks since, and may delete them.
 #[test]
-fn a_kept_state_is_not_put_back_without_the_blocks_since() {
-    let mut shell = Shell::new();
-    let port = shell.base_port;
-    shell.ok(&format!(
-        "testnet net --validators 4 --accounts 10000 --copy-state --epoch-blocks 4 \
-         --repair-patience-s 30 --base-port {port}"
-    ));
-    let nodes = all_lose(&mut shell, first_sector_of_the_run);
-    for home in HOMES {
-        eventually(|| shell.path(home).join("data/state/unread-sectors").exists());
-    }
-    let mut lost = 0;
-    for home in HOMES {
-        eventually(|| {
-            let height = status(&shell, home)["height"].as_u64();
-            height.map(|height| lost = lost.max(height + 2)).is_some()
-        });
-    }
+fn unchanged_accounts_that_can_be_read_again_are_used_although_a_block_since_is_lost() {
+    let shell = &mut Shell::new();
+    let (flags, port) = ("--accounts 10000 --copy-state --epoch-blocks 4", shell.base_port);
+    shell.ok(&format!("testnet net --validators 4 {flags} --base-port {port}"));
+    let nodes = all_lose(shell, first_sector_of_the_run);
+    let heights = HOMES.map(|home| status(shell, home)["height"].as_u64().unwrap());
+    let lost = heights.into_iter().max().unwrap() + 2;
     for home in HOMES {
         shell.await_status(home, |it| it["height"].as_u64() > Some(lost + 8));
     }
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
-    for home in HOMES {
-        // Consensus has its own copies of recent blocks.
-        for entry in fs::read_dir(shell.path(home).join("data/consensus")).unwrap().flatten() {
-            if entry.file_name().to_string_lossy().starts_with("recent-") {
-                fs::remove_dir_all(entry.path()).unwrap();
-            }
-        }
-        let path = shell.path(home).join("data/chain/0000000000.blocks-v1");
-        let file = fs::File::options().read(true).write(true).open(path).unwrap();
-        let mut slot = [0; 8];
-        file.read_exact_at(&mut slot, 16 * lost).unwrap();
-        file.write_all_at(b"rot", (u64::from_be_bytes(slot) >> 8) + 100).unwrap();
-    }
-
-    fs::remove_file(shell.path("outage")).unwrap();
-    let _nodes = HOMES.map(|home| shell.start_node(home, ""));
-    eventually(|| {
-        let log = shell.read("net/node0.log");
-        assert!(!log.contains("can be read again"), "it put back a state that it cannot replay");
-        log.contains("until a peer has given it every block since")
-    });
+    HOMES.into_iter().for_each(|home| flip_block(shell, home, lost));
+    all_recover(shell, HOMES.map(|home| shell.start_node(home, "")));
 }
 
-#[derive(PartialEq)]
-enum Damage {
-    Unlisted,
-    Listed,
-}
-
-/// The first sector recovers, and the sixth of node 0's kept run goes bad. Returns once that is refused.
-fn another_sector_fails(damage: Damage) -> (Shell, [Running; 4]) {
-    let (mut shell, _) = founders(10_000);
-    let nodes = all_lose(&mut shell, first_sector_of_the_run);
-    for home in HOMES {
-        eventually(|| shell.path(home).join("data/state/unread-sectors").exists());
-    }
-    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
-    let (run, kept) =
-        (largest(&shell, HOME, "run").1, shell.path(HOME).join("data/state/unread-sectors"));
-    let name = run.file_name().unwrap().to_str().unwrap();
-    // Only a copy fails, so the state in use never meets that sector, as if blocks had replaced its cells.
-    let copy = kept.join(name);
-    fs::copy(&copy, kept.join("copy")).unwrap();
-    fs::rename(kept.join("copy"), &copy).unwrap();
-    if damage == Damage::Listed {
-        let list = fs::read_to_string(kept.join("lost-sectors")).unwrap();
-        fs::write(kept.join("lost-sectors"), format!("{list}\n{name} 5 6")).unwrap();
-    }
-    // The others go on failing as before, so none of them becomes complete.
-    let [one, two, three] = [1, 2, 3].map(|node| {
-        shell.variables.extend(only(&[largest(&shell, HOMES[node], "run").1]));
-        shell.start_node(HOMES[node], "")
-    });
-    shell.variables.extend(only(&[copy]));
-    shell.variables.extend([("FROM", (5 * 4096).to_string()), ("BELOW", (6 * 4096).to_string())]);
-    let node = shell.start_node(HOME, "");
-    eventually(|| {
-        let log = shell.read("net/node0.log");
-        assert!(!log.contains("can be read again"), "it put back a state with new damage");
-        log.contains("while it has new bad sectors")
-    });
-    (shell, [node, one, two, three])
-}
-
+/// The first sector goes on failing on the others, so each of the two must come from another disk.
 #[test]
-fn a_kept_state_is_not_put_back_while_it_has_new_bad_sectors() {
-    let (shell, nodes) = another_sector_fails(Damage::Unlisted);
-    all_recover(&shell, nodes);
-}
-
-#[test]
-fn a_kept_state_is_not_put_back_with_a_new_bad_sector_that_the_node_has_met() {
-    another_sector_fails(Damage::Listed);
-}
-
-#[test]
-fn accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector() {
-    let (shell, _nodes) = another_sector_fails(Damage::Unlisted);
-    let refusals = || shell.read("net/node0.log").matches("while it has new bad sectors").count();
-    eventually(|| refusals() > 2 || status(&shell, HOME)["complete"] == true);
-    assert!(refusals() <= 2, "the accounts that recovered stay unavailable");
-}
-
-/// Stopped validators, each with a folder `kept` that has the state of genesis, of which most has
-/// rotted. Also returns a height that all have passed.
-fn with_rotten_kept_states(flags: &str) -> (Shell, u64) {
-    let shell = Shell::new();
-    let port = shell.base_port;
-    shell.ok(&format!(
-        "testnet net --validators 4 --accounts 10000 --copy-state --repair-patience-s 20 \
-         --base-port {port} {flags}"
-    ));
-    for home in HOMES {
-        let kept = shell.path(home).join("kept");
-        fs::create_dir(&kept).unwrap();
-        for file in files_of(&shell, home) {
-            fs::copy(&file, kept.join(file.file_name().unwrap())).unwrap();
-        }
-        let (bytes, run) = largest(&shell, home, "run");
-        let run = fs::File::options().write(true).open(kept.join(run.file_name().unwrap()));
-        run.unwrap().write_all_at(&vec![0; bytes as usize * 3 / 5], 0).unwrap();
-    }
-    let nodes = HOMES.map(|home| shell.start_node(home, ""));
-    let load = Load::start(&shell, 1, 50);
-    // So many payments are sure to need an account that has rotted.
-    let has_paid = |home| largest_log(&shell, home) > 20_000;
-    eventually(|| HOMES.into_iter().all(has_paid));
-    let mut height = 0;
-    eventually(|| status(&shell, HOME)["height"].as_u64().map(|it| height = it).is_some());
-    for home in HOMES {
-        shell.await_status(home, |it| it["height"].as_u64() > Some(height + 2));
-    }
-    drop(load);
-    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
-    (shell, height)
-}
-
-/// Every validator puts that state back at the same moment.
-#[test]
-fn the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted() {
-    let (shell, height) = with_rotten_kept_states("");
-    for home in HOMES.map(|home| shell.path(home)) {
-        fs::rename(home.join("kept"), home.join(format!("data/state/put-back-{height}"))).unwrap();
-    }
-    let _nodes = HOMES.map(|home| shell.start_node(home, ""));
-    for home in HOMES {
-        eventually(|| {
-            let status = status(&shell, home);
-            let has_gone_on = status["height"].as_u64() > Some(height + 3);
-            has_gone_on && status["complete"] == true && status["ready"] == true
-        });
-    }
-    let has_returned = |home| shell.read(&format!("{home}.log")).contains("returns to the one");
-    assert!(HOMES.into_iter().any(has_returned));
-}
-
-#[test]
-fn no_account_stays_unavailable_if_validators_put_a_rotten_state_back_one_after_another() {
-    put_rotten_states_back_in_turn("");
-}
-
-/// The store is allowed all memory, which leaves none to open a kept state beside it.
-#[test]
-fn nor_does_one_if_they_cannot_borrow_from_the_states_that_worked() {
-    let shell = put_rotten_states_back_in_turn("--memory-mb 100000000");
-    let has_borrowed = |home| shell.read(&format!("{home}.log")).contains("took missing accounts");
-    assert!(!HOMES.into_iter().any(has_borrowed));
-}
-
-/// Each jumps on the word of the others. With the fill off, none has fetched much when the last does.
-fn put_rotten_states_back_in_turn(flags: &str) -> Shell {
-    let (shell, height) = with_rotten_kept_states(flags);
-    let mut nodes = Vec::from(HOMES.map(|home| shell.start_node(home, "--fill off")));
-    for name in HOMES {
-        eventually(|| status(&shell, name)["height"].as_u64() > Some(height));
-        // A request to stop could get lost while the node starts itself again.
-        nodes.remove(0).stop(Signal::KILL);
-        let home = shell.path(name);
-        fs::write(home.join("kept/replaces"), "1").unwrap();
-        fs::rename(home.join("kept"), home.join(format!("data/state/put-back-{height}"))).unwrap();
-        nodes.push(shell.start_node(name, "--fill off"));
-        eventually(|| status(&shell, name)["height"].as_u64() > Some(height));
-    }
-    for node in nodes {
-        node.stop(Signal::KILL);
-    }
-    let _nodes = HOMES.map(|home| shell.start_node(home, ""));
-    for home in HOMES {
-        eventually(|| {
-            let status = status(&shell, home);
-            let has_gone_on = status["height"].as_u64() > Some(height + 3);
-            has_gone_on && status["complete"] == true && status["ready"] == true
-        });
-    }
-    shell
-}
-
-/// Four validators that have yet to start. Node 0 keeps a copy of its state under this `name`.
-fn with_a_kept_copy(name: &str, flags: &str) -> (Shell, PathBuf) {
-    let shell = Shell::new();
-    let port = shell.base_port;
-    shell.ok(&format!(
-        "testnet net --validators 4 --accounts 200000 --copy-state --base-port {port} {flags}"
-    ));
-    let files = Vec::from_iter(files_of(&shell, HOME).filter(|it| it.is_file()));
-    let kept = shell.path(HOME).join("data/state").join(name);
-    fs::create_dir(&kept).unwrap();
-    for file in &files {
-        fs::copy(file, kept.join(file.file_name().unwrap())).unwrap();
-    }
-    (shell, kept)
-}
-
-fn rot_a_sector(shell: &Shell, home: &str) {
-    let (bytes, run) = largest(shell, home, "run");
-    let file = fs::File::options().write(true).open(run).unwrap();
-    file.write_all_at(&[0x5a; 4096], bytes / 2).unwrap();
-}
-
-fn await_the_rot_beside(shell: &Shell, kept: &Path) {
-    let lacks_some = || status(shell, HOME)["fill"].as_f64().is_some_and(|it| 0.5 < it && it < 1.0);
-    eventually(|| !kept.exists() || lacks_some());
-    assert!(kept.exists(), "the only sound state was deleted");
-}
-
-fn start_with_rot_beside(name: &str) {
-    let (shell, kept) = with_a_kept_copy(name, "");
-    rot_a_sector(&shell, HOME);
-    // With no peer and no client, nothing else reads that place.
-    let _node = shell.start_node(HOME, "");
-    eventually(|| {
-        let status = status(&shell, HOME);
-        assert!(status["complete"] != true, "it passes for whole unread");
-        !kept.exists() || status["fill"].as_f64().is_some_and(|it| 0.5 < it && it < 1.0)
-    });
-    assert!(kept.exists(), "the only sound state was deleted");
-}
-
-#[test]
-fn a_replaced_state_stays_until_the_one_that_was_put_back_has_been_read() {
-    start_with_rot_beside("replaced-0");
-}
-
-#[test]
-fn a_state_is_not_complete_beside_one_that_was_set_aside_until_it_has_been_read() {
-    start_with_rot_beside("unread-stalled");
-}
-
-#[test]
-fn a_rewound_state_stays_until_the_one_that_was_gone_back_to_has_been_read() {
-    let (shell, rewound) = with_a_kept_copy("rewound-0", "");
-    rot_a_sector(&shell, HOME);
-    let _node = shell.start_node(HOME, "");
-    await_the_rot_beside(&shell, &rewound);
-}
-
-/// No peer is there to supply them.
-#[test]
-fn accounts_that_only_a_rewound_state_has_are_taken_from_it() {
-    let (shell, rewound) = with_a_kept_copy("rewound-0", "--repair-patience-s 4");
-    rot_a_sector(&shell, HOME);
-    let node = shell.start_node(HOME, "");
-    eventually(|| !rewound.exists());
+fn accounts_that_can_be_read_again_are_used_although_their_run_has_a_new_bad_sector() {
+    let (mut shell, runs) = founders(10_000);
+    let inode = only(&runs);
+    let [node, _peers @ ..] = all_lose(&mut shell, first_sector_of_the_run);
     assert!(node.stop(Signal::TERM).success());
-    assert_whole(&shell);
-}
-
-/// The kept states are due at height 3, which takes peers. The start has read the state long before.
-#[test]
-fn no_kept_state_is_deleted_over_rot_that_came_after_the_start() {
-    for name in ["replaced-3", "rewound-3"] {
-        let (shell, kept) = with_a_kept_copy(name, "");
-        let node = shell.start_node(HOME, "--fill off");
-        eventually(|| status(&shell, HOME)["complete"] == true);
-        rot_a_sector(&shell, HOME);
-        let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
-        await_the_rot_beside(&shell, &kept);
-
-        drop(node);
-        let _node = shell.start_node(HOME, "");
-        eventually(|| !kept.exists());
+    shell.variables.extend(inode);
+    shell.variables.extend([("FROM", (5 * 4096).to_string()), ("BELOW", (6 * 4096).to_string())]);
+    let _node = shell.start_node(HOME, "");
+    for home in HOMES {
+        shell.await_status(home, |it| it["complete"] == true && it["ready"] == true);
     }
 }
 
 /// A start makes up for rot in the hashes of a run's outline, so the state is complete. No block comes
 /// to pay for the new run.
 #[test]
-fn a_kept_state_goes_only_after_a_damaged_file_has_been_replaced_though_the_chain_is_halted() {
-    let (shell, kept) = with_a_kept_copy("rewound-0", "");
+fn a_damaged_run_is_replaced_although_the_chain_is_halted() {
+    let (shell, _) = founders(200_000);
     let (bytes, run) = largest(&shell, HOME, "run");
-    let (file, mut cells) = (fs::File::options().read(true).write(true).open(run).unwrap(), [0; 4]);
+    let (file, mut cells) = (fs::File::options().read(true).write(true).open(&run).unwrap(), [0; 4]);
     // The footer begins with the length of the cells, and the hashes follow those.
     file.read_exact_at(&mut cells, bytes - 32).unwrap();
     file.write_all_at(&[0x5a; 32], u32::from_le_bytes(cells).into()).unwrap();
 
     let node = shell.start_node(HOME, "");
-    eventually(|| !kept.exists());
+    let is_new_run = |it: PathBuf| it != run && it.extension() == run.extension();
+    eventually(|| files_of(&shell, HOME).any(is_new_run));
     assert!(node.stop(Signal::TERM).success());
     assert_whole(&shell);
 }
 
-fn largest_log(shell: &Shell, home: &str) -> u64 {
-    let logs = files_of(shell, home).filter(|it| it.extension().is_some_and(|it| it == "log"));
-    logs.filter_map(|it| it.metadata().ok()).map(|it| it.len()).max().unwrap_or(0)
-}
-
-#[test]
-fn a_state_that_was_put_back_in_vain_is_tried_again() {
-    let mut shell = Shell::new();
-    let port = shell.base_port;
-    shell.ok(&format!(
-        "testnet net --validators 4 --accounts 10000 --copy-state --repair-patience-s 2 \
-         --base-port {port}"
-    ));
-    // With no peer, nothing else can happen to it.
+/// No peer is there to supply what the node cannot read, so all must come back from its own disk.
+fn assert_used_again_once_readable(mut shell: Shell, runs: &[PathBuf]) {
     shell.write("outage", "");
-    shell.variables.extend(only(&[largest(&shell, HOME, "run").1]));
-    shell.variables.push(("BELOW", "4096".into()));
-    preload(&mut shell, LIBRARY);
-    shell.fails(&format!("db verify --home {HOME}"), "damaged");
-    let state = shell.path(HOME).join("data/state");
-    fs::rename(state.join("unread-sectors"), state.join("unread-stalled")).unwrap();
-    fs::remove_file(state.join("unread-stalled/lost-sectors")).unwrap();
+    shell.variables.extend(only(runs));
+    let mut node = start_with(&mut shell, LIBRARY, HOME, "");
+    eventually(|| {
+        assert!(node.is_running(), "unreadable files ended the start");
+        status(&shell, HOME)["fill"].as_f64().is_some_and(|it| 0.0 < it && it < 1.0)
+    });
     fs::remove_file(shell.path("outage")).unwrap();
-
-    let _node = shell.start_node(HOME, "");
-    eventually(|| shell.read("net/node0.log").contains("tries the kept state again"));
     eventually(|| status(&shell, HOME)["complete"] == true);
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(&shell);
 }
 
-/// No peer is there to supply what the node gives up, so all must come back from its own disk.
 #[test]
-fn two_runs_of_four_are_set_aside_and_used_again_once_they_can_be_read() {
-    let (mut shell, runs) = founders(1_200_000);
+fn two_runs_of_four_are_used_again_once_they_can_be_read() {
+    let (shell, runs) = founders(1_200_000);
     assert_eq!(runs.len(), 4);
-    shell.write("outage", "");
-    shell.variables.extend(only(&runs[..2]));
-    let mut node = start_with(&mut shell, LIBRARY, HOME, "");
-    eventually(|| {
-        assert!(node.is_running(), "two files ended the start");
-        shell.read("net/node0.log").matches("set the state aside").count() == 2
-            && status(&shell, HOME)["complete"] == false
-    });
-    fs::remove_file(shell.path("outage")).unwrap();
-    eventually(|| status(&shell, HOME)["complete"] == true);
-    assert!(node.stop(Signal::TERM).success());
-    assert_whole(&shell);
+    assert_used_again_once_readable(shell, &runs[..2]);
 }
 
-/// The first bad sector lasts, so the state that was kept for it is of no help.
 #[test]
-fn a_newer_file_that_was_set_aside_is_used_again_once_it_can_be_read() {
+fn most_of_the_only_run_is_used_again_once_it_can_be_read() {
     let (mut shell, runs) = founders(10_000);
-    let kept = shell.path(HOME).join("data/state/unread-sectors");
-    fs::create_dir(&kept).unwrap();
-    shell.write("outage", "");
-    shell.variables.extend(only(&runs));
     shell.variables.push(("BELOW", (runs[0].metadata().unwrap().len() * 3 / 5).to_string()));
-    let mut node = start_with(&mut shell, LIBRARY, HOME, "");
-    eventually(|| {
-        assert!(node.is_running(), "the newer file ended the start");
-        shell.read("net/node0.log").contains("set the state aside")
-            && status(&shell, HOME)["fill"].as_f64().is_some_and(|it| 0.0 < it && it < 1.0)
-    });
-    fs::remove_file(shell.path("outage")).unwrap();
-    eventually(|| status(&shell, HOME)["complete"] == true);
-    assert!(node.stop(Signal::TERM).success());
-    assert_whole(&shell);
+    assert_used_again_once_readable(shell, &runs);
 }
 
-/// A known issue: see `journal/bug-bad-inode-in-the-state.md`.
 #[test]
-#[should_panic(expected = "the bad inode ended the start")]
 fn a_file_of_the_state_that_cannot_be_opened_ends_no_start() {
     let (mut shell, runs) = founders(10_000);
     let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
-    shell.variables.push(("BAD_INODE", runs[0].metadata().unwrap().ino().to_string()));
+    let run = fs::File::open(&runs[0]).unwrap();
+    shell.variables.push(("BAD_INODE", run.metadata().unwrap().ino().to_string()));
     let mut node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
-    eventually(|| {
-        assert!(node.is_running(), "the bad inode ended the start");
-        status(&shell, HOME)["complete"] == true
-    });
-}
-
-#[test]
-fn root_leaves_no_file_in_the_state_of_another_user() {
-    let (mut shell, runs) = founders(10_000);
-    let _ = fs::remove_file(shell.path(HOME).join("data/lock"));
-    if std::os::unix::fs::chown(shell.path(HOME).join("node.key"), Some(54_321), None).is_err() {
-        return eprintln!("skipped: only root can give a file away");
-    }
-    shell.write("outage", "");
-    shell.variables.extend(only(&runs));
-    shell.variables.push(("BELOW", "4096".into()));
-    preload(&mut shell, LIBRARY);
-    let before = files_of(&shell, HOME).count();
-    for command in ["verify", "stats", "snapshot copy", "reset"] {
-        shell.fails(&format!("db {command} --home {HOME}"), "run this as that user");
-    }
-    assert_eq!(files_of(&shell, HOME).count(), before);
+    await_duty(&shell, &mut node);
 }
 
 #[test]
@@ -705,17 +365,14 @@ fn a_bad_sector_in_the_list_of_withheld_blocks_ends_no_start() {
     assert!(shell.read("net/node0.log").contains("the list of withheld blocks is damaged"));
 }
 
-/// A known issue: see `journal/bug-bad-sector-taken-for-outage.md`. This state has no third run.
+/// This state has no third run.
 #[test]
-#[should_panic(expected = "lasting damage is taken for an outage")]
 fn two_runs_that_stay_unreadable_count_as_damaged() {
     let (mut shell, runs) = founders(600_000);
+    let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
     shell.write("outage", "");
     shell.variables.extend(only(&runs[..2]));
-    preload(&mut shell, LIBRARY);
-    let error = shell.output(&format!("db verify --home {HOME}")).stderr;
-    let is_refused = String::from_utf8_lossy(&error).contains("reads of different places");
-    assert!(!is_refused, "lasting damage is taken for an outage");
+    assert_damaged_and_fetched_again(&mut shell);
 }
 
 /// Adds bytes that no sync is known to have written, and returns where they begin.
@@ -727,22 +384,20 @@ fn append_to_the_log(shell: &Shell) -> u64 {
 }
 
 #[test]
-fn an_opening_leaves_a_synced_log_in_the_cache_but_hides_no_outage_behind_it() {
+fn an_opening_leaves_a_synced_log_in_the_cache_and_loses_nothing_to_an_outage_behind_it() {
     let mut shell = stopped();
     let log = last_log(&shell).canonicalize().unwrap();
     preload(&mut shell, LIBRARY);
-    let is_dropped = |shell: &Shell| {
-        shell.write("uncached", "");
-        shell.ok(&format!("db stats --home {HOME}"));
-        shell.read("uncached").lines().any(|line| log == *line)
-    };
-    assert!(!is_dropped(&shell));
+    shell.write("uncached", "");
+    shell.ok(&format!("db stats --home {HOME}"));
+    assert!(!shell.read("uncached").lines().any(|line| log == *line));
 
     // The device gives nothing of the segment, and its end is not in the cache.
     let synced = append_to_the_log(&shell);
     shell.write("outage", "");
     shell.variables.extend([("ENDING", ".log".into()), ("CACHED", synced.to_string())]);
-    assert!(is_dropped(&shell));
+    shell.output(&format!("db stats --home {HOME}"));
+    assert_recovers_alone(&mut shell);
 }
 
 /// After a failed sync the cache has bytes that the disk lacks. Only a real device can show that.

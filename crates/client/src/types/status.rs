@@ -21,8 +21,8 @@ pub struct Status {
     pub voting: bool,
     /// Whether it holds the whole state.
     pub complete: bool,
-    /// Whether it is still reading its disk after a start. Meanwhile `complete` is false, and
-    /// `fill` is what it had saved before.
+    /// Whether it is still reading its disk after a start, or no final block has confirmed the whole state
+    /// that it found there. Meanwhile `complete` is false, and `fill` is what it had saved before.
     #[serde(default)]
     pub opening: bool,
     /// The share of the state that it holds, from 0 to 1.
@@ -46,6 +46,9 @@ pub struct Status {
     /// that it lacks. It is then not `ready`, although it still answers for those that it can get.
     #[serde(default)]
     pub state_unavailable: bool,
+    /// The ranges of keys and of blocks that its state needs and no disk in reach has, in words.
+    #[serde(default)]
+    pub to_restore: Vec<String>,
     /// How many blocks its state is behind the newest final block that it knows of.
     pub lag: u64,
     /// How many final blocks it answers from whose state is not written yet. Above 1, its disk is

@@ -148,6 +148,8 @@ fn register_status(registry: &mut Registry, api: &Api) {
     gauge("state_complete", "1 if it holds the whole state", status.complete.into());
     let unavailable = status.state_unavailable.into();
     gauge("state_unavailable", "1 if no peer supplies the state that it lacks", unavailable);
+    let to_restore = status.to_restore.len() as f64;
+    gauge("ranges_to_restore", "Ranges of keys or blocks that no disk in reach has", to_restore);
     gauge("state_sync_progress_ratio", "The share of the state that it holds", status.fill);
     gauge(
         "state_lag_blocks",

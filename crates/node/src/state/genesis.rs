@@ -16,14 +16,13 @@ use kestrel_work::blocking;
 use tokio::time::sleep;
 
 use super::params::AWAIT_A_BLOCK;
-use super::{State, rewound};
+use super::State;
 
 const MARK: &str = "fetched-genesis";
 
-/// Whether the state in `folder` may be that of genesis although the chain has begun: it was fetched, or
-/// the node has gone back to it.
+/// Whether the state in `folder` may be that of genesis although the chain has begun: it was fetched.
 pub fn may_be_outdated(folder: &Path) -> bool {
-    folder.join(MARK).try_exists().unwrap_or(true) || !rewound::list(folder).is_empty()
+    folder.join(MARK).try_exists().unwrap_or(true)
 }
 
 impl State {
@@ -33,7 +32,7 @@ impl State {
         let is_served = async {
             // A jump to the tip is far cheaper than a state of genesis that has to catch up.
             sleep(AWAIT_A_BLOCK).await;
-            while !self.is_served(&genesis).await {
+            while !self.repair.is_served(&genesis).await {
                 sleep(AWAIT_A_BLOCK).await;
             }
         };

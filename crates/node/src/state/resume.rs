@@ -20,7 +20,7 @@ use tracing::{debug, info};
 
 use super::apply::{Stuck, keys_of};
 use super::params::{
-    BARE_GAP, BEYOND_A_CRASH, KEYS_A_LOAD, LOAD_TIME, REPLAY_BATCH, REPLAY_TIME, RETRY,
+    BARE_GAP, BEYOND_A_CRASH, KEYS_A_LOAD, LOAD_TIME, REPLAY_BATCH, REPLAY_TIME, RESUME_TIME, RETRY,
 };
 use super::{Failure, State};
 use crate::Error;
@@ -55,10 +55,6 @@ impl State {
                 paths = paths => paths,
             };
             if let Ok(paths) = paths {
-                if self.must_undo_to_jump(head.height()).await {
-                    self.undo_to_jump.notify_one();
-                    return Ok(());
-                }
                 info!(from, to, "fetched the paths of blocks that a crash lost");
                 match self.jump(&tip, paths, on_final).await {
                     Ok(()) => return Ok(()),
@@ -72,7 +68,7 @@ impl State {
                 Err(reason) => debug!(%reason, "cannot recover what a crash lost yet"),
             }
             // A peer may have the state of the tip and not the blocks, and then only a jump helps.
-            if began.elapsed() >= self.waits.replay() && self.is_served(&tip).await {
+            if began.elapsed() >= RESUME_TIME {
                 return Ok(());
             }
             sleep(RETRY).await;

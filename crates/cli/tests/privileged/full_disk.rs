@@ -7,9 +7,10 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::shell::{Shell, eventually};
+use crate::shell::Shell;
 
 /// A small tmpfs, mounted in a namespace of its own so that it takes no privileges.
 struct SmallDisk {
@@ -30,6 +31,13 @@ impl SmallDisk {
         let path = format!("/proc/{}/root{}", holder.id(), at.display()).into();
         let mut disk = Self { holder, path };
         BufReader::new(disk.holder.stdout.take()?).lines().next().map(|_| disk)
+    }
+
+    /// As the data folder of a blank node.
+    fn mount_for(shell: &Shell, home: &str) -> Self {
+        let disk = Self::mount(&shell.path("small")).unwrap();
+        symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
+        disk
     }
 
     /// Takes all the room that is left but `spare` bytes.
@@ -57,13 +65,14 @@ fn symlink(disk: &Path, data: PathBuf) -> io::Result<()> {
     fs::remove_dir_all(&data).and_then(|()| std::os::unix::fs::symlink(disk, data))
 }
 
+pub fn can_mount() -> bool {
+    SmallDisk::mount(&Shell::new().path("small")).is_some()
+}
+
 /// Of four validators the last is blank, and a follower comes after it.
 fn fills_up_and_comes_back(home: &str, is_on_duty: impl Fn(&Value) -> bool) {
     let shell = Shell::with_testnet("--blank 1 --followers 1");
-    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
-        return eprintln!("skipped: this system does not let users mount a tmpfs");
-    };
-    symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
+    let disk = SmallDisk::mount_for(&shell, home);
     let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let node = shell.start_node(home, "");
     shell.await_status(home, |status| is_on_duty(status) && status["disk"]["low"] == false);
@@ -90,22 +99,17 @@ fn fills_up_and_comes_back(home: &str, is_on_duty: impl Fn(&Value) -> bool) {
     assert!(shell.ok(&format!("balance {friend} --home {home}")).contains("balance  5\n"));
 }
 
-#[test]
-fn a_validator_warns_stops_and_votes_again_once_there_is_room() {
+pub fn a_validator_warns_stops_and_votes_again_once_there_is_room() {
     fills_up_and_comes_back("net/node3", |status| status["voting"] == true);
 }
 
-#[test]
-fn a_follower_warns_stops_and_answers_again_once_there_is_room() {
+pub fn a_follower_warns_stops_and_answers_again_once_there_is_room() {
     fills_up_and_comes_back("net/node4", |status| status["ready"] == true);
 }
 
-#[test]
-fn an_init_that_a_full_disk_cuts_short_can_be_run_again() {
+pub fn an_init_that_a_full_disk_cuts_short_can_be_run_again() {
     let shell = Shell::with_testnet("--trusting-period 1d");
-    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
-        return eprintln!("skipped: this system does not let users mount a tmpfs");
-    };
+    let disk = SmallDisk::mount(&shell.path("small")).unwrap();
     let genesis = kestrel_node::home::read_json(&shell.path("net/genesis.json")).unwrap();
     let checkpoint = kestrel_ledger::Trust::new(&genesis).checkpoint();
     shell.write("checkpoint.json", serde_json::to_string(&checkpoint).unwrap());
@@ -129,105 +133,31 @@ fn an_init_that_a_full_disk_cuts_short_can_be_run_again() {
     assert!(kestrel_node::home::Home::open(&home).unwrap().checkpoint.is_some());
 }
 
-/// Whether a kept state of so many bytes outlasts a low disk beside complete peers.
-fn stays_on_a_low_disk(kept_bytes: usize) -> Option<bool> {
+pub fn an_incomplete_node_stays_on_duty_on_a_low_disk() {
     let (shell, home) = (Shell::with_testnet("--blank 1"), "net/node3");
-    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
-        eprintln!("skipped: this system does not let users mount a tmpfs");
-        return None;
-    };
-    symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
-    let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
-    let node = shell.start_node(home, "--fill off");
-    shell.await_status(home, |status| status["ready"] == true);
-    node.stop(rustix::process::Signal::TERM);
-
-    let kept = disk.path.join("state/unread-sectors");
-    fs::create_dir(&kept).unwrap();
-    fs::write(kept.join("ballast"), vec![1; kept_bytes]).unwrap();
+    let disk = SmallDisk::mount_for(&shell, home);
     disk.fill_but(12 << 20);
+    let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let _node = shell.start_node(home, "--fill off");
-    shell.await_status(home, |status| {
-        (status["disk"]["low"] == true || !kept.exists()) && status["ready"] == true
+    shell.await_status(home, |it| {
+        it["disk"]["low"] == true && it["ready"] == true && it["height"].as_u64() > Some(15)
     });
-    let height = shell.get(3, "/v1/status").1["height"].as_u64().unwrap();
-    shell.await_status(home, |status| status["height"].as_u64() > Some(height + 15));
-    Some(kept.exists())
-}
-
-#[test]
-fn a_state_that_is_kept_for_sectors_is_given_up_when_the_disk_fills_and_peers_are_complete() {
-    assert_ne!(stays_on_a_low_disk(32 << 20), Some(true), "the kept state still takes the room");
 }
 
 /// Peers that say they are complete may have rot that they have not read yet.
-#[test]
-fn a_kept_state_that_takes_no_room_stays_on_a_low_disk() {
-    assert_ne!(stays_on_a_low_disk(0), Some(false), "what may be the last copy was deleted");
-}
-
-/// The first start finds no peer, and must keep the state. The next has no room for a single write.
-#[test]
-fn a_kept_state_that_has_filled_the_disk_is_given_up_at_a_start_only_if_peers_are_complete() {
+pub fn a_start_on_a_full_disk_deletes_none_of_the_state_with_or_without_complete_peers() {
     let (shell, home) = (Shell::with_testnet("--blank 1"), "net/node3");
-    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
-        return eprintln!("skipped: this system does not let users mount a tmpfs");
-    };
-    symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
-    let start_peers = || [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
-    let (peers, node) = (start_peers(), shell.start_node(home, "--fill off"));
-    shell.await_status(home, |status| status["ready"] == true);
-    node.stop(rustix::process::Signal::TERM);
-    assert!(
-        peers.map(|peer| peer.stop(rustix::process::Signal::TERM)).iter().all(|it| it.success())
-    );
-
-    let kept = disk.path.join("state/unread-sectors");
-    fs::create_dir(&kept).unwrap();
-    disk.fill_but(0);
-    fs::rename(disk.ballast(), kept.join("ballast")).unwrap();
-    assert_eq!(shell.start_node(home, "--fill off").wait().code(), Some(1));
-    assert!(kept.exists(), "it was given up though no peer is complete");
-
-    let _peers = start_peers();
-    for peer in ["net/node0", "net/node1", "net/node2"] {
-        shell.await_status(peer, |status| status["ready"] == true);
-    }
-    // As a service manager would, since a busy machine can keep the peers from answering in time.
-    let mut node = shell.start_node(home, "--fill off");
-    eventually(|| {
-        if !node.is_running() {
-            node = shell.start_node(home, "--fill off");
-        }
-        !kept.exists()
-    });
-}
-
-/// No start lasts long enough to read the state in use, after which the rewound one would go anyway.
-#[test]
-fn a_rewound_state_that_has_filled_the_disk_is_given_up_if_the_node_and_its_peers_are_complete() {
-    let (shell, home) = (Shell::with_testnet("--blank 1"), "net/node3");
-    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
-        return eprintln!("skipped: this system does not let users mount a tmpfs");
-    };
-    symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
-    let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let disk = SmallDisk::mount_for(&shell, home);
+    let peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let node = shell.start_node(home, "");
-    shell.await_status(home, |status| {
-        status["complete"] == true && status["ready"] == true && status["height"].as_u64() > Some(1)
-    });
-    assert!(node.stop(rustix::process::Signal::TERM).success());
+    shell.await_status(home, |it| it["complete"] == true && it["height"].as_u64() > Some(1));
+    assert!(node.stop(Signal::TERM).success());
 
-    let kept = disk.path.join("state/rewound-1");
-    fs::create_dir(&kept).unwrap();
-    disk.fill_but(0);
-    fs::rename(disk.ballast(), kept.join("ballast")).unwrap();
-    // As a service manager would, since a busy machine can keep the peers from answering in time.
-    let mut node = shell.start_node(home, "");
-    eventually(|| {
-        if !node.is_running() {
-            node = shell.start_node(home, "");
-        }
-        !kept.exists()
-    });
+    for _running in [Some(peers), None] {
+        disk.fill_but(0);
+        assert_eq!(shell.start_node(home, "").wait().code(), Some(1));
+    }
+    fs::remove_file(disk.ballast()).unwrap();
+    let report = shell.ok(&format!("db verify --home {home}"));
+    assert!(report.contains("accounts  300\nholes     0\n"), "{report}");
 }

@@ -1,0 +1,46 @@
+//! The node's final blocks, as the repair of the state needs them.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use kestrel_chain::Chain;
+use kestrel_ledger::Block;
+use kestrel_repair::Blocks;
+use kestrel_trie::Hash;
+use kestrel_work::blocking;
+
+pub struct ChainBlocks(pub Chain);
+
+#[async_trait]
+impl Blocks for ChainBlocks {
+    fn synced_height(&self) -> u64 {
+        self.0.synced_height()
+    }
+
+    async fn root(&self, height: u64) -> Option<Hash> {
+        Some(self.0.header(height).await.ok()?.state_root)
+    }
+
+    async fn block(&self, height: u64) -> Option<Arc<Block>> {
+        self.0.block(height).await.ok()
+    }
+
+    async fn highest_lacking(&self, heights: RangeInclusive<u64>) -> Option<u64> {
+        let (chain, asked) = (self.0.clone(), heights.clone());
+        let highest = match blocking(move || chain.held(asked)).await.pop() {
+            Some(top) if top.end() == heights.end() => top.start().checked_sub(1)?,
+            _ => *heights.end(),
+        };
+        heights.contains(&highest).then_some(highest)
+    }
+
+    async fn fetch(&self, heights: RangeInclusive<u64>) {
+        // What did not come shows in `highest_lacking`.
+        let _ = self.0.download(heights).await;
+    }
+
+    fn keep_above(&self, height: Option<u64>) {
+        self.0.keep_above(height);
+    }
+}
