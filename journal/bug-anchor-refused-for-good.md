@@ -1,5 +1,7 @@
 # A node never went back to an anchor that its peers could complete
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 The [trial before a rewind](bug-rewind-to-a-rotten-anchor.md) refused for good an anchor of which one disk could confirm
 too little. Accounts then stayed lost although the disks together had them all. A failed trial now only puts the rewind
 off.

@@ -1,5 +1,7 @@
 # Any rewind excused a node from `duty`
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **The checker let the time to duty count from a rewind whenever nobody was complete, and did not ask why.** So it would have passed nodes
 that all gave up the last whole state for no reason, which the checker of `59d6e77` failed. It now asks for a cause: a node that is still
 away, rot in a state, or a lost disk or a lie about state, blocks or finality since a quorum was last complete.

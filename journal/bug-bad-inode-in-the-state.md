@@ -1,5 +1,7 @@
 # One bad inode among the files of the state ends every start
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 This bug is open. It keeps one node off duty, and loses nothing.
 
 **How it shows.** If a run of the state cannot be opened, each start ends with the system's error, although peers are complete.

@@ -1,5 +1,7 @@
 # Cells that skipped blocks had changed were lost
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 After a power cut and some rot on every disk, four validators stayed at 99.98%, although their disks and the blocks
 together seem to have had everything. A node now works out its holes from its stale accounts and the blocks'
 transfers. Large holes whose accounts have different ages have [a fix of their own](bug-missed-changes.md).

@@ -1,5 +1,7 @@
 # A `db` command made a rewind in the place of the node
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **`kestrel db stats` now leaves a request for a rewind alone, and `db verify` and `db snapshot` refuse while there is one.**
 
 **How it showed.** In a test, a store had been asked to go back to its anchor. After `db stats` it had done so, and its next opening did not say that it was rewound.

@@ -1,5 +1,7 @@
 # Pooling failed on holes in which many leaves differ
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node that [pools leaves](bug-ranges-that-no-disk-could-confirm.md) now asks a peer twice for each chunk in which they differ. With one request,
 a hole with 100,000 differing leaves failed 19 attempts of 20, and a much larger one could not be pooled at all.
 

@@ -1,5 +1,7 @@
 # A passing error was taken for a rotten anchor
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 One error in the [trial before a rewind](bug-rewind-to-a-rotten-anchor.md) made a node call a sound anchor rotten for as
 long as it ran. An error now cancels only that request.
 

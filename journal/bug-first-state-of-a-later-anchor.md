@@ -1,5 +1,7 @@
 # The first state of a later anchor was deleted
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 Repeated rewinds now keep the first state that each anchor gave up. That is the one with what the node had fetched after the jump.
 
 **How it showed.** In a test on a disk without room, three rewinds to a second anchor left only the last of their states.

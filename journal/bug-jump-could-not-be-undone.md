@@ -1,5 +1,7 @@
 # A jump could not be undone
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node that skips blocks now keeps its older state until it is complete again, and goes back to it by itself if nobody
 supplies the newer one. Before, every guess about peers bet the whole state, and one liar could make all validators lose
 that bet. It costs up to one more copy of the state on disk, for as long as a repair lasts.
@@ -18,7 +20,7 @@ executed from the old state, and no code could return to it. No rule for asking 
 
 ## The fix
 
-[ARCHITECTURE.md](../ARCHITECTURE.md#a-jump-that-nobody-can-complete) has the rule. It differs from the audit's
+ARCHITECTURE.md has the rule. It differs from the audit's
 prototype in these ways:
 
 - The anchor is one empty file, and not a folder of hard links. The store just does not delete the older files. So a jump

@@ -1,5 +1,7 @@
 # A jump after a rewind left the kept state behind
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **How it showed.** Four validators went back in vain, and one was then away for 18 s, with a patience of 5 s. A follower
 with no accounts served the top of the tip. Of 300 accounts that the validators had answered before, 3 to 8 stayed
 unavailable afterwards, in three of three runs. Every disk still had them in `rewound-HEIGHT`.

@@ -1,5 +1,7 @@
 # A kept state was deleted beside a damaged file
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **A node now deletes a kept state only if the device has every segment of the log and every outline of a run that its head needs.**
 Before, it looked at only some of them, and deleted the kept state even if it found one damaged. The next reboot could then lose every account.
 

@@ -1,5 +1,7 @@
 # A kept state was deleted on a low disk, and it was the last copy
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 An incomplete node now deletes a state that it keeps aside only if its disk is all but full, the deletion more than
 doubles the free room, and f + 1 other validators are complete. Neither a low disk nor the passing of an hour is enough.
 

@@ -1,5 +1,7 @@
 # The blocks that a kept state held back could fill the disk for good
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 If the disk is all but full and f + 1 other validators are complete, a node now deletes those blocks, and keeps the state.
 
 **How it showed.** A developer found it by reading. A node that has a state in `unread-*` prunes no block, whatever `history_blocks` says, since

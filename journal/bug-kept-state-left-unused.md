@@ -1,5 +1,7 @@
 # A kept state had the missing accounts, and the node did not take them
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node that lacks accounts which no peer has [takes them from a state that it has kept](bug-state-put-back-with-new-damage.md#taking-accounts-from-a-kept-state).
 In seven cases it did not, although the accounts and the blocks were on its disk. It now does, and still stores nothing that the certified hash of a hole does not bear out.
 Some narrower cases [remain](bug-state-put-back-with-new-damage.md#what-remains).

@@ -1,5 +1,7 @@
 # Ranges were lost although one disk and the blocks had all of them
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node that had missed some changes of a range, and had got later ones, could not work that range out. Rot in its log did
 this, and so did two jumps in a row. It now searches for the stretch of changes that it has missed, and stores the result
 only if that has the range's hash. Later fixes added [any number of stretches](#noting-the-gaps), [older and larger

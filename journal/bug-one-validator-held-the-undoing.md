@@ -1,5 +1,7 @@
 # One validator could keep the others from undoing a rewind
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 Reports, or the lack of one, now only put [the undoing of a rewind](bug-rewind-to-a-rotten-anchor.md#undoing-a-rewind) off, by about half an hour.
 
 **How it showed.** Validators had gone back to anchors that could not be replayed, and no peer served the newest state. Payments stopped for as
@@ -16,7 +18,7 @@ but f others answer at all. The anchor comes back with the newer state, and the 
 after the absent one has returned. So no account is given up.
 
 **The cost.** One validator can still halt the chain for 40 minutes. The limit doubles with every second undoing for which all had gone back, so that
-slow pooling has time enough in the end. Remove such a validator from the set, or [undo the rewind by hand](../docs/runbook.md#undo-a-rewind).
+slow pooling has time enough in the end. Remove such a validator from the set, or undo the rewind by hand.
 
 **The tests** are `a_rewind_is_undone_although_a_validator_is_away` and
 `a_rewind_is_undone_although_a_validator_says_for_ever_that_it_is_pooling`, on real nodes. The first was an expected failure that looked after

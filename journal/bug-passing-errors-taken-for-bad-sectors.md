@@ -1,5 +1,7 @@
 # Sectors that failed for some seconds were given up for good
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node now keeps its state as hard links before it goes on without any sector, and puts that state back if a sector
 recovers and is needed. So it no longer costs data to mistake a passing read error for a lasting one.
 

@@ -1,5 +1,7 @@
 # One report of pooling held the chain
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **How it showed.** Four validators went back to anchors that could not be replayed, and a complete follower returned. One
 validator kept reporting that it was incomplete, had no anchor and was still pooling. The other three neither jumped nor
 undid their rewinds, and made no block in 200 s with a patience of 5 s. Nothing was lost.

@@ -1,5 +1,7 @@
 # A state that was put back passed for whole, and the one that worked was deleted
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **A node deletes the state that it has replaced once the one in use is whole, but nobody had read that one.** A start that finds a replaced
 or spare state now has the whole state in use read first.
 

@@ -1,5 +1,7 @@
 # Ranges that no disk could confirm were lost
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 When every node had lost another stretch of its log, the ranges of keys that all of those stretches had touched were lost,
 although the disks together had every account. Nodes now pool the accounts that they cannot confirm, and store the result
 if it has the range's hash. Four validators that stayed at 40% now become complete, with no operator.
@@ -21,7 +23,7 @@ change is left on some disk.
 
 - The request `remains` gives the leaves that a peer has below a position, confirmed or not, and that the asker lacks.
 - `sync/driver/salvage.rs` lays them over its own, and imports the subtree only if it has the hole's hash. It works in
-  chunks, so a hole may be the whole state, as when every disk has lost its crown. [The protocol](../docs/sync.md#salvage)
+  chunks, so a hole may be the whole state, as when every disk has lost its crown. The protocol
   has the details.
 - A false leaf spoils the hash, so smaller groups of peers are tried next. A liar can cost time and nothing else.
 - A damaged cell keeps the leaves that can still be read, as stale state below its stub.

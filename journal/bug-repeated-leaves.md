@@ -1,5 +1,7 @@
 # Lost changes that later frames had repeated
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 Three stretches of rot in every log left half of the state unavailable, although recovery had noted each gap. The [search for missed
 changes](bug-missed-changes.md) applied some of them twice. It now allows for the leaves that later frames repeat, and the same disks
 become whole in 35 s. Later fixes [note the rewritten cells](#noting-the-rewrites), and allow for [full ones](#a-full-cell).

@@ -1,5 +1,7 @@
 # A replay deleted the blocks that the kept anchor needed
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **How it showed.** Four validators with `history_blocks = 5` went back to height 1008, replayed up to 1032 and undid the
 rewind. They had deleted the blocks up to 1024 by then, so they could never go back again. No loss of accounts was shown.
 

@@ -1,5 +1,7 @@
 # A rewind deleted the newer state
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A rewind could trade a state that lacked one cell for an anchor that cannot be replayed, and it deleted the newer state
 in doing so. It now keeps that state, and does not happen if the anchor is known to lack the same cells. Rot in an
 anchor that nobody has noticed has [a fix of its own](bug-rewind-to-a-rotten-anchor.md).
@@ -18,7 +20,7 @@ position is off duty for ten minutes, jumps, and begins again.
   tried them all, and the anchor has nothing of those that are left, it stays where it is and warns. A part of a hole is
   reason enough to go back, since other nodes' anchors may have the rest.
 - Before it asks for the rewind, it makes hard links to the head's files in `data/state/rewound-HEIGHT`. They go once
-  the node is complete at that height. [The runbook](../docs/runbook.md#undo-a-rewind) says how to put them back.
+  the node is complete at that height. The runbook says how to put them back.
 
 At first any hole that was worked out put the rewind off. A liar that alone had the state could then have shown one more
 path for each attempt, and so have kept a node from going back. Mended holes now count as fetched ones do, by their

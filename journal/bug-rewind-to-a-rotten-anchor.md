@@ -1,5 +1,7 @@
 # A rewind went back to an anchor that had rotted
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node judged its anchor, the state from before a jump, by what that had held at the jump. It could so give up a state
 that worked for one that rot had ruined since. The start that goes back now reads the anchor first, and puts the rewind
 off if too little is left. If the replay fails all the same, the validators [undo the rewind](#undoing-a-rewind).

@@ -1,5 +1,7 @@
 # Validators rewound and undid without ever backing off
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 Every rewind that is undone now makes the next one wait longer, unless every validator answers again. The bug came with [the bounds on undoing
 a rewind](bug-rewind-to-a-rotten-anchor.md), before which one liar could halt the chain.
 

@@ -1,5 +1,7 @@
 # A rewound state kept a disk full
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node now deletes `rewound-HEIGHT` without first reading its own state, if the disk is [all but full](bug-kept-state-deleted-on-a-low-disk.md), its own
 state is whole at that height or above, and f + 1 other validators are complete.
 

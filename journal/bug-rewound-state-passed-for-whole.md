@@ -1,5 +1,7 @@
 # After a rewind, the older state passed for whole, and the newer one was deleted
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **A node now reads and hashes all of the state in use right before it deletes a kept state of any kind.** It had relied on a read at the start,
 which [the fix for states that are put back](bug-put-back-state-passed-for-whole.md) did not make for the folders `rewound-*`.
 

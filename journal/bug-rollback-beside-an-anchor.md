@@ -1,5 +1,7 @@
 # The runbook let a node roll back while it kept an older state
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 [The recipe for a rollback](../docs/runbook.md#roll-back) now says to wait while `data/state` has a `*.anchor` or a `rewound-*`, unless f + 1
 other validators are complete.
 

@@ -1,5 +1,7 @@
 # Rot in the log of a partly held state left accounts unavailable
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node that had jumped, had executed some blocks, and had then lost a part of its log could not [work its state out from the
 blocks](bug-missed-changes.md), although its disk had all that this takes. It now can as a rule. The disk that had stayed at 25% of
 the state for 13 minutes becomes whole in one attempt of under 20 s. [Some cases remain](#what-remains).

@@ -1,5 +1,7 @@
 # After a jump, a salvage fetched the state beside the fill
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 - **Decision.** A jump ends a running salvage and gives the fill a head start. Further jumps do not end the next attempt, so
   that a node which jumps often still recovers the last copy of a state.
 - **Main figure.** With a jump forced to come 6 to 7 s after its start, a node fetched 38 to 40 MB for a state of 37 MB. Before
@@ -10,7 +12,7 @@
 41.2 were enough. Node 4 had fetched 11.8 MB, which was 31% of the state. It restarted beside one complete peer, jumped two
 blocks 7 s later, and then fetched 36.3 MB.
 
-**Cause.** A [salvage](../docs/sync.md#salvage) pools the leaves that peers have below a hole, for when no peer can confirm them.
+**Cause.** A salvage pools the leaves that peers have below a hole, for when no peer can confirm them.
 
 1. The peer did not have the node's old root, so the fill stood still. After 5 s of that, with at most f other validators
    complete, a node begins a salvage.

@@ -1,5 +1,7 @@
 # A salvage fetched each account twice from every peer that held it
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 - **Decision.** A peer's second request leaves out what it has just sent, and a peer that has helped with one small hole is first asked
   alone for the next.
 - **Main figure.** In a simulation with three peers that hold the same accounts, a salvage fetched 5.86 times their size. It now
@@ -11,7 +13,7 @@ were enough, and `short-history` with 23.4 MB against 21.0. In both, the only co
 
 **Who found it.** CI, on a busy machine.
 
-**Cause.** When its fill has stood still for 5 s, a node begins a [salvage](../docs/sync.md#salvage), which pools the leaves that peers have
+**Cause.** When its fill has stood still for 5 s, a node begins a salvage, which pools the leaves that peers have
 below each hole. That was made for disks that differ in a few leaves. But a joiner has nearly nothing below its holes, and the other joiners
 may have all of it. Each of them then sent every leaf. Each was also [asked once more](bug-digest-hid-a-leaf.md), with a digest of only the
 asker's own leaves, and so sent every leaf again.

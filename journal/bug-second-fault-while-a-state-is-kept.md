@@ -1,5 +1,7 @@
 # A newer file could not be set aside while a state is kept for a bad sector
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node now keeps a state for each file that it sets aside, and gives them up if they are about to fill its disk while f + 1 other
 validators are complete. Both bugs kept one node off duty, and lost nothing.
 

@@ -1,5 +1,7 @@
 # A slow peer held the undoing of a rewind
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **How it showed.** Four validators had gone back in vain to anchors that lacked 0.83%, with a patience of 5 s. Beside a blank
 follower that took 0.8 s for each reply, the chain stood still for 195 s, and without it for 12 to 16 s. Nothing was lost.
 

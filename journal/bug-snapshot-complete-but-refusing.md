@@ -1,5 +1,7 @@
 # A node with a snapshot said `complete`, and refused every query
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node that has a state above height 0 and no block at all no longer says `complete` in its status.
 
 **How it showed.** A new node was started from a snapshot with no peer in reach. It said `complete`, and refused even stale queries with

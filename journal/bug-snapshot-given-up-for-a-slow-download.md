@@ -1,5 +1,7 @@
 # A validator gave up the only whole state while its blocks were still coming
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **A complete validator now goes on downloading a gap for as long as the blocks come faster than the chain makes them.**
 Before, it jumped after 3 s or a minute, which undid [the runbook's last resort](../docs/runbook.md#bring-back-a-lost-state).
 

@@ -1,5 +1,7 @@
 # A kept state was put back although it had new bad sectors
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node now reads a kept state before it puts it back, and leaves it alone while it has bad sectors that were not yet
 lost when it was kept. If the replay stands still all the same, it [returns to the state that worked](#returning-to-the-state-that-worked).
 

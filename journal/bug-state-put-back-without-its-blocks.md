@@ -1,5 +1,7 @@
 # A kept state was put back although the blocks since were gone
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 A node now puts back a state that it [kept for a read error](bug-passing-errors-taken-for-bad-sectors.md) only once it
 holds every block since, as it does before a rewind.
 

@@ -1,5 +1,7 @@
 # One sender with many payees kept its range from being recovered
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 If the genesis sets a fee for accounts, a node that [takes missing accounts from a kept state](bug-kept-state-left-unused.md) must know how many
 accounts each sender has made since. It gave up a sender whose payees did not fit in memory, and so the whole hole of that sender.
 It now counts those payees one range of keys at a time. As before, it stores nothing that the certified hash of the hole does not bear out.

@@ -1,5 +1,7 @@
 # `db verify` said `sound` of a rotten disk while a rewind was due
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **`kestrel db verify` now refuses to judge the state while the node is about to go back to an older one**, and says to run the node before any reboot. It still checks the blocks.
 
 **How it showed.** A tester stopped a node that had asked for a rewind, and overwrote 16 KB of a file of its state under the page cache. On `3c7d676`, `db verify` said `sound`.

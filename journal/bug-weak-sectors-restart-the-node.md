@@ -1,5 +1,7 @@
 # Weak sectors made a node put its old state back again and again
 
+Replaced by [one-way-to-recover](one-way-to-recover.md).
+
 **One good read of a lost sector was enough for a restart with the kept state, even while peers were supplying the rest.** A node now
 waits until its repair has stood still for 6 s, and for 30 s and then 90 s after earlier attempts.
 

@@ -78,15 +78,7 @@ fn a_marked_backup_stays_blank(prepare: fn(&Shell)) {
 }
 
 #[test]
-fn a_marked_backup_that_goes_back_to_genesis_stays_blank() {
-    a_marked_backup_stays_blank(|shell| {
-        fs::create_dir(shell.path("net/node0/data/state/rewound-9")).unwrap();
-        crate::db::jump_and_ask_for_a_rewind(shell);
-    });
-}
-
-#[test]
-fn so_does_one_that_has_blocks_and_the_state_of_genesis() {
+fn a_marked_backup_with_blocks_and_the_state_of_genesis_stays_blank() {
     a_marked_backup_stays_blank(|shell| {
         shell.ok("db snapshot --home net/node0 first");
         let nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
