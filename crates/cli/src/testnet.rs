@@ -229,11 +229,7 @@ impl Args {
 
 impl Shape {
     fn state(&self) -> State {
-        State {
-            retain_blocks: self.retain_blocks,
-            memory_mb: self.memory_mb,
-            ..State::default()
-        }
+        State { retain_blocks: self.retain_blocks, memory_mb: self.memory_mb, ..State::default() }
     }
 }
 

@@ -7,11 +7,14 @@ use kestrel_sync::{Contact, Flow, Lane, Server, Transport, Unreachable};
 use kestrel_work::finished;
 use tokio::runtime::Handle;
 
+use crate::Options;
 use crate::upstream::Upstream;
 
 const STATE: ServiceId =
     ServiceId::new("state").max_request(MAX_REQUEST_BYTES).max_reply(MAX_REPLY_BYTES);
-const PIECES: ServiceId = ServiceId::new("pieces").max_request(kestrel_repair::MAX_REQUEST_BYTES).max_reply(kestrel_repair::MAX_REPLY_BYTES);
+const PIECES: ServiceId = ServiceId::new("pieces")
+    .max_request(kestrel_repair::MAX_REQUEST_BYTES)
+    .max_reply(kestrel_repair::MAX_REPLY_BYTES);
 
 /// A caller can make up any number of instances, so one address gets at most so many fair shares.
 const SHARES: u64 = 8;
@@ -40,17 +43,28 @@ pub fn serve(network: &Network, server: Server) {
 }
 
 /// Answers their requests for dated pieces, on the `background` runtime.
-pub fn serve_pieces(network: &Network, server: kestrel_repair::Server, background: Handle) {
+#[cfg_attr(not(feature = "adversary"), expect(unused_variables))]
+pub fn serve_pieces(
+    network: &Network,
+    server: kestrel_repair::Server,
+    options: &Options,
+    background: Handle,
+) {
+    #[cfg(feature = "adversary")]
+    let adversary = options.adversary.clone();
     let own_network = network.clone();
     network.register(PIECES, move |caller: Caller, _, request| {
         let is_busy = own_network.bulk_wait(caller).is_some();
         let (server, background) = (server.clone(), background.clone());
         let name = caller.validator.ok_or((address_block(caller.ip), caller.instance % SHARES));
+        let reply = async move { server.handle(name, request).await };
+        #[cfg(feature = "adversary")]
+        let reply = adversary.spoil_pieces(reply);
         async move {
             if is_busy {
                 return Bytes::new();
             }
-            finished(background.spawn(async move { server.handle(name, request).await })).await
+            finished(background.spawn(reply)).await
         }
     });
 }

@@ -160,12 +160,7 @@ mod tests {
         let chain = Committee::new(4, 8, kestrel_trie::Hash([0; 32]));
         let survives = |heights: [u64; 2]| {
             let reports = chain.set().iter().zip(heights).map(|(member, height)| {
-                let health = Health {
-                    height,
-                    complete: true,
-                    following: true,
-                    signing: false,
-                };
+                let health = Health { height, complete: true, following: true, signing: false };
                 Ok(Report {
                     key: member.mesh_key,
                     build: Build::this().clone(),

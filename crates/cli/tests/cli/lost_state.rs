@@ -197,7 +197,9 @@ fn goes_on_without_an_account_until_a_follower_brings_it(validators: usize) {
     give_the_follower_all_but(&shell, &[]);
     let _follower = shell.start_node(&home(4), "");
     for node in 0..validators {
-        shell.await_status(&home(node), |it| it["complete"] == true && it["to_restore"][0].is_null());
+        shell.await_status(&home(node), |it| {
+            it["complete"] == true && it["to_restore"][0].is_null()
+        });
     }
 }
 
@@ -253,9 +255,11 @@ fn a_block_that_the_only_state_needs_and_no_disk_has_is_named_and_nothing_is_del
     shell.ok("db snapshot --home net/node0 first");
     let start = || [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
     let (nodes, friend) = (start(), pay_a_friend(&shell));
-    let has_payment = |at: &u64| shell.get(0, &format!("/v1/blocks/{at}")).1["transfers"][0].is_object();
+    let has_payment =
+        |at: &u64| shell.get(0, &format!("/v1/blocks/{at}")).1["transfers"][0].is_object();
     let last = shell.get(0, "/v1/status").1["height"].as_u64().unwrap() + 8;
-    (0..4).for_each(|node| shell.await_status(&home(node), |it| it["height"].as_u64() > Some(last)));
+    (0..4)
+        .for_each(|node| shell.await_status(&home(node), |it| it["height"].as_u64() > Some(last)));
     let paid = (1..last).find(has_payment).unwrap();
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
     for node in 0..4 {

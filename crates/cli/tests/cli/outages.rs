@@ -236,8 +236,8 @@ fn most_of_a_segment_that_fails_on_every_validator_costs_no_account() {
     };
     let nodes = all_fail(&mut shell, pick);
     for home in HOMES {
- shell.await_status(home, |it| it["ready"] == true);
-}
+        shell.await_status(home, |it| it["ready"] == true);
+    }
     all_recover(&shell, nodes);
 }
 
@@ -298,7 +298,8 @@ fn accounts_that_can_be_read_again_are_used_although_their_run_has_a_new_bad_sec
 fn a_damaged_run_is_replaced_although_the_chain_is_halted() {
     let (shell, _) = founders(200_000);
     let (bytes, run) = largest(&shell, HOME, "run");
-    let (file, mut cells) = (fs::File::options().read(true).write(true).open(&run).unwrap(), [0; 4]);
+    let (file, mut cells) =
+        (fs::File::options().read(true).write(true).open(&run).unwrap(), [0; 4]);
     // The footer begins with the length of the cells, and the hashes follow those.
     file.read_exact_at(&mut cells, bytes - 32).unwrap();
     file.write_all_at(&[0x5a; 32], u32::from_le_bytes(cells).into()).unwrap();

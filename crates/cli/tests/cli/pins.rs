@@ -1,6 +1,6 @@
 //! A home that an earlier build wrote. See `tests/pins/README.md`.
 
-use std::{env, panic, process::Command};
+use std::{env, fs, panic, process::Command};
 
 use rustix::process::Signal;
 
@@ -10,6 +10,8 @@ use crate::{
 };
 
 const HOME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/pins/home.tar.gz");
+const UNSEALED: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/pins/unsealed-network.tar.xz");
 /// It has no account in genesis.
 const FRIEND: &str = "7777777777777777777777777777777777777777777777777777777777777777";
 
@@ -68,4 +70,56 @@ fn a_node_serves_all_that_is_in_the_pinned_home() {
         write_home();
     }
     use_home();
+}
+
+/// Validators 0 and 1 were stopped, and 2 and 3 killed. Follower 4 had jumped from height 4, and follower 5
+/// was half filled. Genesis names the ports, so the file keeps other tests off them.
+fn unsealed_network() -> (fs::File, Shell) {
+    let (ports, shell) =
+        (fs::File::create(env::temp_dir().join("kestrel-cli-12100.lock")).unwrap(), Shell::new());
+    ports.lock().unwrap();
+    tar(&shell, &["-xJf", UNSEALED, "--no-same-owner"]);
+    (ports, shell)
+}
+
+fn assert_goes_on_and_is_sealed(shell: &Shell, nodes: usize) {
+    let homes = Vec::from_iter((0..nodes).map(|node| format!("net/node{node}")));
+    let nodes = Vec::from_iter(homes.iter().map(|home| shell.start_node(home, "")));
+    for home in &homes {
+        shell.await_status(home, |it| it["complete"] == true && it["ready"] == true);
+    }
+    shell.ok(&format!(
+        "send --home net/node0 --key net/spenders/0.key --to-hex {FRIEND} --amount 5"
+    ));
+    let paid = shell.get(0, "/v1/status").1["height"].as_u64();
+    homes.iter().for_each(|home| shell.await_status(home, |it| it["height"].as_u64() > paid));
+    for (node, home) in nodes.into_iter().zip(&homes) {
+        assert!(node.stop(Signal::TERM).success());
+        let report = shell.ok(&format!("db verify --home {home}"));
+        assert!(report.contains("accounts  2018\nholes     0\n"), "{home}: {report}");
+        assert!(shell.ok(&format!("db stats --home {home}")).contains("sealed    all of it"));
+    }
+}
+
+#[test]
+fn states_from_before_sealing_open_with_all_that_they_held() {
+    let (_ports, shell) = unsealed_network();
+    for (node, held) in [1.0, 1.0, 1.0, 1.0, 0.9, 0.626].into_iter().enumerate() {
+        let home = format!("net/node{node}");
+        let alone = shell.start_node(&home, "--fill off");
+        shell.await_status(&home, |it| {
+            it["opening"] == false
+                && it["height"].as_u64() >= Some(55)
+                && it["fill"].as_f64() >= Some(held)
+        });
+        assert!(alone.stop(Signal::TERM).success());
+    }
+    assert_goes_on_and_is_sealed(&shell, 6);
+}
+
+#[test]
+fn the_state_that_an_earlier_build_kept_from_before_a_jump_brings_back_all_others() {
+    let (_ports, shell) = unsealed_network();
+    (0..4).for_each(|node| drop(shell.ok(&format!("db reset --home net/node{node}"))));
+    assert_goes_on_and_is_sealed(&shell, 5);
 }

@@ -29,8 +29,13 @@ fn main() -> ExitCode {
         full_disk::an_incomplete_node_stays_on_duty_on_a_low_disk,
         full_disk::a_start_on_a_full_disk_deletes_none_of_the_state_with_or_without_complete_peers,
     ]);
-    let giving = trials!("needs root", give_away(&Shell::new().path("")), [root_leaves_no_file_in_the_state_of_another_user]);
-    libtest_mimic::run(&Arguments::from_args(), mounting.into_iter().chain(giving).collect()).exit_code()
+    let giving = trials!(
+        "needs root",
+        give_away(&Shell::new().path("")),
+        [root_leaves_no_file_in_the_state_of_another_user]
+    );
+    libtest_mimic::run(&Arguments::from_args(), mounting.into_iter().chain(giving).collect())
+        .exit_code()
 }
 
 fn give_away(path: &Path) -> bool {
@@ -41,7 +46,8 @@ fn root_leaves_no_file_in_the_state_of_another_user() {
     let shell = Shell::with_testnet("--copy-state");
     let _ = fs::remove_file(shell.path("net/node0/data/lock"));
     assert!(give_away(&shell.path("net/node0/node.key")));
-    let files = || fs::read_dir(shell.path("net/node0/data/state")).unwrap().map(|it| it.unwrap().path());
+    let files =
+        || fs::read_dir(shell.path("net/node0/data/state")).unwrap().map(|it| it.unwrap().path());
     // With damage, a check would write new files.
     let run = files().find(|it| it.extension().is_some_and(|it| it == "run")).unwrap();
     fs::write(run, "rot").unwrap();

@@ -8,7 +8,6 @@ use kestrel_chain::Chain;
 use kestrel_ledger::Block;
 use kestrel_repair::Blocks;
 use kestrel_trie::Hash;
-use kestrel_work::blocking;
 
 pub struct ChainBlocks(pub Chain);
 
@@ -27,12 +26,7 @@ impl Blocks for ChainBlocks {
     }
 
     async fn highest_lacking(&self, heights: RangeInclusive<u64>) -> Option<u64> {
-        let (chain, asked) = (self.0.clone(), heights.clone());
-        let highest = match blocking(move || chain.held(asked)).await.pop() {
-            Some(top) if top.end() == heights.end() => top.start().checked_sub(1)?,
-            _ => *heights.end(),
-        };
-        heights.contains(&highest).then_some(highest)
+        self.0.highest_lacking(heights).await
     }
 
     async fn fetch(&self, heights: RangeInclusive<u64>) {

@@ -15,8 +15,8 @@ use kestrel_ledger::Block;
 use kestrel_work::blocking;
 use tokio::time::sleep;
 
-use super::params::AWAIT_A_BLOCK;
 use super::State;
+use super::params::AWAIT_A_BLOCK;
 
 const MARK: &str = "fetched-genesis";
 
