@@ -31,25 +31,28 @@ fn fail_with(shell: &Shell, errno: Errno) {
     shell.write("errno", errno.raw_os_error().to_string());
 }
 
-#[test]
-fn a_sector_with_a_medium_error_is_fetched_again() {
+/// Returns the node's log, once it has fetched what the sector held.
+fn lose_a_sector_to(errno: Errno) -> String {
     let (shell, _node, _peers, _load) = network();
-    fail_with(&shell, Errno::NODATA);
+    fail_with(&shell, errno);
     shell.await_status(HOME, |status| status["fill_bytes"] != 0 || status["complete"] == false);
     let tip = shell.get(1, "/v1/status").1["height"].as_u64().unwrap();
     shell.await_status(HOME, |status| {
         is_on_duty(status) && status["complete"] == true && status["height"].as_u64() > Some(tip)
     });
+    eventually(|| shell.read("net/node0.log").contains("damaged"));
+    shell.read("net/node0.log")
 }
 
 #[test]
-fn any_other_error_that_lasts_stops_the_node_and_names_the_file() {
-    let (shell, node, _peers, _load) = network();
-    fail_with(&shell, Errno::TIMEDOUT);
-    assert_eq!(node.wait().code(), Some(1));
-    let log = shell.read("net/node0.log");
-    let last = log.lines().last().unwrap();
-    assert!(last.contains(".run") && last.contains("timed out"), "{last}");
+fn a_sector_with_a_medium_error_is_fetched_again() {
+    lose_a_sector_to(Errno::NODATA);
+}
+
+#[test]
+fn any_other_error_that_lasts_counts_as_damage_and_the_log_names_the_file() {
+    let log = lose_a_sector_to(Errno::TIMEDOUT);
+    assert!(log.lines().any(|line| line.contains("damaged") && line.contains(".run")), "{log}");
 }
 
 /// It can take its blocks' paths from peers for a while. It must never stand still in silence.

@@ -292,6 +292,56 @@ fn accounts_that_can_be_read_again_are_used_although_their_run_has_a_new_bad_sec
     }
 }
 
+/// Three validators go back to copies of the first state, of which the same three fifths have rotted. With the
+/// fill off, none has fetched much when the last does.
+fn restore_rotten_states(is_in_turn: bool) {
+    let (shell, _) = founders(10_000);
+    for home in &HOMES[1..] {
+        let (old, (bytes, run)) = (shell.path(home).join("old"), largest(&shell, home, "run"));
+        fs::create_dir(&old).unwrap();
+        for file in files_of(&shell, home) {
+            fs::copy(&file, old.join(file.file_name().unwrap())).unwrap();
+        }
+        let run = fs::File::options().write(true).open(old.join(run.file_name().unwrap()));
+        run.unwrap().write_all_at(&vec![0; bytes as usize * 3 / 5], 0).unwrap();
+    }
+    let [holder, others @ ..] = HOMES.map(|home| shell.start_node(home, "--fill off"));
+    let load = Load::start(&shell, 0, 50);
+    // So many payments are sure to need an account that has rotted.
+    eventually(|| largest(&shell, HOME, "log").0 > 20_000);
+    drop(load);
+    let height = status(&shell, HOME)["height"].as_u64().unwrap();
+    let mut running = vec![holder];
+    for (node, home) in others.into_iter().zip(&HOMES[1..]) {
+        node.stop(Signal::KILL);
+        shell.ok(&format!("db reset --home {home}"));
+        fs::rename(shell.path(home).join("old"), shell.path(home).join("data/state")).unwrap();
+        if is_in_turn {
+            running.push(shell.start_node(home, "--fill off"));
+            shell.await_status(home, |it| it["height"].as_u64() > Some(height));
+        }
+    }
+    running.into_iter().for_each(|node| _ = node.stop(Signal::KILL));
+    let _nodes = HOMES.map(|home| shell.start_node(home, ""));
+    for home in HOMES {
+        shell.await_status(home, |it| {
+            it["height"].as_u64() > Some(height + 3)
+                && it["complete"] == true
+                && it["ready"] == true
+        });
+    }
+}
+
+#[test]
+fn the_chain_goes_on_if_most_validators_are_given_a_rotten_old_state_at_once() {
+    restore_rotten_states(false);
+}
+
+#[test]
+fn no_account_stays_unavailable_if_validators_are_given_a_rotten_old_state_in_turn() {
+    restore_rotten_states(true);
+}
+
 /// A start makes up for rot in the hashes of a run's outline, so the state is complete. No block comes
 /// to pay for the new run.
 #[test]
@@ -403,13 +453,13 @@ fn an_opening_leaves_a_synced_log_in_the_cache_and_loses_nothing_to_an_outage_be
 
 /// After a failed sync the cache has bytes that the disk lacks. Only a real device can show that.
 #[test]
-fn a_start_reads_the_votes_and_the_end_of_the_log_from_the_disk() {
+fn a_start_reads_the_votes_from_the_disk_and_builds_on_no_cached_end_of_the_log() {
     let mut shell = stopped();
     let votes = fs::read_dir(shell.path(HOME).join("data/consensus/votes-0")).unwrap();
-    let files = votes.map(|entry| entry.unwrap().path()).chain([last_log(&shell)]);
+    let files = votes.map(|entry| entry.unwrap().path());
     let files = Vec::from_iter(files.map(|file| file.canonicalize().unwrap()));
     assert!(files.len() > 1);
-    let synced = append_to_the_log(&shell);
+    let (log, synced) = (last_log(&shell), append_to_the_log(&shell));
     shell.variables.push(("STRANDED", synced.to_string()));
 
     shell.write("uncached", "");
@@ -421,6 +471,10 @@ fn a_start_reads_the_votes_and_the_end_of_the_log_from_the_disk() {
     for file in files {
         assert!(uncached.lines().any(|line| file == *line), "{}", file.display());
     }
+    let _third = shell.start_node("net/node2", "");
+    eventually(|| last_log(&shell) != log);
+    assert!(log.metadata().map_or(0, |it| it.len()) <= synced + 100, "it wrote after those bytes");
+    shell.await_status(HOME, |status| status["complete"] == true && status["ready"] == true);
 }
 
 /// On ext4, what a sync has failed to write cannot be read until the next mount.

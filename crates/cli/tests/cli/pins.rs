@@ -75,9 +75,10 @@ fn a_node_serves_all_that_is_in_the_pinned_home() {
 /// Validators 0 and 1 were stopped, and 2 and 3 killed. Follower 4 had jumped from height 4, and follower 5
 /// was half filled. Genesis names the ports, so the file keeps other tests off them.
 fn unsealed_network() -> (fs::File, Shell) {
-    let (ports, shell) =
+    let (ports, mut shell) =
         (fs::File::create(env::temp_dir().join("kestrel-cli-12100.lock")).unwrap(), Shell::new());
     ports.lock().unwrap();
+    shell.base_port = 12_100;
     tar(&shell, &["-xJf", UNSEALED, "--no-same-owner"]);
     (ports, shell)
 }
