@@ -120,7 +120,7 @@ impl World {
             self.disk.flip_bit(self.rng.random());
             self.rotten = true;
         }
-        let copies = self.copies_on(self.disk.clone());
+        let (names, earlier) = (self.disk.list().unwrap(), self.disk.synced_copy());
         match self.act() {
             Ok(()) => {}
             Err(Error::DiskFull) if self.faults.full_disk => {}
@@ -129,7 +129,7 @@ impl World {
         }
         self.disk.set_capacity(None);
         self.disk.fail_after(None);
-        self.assert_still_has(&copies);
+        self.audit_deletions(&names, earlier);
         if crash || self.rng.random_bool(if self.faults.restarts { 0.15 } else { 0.02 }) {
             let power_loss = crash && self.rng.random();
             self.restart(power_loss);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_store::{MemoryDisk, Store, pieces_in};
+use kestrel_store::{Disk, MemoryDisk, Store, pieces_in};
 use kestrel_trie::Key;
 use rand::RngExt;
 
@@ -31,6 +31,16 @@ impl World {
         let now = self.copies_on(self.disk.clone());
         let lost = copies.iter().find(|(key, height)| now.get(key) < Some(height));
         assert_eq!(lost, None, "a sealed copy is gone");
+    }
+
+    /// The disk had the files with these sorted `names`, and the `earlier` copy has what was synced of them.
+    pub(super) fn audit_deletions(&self, names: &[String], earlier: MemoryDisk) {
+        if names.iter().any(|name| self.disk.open(name).is_err()) {
+            let mut gone_before = earlier.list().unwrap();
+            gone_before.retain(|name| names.binary_search(name).is_err());
+            gone_before.iter().for_each(|name| earlier.remove(name).unwrap());
+            self.assert_still_has(&self.copies_on(earlier));
+        }
     }
 
     /// Now and then seals the head, with crashes at any write of that and of the next openings.
