@@ -36,6 +36,10 @@ pub fn targets() -> Vec<Target> {
             store::run(bytes).is_some()
         })
         .with_earned(|bytes| store::levels_of_run(bytes).map_or(0, to_read_a_tree)),
+        Target::new("store_seal", vec![store::seal_of(&STATE).unwrap()], |bytes| {
+            store::seal(bytes).is_some()
+        })
+        .with_earned(|bytes| 2 * BATCH_BYTES + 8 * NODE_BYTES * bytes.len()),
         damaged_store(),
         damaged_archive(),
     ]

@@ -115,7 +115,7 @@ impl Writer {
         }
         let (Draft { records, extents, is_block, .. }, root) = (draft, target.root);
         let (sequence, top) = (*self.stored.sequence + 1, self.stored.top.clone());
-        if self.is_head(height, root) && records.all().is_empty() {
+        if self.is_head(height, root) && records.all().is_empty() && !self.has_stale_suspicion() {
             return Ok(());
         }
         let oldest = self.still_restorable(height, root).next().map(|it| &it.snapshot);
@@ -169,6 +169,11 @@ impl Writer {
         let watches = self.watches.iter().filter_map(Weak::upgrade);
         watches.for_each(|frames| frames.lock().push(frame.clone()));
         Ok(())
+    }
+
+    /// Whether the last frame calls the store suspect, although the search has ended since.
+    pub fn has_stale_suspicion(&self) -> bool {
+        !self.is_suspect && self.log.last.is_some_and(|last| last.suspect)
     }
 
     /// What the frame makes of `top`, whose older versions stay readable.

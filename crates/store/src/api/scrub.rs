@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::Store;
 use crate::cores::Cores;
-use crate::draft::{Target, collides};
+use crate::draft::{Draft, Target, collides};
 use crate::error::{Error, Result};
 use crate::files::{CellFile, or_unopened};
 use crate::keys::{Keys, below};
@@ -165,6 +165,18 @@ impl Store {
             let _ = cells.trusted_from.compare_exchange(u64::MAX, *head.sequence, Relaxed, Relaxed);
         }
         true
+    }
+
+    /// Writes an empty frame once the search has ended. On a halted chain no other would say so.
+    pub(super) fn note_end_of_search(&self) -> Result<()> {
+        let mut writer = self.0.writer.lock();
+        let Some(head) = self.head().filter(|_| writer.has_stale_suspicion()) else {
+            return Ok(());
+        };
+        let target = Target::bare(head.root());
+        self.write_frame(&mut writer, head.height(), target, Draft::default(), Cores::ONE)?;
+        self.publish_head(&writer);
+        Ok(())
     }
 
     /// Turns the damaged cells that readers met into holes, so that the fill sees them. While

@@ -138,3 +138,15 @@ fn a_gap_in_the_log_takes_no_file_but_those_of_the_next_frame() {
     assert!(owner.store.is_suspect() && new.all(|it| it.ends_with("log") || it.ends_with("heap")));
     owner.repair();
 }
+
+#[test]
+fn a_search_for_damage_that_has_ended_is_not_repeated_although_no_block_has_come() {
+    let mut owner = after_blocks(Owner::founder());
+    let run = owner.names("run").remove(0);
+    for (fails, is_suspect) in [(true, true), (false, false)] {
+        owner.disk.set_unopenable(&run, fails);
+        owner.restart();
+        assert_eq!(owner.store.is_suspect(), is_suspect);
+        maintain(&owner.store);
+    }
+}
