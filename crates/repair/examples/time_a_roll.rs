@@ -115,7 +115,7 @@ async fn time_roll(store: &Store, repair: Repair) -> Duration {
 async fn main() -> Result<(), Box<dyn Error>> {
     let numbers: Vec<usize> =
         std::env::args().skip(1).map(|it| it.parse()).collect::<Result<_, _>>()?;
-    let [founders @ 20.., blocks, fee] = numbers[..] else {
+    let [founders @ (20..), blocks, fee] = numbers[..] else {
         return Err("give the number of accounts, that of blocks, and the account fee".into());
     };
     let fees = Fees { transfer: 1, account: fee as u64 };
@@ -130,7 +130,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let (last, depth) = (leaves(&accounts), founders.div_ceil(RANGE).next_power_of_two().ilog2());
     let range_of = |leaf: &Leaf| Position::of(&leaf.key, depth as usize);
     let ranges = last.chunk_by(|a, b| range_of(a) == range_of(b));
-    let ranges = ranges.flat_map(|it| Fragment::from_leaves(range_of(&it[0]), it));
+    let ranges = ranges.filter_map(|it| Fragment::from_leaves(range_of(&it[0]), it).ok());
     let stubs = Vec::from_iter(ranges.clone().map(|range| range.id()));
     let top = Fragment::from_fringe(Position::ROOT, Fringe { leaves: &[], stubs: &stubs });
     let top = top.expect("the ranges are in order");
