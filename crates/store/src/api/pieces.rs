@@ -123,17 +123,23 @@ impl Store {
     }
 
     /// Deletes some pieces that newer ones have replaced, and returns whether there may be more.
-    pub(super) fn delete_replaced(&self) -> bool {
+    pub(super) fn delete_replaced(&self) -> Result<bool> {
         let replacements = self.0.shelf.lock().replacements();
         if replacements.is_empty() || replacements.iter().any(|it| self.check_piece(it).is_none()) {
-            return false;
+            return Ok(false);
+        }
+        // A later write to a heap may have put a rotten sector right, but only until a power cut.
+        let names = replacements.iter().filter_map(Piece::cell_files).flatten();
+        let heaps = BTreeSet::from_iter(names.filter(|name| matches!(name, Name::Heap(_))));
+        for heap in heaps.into_iter().filter_map(|name| self.0.files.get(*name)) {
+            heap.handle.sync().inspect_err(|_| self.0.writer.lock().is_poisoned = true)?;
         }
         let replaced = self.0.shelf.lock().take_replaced(&replacements);
         for Shelved { piece, files, seal_bytes } in replaced {
             self.0.files.remove(piece.name(), seal_bytes);
             drop(files);
         }
-        true
+        Ok(true)
     }
 
     /// Checks one piece that may be less sound than is thought, and returns whether it did.

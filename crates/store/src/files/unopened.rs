@@ -24,7 +24,8 @@ impl File for Unopened {
         Err(self.0.into())
     }
 
+    /// Nothing was written through it.
     fn sync(&self) -> io::Result<()> {
-        Err(self.0.into())
+        Ok(())
     }
 }

@@ -130,6 +130,27 @@ fn no_piece_is_replaced_by_one_whose_cell_has_a_right_checksum_and_a_wrong_hash(
 }
 
 #[test]
+fn no_piece_is_replaced_by_one_whose_rot_only_an_unsynced_write_has_put_right() {
+    let (head, disk) = (loaded(10).head().unwrap(), MemoryDisk::new());
+    let store = Store::open_on(disk.clone(), SMALL).unwrap();
+    store.load([]).unwrap();
+    store.jump(1, head.root()).unwrap();
+    store.import(&[head.subtree(Position::ROOT, ALL).unwrap().unwrap()]).unwrap();
+    store.flush().unwrap();
+    // A draft appends to the sector, which the cache then writes as a whole.
+    let name = disk.list().unwrap().into_iter().find(|name| name.ends_with("heap")).unwrap();
+    let heap = disk.open(&name).unwrap();
+    disk.rot_under_cache(&name, 0);
+    heap.write(heap.size().unwrap(), &[7]).unwrap();
+
+    store.seal_from(1);
+    maintain(&store);
+    assert_eq!(heights(&store), [Some(1); 3]);
+    let newest = pieces_in(Arc::new(disk.synced_copy())).unwrap().remove(0);
+    assert_eq!(newest.read(Position::ROOT).unwrap().leaves().len(), 10);
+}
+
+#[test]
 fn jumps_and_any_number_of_blocks_after_them_harm_no_piece() {
     let (mut peer, mut owner) = (Owner::founder(), Owner::founder());
     for height in 1..=150 {
