@@ -251,11 +251,6 @@ impl Shelf {
         self.files.lock().keys().next().copied().map(heights_of)
     }
 
-    /// The names of the files that hold nothing at `height` or above.
-    pub(crate) fn files_below(&self, height: u64) -> Vec<String> {
-        self.files.lock().range(..height / HEIGHTS).map(|(it, _)| self.name(*it)).collect()
-    }
-
     /// Reads a file's table into the inventory, unless that has been done.
     fn list(&self, number: u64) {
         if !self.inventory().unlisted.contains(&number) {
