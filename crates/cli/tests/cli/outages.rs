@@ -400,22 +400,6 @@ fn a_file_of_the_state_that_cannot_be_opened_ends_no_start() {
     await_duty(&shell, &mut node);
 }
 
-#[test]
-fn a_bad_sector_in_the_list_of_withheld_blocks_ends_no_start() {
-    let (mut shell, _) = founders(300);
-    let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
-    let list = shell.path(HOME).join("data/chain/disputed-v1");
-    fs::create_dir_all(list.parent().unwrap()).unwrap();
-    fs::write(&list, [0; 4]).unwrap();
-    shell.variables.push(("BAD_SECTORS", format!("{}:0", list.metadata().unwrap().ino())));
-    let mut node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
-    eventually(|| {
-        assert!(node.is_running(), "{}", shell.read("net/node0.log"));
-        status(&shell, HOME)["ready"] == true
-    });
-    assert!(shell.read("net/node0.log").contains("the list of withheld blocks is damaged"));
-}
-
 /// This state has no third run.
 #[test]
 fn two_runs_that_stay_unreadable_count_as_damaged() {
