@@ -113,7 +113,9 @@ impl<'a> Scan<'a> {
                 layer.effects.extend(effects?);
             }
             if self.held() + layer.effects.len() > self.budget() {
-                self.tidy(&mut layer).await;
+                if layer.is_summed {
+                    self.tidy(&mut layer).await;
+                }
                 self.shrink(&mut layer, key);
             }
         }

@@ -14,6 +14,7 @@ use super::chunk::{Chunk, Rebuilt, Top};
 use super::holes::Holes;
 use crate::cover::Cover;
 use crate::effects::scan::{Scan, Unread};
+use crate::effects::sum::Effect;
 use crate::params::{MOST_REPORTED, RECENT_BLOCKS, WIDTH};
 use crate::report::Missing;
 use crate::shared::Shared;
@@ -109,9 +110,19 @@ impl<'a, 'b> Sweep<'a, 'b> {
     }
 
     async fn take(&mut self, cover: Cover) -> Result<(), Stop> {
-        let position = cover.position;
-        match self.prepare(cover).await {
-            Ok(chunk) => self.ready.push(chunk),
+        let (position, effects) = (cover.position, self.effects(&cover).await);
+        let holes = self.holes.at(position).map(|index| self.holes.id(index)).collect();
+        match effects {
+            Ok(effects) => {
+                let new_accounts = self.roll.oldest.map(|_| self.roll.new_accounts.clone());
+                self.ready.push(Chunk { cover, effects, holes, new_accounts });
+            }
+            // The lost blocks may not have touched these holes.
+            Err(Unfit::Lacks(blocks @ Missing::Blocks(_))) if self.around(position).is_none() => {
+                let chunk = Chunk { cover, effects: Vec::new(), holes, new_accounts: None };
+                self.roll.store(vec![|store: &Store| chunk.rebuild(store)]).await?;
+                self.lacks(blocks);
+            }
             Err(Unfit::TooManyEffects) => Box::pin(self.divide(position, 1)).await?,
             Err(Unfit::Overtaken) => return Err(Stop::Overtaken),
             Err(Unfit::Lacks(missing)) => {
@@ -126,10 +137,9 @@ impl<'a, 'b> Sweep<'a, 'b> {
     }
 
     /// Gets the effects that the holes in `cover` need.
-    async fn prepare(&mut self, cover: Cover) -> Result<Chunk, Unfit> {
-        let (roll, last, holes) =
-            (&mut *self.roll, self.holes.height, self.holes.at(cover.position));
-        let wanted = &self.holes.positions[holes.clone()];
+    async fn effects(&mut self, cover: &Cover) -> Result<Vec<Effect>, Unfit> {
+        let (roll, last) = (&mut *self.roll, self.holes.height);
+        let wanted = &self.holes.positions[self.holes.at(cover.position)];
         let mut dates = cover.heights(wanted).map_err(|keys| Unfit::Lacks(Missing::Keys(keys)))?;
         let (first, has_account_fee) = (dates[0], roll.shared.config.fees.account > 0);
         if has_account_fee && roll.oldest.is_none_or(|oldest| first < oldest) {
@@ -153,10 +163,7 @@ impl<'a, 'b> Sweep<'a, 'b> {
                 return Err(Unfit::Overtaken);
             }
         };
-        let effects = effects.ok_or(Unfit::TooManyEffects)?;
-        let holes = holes.map(|index| self.holes.id(index)).collect();
-        let new_accounts = has_account_fee.then(|| roll.new_accounts.clone());
-        Ok(Chunk { cover, effects, holes, new_accounts })
+        effects.ok_or(Unfit::TooManyEffects)
     }
 
     async fn rebuild(&mut self) -> Result<(), Error> {

@@ -112,6 +112,22 @@ fn lost_blocks_are_named_and_nothing_is_deleted_until_they_are_back() {
 }
 
 #[test]
+fn a_piece_that_has_not_changed_needs_none_of_the_later_blocks() {
+    simulate(async {
+        let mut run = Run::new(Setup { nodes: 1, ..FOUR }, 1);
+        let backup = run.world.machine(0).disk.synced_copy();
+        run.pay(10, 0, 0..1).await;
+        run.inflict(0, Fault::Damage(Damage::RotInEveryFile(".run"))).await;
+        run.world.machine(0).archive.blocks.remove(&5);
+        assert!(!run.settle().await);
+
+        run.world.machine(0).backup = Some(backup);
+        run.inflict(0, KILL).await;
+        assert!(run.settle().await);
+    });
+}
+
+#[test]
 fn lost_keys_are_named_and_a_backup_folder_brings_them_back() {
     simulate(async {
         let mut run = Run::new(FOUR, 4);
