@@ -92,12 +92,17 @@ async fn try_to_roll(shared: &Shared, tip: u64) -> Vec<Missing> {
 }
 
 /// A peer gives no piece of what it holds. So if the fill is only held up, those keys seem to be lost.
-async fn is_held_by_a_peer(Shared { store, syncer, .. }: &Shared, missing: &[Missing]) -> bool {
-    let (Some(Missing::Keys(keys)), Some(head)) = (missing.first(), store.head()) else {
+async fn is_held_by_a_peer(shared: &Shared, missing: &[Missing]) -> bool {
+    let (Some(Missing::Keys(keys)), Some(head)) = (missing.first(), shared.store.head()) else {
         return false;
     };
     let deadline = Instant::now() + PROBE_TIME;
-    syncer.load(&head, &[keys.first_key()], Priority::Query, deadline).await.is_ok()
+    let Ok(path) = shared.syncer.load(&head, &[keys.first_key()], Priority::Query, deadline).await
+    else {
+        return false;
+    };
+    // Or the same path, which may be from memory, would answer every time.
+    shared.on_store(|store| store.import(&[path])).await.is_ok()
 }
 
 fn report(shared: &Shared, missing: &[Missing]) {
