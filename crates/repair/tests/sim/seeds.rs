@@ -17,6 +17,7 @@ use crate::run::{Run, simulate};
 use crate::world::{Counts, SECOND, Setup};
 
 const FIXED_SEEDS: Range<u64> = 0..300;
+const MOST_FAILURES: usize = 10;
 const STORM_SECONDS: usize = 50;
 
 struct Outcome {
@@ -109,7 +110,9 @@ fn no_node_loses_what_the_faults_have_left() {
     let seeds = Mutex::new(chosen_seeds().unwrap_or(FIXED_SEEDS));
     let (outcomes, failed) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
     let work = || {
-        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+        for seed in std::iter::from_fn(|| {
+            seeds.lock().next().filter(|_| failed.lock().len() < MOST_FAILURES)
+        }) {
             match catch_unwind(|| run_seed(seed)) {
                 Ok(outcome) => outcomes.lock().push(outcome),
                 Err(_) => {
