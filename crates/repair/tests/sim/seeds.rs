@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tracing::debug;
 
-use crate::faults::{Fault, Stop};
+use crate::faults::{Damage, Fault, Stop};
 use crate::run::{Run, simulate};
 use crate::world::{Counts, SECOND, Setup};
 
@@ -82,6 +82,23 @@ async fn storm(run: &mut Run, rng: &mut ChaCha8Rng) {
     }
 }
 
+/// After most storms some node can replay. This leaves none that can: one is away for some blocks and
+/// loses its log, the next has rot in every file of cells, and the others lose their state.
+async fn disaster(run: &mut Run, rng: &mut ChaCha8Rng) {
+    run.kill(0).await;
+    for _ in 0..rng.random_range(1..8) {
+        run.grow(rng.random_range(0..24), 1..3);
+        run.wait(SECOND / 2).await;
+    }
+    run.inflict(0, Fault::Damage(Damage::LostFiles(".log"))).await;
+    for files in [".run", ".heap"] {
+        run.inflict(1, Fault::Damage(Damage::RotInEveryFile(files))).await;
+    }
+    for node in 2..run.world.setup.nodes {
+        run.inflict(node, Fault::Stop(Stop::WipeState)).await;
+    }
+}
+
 fn run_seed(seed: u64) -> Outcome {
     simulate(async {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
@@ -91,6 +108,10 @@ fn run_seed(seed: u64) -> Outcome {
         let mut run = Run::new(setup, founders);
         storm(&mut run, rng).await;
         let has_recovered = run.settle().await;
+        if has_recovered && rng.random() {
+            disaster(&mut run, rng).await;
+            run.settle().await;
+        }
         for node in run.world.honest() {
             run.kill(node).await;
         }
