@@ -70,6 +70,32 @@ fn two_rotten_copies_of_different_heights_and_the_blocks_give_the_state() {
 }
 
 #[test]
+fn pieces_of_many_heights_give_the_state_with_any_fees_and_in_any_memory() {
+    for seed in 0..24 {
+        let roll_bytes = [16 << 10, 64 << 10, 300 << 10, 512 << 20][seed as usize % 4];
+        let fees = Fees { transfer: 3, account: [0, 1, 50][seed as usize % 3] };
+        let store = kestrel_store::Config { file_bytes: 1 << 10, ..STORE };
+        simulate(async {
+            let setup = Setup { seed, nodes: 5, accounts: 300, fees, store, roll_bytes, ..FOUR };
+            let mut run = Run::new(setup, 5);
+            for node in 0..5 {
+                run.world.process(node).unwrap().store.seal_from(run.world.tip());
+                run.wait(5 * SECOND).await;
+                run.inflict_on(node..node + 1, &[KILL, Fault::Damage(Damage::LostFiles(".log"))])
+                    .await;
+                run.inflict_on(
+                    node..node + 1,
+                    &[Fault::Damage(Damage::LostFile(".seal"))].repeat(2 * node),
+                )
+                .await;
+                run.pay(5, 20, 0..5).await;
+            }
+            assert!(run.settle().await, "seed {seed}");
+        });
+    }
+}
+
+#[test]
 fn the_state_comes_back_when_every_log_is_lost_whatever_a_liar_does() {
     for seed in (0..16).step_by(2) {
         simulate(async {
