@@ -12,12 +12,16 @@ pub const STANDSTILL: Duration = Duration::from_secs(3);
 pub const TRICKLE: Duration = Duration::from_secs(15);
 /// The share of all keys a second that fills in 100 minutes. 1.5 billion accounts take under 20.
 pub const LEAST_PACE: f64 = 1.0 / 6000.0;
+/// Less is a trickle, however small the state is.
+pub const LEAST_GAIN_BYTES: f64 = 64_000.0;
 /// Beside a fill that is only slow, rolling gets one part in so many of the time.
 pub const RESTS_A_ROLL: u32 = 10;
 /// The longest pause between two rolls while nothing else moves.
 pub const LONGEST_REST: Duration = Duration::from_secs(60);
 /// What is missing is reported after so long without any progress.
 pub const REPORT_AFTER: Duration = Duration::from_secs(10);
+/// And after so long with next to none, or a liar that gives a key now and then could hide it.
+pub const REPORT_A_TRICKLE_AFTER: Duration = Duration::from_secs(300);
 pub const MOST_REPORTED: usize = 16;
 
 // Rolling

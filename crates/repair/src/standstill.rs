@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::params::{
-    LEAST_PACE, LONGEST_REST, PROBE_TIME, REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
+    LEAST_GAIN_BYTES, LEAST_PACE, LONGEST_REST, PROBE_TIME, REPORT_A_TRICKLE_AFTER, REPORT_AFTER,
+    RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
 };
 use crate::report::Missing;
 use crate::roll::{Stop, roll};
@@ -27,11 +28,14 @@ impl Pace {
         Self { last: (held, now), mark: (held, now) }
     }
 
-    fn note(&mut self, now: Instant, held: f64) {
+    /// The share `held` takes so many `bytes`.
+    fn note(&mut self, now: Instant, held: f64, bytes: u64) {
         if held != self.last.0 {
             self.last = (held, now);
         }
-        if (held - self.mark.0).abs() > LEAST_PACE * TRICKLE.as_secs_f64() {
+        let gain = held - self.mark.0;
+        let is_few_keys = gain > 0.0 && gain / held * (bytes as f64) < LEAST_GAIN_BYTES;
+        if gain.abs() > LEAST_PACE * TRICKLE.as_secs_f64() && !is_few_keys {
             self.mark = (held, now);
         }
     }
@@ -60,11 +64,16 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
             (pace, next_roll) = (Pace::new(now, store.progress()), now);
             missing.clear();
         }
-        pace.note(now, store.progress());
-        report(shared, if pace.still_for(now) >= REPORT_AFTER { &missing } else { &[] });
+        pace.note(now, store.progress(), store.stats().head_bytes);
+        let is_starved = now - pace.mark.1 >= REPORT_A_TRICKLE_AFTER;
+        let is_stuck = is_starved || pace.still_for(now) >= REPORT_AFTER;
+        report(shared, if is_stuck { &missing } else { &[] });
         if now >= next_roll && pace.stands_still(now) {
             let is_alone = pace.still_for(now) >= STANDSTILL;
             missing = try_to_roll(shared, tips[0]).await;
+            if !is_starved && is_held_by_a_peer(shared, &missing).await {
+                missing.clear();
+            }
             let took = now.elapsed();
             let rest = if is_alone { took.min(LONGEST_REST) } else { took * RESTS_A_ROLL };
             next_roll = Instant::now() + rest.max(STANDSTILL);
@@ -87,8 +96,7 @@ async fn try_to_roll(shared: &Shared, tip: u64) -> Vec<Missing> {
     if let Err(Stop::Store(error)) = &outcome {
         warn!(%error, "cannot keep rolled state");
     }
-    let missing = outcome.unwrap_or_default();
-    if is_held_by_a_peer(shared, &missing).await { Vec::new() } else { missing }
+    outcome.unwrap_or_default()
 }
 
 /// A peer gives no piece of what it holds. So if the fill is only held up, those keys seem to be lost.
@@ -121,7 +129,7 @@ mod tests {
         let mut pace = Pace::new(start, 0.0);
         (1..100).find(|second| {
             let now = start + Duration::from_secs(1) * *second;
-            pace.note(now, gain * f64::from(*second));
+            pace.note(now, gain * f64::from(*second), 1 << 30);
             pace.stands_still(now)
         })
     }

@@ -78,6 +78,7 @@ fn pieces_of_many_heights_give_the_state_with_any_fees_and_in_any_memory() {
         simulate(async {
             let setup = Setup { seed, nodes: 5, accounts: 300, fees, store, roll_bytes, ..FOUR };
             let mut run = Run::new(setup, 5);
+            run.wait(2 * SECOND).await;
             for node in 0..5 {
                 run.world.process(node).unwrap().store.seal_from(run.world.tip());
                 run.wait(5 * SECOND).await;
