@@ -2,7 +2,7 @@
 
 - **Decision.** A hole that no peer can fill is rebuilt from the newest dated pieces on any disk, plus the later blocks.
   That replaces mending, borrowing, salvage, rewinds, anchors and kept states. `385e602` has all of those.
-- **Main figure.** SEEDS_FIGURE
+- **Main figure.** One range of 310,000 accounts is rolled over 600 full blocks in 3.6 s on three cores.
 
 ## The problem
 

@@ -25,6 +25,7 @@ const RECORD: usize = 40;
 pub struct Accounts {
     shares: Vec<BufWriter<File>>,
     count: u64,
+    empty: u64,
     supply: u64,
 }
 
@@ -77,13 +78,14 @@ impl Accounts {
             .map(|_| Ok(BufWriter::with_capacity(1 << 16, tempfile::tempfile_in(scratch)?)))
             .collect::<Result<_>>()
             .with_context(|| format!("cannot write in {}", scratch.display()))?;
-        Ok(Self { shares, count: 0, supply: 0 })
+        Ok(Self { shares, count: 0, empty: 0, supply: 0 })
     }
 
     fn push(&mut self, key: Key, balance: u64) -> Result<()> {
         self.supply =
             self.supply.checked_add(balance).context("the balances add up to more than 64 bits")?;
         self.count += 1;
+        self.empty += u64::from(balance == 0);
         let share = &mut self.shares[usize::from(key.0[0])];
         share.write_all(&key.0)?;
         Ok(share.write_all(&balance.to_be_bytes())?)
@@ -92,6 +94,11 @@ impl Accounts {
     /// The sum of the balances.
     pub fn supply(&self) -> u64 {
         self.supply
+    }
+
+    /// How many have a balance of 0.
+    pub fn empty(&self) -> u64 {
+        self.empty
     }
 
     /// One line by which an operator can tell that the file was read as it was meant.

@@ -177,7 +177,7 @@ impl Args {
             Some(file) => Accounts::read(file, scratch)?,
             None => Accounts::derive(population, scratch)?,
         };
-        self.shape.fees.within(accounts.supply())?;
+        self.shape.fees.suiting(&accounts)?;
         let totals = accounts.totals();
         let root = match state {
             Some(state) => accounts.store(state, config)?,

@@ -66,6 +66,9 @@ fn a_founder_is_shown_the_accounts_and_the_fees_of_a_new_genesis() {
     let genesis: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(genesis["fees"], serde_json::json!({"transfer": "1", "account": "100"}));
     shell.fails(&format!("{line} --account-fee 500"), "the fees leave nothing");
+
+    shell.write("accounts.csv", format!("address,balance\n{owner},500\n{},0\n", "ab".repeat(32)));
+    shell.fails(&format!("{line} --account-fee 100"), "no account may be empty, and 1 are");
 }
 
 #[test]

@@ -21,6 +21,7 @@ const FOUR: Setup = Setup {
     nodes: 4,
     liars: 0,
     accounts: 2000,
+    least_balance: 1,
     fees: Fees { transfer: 3, account: 50 },
     store: STORE,
     roll_bytes: 1 << 20,
@@ -116,6 +117,19 @@ fn the_state_comes_back_when_every_segment_of_every_log_has_rotted() {
         run.pay(20, 10, 0..4).await;
         let rot = Fault::Damage(Damage::RotInEveryFile(".log"));
         run.inflict_on(0..4, &[KILL, rot, rot, rot]).await;
+        assert!(run.settle().await);
+    });
+}
+
+/// A known issue: see `journal/deriving-account-fees.md`.
+#[test]
+#[should_panic(expected = "it does not settle")]
+fn a_roll_passes_the_first_payment_to_an_empty_account_on_a_chain_with_an_account_fee() {
+    simulate(async {
+        let mut run = Run::new(Setup { nodes: 2, accounts: 300, least_balance: 0, ..FOUR }, 2);
+        run.inflict_on(0..1, &[KILL, Fault::Damage(Damage::LostFiles(".log"))]).await;
+        run.pay(10, 100, 0..2).await;
+        run.inflict_on(1..2, &[Fault::Damage(Damage::RotInEveryFile(".run")); 4]).await;
         assert!(run.settle().await);
     });
 }

@@ -24,10 +24,9 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(seed: u64, accounts: usize, fees: Fees) -> Self {
+    pub fn new(seed: u64, accounts: usize, least: u64, fees: Fees) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let addresses = Vec::from_iter((0..accounts).map(|_| Address(rng.random())));
-        let least = u64::from(fees.account > 0);
         let balances = [least, least + 2 * fees.account, 500, 100_000, 100_000];
         let account = |(index, address): (usize, &Address)| {
             let balance = if index == 0 { 3 << 62 } else { *balances.choose(&mut rng).unwrap() };

@@ -32,12 +32,15 @@ fn pick<T: Copy>(rng: &mut ChaCha8Rng, among: &[T]) -> T {
 
 fn draw_setup(seed: u64, rng: &mut ChaCha8Rng) -> Setup {
     let (nodes, accounts) = (pick(rng, &[4, 4, 4, 5, 6, 7]), pick(rng, &[1, 30, 150, 150, 400]));
+    let liars = rng.random_range(0..=(nodes - 1) / 3);
+    let fees = Fees { transfer: pick(rng, &[0, 3]), account: pick(rng, &[0, 0, 1, 50]) };
     Setup {
         seed,
         nodes,
-        liars: rng.random_range(0..=(nodes - 1) / 3),
+        liars,
         accounts,
-        fees: Fees { transfer: pick(rng, &[0, 3]), account: pick(rng, &[0, 0, 1, 50]) },
+        least_balance: u64::from(fees.account > 0),
+        fees,
         store: kestrel_store::Config {
             retain: pick(rng, &[2, 4, 30]),
             memory_bytes: pick(rng, &[1 << 20, 1 << 30]),

@@ -26,6 +26,8 @@ pub struct Setup {
     /// The last so many nodes lie, and their disks count for nothing.
     pub liars: usize,
     pub accounts: usize,
+    /// In genesis.
+    pub least_balance: u64,
     pub fees: Fees,
     pub store: kestrel_store::Config,
     pub roll_bytes: usize,
@@ -101,7 +103,8 @@ pub struct Process {
 
 impl World {
     pub fn new(setup: Setup) -> Self {
-        let ledger = Mutex::new(Ledger::new(setup.seed, setup.accounts, setup.fees));
+        let ledger =
+            Mutex::new(Ledger::new(setup.seed, setup.accounts, setup.least_balance, setup.fees));
         let rng = Mutex::new(ChaCha8Rng::seed_from_u64(!setup.seed));
         let machines = (0..setup.nodes).map(|_| Mutex::default()).collect();
         let (is_recoverable, trace, counts, failure) = Default::default();
