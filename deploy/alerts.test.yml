@@ -75,6 +75,18 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{instance="off"}', value: 1}, {labels: '{instance="stuck"}', value: 1}]
 
+  - name: a standby does not vote, and another key runs twice
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_validator{instance="standby"}', values: 1x30}
+      - {series: 'kestrel_voting{instance="standby"}', values: 0x30}
+      - {series: 'kestrel_standby{instance="standby"}', values: 1x30}
+      - {series: 'kestrel_key_in_use_elsewhere{instance="twin"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="KestrelKeyInUseTwice"}', value: 1}]
+
   - name: a halted chain pages once
     interval: 1m
     input_series:

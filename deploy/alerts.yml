@@ -16,10 +16,17 @@ groups:
 
       - alert: KestrelValidatorNotVoting
         # On a halted chain nobody votes, and one page is enough.
-        expr: (kestrel_voting == 0 and kestrel_validator == 1) unless on () time() - max(kestrel_last_block_timestamp_seconds) > 60
+        expr: (kestrel_voting == 0 and kestrel_validator == 1 unless kestrel_standby == 1) unless on () time() - max(kestrel_last_block_timestamp_seconds) > 60
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A member of the set is not voting. Check that its mesh port reaches the others."}
+
+      - alert: KestrelKeyInUseTwice
+        # A promotion that is refused shows for a moment.
+        expr: kestrel_key_in_use_elsewhere == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Two processes run with this validator's key. Stop the one that is not voting, or run it with --standby."}
 
       - alert: KestrelBelowQuorum
         # The node itself is one of the quorum. One of the two alerts above pages; this says why.

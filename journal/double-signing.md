@@ -58,7 +58,7 @@ from before the node caught up counts only if it is of the current epoch.
    restarts with a good disk is not forgetful, though it cannot know that, so any number may restart.
    The count is of everyone who is forgetful *at some time between T and its answer*, not at one instant.
 2. **No earlier process with this key runs after T.** The data folder's lock ensures that on one
-   machine. One key on two machines at once is not covered.
+   machine. One key on two machines at once has [a rule of its own](one-key-twice.md).
 3. **Clocks run at nearly the same rate**: a peer's measures a span as at least 95% of what ours does.
    Their settings do not matter. A peer whose clock is slower counts as Byzantine under 1. A peer takes
    the longer of its monotonic and its wall clock's spans, so being suspended does no harm.

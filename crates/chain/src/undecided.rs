@@ -63,6 +63,11 @@ impl Undecided {
         self.may_have_forgotten.store(false, SeqCst);
     }
 
+    /// Records that another process may sign one at any time.
+    pub(crate) fn another_process_votes(&self) {
+        self.may_have_forgotten.store(true, SeqCst);
+    }
+
     /// Records a `finalize` that is about to be sent.
     pub(crate) fn votes_to_finalize(&self, height: u64, now: Instant) {
         let mut finalized = self.finalized.lock();

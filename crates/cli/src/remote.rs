@@ -1,6 +1,12 @@
 //! The flags that say which node to ask, and which chain to believe.
 
-use std::{collections::HashMap, env, fs, net::Ipv4Addr, path::PathBuf, time::Duration};
+use std::{
+    collections::HashMap,
+    env, fs,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::select_ok;
@@ -50,6 +56,11 @@ impl Remote {
     /// The nodes at these URLs, for a command that has no genesis yet.
     pub fn at(api: Vec<String>, ca_file: Option<PathBuf>) -> Self {
         Self { home: None, api, ca_file, genesis: None, checkpoint: None, accept_expired: false }
+    }
+
+    /// The node that runs in `home`.
+    pub fn of_home(home: &Path) -> Self {
+        Self { home: Some(home.into()), ..Self::at(Vec::new(), None) }
     }
 
     /// A flag, or else its variable. Whatever was typed wins over the environment, and `--home`

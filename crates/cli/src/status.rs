@@ -67,6 +67,7 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     let knows_set = status.height.is_some() && (status.ready || status.quorum_margin.is_some());
     let role = match (status.role, status.voting) {
         (Role::Validator, true) => "validator, voting",
+        (Role::Validator, false) if status.standby => "validator, on standby",
         (Role::Validator, false) => "validator, NOT voting",
         // Operators retire keys and disks on that word, which a node also says before it knows the set.
         (Role::Follower, _) if !knows_set => "not known yet",
@@ -112,6 +113,8 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     rows.push(("history", history(status)));
     rows.extend(status.disk.map(|space| ("disk", disk(space))));
     rows.extend(status.to_restore.iter().map(|it| ("RESTORE", it.escape_debug().to_string())));
+    let twin = "another process uses this validator's key: stop it, or run it with --standby";
+    rows.extend(status.key_in_use_elsewhere.then(|| ("WARNING", twin.into())));
     let warnings = status.host_warnings.iter();
     rows.extend(warnings.map(|it| ("WARNING", it.message.replace(char::is_control, " "))));
     let votes = if status.role == Role::Validator { &votes[..] } else { &[] };

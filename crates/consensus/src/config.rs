@@ -23,8 +23,8 @@ pub struct Config {
     pub sockets: Sockets,
     /// The mean time between blocks. All validators must agree on it.
     pub block_time: Duration,
-    /// A moment by which every earlier process with this key had ended. The earlier it is, the
-    /// sooner this one may vote, so take it as soon as the data folder is locked.
+    /// When this process started. The earlier it is, the sooner it may vote, so take it as soon as the
+    /// data folder is locked.
     pub started: Instant,
     /// In a set of up to this size everyone sends to everyone, which is two hops quicker. In a
     /// larger one a few validators collect the votes. All validators must agree on it.

@@ -11,7 +11,7 @@ use kestrel_trie::Key;
 use crate::{
     blocks::pieces::{self, Audience, Piece},
     hints::wire::Hint,
-    signing::prober::Message,
+    signing::prober::{Message, Reply},
 };
 
 /// A message of the fence. Gives the encoding of what it took.
@@ -23,10 +23,8 @@ pub fn probe(bytes: &[u8]) -> Option<Vec<u8>> {
 pub fn probes() -> Vec<Vec<u8>> {
     let signed = round(3, 200);
     let claim = Claim { signed, ever_signed: Some(signed), timed_out: round(3, 1) };
-    let messages = [
-        Message::Ask { nonce: 7, age_ms: 900 },
-        Message::Answer { nonce: 7, age_ms: 900, claim, is_complete: true },
-    ];
+    let reply = Reply { nonce: 7, age_ms: 900, claim, was_shared: false, is_complete: true };
+    let messages = [Message::Ask { nonce: 7, age_ms: 900, ago_ms: 800 }, Message::Answer(reply)];
     messages.map(|message| message.encode().as_ref().to_vec()).into()
 }
 

@@ -16,7 +16,7 @@ pub(crate) mod fetching;
 pub(crate) mod flows;
 mod gate;
 mod keepalive;
-mod links;
+pub(crate) mod links;
 pub(crate) mod members;
 pub(crate) mod mesh;
 mod newcomers;

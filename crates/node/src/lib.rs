@@ -31,6 +31,7 @@ mod pools;
 mod read_ahead;
 mod run;
 mod stages;
+mod standby;
 mod state;
 mod state_link;
 mod upstream;

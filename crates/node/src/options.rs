@@ -1,4 +1,4 @@
-//! Ways of running for one start. All but the first exist only for tests and comparisons, in no default build.
+//! Ways of running for one start. All but the first two exist only for tests and comparisons, in no default build.
 
 use kestrel_sync::ServerConfig;
 use kestrel_work::Background;
@@ -12,6 +12,11 @@ pub struct Options {
     // checkpoint can be had. See journal/trusting-period.md.
     /// Whether to start although the trusting period has run out.
     pub accepts_expired: bool,
+    // It keeps a second machine ready to take over a validator's key within seconds. It is off because
+    // such a node signs nothing. Turn it on for every machine with that key but one. See
+    // journal/one-key-twice.md.
+    /// Whether to sign nothing until the node is promoted.
+    pub is_standby: bool,
     // With it, tests can attack honest nodes. Such runs found a defect that cost honest leaders 7
     // of 257 turns. It is off because such a node lies. Turn it on for fault tests. See
     // journal/byzantine.md.

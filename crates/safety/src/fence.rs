@@ -120,6 +120,13 @@ impl<K: Ord + Clone> Fence<K> {
         self.hear(self.me.clone(), Claim { timed_out: own.timed_out, ..self.claim(own.signed) });
     }
 
+    /// Forgets all claims, for those to come speak of a later moment. This process had then `signed` in no
+    /// later round.
+    pub fn begin_again(&mut self, signed: Round) {
+        (self.claims, self.blank, self.clear_from) = Default::default();
+        self.hear(self.me.clone(), self.claim(signed));
+    }
+
     /// Records an answer. The rounds signed speak of one moment, so the lowest are kept.
     /// `timed_out` is replaced, since a validator that loses its disk may come back in an earlier view.
     pub fn hear(&mut self, validator: K, claim: Claim) {
@@ -218,7 +225,7 @@ impl<K: Ord + Clone> Fence<K> {
             && (self.is_clear(tip.epoch()) || self.high_water(voters).is_some_and(|it| it <= tip))
     }
 
-    fn believes(&self, epoch: Epoch) -> bool {
+    pub(crate) fn believes(&self, epoch: Epoch) -> bool {
         self.first_epoch.is_some_and(|first| first <= epoch)
     }
 
@@ -256,7 +263,7 @@ impl<K: Ord + Clone> Fence<K> {
     }
 }
 
-fn quorum<K>(voters: &[K]) -> usize {
+pub(crate) fn quorum<K>(voters: &[K]) -> usize {
     voters.len() - faults(voters.len())
 }
 

@@ -1,17 +1,35 @@
-//! The decision on each signature: the [`Fence`] must be open, and a vote for a block needs that
+//! The decision on each signature: the process must have [`Tenure`] and an open [`Fence`], and a vote for a block needs that
 //! block executed. The engine treats a refusal as a vote that was lost on the way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use commonware_consensus::types::{Epoch, Round, View};
 
 use crate::{
     fence::{Claim, Fence, Permission},
     history::{History, Moment},
+    tenure::{Connection, Tenure},
 };
 
 /// Rounds for which executed blocks are remembered. Votes in older ones are refused.
 pub const ROUNDS_KEPT: usize = 64;
+
+/// A process whose connections have gone without a review for so long has been paused.
+const PAUSE: Duration = Duration::from_secs(1);
+/// The least time between two new beginnings. The honest answer within it, whatever liars say first.
+const BEGIN_AGAIN_AFTER: Duration = Duration::from_secs(3);
+
+/// What the other validators are to be asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Question {
+    /// Answers count only for the newest question.
+    pub number: u64,
+    /// The moment of which the fence speaks: the start of the process, or when it last began again.
+    pub about: Instant,
+}
 
 /// Proof that a proposed block is on this node's disk, and that this node computed its state root.
 pub trait Evidence {
@@ -19,6 +37,19 @@ pub trait Evidence {
     fn round(&self) -> Round;
     /// The bytes by which a vote names the block.
     fn block(&self) -> &[u8];
+}
+
+/// What one validator has answered.
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    /// To which question.
+    pub question: Question,
+    /// On which [`Connection`].
+    pub connection: u64,
+    /// Whether it may have had another connection with this key since the moment asked about.
+    pub was_shared: bool,
+    /// What it had signed by that moment.
+    pub claim: Claim,
 }
 
 /// A vote that the engine asks to have signed.
@@ -46,6 +77,11 @@ pub enum Refusal {
 pub struct Guard<K, E> {
     /// Takes the other validators' claims, and what the node learns of the chain.
     pub fence: Fence<K>,
+    tenure: Tenure<K>,
+    question: Question,
+    has_begun_again: bool,
+    /// When the process was last known to be running.
+    awake: Option<Moment>,
     history: History,
     rounds: BTreeMap<Round, Signable<E>>,
     /// Everything up to here has been dropped from `rounds`.
@@ -67,13 +103,73 @@ struct Signable<E> {
 
 impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
     /// `on_disk` is a round above which this disk holds no vote.
-    pub fn new(me: K, on_disk: Round, is_blank: bool) -> Self {
+    pub fn new(me: K, on_disk: Round, is_blank: bool, started: Instant) -> Self {
         Self {
-            fence: Fence::new(me, on_disk, is_blank),
+            fence: Fence::new(me.clone(), on_disk, is_blank),
+            tenure: Tenure::new(me),
+            question: Question { number: 0, about: started },
+            has_begun_again: false,
+            awake: None,
             history: History::new(on_disk),
             rounds: BTreeMap::new(),
             forgotten: Round::zero(),
             unmarked: None,
+        }
+    }
+
+    /// What may be signed in `round`, whose epoch has these `voters`.
+    pub fn permission(&self, round: Round, voters: &[K]) -> Permission {
+        if self.tenure.is_held() {
+            self.fence.permission(round, voters)
+        } else {
+            Permission::Unknown
+        }
+    }
+
+    /// The newest question.
+    pub fn question(&self) -> Question {
+        self.question
+    }
+
+    /// Takes the connections that are `open`. Call it many times a second, or the process counts as paused.
+    /// Returns whether it has gained or lost tenure.
+    pub fn review(
+        &mut self,
+        open: Vec<(K, Connection)>,
+        epoch: Epoch,
+        voters: &[K],
+        now: Moment,
+    ) -> bool {
+        let was_held = self.tenure.is_held();
+        self.notice_pause(now);
+        self.awake = Some(now);
+        self.tenure.review(open, (epoch, voters), &self.fence);
+        let is_due =
+            !self.has_begun_again || now.instant() >= self.question.about + BEGIN_AGAIN_AFTER;
+        if is_due && self.tenure.should_begin_again(voters) {
+            self.tenure.begin_again();
+            self.fence.begin_again(self.history.latest());
+            self.question = Question { number: self.question.number + 1, about: now.instant() };
+            self.has_begun_again = true;
+        }
+        was_held != self.tenure.is_held()
+    }
+
+    /// Takes `validator`'s answer, unless a newer question has been put.
+    pub fn hear(&mut self, validator: K, answer: Answer, voters: &[K], now: Moment) {
+        self.notice_pause(now);
+        if answer.question == self.question {
+            self.tenure.hear(validator.clone(), answer.connection, answer.was_shared, voters);
+            self.fence.hear(validator, answer.claim);
+        }
+    }
+
+    /// Answers that waited in a socket during a pause say nothing of the time since.
+    fn notice_pause(&mut self, now: Moment) {
+        if self.awake.is_some_and(|awake| now.since(awake) >= PAUSE) {
+            self.tenure.was_paused();
+            self.question.number += 1;
+            self.awake = Some(now);
         }
     }
 
@@ -85,6 +181,7 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
         voters: &[K],
         now: Moment,
     ) -> Result<(), Refusal> {
+        self.notice_pause(now);
         match vote {
             Vote::Notarize { block, parent } => {
                 let proposal = (block.to_vec(), parent);
@@ -97,7 +194,7 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
             Vote::Nullify => {
                 // Recorded also if it is refused, as that may be what shows the view to be dead.
                 self.fence.time_out(round);
-                if !self.fence.permission(round, voters).admits_nullify() {
+                if !self.permission(round, voters).admits_nullify() {
                     self.unmarked = Some(round);
                 }
                 if self.is_stuck(round) {
@@ -117,7 +214,7 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
         block: &[u8],
         voters: &[K],
     ) -> Result<&mut Signable<E>, Refusal> {
-        if self.fence.permission(round, voters) != Permission::Everything {
+        if self.permission(round, voters) != Permission::Everything {
             return Err(Refusal::Fenced);
         }
         self.evidence(round, block).ok_or(Refusal::NotExecuted)?;
@@ -160,8 +257,9 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
 
     /// Whether an answer from `validator` could still open something in `round` or after it.
     pub fn wants_answer(&self, validator: &K, round: Round) -> bool {
-        !self.fence.is_clear(round.epoch())
-            && (self.is_stuck(round) || self.fence.lacks_answer(validator))
+        self.tenure.lacks_answer(validator)
+            || (!self.fence.is_clear(round.epoch())
+                && (self.is_stuck(round) || self.fence.lacks_answer(validator)))
     }
 
     /// Whether the engine has timed out in `round` and is being refused its `nullify`.

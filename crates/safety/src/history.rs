@@ -24,8 +24,13 @@ impl Moment {
         Self(Instant::now(), SystemTime::now())
     }
 
+    /// The monotonic clock's reading.
+    pub(crate) fn instant(self) -> Instant {
+        self.0
+    }
+
     /// The longer of the two clocks' readings.
-    fn since(self, earlier: Self) -> Duration {
+    pub(crate) fn since(self, earlier: Self) -> Duration {
         let wall = self.1.duration_since(earlier.1).unwrap_or_default();
         self.0.duration_since(earlier.0).max(wall)
     }

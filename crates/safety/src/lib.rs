@@ -3,7 +3,7 @@
 //! An old or empty disk cannot tell what its owner did before, so nothing on it is evidence. These
 //! rules decide from what validators say now. They do no I/O and never see a block's timestamp. The
 //! wall clock can only make an answer to another validator more cautious. `tests/model` checks the
-//! first three rules together.
+//! first three rules together, and `tests/twins.rs` the third and the fourth.
 //!
 //! # The rule
 //!
@@ -19,7 +19,9 @@
 //! 3. [`Fence`]: once a tally has held for its tip, also with provisional signatures, the node knows
 //!    which set is in office. It signs only in rounds above those that a quorum of that set had
 //!    reached when this process started.
-//! 4. [`Guard`]: every signature needs the fence's leave. A `notarize` or a `finalize` also needs
+//! 4. [`Tenure`]: a process signs only while no other with its key can. If another may have, it learns
+//!    its fence anew.
+//! 5. [`Guard`]: every signature needs the leave of both. A `notarize` or a `finalize` also needs
 //!    [`Evidence`] that the block was executed and synced here, and a round gets one `notarize`.
 //!
 //! # What the rule trusts
@@ -32,6 +34,7 @@
 //! | The heights of this process's `finalize` votes | `consensus/voting/outbox.rs` | told to `chain/undecided.rs` before each is sent |
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
+//! | A [`Connection`] | `consensus/transport/links.rs` | that peer's only one with this key, and ended or overdue before the peer takes another |
 //! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
 //! | That a validator is a newcomer | `chain/blank.rs`, `consensus/signing/guard.rs` | so only if its disk is older than its set, or its key is new |
@@ -41,7 +44,7 @@
 //! | Spans of time | the monotonic clock | within 5% of other nodes' |
 //! | The engine | commonware's `simplex` | entering a view only on a certificate for the one before, and never contradicting its own journal |
 //!
-//! It also assumes that no key runs twice at once, and a bound on faults, which `docs/promises.md`
+//! It also assumes a bound on faults, which `docs/promises.md`
 //! gives in words and `tests/model/assumptions.rs` as code.
 
 mod fence;
@@ -49,12 +52,14 @@ mod freshness;
 mod guard;
 mod history;
 mod tally;
+mod tenure;
 
 pub use fence::{Claim, Fence, Permission};
 pub use freshness::{Freshness, LEASE, VOTE_GRACE};
-pub use guard::{Evidence, Guard, ROUNDS_KEPT, Refusal, Vote};
+pub use guard::{Answer, Evidence, Guard, Question, ROUNDS_KEPT, Refusal, Vote};
 pub use history::Moment;
 pub use tally::{Attestation, Tally};
+pub use tenure::{Connection, Tenure};
 
 /// How many of so many members may lie.
 fn faults(members: usize) -> usize {

@@ -19,6 +19,12 @@ pub struct Status {
     pub state_root: Option<Hash>,
     /// Whether it signs votes.
     pub voting: bool,
+    /// Whether it was started with `--standby`, and waits to be promoted.
+    #[serde(default)]
+    pub standby: bool,
+    /// Whether another process has this validator's key, and neither is a standby. Only one of them signs.
+    #[serde(default)]
+    pub key_in_use_elsewhere: bool,
     /// Whether it holds the whole state.
     pub complete: bool,
     /// Whether it is still reading its disk after a start, or no final block has confirmed the whole state

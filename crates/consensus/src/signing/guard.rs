@@ -1,6 +1,6 @@
 //! Shares the [signing rule](kestrel_safety) between tasks, and tells it of the node's tip.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Instant};
 
 use commonware_consensus::{
     simplex::types::Subject,
@@ -8,7 +8,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{Digest, ed25519::PublicKey};
 use kestrel_ledger::{Epochs, Genesis, MeshKey, Tip, ValidatorSet};
-use kestrel_safety::{Moment, Permission, Refusal, Vote};
+use kestrel_safety::{Connection, Moment, Permission, Refusal, Vote};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
@@ -28,8 +28,14 @@ pub(crate) struct Guard {
 
 impl Guard {
     /// `on_disk` is a round above which this disk holds no vote.
-    pub fn new(me: PublicKey, on_disk: Round, blank_mark: Option<BlankMark>) -> Self {
-        let rule = watch::Sender::new(Rule::new(me.clone(), on_disk, blank_mark.is_some()));
+    pub fn new(
+        me: PublicKey,
+        on_disk: Round,
+        blank_mark: Option<BlankMark>,
+        started: Instant,
+    ) -> Self {
+        let rule =
+            watch::Sender::new(Rule::new(me.clone(), on_disk, blank_mark.is_some(), started));
         Self { me: (&me).into(), rule, blank_mark: blank_mark.into(), failure: SetOnce::new() }
     }
 
@@ -70,6 +76,11 @@ impl Guard {
     pub async fn failed(&self) -> io::Error {
         let error = self.failure.wait().await;
         io::Error::new(error.kind(), format!("cannot remove the mark of a blank disk: {error}"))
+    }
+
+    /// Takes the connections that are open now.
+    pub(super) fn review(&self, open: Vec<(PublicKey, Connection)>, epoch: Epoch, voters: &Voters) {
+        self.rule.send_if_modified(|rule| rule.review(open, epoch, voters.as_ref(), Moment::now()));
     }
 
     /// Nothing is signed while the votes are held.
@@ -128,7 +139,7 @@ impl Guard {
     }
 
     pub fn permission(&self, round: Round, voters: &Voters) -> Permission {
-        self.read().fence.permission(round, voters.as_ref())
+        self.read().permission(round, voters.as_ref())
     }
 
     /// Waits for a permission that is `wanted`.

@@ -1,4 +1,5 @@
 //! Asks the other validators what they had signed when this process started, and answers them.
+//! The same messages show whether this process has its key [to itself](kestrel_safety::Tenure).
 //!
 //! Each validator is asked as soon as it is connected, and again until it answers. While this node
 //! is stuck in a view where it may not sign, it keeps asking who else has timed out there. It also
@@ -17,37 +18,53 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::IoBuf;
-use kestrel_safety::{Claim, Moment};
+use kestrel_safety::{Answer, Claim, Moment, Question};
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::{guard::Guard, watermarks::Watermarks};
 use crate::{
     error::Error,
-    params::{CLOCK_RATE_MARGIN, RETRY, TICK},
+    params::{CLOCK_RATE_MARGIN, JOINING, RETRY, TICK},
     progress::Progress,
     status::Status,
     transport::{
         channel::{Inlet, Outlet},
+        links::Links,
         routes::Routes,
     },
 };
 
-/// The nonce names the asking process, so that no answer to an earlier one is taken for fresh. Both
+/// The nonce names the asking process and its question, so that no earlier answer is taken for fresh. Both
 /// messages carry the sender's age, so that of two validators each knows whether the other is new.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Message {
-    Ask { nonce: u128, age_ms: u64 },
-    Answer { nonce: u128, age_ms: u64, claim: Claim, is_complete: bool },
+    /// About the moment `ago_ms` ago.
+    Ask {
+        nonce: u128,
+        age_ms: u64,
+        ago_ms: u64,
+    },
+    Answer(Reply),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Reply {
+    pub nonce: u128,
+    pub age_ms: u64,
+    pub claim: Claim,
+    /// Whether an earlier connection with the asker's key has ended since the moment asked about.
+    pub was_shared: bool,
+    pub is_complete: bool,
 }
 
 impl Message {
     pub fn encode(self) -> IoBuf {
         match self {
-            Self::Ask { nonce, age_ms } => (0u8, nonce, age_ms).encode(),
-            Self::Answer { nonce, age_ms, claim, is_complete } => {
-                let Claim { signed, ever_signed, timed_out } = claim;
-                (1u8, nonce, age_ms, signed, ever_signed, timed_out, is_complete).encode()
+            Self::Ask { nonce, age_ms, ago_ms } => (0u8, nonce, age_ms, ago_ms).encode(),
+            Self::Answer(Reply { nonce, age_ms, claim, was_shared, is_complete }) => {
+                let claim = (claim.signed, claim.ever_signed, claim.timed_out);
+                (1u8, nonce, age_ms, claim, was_shared, is_complete).encode()
             }
         }
         .into()
@@ -56,18 +73,15 @@ impl Message {
     pub fn decode(bytes: IoBuf) -> Option<Self> {
         match bytes.as_ref().first()? {
             0 => {
-                let (_, nonce, age_ms) = <(u8, u128, u64)>::decode(bytes).ok()?;
-                Some(Self::Ask { nonce, age_ms })
+                let (_, nonce, age_ms, ago_ms) = <(u8, u128, u64, u64)>::decode(bytes).ok()?;
+                Some(Self::Ask { nonce, age_ms, ago_ms })
             }
             1 => {
-                let (_, nonce, age_ms, signed, ever_signed, timed_out, is_complete) =
-                    <(u8, u128, u64, Round, Option<Round>, Round, bool)>::decode(bytes).ok()?;
-                Some(Self::Answer {
-                    nonce,
-                    age_ms,
-                    claim: Claim { signed, ever_signed, timed_out },
-                    is_complete,
-                })
+                let (_, nonce, age_ms, signed, ever_signed, timed_out, was_shared, is_complete) =
+                    <(u8, u128, u64, Round, Option<Round>, Round, bool, bool)>::decode(bytes)
+                        .ok()?;
+                let claim = Claim { signed, ever_signed, timed_out };
+                Some(Self::Answer(Reply { nonce, age_ms, claim, was_shared, is_complete }))
             }
             _ => None,
         }
@@ -90,9 +104,13 @@ impl Ping {
 
     /// Returns after `time`, with the peers that have answered.
     pub async fn answers_within(&self, time: Duration) -> HashSet<PublicKey> {
-        let (nonce, age_ms) = (rand::random(), self.started.elapsed().as_millis() as u64);
+        let (nonce, age_ms) = (rand::random(), millis_since(self.started));
         *self.answered.lock() = (nonce, HashSet::new());
-        self.outlet.clone().send(Recipients::All, Message::Ask { nonce, age_ms }.encode(), true);
+        self.outlet.clone().send(
+            Recipients::All,
+            Message::Ask { nonce, age_ms, ago_ms: 0 }.encode(),
+            true,
+        );
         sleep(time).await;
         std::mem::take(&mut *self.answered.lock()).1
     }
@@ -110,39 +128,76 @@ pub(crate) struct Prober {
     pub progress: Arc<Progress>,
     pub routes: Arc<Routes>,
     pub certificates: Outlet,
+    pub links: Arc<Links>,
     pub ping: Arc<Ping>,
     pub status: Arc<Status>,
 }
 
 impl Prober {
     pub async fn run(self, (outlet, inlet): (Outlet, Inlet)) -> Error {
-        let nonce = rand::random();
+        let process = rand::random();
         tokio::select! {
-            failed = self.listen(nonce, outlet.clone(), inlet) => failed,
-            Err(failed) = self.ask(nonce, outlet) => failed,
+            failed = self.listen(process, outlet.clone(), inlet) => failed,
+            Err(failed) = self.ask(process, outlet) => failed,
+            never = self.review_connections() => match never {},
         }
     }
 
-    async fn listen(&self, ours: u128, mut outlet: Outlet, inlet: Inlet) -> Error {
+    async fn listen(&self, process: u128, mut outlet: Outlet, inlet: Inlet) -> Error {
         let take = |peer, bytes| match Message::decode(bytes) {
-            Some(Message::Ask { nonce, age_ms }) => {
-                let claim = self.guard.read().claim(Duration::from_millis(age_ms), Moment::now());
+            Some(Message::Ask { nonce, age_ms, ago_ms }) => {
                 self.record_age(&peer, age_ms);
-                let age_ms = self.started.elapsed().as_millis() as u64;
-                let is_complete = !self.status.filling.load(Relaxed);
-                let answer = Message::Answer { nonce, age_ms, claim, is_complete };
-                outlet.send(Recipients::One(peer), answer.encode(), true);
+                let ago = Duration::from_millis(ago_ms);
+                let reply = Reply {
+                    nonce,
+                    age_ms: millis_since(self.started),
+                    claim: self
+                        .guard
+                        .read()
+                        .claim(ago.mul_f64(1.0 - CLOCK_RATE_MARGIN), Moment::now()),
+                    was_shared: self.links.has_lost_within(&peer, ago),
+                    is_complete: !self.status.filling.load(Relaxed),
+                };
+                outlet.send(Recipients::One(peer), Message::Answer(reply).encode(), true);
             }
-            Some(Message::Answer { nonce, age_ms, claim, is_complete }) if nonce == ours => {
-                let complete = &self.status.peers_complete;
-                complete.send_if_modified(|peers| is_complete && peers.insert((&peer).into()));
-                self.record_age(&peer, age_ms);
-                self.guard.update(|rule| rule.fence.hear(peer, claim));
+            Some(Message::Answer(reply)) => {
+                let question = self.guard.read().question();
+                if reply.nonce == nonce_of(process, question) {
+                    self.hear(peer, question, reply);
+                } else {
+                    self.ping.hear(peer, reply.nonce);
+                }
             }
-            Some(Message::Answer { nonce, .. }) => self.ping.hear(peer, nonce),
             None => {}
         };
         inlet.serve(take).await
+    }
+
+    fn hear(&self, peer: PublicKey, question: Question, reply: Reply) {
+        let complete = &self.status.peers_complete;
+        complete.send_if_modified(|peers| reply.is_complete && peers.insert((&peer).into()));
+        self.record_age(&peer, reply.age_ms);
+        // A peer does not know whom it was connected to before its start. If that counted from the first,
+        // validators that join together would all have to ask twice.
+        let is_younger = reply.age_ms < millis_since(question.about);
+        let was_shared = reply.was_shared || (is_younger && self.started.elapsed() > JOINING);
+        if let Some(((roster, _), connection)) =
+            self.progress.current().zip(self.links.id_of(&peer))
+        {
+            let answer = Answer { question, connection, was_shared, claim: reply.claim };
+            self.guard
+                .update(|rule| rule.hear(peer, answer, roster.voters().as_ref(), Moment::now()));
+        }
+    }
+
+    /// This waits for no disk, since a gap between reviews is taken for a pause of the process.
+    async fn review_connections(&self) -> Infallible {
+        loop {
+            if let Some((roster, _)) = self.progress.current() {
+                self.guard.review(self.links.connections(), roster.epoch, roster.voters());
+            }
+            sleep(TICK).await;
+        }
     }
 
     fn record_age(&self, peer: &PublicKey, age_ms: u64) {
@@ -151,8 +206,8 @@ impl Prober {
         }
     }
 
-    async fn ask(&self, nonce: u128, mut outlet: Outlet) -> Result<Infallible, Error> {
-        let mut asked: HashMap<PublicKey, Instant> = HashMap::new();
+    async fn ask(&self, process: u128, mut outlet: Outlet) -> Result<Infallible, Error> {
+        let mut asked: HashMap<PublicKey, (Question, Instant)> = HashMap::new();
         let mut next_spread = Instant::now();
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -160,8 +215,8 @@ impl Prober {
             ticks.tick().await;
             let connected = self.routes.connected.borrow().clone();
             let Some((roster, round)) = self.progress.current() else { continue };
-            let now = Instant::now();
-            asked.retain(|_, at| now - *at < RETRY);
+            let (now, question) = (Instant::now(), self.guard.read().question());
+            asked.retain(|_, (what, at)| *what == question && now - *at < RETRY);
             let peers: Vec<_> = (connected.iter())
                 .filter(|peer| {
                     self.guard.read().wants_answer(peer, round) && !asked.contains_key(peer)
@@ -169,9 +224,9 @@ impl Prober {
                 .cloned()
                 .collect();
             if !peers.is_empty() {
-                asked.extend(peers.iter().map(|peer| (peer.clone(), now)));
-                let age = (now - self.started).mul_f64(1.0 - CLOCK_RATE_MARGIN);
-                let ask = Message::Ask { nonce, age_ms: age.as_millis() as u64 };
+                asked.extend(peers.iter().map(|peer| (peer.clone(), (question, now))));
+                let [age_ms, ago_ms] = [self.started, question.about].map(millis_since);
+                let ask = Message::Ask { nonce: nonce_of(process, question), age_ms, ago_ms };
                 outlet.send(Recipients::Some(peers), ask.encode(), true);
             }
 
@@ -187,4 +242,12 @@ impl Prober {
             }
         }
     }
+}
+
+fn nonce_of(process: u128, question: Question) -> u128 {
+    process.wrapping_add(question.number.into())
+}
+
+fn millis_since(moment: Instant) -> u64 {
+    moment.elapsed().as_millis() as u64
 }

@@ -1,4 +1,9 @@
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::{
@@ -19,7 +24,7 @@ use kestrel_ledger::{
     engine::{Commitment, Proposal},
     testing::{Committee, node_key},
 };
-use kestrel_safety::{Claim, Moment, ROUNDS_KEPT};
+use kestrel_safety::{Answer, Claim, Moment, ROUNDS_KEPT};
 use kestrel_trie::Hash;
 
 use super::{
@@ -48,8 +53,12 @@ impl Bench {
 
     fn with(blank_mark: Option<BlankMark>) -> Self {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
-        let guard =
-            Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero(), blank_mark));
+        let guard = Arc::new(Guard::new(
+            node_key(0).mesh().public_key(),
+            Round::zero(),
+            blank_mark,
+            Instant::now(),
+        ));
         guard.catch_up(None, committee.genesis().epochs(), true);
         let scheme =
             Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
@@ -59,12 +68,19 @@ impl Bench {
 
     /// The other three have signed up to this view.
     fn fenced_at(self, view: u64) -> Self {
-        let (me, signed) = (node_key(0).mesh().public_key(), round(view));
+        let signed = round(view);
         let claim = Claim { signed, ever_signed: Some(signed), timed_out: Round::zero() };
-        for peer in self.scheme.participants().iter().filter(|peer| **peer != me) {
-            self.guard.update(|rule| rule.fence.hear(peer.clone(), claim));
-        }
+        self.hear_from_all(claim);
         self
+    }
+
+    fn hear_from_all(&self, claim: Claim) {
+        let (question, voters) =
+            (self.guard.read().question(), self.scheme.participants().as_ref());
+        let answer = Answer { question, connection: 0, was_shared: false, claim };
+        for peer in (1..4).map(|index| node_key(index).mesh().public_key()) {
+            self.guard.update(|rule| rule.hear(peer, answer, voters, Moment::now()));
+        }
     }
 
     fn execute(&self, view: u64, block: usize) {
@@ -189,10 +205,26 @@ fn it_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
 }
 
 #[test]
+fn after_a_pause_nothing_is_signed_until_new_questions_are_answered() {
+    let bench = Bench::new();
+    bench.guard.review(Vec::new(), Epoch::zero(), bench.scheme.participants());
+    let bench = bench.fenced_at(0);
+    let before = bench.guard.read().question();
+    bench.execute(5, 0);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(bench.signs(5, 0), [false; 2]);
+    assert_ne!(bench.guard.read().question(), before);
+    assert_eq!(bench.fenced_at(0).signs(5, 0), [true; 2]);
+}
+
+#[test]
 fn it_is_blank_only_on_an_empty_disk() {
     let is_blank = |blank: bool| {
         let blank = blank.then(|| BlankMark::of(Path::new("unused")));
-        Guard::new(node_key(0).mesh().public_key(), round(0), blank).read().fence.is_blank()
+        Guard::new(node_key(0).mesh().public_key(), round(0), blank, Instant::now())
+            .read()
+            .fence
+            .is_blank()
     };
     assert_eq!([true, false].map(is_blank), [true, false]);
 }
@@ -226,9 +258,7 @@ fn a_nullify_of_a_dead_view_leaves_the_disk_blank() {
     start(folder.path());
     let bench = Bench::with(Some(BlankMark::of(folder.path())));
     let claim = Claim { signed: round(7), ever_signed: Some(round(7)), timed_out: round(7) };
-    for peer in (1..4).map(|index| node_key(index).mesh().public_key()) {
-        bench.guard.update(|rule| rule.fence.hear(peer, claim));
-    }
+    bench.hear_from_all(claim);
     assert!(bench.nullifies(7));
     assert!(start(folder.path()).0);
 }

@@ -26,6 +26,9 @@ const REPEAT: Duration = MOST_QUIET.saturating_mul(2);
 /// For a connection that has ended to be replaced, and for the peer to say its standing on the new one.
 const RECONNECT: Duration = PEER_TIMEOUT.saturating_mul(2);
 
+const _: () =
+    assert!(LEAST_QUIET.as_millis() + PEER_TIMEOUT.as_millis() <= ANSWER_TIMEOUT.as_millis());
+
 /// What a validator says of itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Standing {
@@ -39,9 +42,11 @@ pub(super) struct Keepalive {
     defers: bool,
     opened: Instant,
     heard: Instant,
+    pub has_spoken: bool,
     in_doubt: bool,
-    /// The bytes that have come, whole messages or not.
-    pub received: u64,
+    /// The bytes that have come, whole messages or not, and when they were last seen to grow.
+    received: u64,
+    grew: Instant,
     /// When a question was sent, and how many had come by then.
     asked: Option<(Instant, u64)>,
     /// What this node last said of itself, and when.
@@ -97,8 +102,10 @@ impl Keepalive {
             defers,
             opened: now,
             heard: now,
+            has_spoken: false,
             in_doubt: false,
             received: 0,
+            grew: now,
             asked: None,
             told: None,
             peer: None,
@@ -107,6 +114,19 @@ impl Keepalive {
 
     pub fn heard(&mut self, now: Instant) {
         (self.heard, self.in_doubt, self.asked) = (now, false, None);
+        self.has_spoken = true;
+    }
+
+    pub fn count(&mut self, received: u64, now: Instant) {
+        if std::mem::replace(&mut self.received, received) != received {
+            self.grew = now;
+        }
+    }
+
+    /// Whether a question and its answer should have come by now. With up to 80 connections, that is so
+    /// by the time that the peer can have given a cut connection's place to another process.
+    pub fn is_overdue(&self, connections: usize, now: Instant) -> bool {
+        now - self.heard.max(self.grew) >= usual_quiet(connections) + PEER_TIMEOUT
     }
 
     pub fn told(&mut self, own: Standing, now: Instant) {
@@ -164,7 +184,7 @@ mod tests {
         let start = Instant::now();
         let mut keepalive = Keepalive::new(false, start);
         let actions = [(2, 1), (5, 2), (8, 3), (11, 3)].map(|(seconds, megabytes)| {
-            keepalive.received = megabytes << 20;
+            keepalive.count(megabytes << 20, start);
             keepalive.poll(6, SIGNING, start + Duration::from_secs(seconds))
         });
         assert_eq!(actions, [Action::Ask, Action::Ask, Action::Ask, Action::HangUp].map(Some));

@@ -15,6 +15,7 @@ use commonware_p2p::{Recipients, Sender as _};
 use commonware_runtime::{IoBuf, IoBufs};
 use commonware_stream::Receiver;
 use kestrel_limit::{Downlink, Flow};
+use kestrel_safety::Connection;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -34,11 +35,13 @@ use crate::{
 
 /// For the transport to let go of a connection that has closed.
 const RELEASE: Duration = Duration::from_millis(20);
+/// So long that a standby's second call is still waiting when the silent connection of its primary is ended.
+const MAKE_WAY: Duration = PEER_TIMEOUT.saturating_mul(2);
 /// A message is one of these, and then a 1 or a 0 each for whether its sender is signing and filling.
 const QUESTION: u8 = 0;
 const ANSWER: u8 = 1;
 
-pub(super) struct Links {
+pub(crate) struct Links {
     me: PublicKey,
     open: watch::Sender<BTreeMap<PublicKey, Arc<Link>>>,
     pub downlink: Downlink,
@@ -46,11 +49,14 @@ pub(super) struct Links {
     doubts: Notify,
     /// When each peer last began a handshake while it seemed connected.
     returned: Mutex<HashMap<PublicKey, Instant>>,
+    /// When each peer's last connection ended, if it had spoken on it.
+    lost: Mutex<HashMap<PublicKey, Instant>>,
     /// The peers with which this node has begun a handshake.
     calling: watch::Sender<HashSet<PublicKey>>,
 }
 
 pub(super) struct Link {
+    id: u64,
     keepalive: Mutex<Keepalive>,
     hang_up: Notify,
     flow: Flow,
@@ -58,11 +64,31 @@ pub(super) struct Link {
 
 impl Links {
     pub fn new(me: PublicKey, downlink: Downlink) -> Arc<Self> {
-        let (open, flows, doubts, returned, calling) = Default::default();
-        Arc::new(Self { me, open, downlink, flows, doubts, returned, calling })
+        let (open, flows, doubts, returned, lost, calling) = Default::default();
+        Arc::new(Self { me, open, downlink, flows, doubts, returned, lost, calling })
     }
 
-    pub fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
+    /// The connections on which the peer has spoken. It may have refused any other.
+    pub fn connections(&self) -> Vec<(PublicKey, Connection)> {
+        let (open, now) = (self.open.borrow(), Instant::now());
+        let describe = |(peer, link): (&PublicKey, &Arc<Link>)| {
+            let keepalive = link.keepalive.lock();
+            let is_overdue = keepalive.is_overdue(open.len(), now);
+            keepalive.has_spoken.then(|| (peer.clone(), Connection { id: link.id, is_overdue }))
+        };
+        open.iter().filter_map(describe).collect()
+    }
+
+    pub fn id_of(&self, peer: &PublicKey) -> Option<u64> {
+        self.open.borrow().get(peer).map(|link| link.id)
+    }
+
+    /// Whether a connection with `peer`'s key has ended in the last `time`.
+    pub fn has_lost_within(&self, peer: &PublicKey, time: Duration) -> bool {
+        self.lost.lock().get(peer).is_some_and(|at| at.elapsed() < time)
+    }
+
+    pub(super) fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
         self.open.subscribe()
     }
 
@@ -93,7 +119,7 @@ impl Links {
             let mut filling = Vec::new();
             for (peer, link) in open.iter() {
                 let mut keepalive = link.keepalive.lock();
-                keepalive.received = link.flow.bytes();
+                keepalive.count(link.flow.bytes(), now);
                 match keepalive.poll(open.len(), own, now) {
                     Some(Action::Ask) => to_ask.push(peer.clone()),
                     Some(Action::Tell) => to_tell.push(peer.clone()),
@@ -163,7 +189,7 @@ impl Links {
         old.keepalive.lock().doubt();
         self.returned.lock().insert(peer.clone(), Instant::now());
         self.doubts.notify_one();
-        let _ = timeout(PEER_TIMEOUT, self.watch().wait_for(|open| !open.contains_key(peer))).await;
+        let _ = timeout(MAKE_WAY, self.watch().wait_for(|open| !open.contains_key(peer))).await;
         sleep(RELEASE).await;
     }
 }
@@ -222,8 +248,12 @@ impl<R: Receiver> Receiver for Line<R> {
     async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
         let link = self.link.get_or_insert_with(|| {
             let keepalive = Mutex::new(Keepalive::new(self.links.me > self.peer, Instant::now()));
-            let link =
-                Arc::new(Link { keepalive, hang_up: Notify::new(), flow: self.flow.clone() });
+            let link = Arc::new(Link {
+                id: rand::random(),
+                keepalive,
+                hang_up: Notify::new(),
+                flow: self.flow.clone(),
+            });
             self.links.flows.0.lock().insert(self.peer.clone(), self.flow.clone());
             self.links.open.send_modify(|open| drop(open.insert(self.peer.clone(), link.clone())));
             link
@@ -240,6 +270,9 @@ impl<R: Receiver> Receiver for Line<R> {
 
 impl<R> Drop for Line<R> {
     fn drop(&mut self) {
+        if self.link.as_ref().is_some_and(|link| link.keepalive.lock().has_spoken) {
+            self.links.lost.lock().insert(self.peer.clone(), Instant::now());
+        }
         self.links.open.send_if_modified(|open| {
             let both = open.get(&self.peer).zip(self.link.as_ref());
             let is_ours = both.is_some_and(|(listed, ours)| Arc::ptr_eq(listed, ours));

@@ -39,8 +39,7 @@ async fn a_validator_that_floods_is_read_no_faster_for_connecting_again() {
     const LENGTH: usize = 50;
     let mut network = Network::new(4, 0, 100);
     let (began, address) = (Instant::now(), network.address(0));
-    let namespace =
-        [&engine::namespace(network.genesis().chain_id())[..], b"_MESH_STREAM"].concat();
+    let namespace = [&engine::mesh_namespace(network.genesis())[..], b"_STREAM"].concat();
     network.start([0]);
     let skew = Duration::from_mins(1);
     let signer = node_key(1).mesh().clone();

@@ -144,6 +144,9 @@ fn register_status(registry: &mut Registry, api: &Api) {
     gauge("start_time_seconds", "When the process started", status.started_ms as f64 / 1000.0);
     gauge("validator", "1 if it is in the current set", (status.role == Role::Validator).into());
     gauge("voting", "1 if it signs votes", status.voting.into());
+    gauge("standby", "1 if it waits to be promoted", status.standby.into());
+    let has_twin = status.key_in_use_elsewhere.into();
+    gauge("key_in_use_elsewhere", "Whether another process uses its key, as 1 or 0", has_twin);
     gauge("ready", "1 if it answers queries", status.ready.into());
     gauge("state_complete", "1 if it holds the whole state", status.complete.into());
     let unavailable = status.state_unavailable.into();

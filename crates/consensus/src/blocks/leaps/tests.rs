@@ -89,7 +89,7 @@ fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
         let Started { blocks, delivery, task } = started;
         let (key, genesis) = (node_key(0), committee.genesis().clone());
         let me = key.mesh().public_key();
-        let guard = Arc::new(Guard::new(me, Round::zero(), None));
+        let guard = Arc::new(Guard::new(me, Round::zero(), None, std::time::Instant::now()));
         let mut skipped = Vec::new();
         for _ in 0..10 * EPOCH_BLOCKS {
             let tip = committee.step();

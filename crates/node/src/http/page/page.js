@@ -29,8 +29,9 @@ function heightTrouble({ lag, block_age_ms, ready }) {
   return ready ? null : "Not in touch with the chain";
 }
 
-function duty({ role, voting, ready }) {
+function duty({ role, voting, standby, ready }) {
   if (voting) return "Voting";
+  if (standby) return "On standby";
   if (role === "validator") return "Not voting";
   return ready ? "Following" : "Not yet";
 }
@@ -49,7 +50,7 @@ function drawStatus(status) {
   show("lag", trouble ?? "In step with the chain");
   $("lag").classList.toggle("trouble", trouble !== null);
   show("duty", duty(status));
-  $("duty").classList.toggle("trouble", status.role === "validator" && !status.voting);
+  $("duty").classList.toggle("trouble", status.role === "validator" && !status.voting && !status.standby);
   $("follower").hidden = status.role !== "follower" || status.phase === "starting";
   const uptime = span(Math.max(0, Date.now() - status.started_ms) / 1000);
   show("uptime", `${status.ready ? "Answering" : "Refusing"} queries, up ${uptime}`);

@@ -1,0 +1,198 @@
+//! One validator's key in two homes: node 3, and a fifth.
+
+use std::{
+    collections::BTreeMap,
+    env, fs,
+    io::{BufRead, BufReader, Write},
+    net::{Ipv4Addr, TcpStream},
+    sync::Arc,
+    thread,
+    time::Instant,
+};
+
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    load::Load,
+    shell::{Running, Shell, eventually},
+};
+
+const IN_USE: &str = "key is in use by another process";
+
+fn home(node: u16) -> String {
+    format!("net/node{node}")
+}
+
+/// Four validators under load and the twin's home, with every vote that was signed with the shared key.
+struct Scene {
+    _load: Load,
+    nodes: BTreeMap<u16, Running>,
+    votes: Arc<Mutex<Vec<(u16, Value)>>>,
+    shell: Shell,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let shell = Shell::with_testnet("");
+        let (key, port) = ("--key net/node3/node.key", shell.base_port + 12);
+        shell.ok(&format!(
+            "init --home net/node4 --genesis net/genesis.json {key} --base-port {port}"
+        ));
+        let (nodes, votes) = Default::default();
+        let mut scene = Self { _load: Load::start(&shell, 0, 25), nodes, votes, shell };
+        (0..4).for_each(|node| scene.start(node, ""));
+        scene.await_vote(3);
+        scene
+    }
+
+    fn start(&mut self, node: u16, flags: &str) {
+        self.nodes.insert(node, self.shell.start_node(&home(node), flags));
+        let mut link = None;
+        eventually(|| {
+            link = TcpStream::connect((Ipv4Addr::LOCALHOST, self.shell.base_port + 3 * node)).ok();
+            link.is_some()
+        });
+        let (mut link, votes) = (link.unwrap(), self.votes.clone());
+        write!(link, "GET /v1/events HTTP/1.0\r\n\r\n").unwrap();
+        thread::spawn(move || {
+            let lines = BufReader::new(link).lines().map_while(Result::ok);
+            let events =
+                lines.filter_map(|it| serde_json::from_str(it.strip_prefix("data:")?).ok());
+            let own = events.filter(|event: &Value| node >= 3 && event["type"] == "vote");
+            own.for_each(|vote| votes.lock().push((node, vote)));
+        });
+    }
+
+    fn stop(&mut self, node: u16, signal: Signal) {
+        self.nodes.remove(&node).unwrap().stop(signal);
+    }
+
+    fn restart(&mut self, node: u16, flags: &str) {
+        self.stop(node, Signal::KILL);
+        self.start(node, flags);
+    }
+
+    fn says(&self, node: u16, field: &str) -> bool {
+        self.shell.get(node, "/v1/status").1[field] == true
+    }
+
+    fn count(&self, node: u16, step: &str) -> usize {
+        self.votes.lock().iter().filter(|(by, vote)| *by == node && vote["step"] == step).count()
+    }
+
+    #[track_caller]
+    fn await_vote(&self, node: u16) {
+        let before = self.count(node, "finalize");
+        eventually(|| self.count(node, "finalize") > before);
+    }
+
+    /// A view may have one `notarize`, and one `finalize` or a `nullify`.
+    #[track_caller]
+    fn assert_no_conflict(&self) {
+        let (votes, mut first) = (self.votes.lock(), BTreeMap::new());
+        for signed @ (_, vote) in votes.iter() {
+            let slot = (vote["epoch"].as_u64(), vote["view"].as_u64(), vote["step"] == "notarize");
+            let earlier = *first.entry(slot).or_insert(signed);
+            assert!(earlier.1["signature"] == vote["signature"], "{earlier:?} and {signed:?}");
+        }
+    }
+}
+
+#[test]
+fn a_second_process_with_a_key_signs_nothing_and_both_say_so_until_the_first_ends() {
+    let mut scene = Scene::new();
+    scene.start(4, "");
+    for node in [3, 4] {
+        eventually(|| scene.says(node, "key_in_use_elsewhere"));
+        eventually(|| scene.shell.read(&format!("{}.log", home(node))).contains(IN_USE));
+        eventually(|| {
+            scene.shell.text(node, "GET", "/metrics").1.contains("key_in_use_elsewhere 1")
+        });
+    }
+    for peer in [1, 2] {
+        scene.restart(peer, "");
+        eventually(|| scene.says(peer, "voting"));
+        scene.await_vote(3);
+    }
+    assert!(scene.votes.lock().iter().all(|(node, _)| *node == 3));
+
+    scene.stop(3, Signal::KILL);
+    scene.await_vote(4);
+    eventually(|| !scene.says(4, "key_in_use_elsewhere"));
+    scene.assert_no_conflict();
+}
+
+#[test]
+fn a_standby_answers_and_is_promoted_only_once_its_primary_has_stopped() {
+    let (mut scene, promote) = (Scene::new(), "validator promote --home net/node4");
+    fs::create_dir_all(scene.shell.path("net/node4/data")).unwrap();
+    scene.shell.write("net/node4/data/promote", "left from an earlier time");
+    scene.start(4, "--standby");
+    eventually(|| scene.says(4, "complete") && scene.shell.get(4, "/health/ready").0 == 200);
+    scene.shell.await_status("net/node4", |it| it["standby"] == true);
+    assert!(!scene.shell.read("net/node3.log").contains(IN_USE));
+    assert!(!scene.shell.read("net/node4.log").contains("promoted"));
+
+    scene.shell.fails(promote, "another process signs with this key");
+    scene.await_vote(3);
+    assert!(scene.says(4, "standby") && scene.votes.lock().iter().all(|(node, _)| *node == 3));
+
+    scene.stop(3, Signal::TERM);
+    scene.shell.ok(promote);
+    scene.await_vote(4);
+    scene.shell.ok(promote);
+    scene.assert_no_conflict();
+}
+
+/// `KESTREL_FAILOVERS=50` makes it longer, and `--nocapture` shows how long each took.
+#[test]
+fn failovers_among_kills_pauses_and_returning_primaries_sign_no_conflicting_vote() {
+    let failovers = env::var("KESTREL_FAILOVERS").map_or(5, |it| it.parse().unwrap());
+    let (mut scene, mut primary, mut standby) = (Scene::new(), 3, 4);
+    for failover in 0..failovers {
+        scene.start(standby, "--standby");
+        eventually(|| scene.says(standby, "ready") && (0..3).all(|it| scene.says(it, "voting")));
+        let (kind, peer) = (failover % 5, 1 + failover % 2);
+        match kind {
+            0 | 3 => scene.stop(primary, Signal::KILL),
+            1 | 4 => scene.nodes[&primary].signal(Signal::STOP),
+            _ => scene.stop(primary, Signal::TERM),
+        }
+        let began = Instant::now();
+        let promote = format!("validator promote --home {}", home(standby));
+        // In the last two kinds the primary returns during the promotion, and either may win.
+        let race = (kind >= 3).then(|| scene.shell.start(&promote, "promote.log"));
+        if race.is_none() {
+            scene.shell.ok(&promote);
+            println!("failover {failover} of kind {kind} took {:.1?}", began.elapsed());
+        }
+        match kind {
+            1 => scene.await_vote(standby),
+            2 => fs::remove_dir_all(scene.shell.path(&format!("{}/data", home(primary)))).unwrap(),
+            _ => {}
+        }
+        // A peer that restarts goes to whichever twin calls it first.
+        scene.restart(peer, "");
+        match scene.nodes.get(&primary) {
+            Some(paused) => paused.signal(Signal::CONT),
+            None => scene.start(primary, ""),
+        }
+        if race.is_none_or(|promote| promote.wait().success()) {
+            (primary, standby) = (standby, primary);
+            eventually(|| {
+                scene.says(standby, "key_in_use_elsewhere") && !scene.says(standby, "voting")
+            });
+        }
+        scene.await_vote(primary);
+        scene.stop(standby, Signal::KILL);
+        scene.assert_no_conflict();
+    }
+    let height = scene.shell.get(0, "/v1/status").1["height"].as_u64().unwrap();
+    let transfers =
+        |it| Some(scene.shell.get(0, &format!("/v1/blocks/{it}")).1["transfers"].as_array()?.len());
+    let transfers: usize = (1..height).filter_map(transfers).sum();
+    println!("{} votes, {height} blocks and {transfers} transfers", scene.votes.lock().len());
+    assert!(transfers > 0, "there was no load");
+}

@@ -1,0 +1,198 @@
+//! Which of the processes with one key runs consensus.
+//!
+//! That two never sign at once is the job of [tenure](kestrel_consensus#promises). This tells the operator of
+//! a twin, and keeps all but one process off the mesh, where they would take each other's connections.
+
+mod twins;
+
+use std::convert::Infallible;
+use std::fs;
+use std::path::Path;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use kestrel_chain::Chain;
+use kestrel_consensus::Handle;
+use kestrel_net::Network;
+use tokio::sync::watch;
+use tracing::{error, info, warn};
+
+use self::twins::{Stance, Twin, Twins};
+use crate::home::{Home, PROMOTE_FILE};
+
+const TICK: Duration = Duration::from_millis(50);
+
+pub struct Standby {
+    twins: Twins,
+    stance: watch::Sender<Stance>,
+    has_rival: AtomicBool,
+}
+
+impl Standby {
+    /// Call it before the status can show a standby, since it drops any request that an earlier process left.
+    pub fn new(home: &Home, is_standby: bool) -> Self {
+        let _ = fs::remove_file(home.data_dir().join(PROMOTE_FILE));
+        Self {
+            twins: Twins::new(home.key.clone(), *home.genesis.chain_id()),
+            stance: watch::Sender::new(if is_standby { Stance::Standby } else { Stance::Starting }),
+            has_rival: AtomicBool::new(false),
+        }
+    }
+
+    /// Whether this process waits to be promoted.
+    pub fn is_standby(&self) -> bool {
+        self.stance() == Stance::Standby
+    }
+
+    /// Whether it leaves the signing to another.
+    pub fn is_idle(&self) -> bool {
+        self.stance() < Stance::Starting
+    }
+
+    /// Whether it has a twin, and neither is a standby.
+    pub fn has_rival(&self) -> bool {
+        self.has_rival.load(Relaxed)
+    }
+
+    /// Waits until [`Self::is_idle`] is as given.
+    pub async fn becomes_idle(&self, is_idle: bool) {
+        let _ = self.stance.subscribe().wait_for(|it| (*it < Stance::Starting) == is_idle).await;
+    }
+
+    /// Watches for twins, and for a request in `data` to be promoted.
+    pub async fn run(
+        &self,
+        data: &Path,
+        network: &Network,
+        chain: &Chain,
+        consensus: &OnceLock<Handle>,
+    ) -> Infallible {
+        tokio::join!(
+            self.decide(data, chain, consensus),
+            self.twins.run(network, chain, || self.stance())
+        )
+        .0
+    }
+
+    async fn decide(&self, data: &Path, chain: &Chain, consensus: &OnceLock<Handle>) -> Infallible {
+        let (request, mut since) = (data.join(PROMOTE_FILE), Instant::now());
+        let mut retreat = self.stance().min(Stance::Aside);
+        loop {
+            tokio::time::sleep(TICK).await;
+            let (stance, twins) = (self.stance(), self.twins.present(Instant::now()));
+            let is_promoted = stance == Stance::Standby && request.exists();
+            let situation = Situation {
+                process: self.twins.process,
+                stance,
+                since,
+                retreat,
+                is_promoted,
+                is_voting: consensus.get().is_some_and(Handle::voting),
+            };
+            let next = situation.next(&twins);
+            if next != stance {
+                since = Instant::now();
+                self.stance.send_replace(next);
+            }
+            match next {
+                Stance::Signing => retreat = Stance::Aside,
+                Stance::Standby if stance != next => {
+                    warn!("not promoted, since another process signs with this key");
+                }
+                _ if is_promoted => {
+                    info!("promoted");
+                    // This tells the command to go by the status from now on.
+                    let _ = fs::remove_file(&request);
+                }
+                _ => {}
+            }
+            consensus.get().inspect(|consensus| consensus.stand_aside(self.is_idle()));
+            if next == Stance::Aside {
+                chain.another_process_votes();
+            }
+            self.report_rival(retreat == Stance::Aside, &twins);
+        }
+    }
+
+    /// A promotion that is refused is no accident, so that raises no alarm on the standby.
+    fn report_rival(&self, means_to_sign: bool, twins: &[Twin]) {
+        let has_rival = means_to_sign && twins.iter().any(|twin| twin.stance != Stance::Standby);
+        match (self.has_rival.swap(has_rival, Relaxed), has_rival) {
+            (false, true) => error!(
+                "this validator's key is in use by another process, and only one of them signs: \
+                 stop the other, or run it with --standby"
+            ),
+            (true, false) => info!("no other process uses this validator's key any more"),
+            _ => {}
+        }
+    }
+
+    fn stance(&self) -> Stance {
+        *self.stance.borrow()
+    }
+}
+
+/// What a process decides its stance by. No I/O.
+#[derive(Clone, Copy)]
+struct Situation {
+    process: u64,
+    stance: Stance,
+    /// When it took that stance. A twin that was last seen before may be the one whose place it has taken.
+    since: Instant,
+    /// The stance that it takes if it gives way.
+    retreat: Stance,
+    is_promoted: bool,
+    is_voting: bool,
+}
+
+impl Situation {
+    fn next(self, twins: &[Twin]) -> Stance {
+        let outranks = |twin: &Twin| {
+            twin.seen >= self.since && (twin.stance, twin.process) > (self.stance, self.process)
+        };
+        match self.stance {
+            Stance::Standby if !self.is_promoted => Stance::Standby,
+            Stance::Aside if twins.iter().any(|twin| twin.stance > Stance::Aside) => Stance::Aside,
+            Stance::Standby | Stance::Aside => Stance::Starting,
+            _ if twins.iter().any(outranks) => self.retreat,
+            _ if self.is_voting => Stance::Signing,
+            stance => stance.min(Stance::Interrupted),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Instant, Situation, Stance::*, TICK, Twin};
+
+    #[test]
+    fn a_process_gives_way_only_to_a_higher_twin_that_it_has_seen_since_it_took_its_stance() {
+        let earlier = Instant::now();
+        let since = earlier + TICK;
+        for (stance, is_voting, twin, process, seen, next) in [
+            (Starting, false, Signing, 1, since, Aside),
+            (Starting, false, Interrupted, 1, since, Aside),
+            (Starting, false, Starting, 9, since, Aside),
+            (Starting, false, Starting, 1, since, Starting),
+            (Starting, true, Signing, 9, earlier, Signing),
+            (Signing, true, Starting, 9, since, Signing),
+            (Signing, false, Starting, 9, since, Interrupted),
+            (Interrupted, false, Signing, 1, since, Aside),
+            (Aside, false, Signing, 1, earlier, Aside),
+            (Aside, false, Aside, 9, since, Starting),
+            (Standby, false, Aside, 9, since, Standby),
+        ] {
+            let situation = Situation {
+                process: 5,
+                stance,
+                since,
+                retreat: Aside,
+                is_promoted: false,
+                is_voting,
+            };
+            let twin = Twin { process, stance: twin, seen, age_ms: 0 };
+            assert_eq!(situation.next(&[twin]), next, "{stance:?} beside {twin:?}");
+        }
+    }
+}
