@@ -88,11 +88,14 @@ class Evidence:
         may_be_whole = (x["status"]["complete"] or x["status"].get("opening") for x in around)
         return len(around) == 2 and not any(may_be_whole)
 
-    def completeness(self, node: int, start: float, end: float) -> set[bool]:
-        """All that the node's statuses said in that span about being complete."""
+    def statuses(self, node: int, start: float, end: float) -> list[dict]:
         statuses = self._statuses[node]
         first, last = (bisect_right(statuses, time, key=_time) for time in (start, end))
-        return {line["status"]["complete"] for line in statuses[first:last]}
+        return statuses[first:last]
+
+    def completeness(self, node: int, start: float, end: float) -> set[bool]:
+        """All that the node's statuses said in that span about being complete."""
+        return {line["status"]["complete"] for line in self.statuses(node, start, end)}
 
     def has_held_state(self, node: int, time: float) -> bool:
         """Whether the disk that the node has then had ever been complete."""

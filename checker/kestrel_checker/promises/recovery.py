@@ -9,13 +9,13 @@ from math import inf
 from ..evidence import SLACK_S, Evidence, who
 from ..timeline import Period
 from ..verdict import Verdict
+from . import first_vote
+from .first_vote import HALT_S
 
 #: From the end of the faults until a node is on duty again.
 DUTY_S = 10.0
 #: After a halt, or among liars.
 HARD_DUTY_S = 15.0
-#: With no final block for this long, the chain has halted.
-HALT_S = 3.0
 #: For a vote or an answer.
 ON_TIME_S = 1.0
 #: Blocks that a good answer may be behind.
@@ -97,6 +97,10 @@ def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.count("returns excused since nobody in reach had the state")
                 continue
             voting = _voting_from(evidence, node, votes[node], period.start, end)
+            if voting[0] - period.start > limit:
+                waited = first_vote.excused_s(evidence, node, period.start, end, limit)
+                verdict.count("first votes excused while the state was scarce", waited > 0)
+                voting = (voting[0] - waited, *voting[1:])
             answering = _answering_from(evidence, queries[node], period.start, end)
             # A streak that the next fault cut short may yet have failed, so it gives no figure.
             (since, why), shown = max(voting[:2], answering[:2]), voting[2] and answering[2]
