@@ -9,7 +9,7 @@
 use std::{
     collections::{HashMap, HashSet},
     convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -156,7 +156,7 @@ impl Prober {
                         .read()
                         .claim(ago.mul_f64(1.0 - CLOCK_RATE_MARGIN), Moment::now()),
                     was_shared: self.links.has_lost_within(&peer, ago),
-                    is_complete: !self.status.filling.load(Relaxed),
+                    is_complete: !self.status.is_filling(),
                 };
                 outlet.send(Recipients::One(peer), Message::Answer(reply).encode(), true);
             }

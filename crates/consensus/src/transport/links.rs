@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -195,7 +195,7 @@ impl Links {
 }
 
 fn standing(status: &Status) -> Standing {
-    Standing { signing: status.signing.load(Relaxed), filling: status.filling.load(Relaxed) }
+    Standing { signing: status.is_signing(), filling: status.is_filling() }
 }
 
 fn encode(kind: u8, standing: Standing) -> Vec<u8> {
