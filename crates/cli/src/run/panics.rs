@@ -5,16 +5,20 @@
 //! panicked go on, so it signs nothing that it could not record.
 
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     env,
     fmt::Display,
-    io::{self, Write},
+    io,
     os::unix::process::CommandExt,
     panic,
     process::{self, Command},
+    thread,
 };
 
 use kestrel_node::{Disk, home::Home};
 use rustix::io::Errno;
+
+use super::logging;
 
 /// Counts the new processes, so that a bad disk cannot make a loop.
 const RESTARTED: &str = "KESTREL_RESTARTED";
@@ -23,7 +27,6 @@ const RESTARTS: u32 = 3;
 
 pub fn install_hook(home: &Home) {
     let (disk, consensus) = (Disk::new(home.data_dir()), home.consensus_dir());
-    let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         let why = panic.payload_as_str().unwrap_or_default();
         if let Err(full) = disk.check_room_after(why) {
@@ -57,9 +60,17 @@ fn names(message: &str, errno: Errno) -> bool {
     message.contains(&error.to_string()) || message.contains(&format!("{error:?}"))
 }
 
+/// The standard hook would wait for whoever reads the log, and so keep a broken process alive.
+fn print(panic: &panic::PanicHookInfo) {
+    let (thread, stack) = (thread::current(), Backtrace::capture());
+    logging::write_line(format!("thread '{}' {panic}", thread.name().unwrap_or("unnamed")));
+    if stack.status() == BacktraceStatus::Captured {
+        logging::write_line(stack);
+    }
+    logging::flush();
+}
+
 fn fail(error: impl Display) -> ! {
-    // Held to the end, so that the error is the last line of the log.
-    let mut log = io::stderr().lock();
-    let _ = writeln!(log, "error: {error}");
+    logging::end_with(format!("error: {error}"));
     process::exit(1)
 }
