@@ -116,9 +116,25 @@ tests:
           - {labels: '{alertname="KestrelValidatorMissing", address="down:1"}', value: 1}
           - {labels: '{alertname="KestrelUpgradeNeeded"}', value: 1}
 
-  - name: only one validator of four is complete
+  - name: blocks that are lost, blocks that stay scarce, and blocks that are scarce during a restart
     interval: 1m
     input_series:
+      - {series: 'kestrel_history_lost_blocks{instance="lost"}', values: 419x30}
+      - {series: 'kestrel_history_scarce_blocks{instance="scarce"}', values: 419x30}
+      - {series: 'kestrel_history_scarce_blocks{instance="passing"}', values: 419x3 0x26}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="KestrelHistoryLost", instance="lost"}', value: 1}
+          - {labels: '{alertname="KestrelHistoryScarce", instance="scarce"}', value: 1}
+
+  - name: only one validator of four is complete, and a joiner's first vote waits
+    interval: 1m
+    input_series:
+      - {series: kestrel_validator, values: 1x30}
+      - {series: kestrel_voting, values: 1x10 0x19}
+      - {series: kestrel_first_vote_waits, values: 0x10 1x19}
       - {series: kestrel_validators, values: 4x30}
       - {series: kestrel_quorum, values: 3x30}
       - {series: kestrel_complete_validators, values: 4x10 1x19}

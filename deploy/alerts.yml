@@ -15,8 +15,9 @@ groups:
         annotations: {summary: "No node has seen a new block for a minute. Over a third of the validators are down, or these nodes are cut off."}
 
       - alert: KestrelValidatorNotVoting
-        # On a halted chain nobody votes, and one page is enough.
-        expr: (kestrel_voting == 0 and kestrel_validator == 1 unless kestrel_standby == 1) unless on () time() - max(kestrel_last_block_timestamp_seconds) > 60
+        # On a halted chain nobody votes, and one page is enough. A first vote waits only while
+        # KestrelFewCompleteValidators pages.
+        expr: (kestrel_voting == 0 and kestrel_validator == 1 unless kestrel_standby == 1 unless kestrel_first_vote_waits == 1) unless on () time() - max(kestrel_last_block_timestamp_seconds) > 60
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A member of the set is not voting. Check that its mesh port reaches the others."}
@@ -54,6 +55,18 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "No disk in reach has a part of the state. Remove no data. `kestrel status` names what to restore."}
+
+      - alert: KestrelHistoryLost
+        expr: kestrel_history_lost_blocks > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "No peer offers some blocks that this node is to keep. Remove no data, and start every node or old disk that may have them."}
+
+      - alert: KestrelHistoryScarce
+        expr: kestrel_history_scarce_blocks > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "At most one peer has some blocks that this node holds. Keep its data, and have three nodes keep the whole history."}
 
       - alert: KestrelValidatorMissing
         expr: count by (validator, address) (kestrel_validator_missing) > scalar(count(kestrel_quorum_margin)) / 2

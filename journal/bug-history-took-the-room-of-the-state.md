@@ -1,5 +1,7 @@
 # The history took the room that the state needed
 
+Replaced by [replacing-machines](replacing-machines.md).
+
 **While its state is incomplete, a node now fetches old blocks only until half of the free room is gone.** That is half of the most that was free since its fill began to stand still.
 
 **How it showed.** A tester let a follower join with a disk of 24 MB, beside a state of 7 MB and a history of 21 MB. Nobody supplied the state for 70 s. On `3c7d676` the follower fetched the history,

@@ -1,5 +1,7 @@
 # A node fetched no old blocks while nobody supplied the state
 
+Replaced by [replacing-machines](replacing-machines.md).
+
 **A node whose fill has gained nothing for 20 s now fetches and checks its history**, and stops as soon as the fill moves again.
 
 **How it showed.** In a test, every validator had lost its state. A follower that was set to keep all blocks lacked the first twenty, and did not fetch them from the validators, which had them.

@@ -25,3 +25,6 @@ A second tester found that the node still says `follower` if the only validator 
 from a true halt. So the recipe now keeps the old key until the node votes with the new one, which the test of that recipe checks.
 To say `not known yet` in every halt would keep that recipe waiting just when the set needs the new key. The test is
 `a_validator_with_old_data_is_not_called_a_follower_beside_another_that_is_as_old` in `crates/cli`, which is expected to fail.
+
+That is fixed since, and the test passes. The margin no longer counts as knowledge of the set. A node says `follower` if it is ready, or if this very process has voted and then left the set, which covers a
+rotation during a halt. Otherwise it names the height at which it was no validator, and says that this may be old.

@@ -6,7 +6,8 @@ use std::{
 };
 
 use anyhow::Result;
-use kestrel_client::{DiskSpace, Outcome, Overview, Phase, Role, Status, VoteRecord};
+use kestrel_client::{DiskSpace, FirstVote, Outcome, Overview, Phase, Role, Status, VoteRecord};
+use kestrel_node::health;
 
 use crate::{
     params::STALLED_SECONDS,
@@ -63,16 +64,6 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
         Phase::Filling => "on duty with a partial state",
         Phase::Complete => "on duty with the whole state",
     };
-    // A backup has a height too. There is a margin only once validators have spoken of the same set.
-    let knows_set = status.height.is_some() && (status.ready || status.quorum_margin.is_some());
-    let role = match (status.role, status.voting) {
-        (Role::Validator, true) => "validator, voting",
-        (Role::Validator, false) if status.standby => "validator, on standby",
-        (Role::Validator, false) => "validator, NOT voting",
-        // Operators retire keys and disks on that word, which a node also says before it knows the set.
-        (Role::Follower, _) if !knows_set => "not known yet",
-        (Role::Follower, _) => "follower",
-    };
     let queries = match (status.ready, status.state_unavailable) {
         (true, _) => "answered",
         (false, true) => "refused, NO PEER SUPPLIES THE STATE",
@@ -81,7 +72,7 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     let [received, sent] = [status.bytes_received, status.bytes_sent].map(|b| b as f64 / 1e6);
     let mut rows = vec![
         ("phase", phase.into()),
-        ("role", role.into()),
+        ("role", role(status, votes)),
         ("height", height(status)),
         ("queries", queries.into()),
         ("state", fill(status)),
@@ -133,6 +124,23 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
         .into()
 }
 
+fn role(status: &Status, votes: &[VoteRecord]) -> String {
+    let is_waiting = status.first_vote == Some(FirstVote::WaitsForCopies);
+    match (status.role, status.height) {
+        (Role::Validator, _) if status.voting => "validator, voting".into(),
+        (Role::Validator, _) if status.standby => "validator, on standby".into(),
+        (Role::Validator, _) => match health::voting(status) {
+            Err(reason) if is_waiting => format!("validator, and {reason}"),
+            _ => "validator, NOT voting".into(),
+        },
+        (Role::Follower, _) if health::follower(status, votes).is_ok() => "follower".into(),
+        (Role::Follower, None) => "not known yet".into(),
+        (Role::Follower, Some(height)) => {
+            format!("not known yet: no validator at height {height}, which may be old")
+        }
+    }
+}
+
 fn height(status: &Status) -> String {
     let Some(height) = status.height else { return "none known yet".into() };
     if let Some(seconds) = status.behind_ms.map(|ms| ms / 1000) {
@@ -171,6 +179,7 @@ fn fill(status: &Status) -> String {
     match status.fill_seconds_left {
         _ if status.complete => "complete".into(),
         _ if status.opening => "being read from the disk and compared with a final block".into(),
+        _ if status.fill_off => format!("{percent:.1}% held, and the fill is off"),
         Some(left) => {
             format!("{percent:.1}% held, {:.2}% a second, {left:.0} s left", status.fill_rate * 1e2)
         }
@@ -178,9 +187,13 @@ fn fill(status: &Status) -> String {
     }
 }
 
-/// The runbook waits for the word `whole` before it removes any data.
+/// Scripts wait for the word `whole` before they remove any data.
 fn history(status: &Status) -> String {
+    let lost = status.history_copies.map_or(0, |it| it.lost_blocks);
     match status.history_blocks_left {
+        Some(blocks @ 1..) if lost > 0 => {
+            format!("{blocks} old blocks to fetch, NO PEER HAS {lost}")
+        }
         None => "not checked yet".into(),
         Some(0) if status.ready && status.complete => "whole, and so is the state".into(),
         Some(0) => "nothing to fetch".into(),
@@ -221,22 +234,16 @@ mod tests {
 
     #[test]
     fn a_node_that_may_not_know_the_present_set_is_not_called_a_follower() {
-        let shown = |height, ready, quorum_margin| {
-            let status = Status { height, ready, quorum_margin, ..Status::default() };
-            render(&Overview {
-                status,
-                held: vec![],
-                votes: vec![],
-                peers: vec![],
-                missing: vec![],
-            })
+        let shown = |height, ready, votes: &[VoteRecord]| {
+            role(&Status { height, ready, quorum_margin: Some(-1), ..Status::default() }, votes)
         };
-        assert!(shown(None, false, Some(1)).contains("role     not known yet"));
-        // It was restored from an old backup, and reaches nobody.
-        assert!(shown(Some(7), false, None).contains("role     not known yet"));
-        assert!(shown(Some(7), true, None).contains("role     follower"));
+        assert_eq!(shown(None, false, &[]), "not known yet");
+        // It was restored from an old backup, as were all that it reaches.
+        assert!(shown(Some(7), false, &[]).starts_with("not known yet: no validator at height 7"));
+        assert_eq!(shown(Some(7), true, &[]), "follower");
         // The new set may be waiting for this machine's new key.
-        assert!(shown(Some(7), false, Some(-1)).contains("role     follower"));
+        let vote = VoteRecord { outcome: Outcome::OnTime, ..VoteRecord::default() };
+        assert_eq!(shown(Some(7), false, &[vote]), "follower");
     }
 
     #[test]

@@ -106,6 +106,11 @@ impl Client {
         self.json(self.get("/v1/overview")).await
     }
 
+    /// Succeeds if the node answers queries, and a rolling replacement may go on to the next machine.
+    pub async fn ready(&self) -> Result<(), Error> {
+        self.bytes(self.get("/health/ready")).await.map(drop)
+    }
+
     /// The node's metrics, as text for Prometheus.
     pub async fn metrics(&self) -> Result<String, Error> {
         String::from_utf8(self.bytes(self.get("/metrics")).await?).map_err(Error::malformed)

@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 use kestrel_client::{Event, Stage, Stages, Step};
 use kestrel_ledger::MeshKey;
 use kestrel_sync::{Server, Syncer};
-use kestrel_work::{Throttle, blocking};
+use kestrel_work::Throttle;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
-use crate::monitor::disk::Disk;
+use crate::first_vote::FirstVote;
+use crate::monitor::supply::Supply;
 use crate::params::{BLOCK_DEADLINE, MANY_UNWRITTEN, USUAL_WAIT, VOTE_DEADLINE};
 use crate::state::State;
 
@@ -22,13 +23,14 @@ const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const CHECK_COMPLETE: Duration = Duration::from_millis(500);
-/// A fill that has gained nothing for so long does not need the link.
-const FILL_STANDS_STILL: Duration = Duration::from_secs(20);
+/// What a state with this share lacks takes little room.
+const NEARLY_ALL: f64 = 0.99;
 
 /// Watches how close this node's votes and blocks come to their deadlines.
 pub struct Duty {
     server: Server,
     syncer: Syncer,
+    first_vote: FirstVote,
     waits: Mutex<Waits>,
     /// How many of the latest votes in a row had time to spare.
     prompt_votes: watch::Sender<u32>,
@@ -36,10 +38,11 @@ pub struct Duty {
 }
 
 impl Duty {
-    pub fn new(server: Server, syncer: Syncer) -> Self {
+    pub fn new(server: Server, syncer: Syncer, first_vote: FirstVote) -> Self {
         Self {
             server,
             syncer,
+            first_vote,
             waits: Mutex::default(),
             prompt_votes: watch::Sender::new(0),
             started: Instant::now(),
@@ -49,12 +52,15 @@ impl Duty {
     pub fn observe(&self, event: &Event) {
         match event {
             Event::Vote { step: Step::Notarize, stages_ms, .. } => {
+                self.first_vote.waive();
                 let pressure = self.waits.lock().pressure(stages_ms);
                 self.report(pressure);
                 let is_prompt = pressure <= Throttle::TARGET;
                 self.prompt_votes
                     .send_modify(|run| *run = if is_prompt { run.saturating_add(1) } else { 0 });
             }
+            // The vote is waiting for the fill, so the fill must not give way to it.
+            Event::Abstain { .. } if self.first_vote.is_held() => {}
             Event::Abstain { stages_ms, .. } if self.started.elapsed() > SETTLING => {
                 self.syncer.report_pressure(self.waits.lock().pressure(stages_ms).min(1.0));
             }
@@ -81,15 +87,16 @@ impl Duty {
         self.server.report_pressure(pressure);
     }
 
-    /// Lets the fill go once the node is on duty, and the history whenever the state is complete, or the
-    /// `fill` is on and stands still.
-    pub async fn release_background_work(
-        &self,
-        state: &State,
-        disk: &Disk,
-        own: MeshKey,
-        fill: bool,
-    ) {
+    /// A node that has begun as a follower stays ready when it is made a validator.
+    pub async fn waive_vote_of_follower(&self, state: &State, own: MeshKey) {
+        state.ready().await;
+        if state.chain.validators().index_of(&own).is_none() {
+            self.first_vote.waive();
+        }
+    }
+
+    /// Lets the fill go once the node is on duty, and then the history.
+    pub async fn release_background_work(&self, state: &State, supply: &Supply, own: MeshKey) {
         let started = Instant::now();
         let on_duty = async {
             state.ready().await;
@@ -97,54 +104,36 @@ impl Duty {
                 let _ = self.prompt_votes.subscribe().wait_for(|run| *run >= PROMPT_VOTES).await;
             }
         };
-        if timeout(LONGEST_WAIT, on_duty).await.is_ok() {
-            info!(after = ?started.elapsed(), "on duty");
+        tokio::select! {
+            () = on_duty => info!(after = ?started.elapsed(), "on duty"),
+            () = self.first_vote.held() => {}
+            () = sleep(LONGEST_WAIT) => {}
         }
         state.syncer.release_fill();
         state.chain.allow_old_headers();
         tokio::select! {
             biased;
             () = state.syncer.completed() => {}
-            never = allow_history(state, disk, fill) => never,
+            never = allow_history(state, supply) => never,
         }
         info!(after = ?started.elapsed(), "the state is complete");
-        allow_history(state, disk, fill).await
+        allow_history(state, supply).await
     }
 }
 
-/// A jump or damage makes the state incomplete again, and the fill then has the link to itself. But if
-/// nobody supplies the state, a snapshot may need the old blocks, and peers may be about to delete them.
-async fn allow_history(state: &State, disk: &Disk, fill: bool) -> ! {
-    let (mut held, mut moved) = (state.store.progress(), Instant::now());
-    let mut room = Room::default();
+async fn allow_history(state: &State, supply: &Supply) -> ! {
     loop {
-        let before = std::mem::replace(&mut held, state.store.progress());
-        if held != before || state.store.is_opening() {
-            moved = Instant::now();
-        }
-        let stands_still = fill && moved.elapsed() >= FILL_STANDS_STILL;
-        let is_allowed = if state.store.is_complete() || !stands_still {
-            room = Room::default();
-            state.store.is_complete()
-        } else {
-            let disk = disk.clone();
-            blocking(move || disk.free_bytes()).await.is_none_or(|free| room.is_spare(free))
-        };
-        state.chain.allow_backfill(is_allowed);
+        let store = &state.store;
+        let is_stuck = is_stuck_at_the_end(store.progress(), supply.is_gaining());
+        state.chain.allow_backfill(store.is_complete() || is_stuck);
         sleep(CHECK_COMPLETE).await;
     }
 }
 
-/// The most bytes that were free since the fill began to stand still. Nobody can say how large a state
-/// is that nobody supplies, so the history leaves it half of them.
-#[derive(Default)]
-struct Room(u64);
-
-impl Room {
-    fn is_spare(&mut self, free_bytes: u64) -> bool {
-        self.0 = self.0.max(free_bytes);
-        free_bytes > self.0 / 2
-    }
+/// The state has the first claim on the link and on the disk, also after a jump or damage. But a few
+/// accounts that nobody supplies must not keep the history from being copied.
+fn is_stuck_at_the_end(held: f64, is_gaining: bool) -> bool {
+    held >= NEARLY_ALL && !is_gaining
 }
 
 /// How long the last few proposals waited for their leaders and for the other validators. No I/O.
@@ -187,23 +176,14 @@ mod tests {
         assert_eq!(pressures(votes), [400, 400, 200, 400]);
     }
 
-    /// The megabytes that are left of 24 once the history has taken all that it may.
-    fn left_by_the_history(room: &mut Room) -> u64 {
-        (0..=24).rev().find(|free| !room.is_spare(*free)).unwrap()
-    }
-
     #[test]
-    fn the_history_leaves_half_of_the_room_to_the_state_and_goes_on_once_room_is_added() {
-        let mut room = Room::default();
-        assert_eq!(left_by_the_history(&mut room), 12);
-        assert!(room.is_spare(100) && !room.is_spare(50));
-    }
-
-    /// A known issue: see `journal/bug-history-took-the-room-of-the-state.md`.
-    #[test]
-    #[should_panic(expected = "the state no longer fits")]
     fn the_history_leaves_room_for_a_state_that_needs_most_of_the_disk() {
-        assert!(left_by_the_history(&mut Room::default()) >= 18, "the state no longer fits");
+        assert!(![0.0, 0.9].into_iter().any(|held| is_stuck_at_the_end(held, false)));
+    }
+
+    #[test]
+    fn a_few_lost_accounts_do_not_keep_the_history_from_being_fetched() {
+        assert!(is_stuck_at_the_end(0.999, false) && !is_stuck_at_the_end(0.999, true));
     }
 
     #[test]

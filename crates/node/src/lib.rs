@@ -8,9 +8,11 @@
 //! | `validator`, `backend` | answer consensus; answer the API and the mempool |
 //! | `read_ahead` | reads the accounts of waiting transfers before this node's turn to lead |
 //! | `duty` | holds background work back until the node votes and answers |
+//! | `first_vote` | holds a blank validator's first vote back while the state is scarce |
 //! | `state`, `http` | execute blocks and read accounts; serve the API, the page and the metrics |
 //! | `state_link`, `upstream`, [`census`] | what the node asks and answers on its state port |
 //! | `monitor`, `governance` | tell the operator of the machine, the chain and the other validators; follow changes of the protocol |
+//! | [`health`] | says what a status allows an operator to do |
 //! | [`home`], [`config`], `options`, `memory`, `params`, `pools`, `error` | its files, settings, memory, constants, threads and failures |
 
 #[cfg(feature = "adversary")]
@@ -20,7 +22,9 @@ pub mod census;
 pub mod config;
 mod duty;
 mod error;
+mod first_vote;
 mod governance;
+pub mod health;
 pub mod home;
 mod http;
 mod memory;

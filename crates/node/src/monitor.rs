@@ -1,5 +1,5 @@
-//! What a node watches for its operator. All of it shows in the status or the log, and no vote or
-//! answer depends on it.
+//! What a node watches for its operator. All of it shows in the status or the log. No answer
+//! depends on it, and of the votes only a blank validator's first.
 
 pub mod disk;
 pub mod host;

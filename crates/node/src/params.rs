@@ -18,6 +18,8 @@ pub const BLOCK_DEADLINE: Duration = percent_of_a_block(200);
 pub const USUAL_WAIT: Duration = percent_of_a_block(30);
 /// A disk that keeps up has the state of one block waiting, or two. With so many, it does not.
 pub const MANY_UNWRITTEN: usize = 4;
+/// A fill that has gained nothing for so long is no longer advancing.
+pub const FILL_STANDS_STILL: Duration = Duration::from_secs(15);
 
 /// The longest time between two polls of the mempool, while a leader reads ahead.
 pub const POLL_INTERVAL: Duration = percent_of_a_block(25);

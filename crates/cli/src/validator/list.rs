@@ -72,6 +72,7 @@ impl Args {
             let Validator { mesh_key, mesh_address, state_address, .. } = validator;
             let index = current.index_of(mesh_key);
             let attendance = match missing.iter().find(|it| it.mesh_key == *mesh_key) {
+                Some(it) if it.state_port_closed => "  STATE PORT CLOSED",
                 Some(it) if it.connected => "  NOT SIGNING",
                 Some(_) => "  UNREACHABLE",
                 None if index.is_some() && status.quorum_margin.is_some() => "  signing",

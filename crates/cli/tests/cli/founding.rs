@@ -84,7 +84,7 @@ fn a_marked_backup_with_blocks_and_the_state_of_genesis_stays_blank() {
         let nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
         shell.await_status(&home(0), |status| status["height"].as_u64() > Some(2));
         nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
-        shell.ok("db reset --home net/node0");
+        shell.ok("db reset --force --home net/node0");
         fs::rename(shell.path("first"), shell.path("net/node0/data/state")).unwrap();
     });
 }

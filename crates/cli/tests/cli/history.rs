@@ -105,7 +105,8 @@ fn a_disk_is_checked_and_replaced_without_the_loss_of_a_block() {
 
     validators.hide_history_from(|| {
         machine.restart(&mut shell);
-        machine.follow(&mut shell, "Replace a disk", &[]);
+        // The first wait would outlast the hiding, and leave the second untested.
+        machine.follow(&mut shell, "Replace a disk", &[("kestrel wait --for safe-to-wipe", ":")]);
         assert_serves(&shell, 8);
     });
     assert!(!shell.path("net/node4/data.old").exists());

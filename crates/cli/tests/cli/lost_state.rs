@@ -355,41 +355,31 @@ fn the_state_of_another_chain_is_refused_and_never_answered_from() {
     shell.fails("run --home net/node0", "is not this chain's");
 }
 
-/// A known issue, for which there is no fix: see `journal/bug-validators-wiped-in-turn.md`.
+/// Its peers are set to keep only recent blocks, and a snapshot needs all since its height.
 #[test]
-#[should_panic(expected = "the state is lost")]
-fn validators_that_are_wiped_in_turn_each_once_the_last_votes_become_complete_again() {
-    let shell = Shell::new();
-    let port = shell.base_port;
-    shell.ok(&format!("testnet net --validators 4 --accounts 100000 --base-port {port}"));
-    let mut nodes = Vec::from_iter((0..4).map(|node| shell.start_node(&home(node), "")));
-    await_copies(&shell, 0, 4);
-    for node in 0..4 {
-        assert!(nodes.remove(0).stop(Signal::TERM).success());
-        fs::remove_dir_all(shell.path(&format!("{}/data", home(node)))).unwrap();
-        // The fill is off in place of one that takes minutes.
-        nodes.push(shell.start_node(&home(node), "--fill off"));
-        shell.await_status(&home(node), |it| it["voting"] == true && it["quorum_margin"] == 1);
-    }
-    nodes.drain(..).for_each(|node| assert!(node.stop(Signal::TERM).success()));
-    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
-    shell.await_status("net/node0", |it| it["complete"] == true || it["state_unavailable"] == true);
-    assert_eq!(shell.get(0, "/v1/status").1["complete"], true, "the state is lost");
-}
-
-/// Its peers may keep only recent blocks, and a snapshot needs all since its height.
-#[test]
-fn a_node_fetches_the_blocks_that_it_lacks_while_nobody_supplies_the_state() {
-    let shell = Shell::with_testnet("--followers 1");
+fn a_node_gets_the_blocks_for_a_snapshot_although_nobody_supplies_the_state() {
+    let shell = Shell::with_testnet("--followers 1 --copy-state");
+    shell.ok("db snapshot --home net/node0 kept");
     let nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    let friend = pay_a_friend(&shell);
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(20));
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
-    (0..3).for_each(|node| drop(shell.ok(&format!("db reset --home {}", home(node)))));
+    for node in 0..3 {
+        shell.ok(&format!("db reset --force --home {}", home(node)));
+        let config = format!("{}/config.toml", home(node));
+        let short = shell.read(&config).replace("#history_blocks = 604800", "history_blocks = 2");
+        shell.write(&config, short);
+    }
 
-    let _nodes = [0, 1, 2, 4].map(|node| shell.start_node(&home(node), ""));
-    shell.await_status("net/node4", |status| status["history_blocks_left"].as_u64() > Some(10));
-    shell.await_status("net/node4", |status| status["history_blocks_left"] == 0);
-    assert_eq!(shell.get(4, "/v1/status").1["complete"], false);
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    let follower = shell.start_node(&home(4), "");
+    shell.await_status("net/node4", |status| status["state_unavailable"] == true);
+    assert!(follower.stop(Signal::TERM).success());
+    shell.ok("db reset --force --home net/node4");
+    fs::rename(shell.path("kept"), shell.path("net/node4/data/state")).unwrap();
+    let _follower = shell.start_node(&home(4), "");
+    shell.ok("wait --for durable --height 20 --timeout 2m --home net/node4");
+    assert!(shell.ok(&format!("balance {friend} --home net/node4")).contains("balance  777\n"));
 }
 
 #[test]

@@ -314,7 +314,7 @@ fn restore_rotten_states(is_in_turn: bool) {
     let mut running = vec![holder];
     for (node, home) in others.into_iter().zip(&HOMES[1..]) {
         node.stop(Signal::KILL);
-        shell.ok(&format!("db reset --home {home}"));
+        shell.ok(&format!("db reset --force --home {home}"));
         fs::rename(shell.path(home).join("old"), shell.path(home).join("data/state")).unwrap();
         if is_in_turn {
             running.push(shell.start_node(home, "--fill off"));

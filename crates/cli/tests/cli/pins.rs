@@ -121,6 +121,6 @@ fn states_from_before_sealing_open_with_all_that_they_held() {
 #[test]
 fn the_state_that_an_earlier_build_kept_from_before_a_jump_brings_back_all_others() {
     let (_ports, shell) = unsealed_network();
-    (0..4).for_each(|node| drop(shell.ok(&format!("db reset --home net/node{node}"))));
+    (0..4).for_each(|node| drop(shell.ok(&format!("db reset --force --home net/node{node}"))));
     assert_goes_on_and_is_sealed(&shell, 5);
 }

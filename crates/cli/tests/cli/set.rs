@@ -332,9 +332,8 @@ fn a_node_that_swallows_a_change_cannot_pass_it_off_as_final() {
     eventually(|| changes_so_far(&shell) == 1);
 }
 
-/// This is a known issue. To the node, it looks like a halt of the set that it knows.
+/// To the node, it looks like a halt of the set that it knows.
 #[test]
-#[should_panic(expected = "a validator in office is called a follower")]
 fn a_validator_with_old_data_is_not_called_a_follower_beside_another_that_is_as_old() {
     let shell = Shell::with_testnet("--followers 1 --epoch-blocks 8");
     let start = |node: u16| shell.start_node(&format!("net/node{node}"), "");

@@ -25,14 +25,24 @@ pub struct Status {
     /// Whether another process has this validator's key, and neither is a standby. Only one of them signs.
     #[serde(default)]
     pub key_in_use_elsewhere: bool,
+    /// Why it has not voted for a block since its start. Null once it has, and on a follower.
+    #[serde(default)]
+    pub first_vote: Option<FirstVote>,
     /// Whether it holds the whole state.
     pub complete: bool,
+    /// Whether it holds a sealed copy of the whole state, the blocks above that, and the history that
+    /// it is set to keep.
+    #[serde(default)]
+    pub durable: bool,
     /// Whether it is still reading its disk after a start, or no final block has confirmed the whole state
     /// that it found there. Meanwhile `complete` is false, and `fill` is what it had saved before.
     #[serde(default)]
     pub opening: bool,
     /// The share of the state that it holds, from 0 to 1.
     pub fill: f64,
+    /// Whether it is set to fetch only what blocks and queries touch.
+    #[serde(default)]
+    pub fill_off: bool,
     /// All peer traffic received since the start.
     pub bytes_received: u64,
     /// All peer traffic sent since the start.
@@ -78,7 +88,7 @@ pub struct Status {
     pub fill_rate: f64,
     /// When the state is expected to be complete. Null unless it is growing.
     pub fill_seconds_left: Option<f64>,
-    /// Old blocks that it will fetch, at up to 4 MB a second, while its state is complete or its fill stands still.
+    /// Old blocks that it will fetch, as a rule once its state is complete.
     /// `history_blocks` in its settings bounds them. It is 0 only on a node that is in touch with the
     /// chain, and has written or read every block since its start. Until then it may be null.
     #[serde(default)]
@@ -86,6 +96,9 @@ pub struct Status {
     /// What those would take of the link and the disk, if they were as large as the newest.
     #[serde(default)]
     pub history_bytes_left: u64,
+    /// How many of the blocks that it is set to keep are scarce or lost. Null until it has asked its peers.
+    #[serde(default)]
+    pub history_copies: Option<HistoryCopies>,
     /// Transfers in its mempool.
     pub pending_transfers: u64,
     /// The room on the disk that holds its data. Null until it has looked.
@@ -111,16 +124,22 @@ pub struct Status {
     pub next_switch: Option<Switch>,
     /// The first block of the epoch that it waits for, if a final change has made it a validator.
     pub votes_from_height: Option<u64>,
-    /// How many more validators may fail before the chain halts: those that are signing, less the
-    /// quorum. Negative on a halted chain. Null in its first seconds, and on a follower that reaches
-    /// no validator.
+    /// How many more validators may fail before the chain halts: those that are signing and can be
+    /// called, less the quorum. Negative on a halted chain. Null in its first seconds, and on a
+    /// follower that reaches no validator.
     pub quorum_margin: Option<i64>,
-    /// The indices in the current set of the validators that are not signing. `/v1/overview` names them.
+    /// The indices in the current set of the validators that the margin leaves out. `/v1/overview` names them.
     #[serde(default)]
     pub missing_validators: Vec<u32>,
-    /// How many validators say that they hold the whole state, among this one and those that it is
-    /// connected to. Null in its first seconds, and unless it is a validator.
+    /// The same as `other_copies`, with this node's own. Null unless it is a validator.
     pub complete_validators: Option<u64>,
+    /// How many other validators say that they hold the whole state, and can be called. Null in its
+    /// first seconds.
+    #[serde(default)]
+    pub other_copies: Option<u64>,
+    /// How many validators of the current set may be faulty: f.
+    #[serde(default)]
+    pub max_faulty: u64,
     /// When the process started, in Unix milliseconds.
     pub started_ms: u64,
     /// The epoch that it is voting in.
@@ -131,11 +150,33 @@ pub struct Status {
     pub leader: Option<u32>,
 }
 
+/// What a validator's first vote waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FirstVote {
+    /// It comes as soon as the node has caught up.
+    Due,
+    /// The node has a new disk and is filling it, at most f validators hold the whole state, and the chain
+    /// goes on without this vote.
+    WaitsForCopies,
+}
+
+/// Counts of blocks, by what the peers in reach say that they hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HistoryCopies {
+    /// This node holds them, and at most one peer does.
+    pub scarce_blocks_held: u64,
+    /// This node lacks them, and only one or two peers hold them.
+    pub scarce_blocks_left: u64,
+    /// Neither this node nor any peer holds them.
+    pub lost_blocks: u64,
+}
+
 /// Something about a node's machine that its operator should change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostWarning {
-    /// Stable: `no_bbr`, `small_buffers`, `few_files`, `wrong_clock`, `slow_sync`, `slow_writes` or
-    /// `slow_reads`, or `wrong_vote_key`. Later versions may add others.
+    /// Stable: `no_bbr`, `small_buffers`, `few_files`, `wrong_clock`, `slow_sync`, `slow_writes`,
+    /// `slow_reads`, `wrong_vote_key` or `closed_state_port`. Later versions may add others.
     pub code: String,
     /// What is wrong, and what to do.
     pub message: String,
@@ -198,12 +239,12 @@ pub struct Overview {
     pub votes: Vec<VoteRecord>,
     /// The nodes that it knows.
     pub peers: Vec<Peer>,
-    /// The validators that are not signing.
+    /// The validators that the margin leaves out.
     #[serde(default)]
     pub missing: Vec<MissingValidator>,
 }
 
-/// A member of the current set that has voted for none of the last few blocks.
+/// A member of the current set that has voted for none of the last few blocks, or cannot be called.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MissingValidator {
     /// Its index in the set.
@@ -215,6 +256,9 @@ pub struct MissingValidator {
     pub mesh_address: String,
     /// Whether they have a connection to it all the same.
     pub connected: bool,
+    /// Whether calls to its state port fail although it is connected, as behind NAT.
+    #[serde(default)]
+    pub state_port_closed: bool,
 }
 
 /// What a validator did about one proposal.

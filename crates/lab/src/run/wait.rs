@@ -27,6 +27,12 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
     let expected = expected_s(wait, &lab.scenario, head());
     let deadline = began + expected + wait.timeout_s.unwrap_or(DEFAULT_TIMEOUT_S);
 
+    for node in nodes.iter().filter(|_| wait.ready) {
+        while let Err(reason) = lab.nodes[*node].client.ready().await {
+            ensure!(lab.now() < deadline, "node {node} is not ready: {reason}");
+            sleep(POLL).await;
+        }
+    }
     if wait.history {
         try_join_all(nodes.iter().map(|node| history(lab, *node, deadline))).await?;
     }

@@ -3,7 +3,9 @@
 //! The fill gives way to votes for seconds or minutes at a time, so its recent speed says less than
 //! its mean. Its start is slow for reasons that do not come back, and is left out of that.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
+
+use crate::params::FILL_STANDS_STILL;
 
 /// When the store held what share of the state.
 type Mark = (Instant, f64);
@@ -31,7 +33,6 @@ impl FillRate {
     const START: f64 = 0.05;
     /// A share that falls by more shows a jump.
     const JUMP: f64 = 0.001;
-    const STALLED: Duration = Duration::from_secs(15);
     /// The first part of the state takes this much longer than the last, since the witnesses of
     /// blocks take less of the link and the cores as more is held.
     const SPEEDUP: f64 = 0.15;
@@ -40,7 +41,7 @@ impl FillRate {
     pub fn observe(&mut self, now: Instant, fill: f64) -> Option<Estimate> {
         let mark = (now, fill);
         self.0.take_if(|Run { newest: (since, held), .. }| {
-            fill < *held - Self::JUMP || (fill <= *held && now > *since + Self::STALLED)
+            fill < *held - Self::JUMP || (fill <= *held && now > *since + FILL_STANDS_STILL)
         });
         let run = self.0.get_or_insert(Run { first: mark, settled: mark, newest: mark });
         let start_ends = run.first.1 + Self::START * (1.0 - run.first.1);
@@ -66,6 +67,8 @@ impl FillRate {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// For each second, the share that is held and what is reported.

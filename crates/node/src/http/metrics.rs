@@ -15,7 +15,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use kestrel_client::{Outcome, Role, Stage, VoteRecord};
+use kestrel_client::{FirstVote, Outcome, Role, Stage, VoteRecord};
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
@@ -147,6 +147,9 @@ fn register_status(registry: &mut Registry, api: &Api) {
     gauge("standby", "1 if it waits to be promoted", status.standby.into());
     let has_twin = status.key_in_use_elsewhere.into();
     gauge("key_in_use_elsewhere", "Whether another process uses its key, as 1 or 0", has_twin);
+    let waits = (status.first_vote == Some(FirstVote::WaitsForCopies)).into();
+    gauge("first_vote_waits", "1 while its first vote waits for more copies of the state", waits);
+    gauge("durable", "1 if it holds a sealed state and its history", status.durable.into());
     gauge("ready", "1 if it answers queries", status.ready.into());
     gauge("state_complete", "1 if it holds the whole state", status.complete.into());
     let unavailable = status.state_unavailable.into();
@@ -170,6 +173,11 @@ fn register_status(registry: &mut Registry, api: &Api) {
     if status.history_blocks_left.is_some() {
         let left = status.history_bytes_left as f64;
         gauge("backfill_remaining_bytes", "An estimate of the old blocks that it will fetch", left);
+    }
+    if let Some(history) = status.history_copies {
+        let (scarce, lost) = (history.scarce_blocks_held as f64, history.lost_blocks as f64);
+        gauge("history_scarce_blocks", "Blocks that it holds, and at most one peer does", scarce);
+        gauge("history_lost_blocks", "Blocks that it is to keep, and that no peer offers", lost);
     }
     gauge("peers", "Peers connected for state and history", status.peers as f64);
     if let Some(height) = status.height {

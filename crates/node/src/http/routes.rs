@@ -44,6 +44,7 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(validators::poll))
         .routes(routes!(status::live))
         .routes(routes!(status::ready))
+        .routes(routes!(status::durable))
         .routes(routes!(metrics::metrics))
         .split_for_parts();
     let parameters = Arc::new(query::Parameters::of(&description));

@@ -1,9 +1,11 @@
 //! What the node says about itself.
 
+use std::ops::RangeBounds;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::{Json, extract::State};
-use kestrel_client::{ApiError, Overview, Peer, Status};
+use kestrel_chain::{Chain, Lacking};
+use kestrel_client::{ApiError, HistoryCopies, Overview, Peer, Status};
 use kestrel_net::Build;
 use kestrel_work::blocking;
 
@@ -12,7 +14,7 @@ use super::{
     reply::{Refusal, Reply},
     sender::Sender,
 };
-use crate::governance;
+use crate::{governance, health};
 
 impl Api {
     /// How long this node has been without a new final block.
@@ -37,8 +39,10 @@ impl Api {
             let missing = missing.filter(|(blocks, _)| *blocks > 0 || node.chain.is_current());
             status.history_blocks_left = missing.map(|(blocks, _)| blocks);
             status.history_bytes_left = missing.map_or(0, |(_, bytes)| bytes);
+            status.history_copies = history_copies(&node.chain);
+            status.durable &= status.history_blocks_left == Some(0);
             let estimate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
-            let estimate = estimate.filter(|_| !status.complete);
+            let estimate = estimate.filter(|_| !status.complete && !status.fill_off);
             status.fill_rate = estimate.as_ref().map_or(0.0, |it| it.rate);
             status.fill_seconds_left = estimate.map(|it| it.seconds_left);
         }
@@ -55,6 +59,19 @@ impl Api {
             ..status
         }
     }
+}
+
+fn history_copies(chain: &Chain) -> Option<HistoryCopies> {
+    fn blocks(runs: &[Lacking], offers: impl RangeBounds<usize>) -> u64 {
+        let runs = runs.iter().filter(|run| offers.contains(&run.offers));
+        runs.map(|run| run.heights.end() - run.heights.start() + 1).sum()
+    }
+    let (lacking, scarce) = (chain.lacking_history()?, chain.scarce_history());
+    Some(HistoryCopies {
+        scarce_blocks_held: blocks(&scarce, ..2).saturating_sub(blocks(&lacking, ..2)),
+        scarce_blocks_left: blocks(&lacking, 1..3),
+        lost_blocks: blocks(&lacking, ..1),
+    })
 }
 
 /// The node's height, its part in the chain, and how far its join has come.
@@ -94,22 +111,24 @@ pub(super) async fn live() -> &'static str {
     "live\n"
 }
 
-/// Whether the node answers queries. Its state need not be complete for that.
+/// Whether the node answers queries, and a rolling replacement may go on to the next machine.
+///
+/// With the fill on, a validator must have voted, and the node must hold whatever is scarce and to be had.
 #[utoipa::path(get, path = "/health/ready", responses(
-    (status = 200, description = "It does", body = String),
-    (status = 503, description = "It is starting, behind or out of touch, or nobody supplies its state", body = ApiError),
+    (status = 200, description = "It is so", body = String),
+    (status = 503, description = "Why not", body = ApiError),
 ))]
 pub(super) async fn ready(State(api): State<Api>) -> Reply<&'static str> {
-    let Status { ready, lag, behind_ms, state_unavailable, .. } = api.node()?.backend.status();
-    let refusal = || match behind_ms {
-        Some(ms) => Refusal::not_yet(format!(
-            "the node's state has not followed the chain for {} s, and is {lag} blocks behind",
-            ms / 1000
-        )),
-        None if state_unavailable => {
-            Refusal::not_yet("no peer supplies the state that this node lacks")
-        }
-        None => Refusal::not_yet("the node is not in touch with the chain"),
-    };
-    ready.then_some("ready\n").ok_or_else(refusal)
+    api.node()?;
+    health::ready(&api.status()).map(|()| "ready\n").map_err(Refusal::not_yet)
+}
+
+/// Whether the node holds a sealed copy of the whole state, the blocks above it, and its history.
+#[utoipa::path(get, path = "/health/durable", responses(
+    (status = 200, description = "It does", body = String),
+    (status = 503, description = "What it lacks", body = ApiError),
+))]
+pub(super) async fn durable(State(api): State<Api>) -> Reply<&'static str> {
+    api.node()?;
+    health::durable(&api.status()).map(|()| "durable\n").map_err(Refusal::not_yet)
 }

@@ -51,6 +51,7 @@ impl Backend for State {
             mesh_key,
             mesh_address,
             connected: false,
+            state_port_closed: false,
         }]
     }
 

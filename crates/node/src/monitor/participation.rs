@@ -1,37 +1,43 @@
-//! Who has been signing, and so how many more validators may fail before the chain halts.
+//! Who has been signing and who holds the state, and so how many more validators may fail.
 //!
 //! A certificate holds only the fastest two thirds, and in a large set votes go to a few collectors.
-//! So each validator tells the others whether it is signing, in the messages that keep their
-//! connections alive anyway. A follower asks one validator at a time, and goes by the last three.
-//! A validator that lies about itself gains nothing that it could not have by stopping later. Nothing
-//! here bears on safety, and no block waits for it.
+//! So each validator tells the others how it is, in the messages that keep their connections alive
+//! anyway. Polls and fills need its state port too, so the others call that in turn. A follower asks
+//! one validator at a time, and goes by the last three. A validator that lies about itself gains nothing
+//! that it could not have by stopping later. Nothing here bears on safety, and no block waits for it.
 
 mod signers;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+use futures::future::join_all;
 use kestrel_chain::Chain;
 use kestrel_client::MissingValidator;
 use kestrel_consensus::{Event, Handle, Step};
 use kestrel_ledger::{MeshKey, Tip, ValidatorSet};
-use kestrel_net::{Lane, Network, Peer, ServiceId};
+use kestrel_net::{CallError, Lane, Network, Peer, ServiceId};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
-use tokio::time::{sleep, timeout};
+use rand::seq::SliceRandom;
+use tokio::time::sleep;
 use tracing::{info, warn};
 
 use self::signers::{Certified, OwnVotes, Signers, Standing};
 
-/// The request is empty. The reply is a set's digest and a byte for each member, or else empty.
+/// The request is empty. The reply is the node's key. If it knows them at first hand, a set's digest
+/// follows, and the [`Standing`] of each member.
 const PARTICIPATION: ServiceId = ServiceId::new("participation").max_request(0).max_reply(2048);
-const STANDINGS: [Standing; 3] = [Standing::Unreachable, Standing::Connected, Standing::Signing];
 const TICK: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// A validator calls so many others each time, beside those whose last call failed.
+const CALLS_AT_ONCE: usize = 4;
+/// A state port counts as closed after so many calls in a row have failed.
+const FAILED_CALLS: u32 = 2;
 /// How many validators' reports a follower compares, and for how long it keeps one.
 const REPORTS: usize = 3;
 const REPORT_LASTS: Duration = ASK_EVERY.saturating_mul(REPORTS as u32 + 1);
@@ -46,18 +52,60 @@ pub struct Participation(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     own_votes: OwnVotes,
-    /// Who is signing, unless it is too early to say.
-    signers: Option<Signers>,
-    /// Whether that rests on this node's own connections. Only then is it passed on.
-    is_first_hand: bool,
+    /// Who is signing, unless it is too early to say, and when that was worked out.
+    signers: Option<(Signers, Instant)>,
+    source: Source,
     reports: VecDeque<Report>,
+    calls: BTreeMap<MeshKey, Calls>,
+}
+
+/// What the signers rest on.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Source {
+    #[default]
+    Certificates,
+    Reports,
+    /// This node's own connections. Only then are they passed on.
+    FirstHand,
 }
 
 /// What one validator told this node.
 struct Report {
-    from: Peer,
+    from: MeshKey,
     at: Instant,
-    reply: Bytes,
+    standings: Bytes,
+}
+
+/// This node's calls to one validator.
+#[derive(Clone, Copy, Default)]
+struct Calls {
+    last: Option<Instant>,
+    failed_in_a_row: u32,
+}
+
+impl State {
+    /// They are not shown for long after the task that works them out has stalled.
+    fn signers(&self) -> Option<&Signers> {
+        self.signers.as_ref().filter(|(_, at)| at.elapsed() < REPORT_LASTS).map(|(it, _)| it)
+    }
+
+    fn calls_to(&self, validator: &MeshKey) -> Calls {
+        self.calls.get(validator).copied().unwrap_or_default()
+    }
+
+    /// The standings of `set` by this validator's own connections. `None` in its first seconds.
+    fn own_report(&self, set: &ValidatorSet, consensus: &Handle) -> Option<Vec<Standing>> {
+        let (connected, complete) = (consensus.peers_signing()?, consensus.peers_complete()?);
+        let mut standings = vec![Standing::default(); set.len()];
+        for (key, signing) in connected {
+            if let Some(index) = set.index_of(&key) {
+                let closed = self.calls_to(&key).failed_in_a_row >= FAILED_CALLS;
+                let complete = complete.contains(&key);
+                standings[index] = Standing { connected: true, signing, complete, closed };
+            }
+        }
+        Some(standings)
+    }
 }
 
 impl Participation {
@@ -79,13 +127,31 @@ impl Participation {
 
     /// How many more validators may fail, and the indices of those that are missing.
     pub fn margin(&self) -> (Option<i64>, Vec<u32>) {
-        let signers = &self.0.lock().signers;
-        let missing = signers.iter().flat_map(Signers::missing).map(|index| index as u32);
-        (signers.as_ref().map(Signers::margin), missing.collect())
+        let state = self.0.lock();
+        let missing = state.signers().into_iter().flat_map(Signers::missing);
+        (state.signers().map(Signers::margin), missing.map(|index| index as u32).collect())
     }
 
     pub fn missing(&self) -> Vec<MissingValidator> {
-        self.0.lock().signers.as_ref().map(describe_missing).unwrap_or_default()
+        self.0.lock().signers().map(describe_missing).unwrap_or_default()
+    }
+
+    /// Whether it is known that too few are signing for a block to be made.
+    pub fn lacks_signers(&self) -> bool {
+        self.0.lock().signers().is_some_and(Signers::lacks_signers)
+    }
+
+    /// How many validators besides `own` can supply the whole state.
+    pub fn other_copies(&self, own: &MeshKey) -> Option<u64> {
+        let state = self.0.lock();
+        let signers = state.signers().filter(|_| state.source != Source::Certificates);
+        signers.map(|it| it.other_copies(own))
+    }
+
+    /// Whether the validator with this key is connected, and yet cannot be called.
+    pub fn is_closed(&self, key: &MeshKey) -> bool {
+        let standing = |it: &Signers| Some(it.standings[it.set.index_of(key)?]);
+        self.0.lock().signers().and_then(standing).is_some_and(|it| it.closed)
     }
 
     /// Keeps track of the signers for the node named `own`, and never returns.
@@ -97,8 +163,11 @@ impl Participation {
         consensus: Arc<OnceLock<Handle>>,
     ) {
         let served = self.clone();
-        network.register(PARTICIPATION, move |_, _, _| std::future::ready(served.reply()));
-        tokio::join!(self.track_signers(own, &chain, &consensus), self.ask_validators(&network));
+        network.register(PARTICIPATION, move |_, _, _| std::future::ready(served.reply(&own)));
+        tokio::join!(
+            self.track_signers(own, &chain, &consensus),
+            self.ask_validators(own, &chain, &network)
+        );
     }
 
     async fn track_signers(&self, own: MeshKey, chain: &Chain, consensus: &OnceLock<Handle>) {
@@ -114,86 +183,109 @@ impl Participation {
             tip.iter().filter(|_| chain.is_current()).for_each(|tip| certified.record(tip, now));
 
             let consensus = consensus.get().inspect(|it| it.set_signing(is_signing));
-            let heard =
-                consensus.filter(|_| set.index_of(&own).is_some()).and_then(Handle::peers_signing);
-            let own_report =
-                heard.map(|peers| report_of(&set, peers.into_iter().chain([(own, is_signing)])));
+            let own_index = set.index_of(&own);
 
             let state = &mut *self.0.lock();
-            state.is_first_hand = own_report.is_some();
             state.reports.retain(|report| now - report.at < REPORT_LASTS);
-            let second_hand =
-                || state.reports.iter().filter_map(|it| decode(&set, &it.reply)).collect();
-            let reports: Vec<_> = own_report.map_or_else(second_hand, |own| vec![own]);
-            let reports: Vec<_> = reports.iter().map(Vec::as_slice).collect();
-            let mut signers = Signers::new(&set, &reports, &certified, now);
-            // Just after a restart, the others still speak of the process before.
-            if let Some(index) = set.index_of(&own).filter(|_| !is_signing) {
-                signers.standings[index] = Standing::Connected;
+            state.calls.retain(|key, _| set.index_of(key).is_some());
+            let reports = state.reports.iter().filter_map(|it| decode(&set, &it.standings));
+            let reports = Vec::from_iter(reports);
+            let reports = Vec::from_iter(reports.iter().map(Vec::as_slice));
+            let hearsay = Signers::new(&set, &reports, &certified, now);
+            // Only others can tell whether this node can be called.
+            let closed = own_index.is_some_and(|index| hearsay.standings[index].closed);
+            let mut signers;
+            (state.source, signers) =
+                match own_index.and_then(|_| state.own_report(&set, consensus?)) {
+                    Some(own) => (Source::FirstHand, Signers::new(&set, &[&own], &certified, now)),
+                    None if reports.is_empty() => (Source::Certificates, hearsay),
+                    None => (Source::Reports, hearsay),
+                };
+            // For the rest it goes by itself. Just after a restart, others speak of the process before.
+            if let Some(index) = own_index {
+                let complete = consensus.is_some_and(|it| !it.filling());
+                signers.standings[index] =
+                    Standing { connected: true, signing: is_signing, complete, closed };
             }
             // Certificates alone can show that nobody is missing, but not that somebody is.
-            state.signers =
-                Some(signers).filter(|it| !reports.is_empty() || it.missing().count() == 0);
-            state.signers.iter().for_each(|signers| log.note(signers, now));
+            let is_known = state.source != Source::Certificates || signers.missing().count() == 0;
+            state.signers = is_known.then_some((signers, now));
+            state.signers.iter().for_each(|(signers, _)| log.note(signers, now));
         }
     }
 
-    async fn ask_validators(&self, network: &Network) {
+    async fn ask_validators(&self, own: MeshKey, chain: &Chain, network: &Network) {
+        let mut pause = TICK;
         loop {
-            sleep(ASK_EVERY).await;
-            let Some(from) = self.whom_to_ask(network) else { continue };
-            let call = network.call(&from, PARTICIPATION, Lane::Urgent, Bytes::new());
-            let Ok(Ok(reply)) = timeout(ASK_EVERY, call).await else { continue };
-            let reports = &mut self.0.lock().reports;
-            reports.retain(|report| report.from != from);
-            reports.push_front(Report { from, at: Instant::now(), reply });
-            reports.truncate(REPORTS);
+            sleep(pause).await;
+            let validators = self.whom_to_ask(own, &chain.validators(), network);
+            join_all(validators.into_iter().map(|(key, peer)| self.ask(key, peer, network))).await;
+            // Readiness waits for the first report.
+            pause = ASK_EVERY.min(2 * pause);
         }
     }
 
-    /// A connected validator, and if possible not one of those that were asked last.
-    fn whom_to_ask(&self, network: &Network) -> Option<Peer> {
-        let state = self.0.lock();
-        let peers = if state.is_first_hand { Vec::new() } else { network.peers() };
-        let peers: Vec<_> = peers.into_iter().filter(|it| it.validator && it.connected).collect();
-        let recent = state.reports.iter().take(peers.len().min(REPORTS).saturating_sub(1));
-        let others: Vec<_> = peers
-            .iter()
-            .filter(|it| !recent.clone().any(|report| report.from == it.peer))
-            .collect();
-        others.choose(&mut rand::rng()).map(|it| it.peer.clone())
-    }
-
-    fn reply(&self) -> Bytes {
-        let state = self.0.lock();
-        let Some(signers) = state.signers.as_ref().filter(|_| state.is_first_hand) else {
-            return Bytes::new();
+    async fn ask(&self, from: MeshKey, address: Peer, network: &Network) {
+        let call =
+            network.call_within(&address, PARTICIPATION, Lane::Urgent, Bytes::new(), CALL_TIMEOUT);
+        let standings = match call.await {
+            // Another node may answer at its address.
+            Ok(reply) => reply.strip_prefix(&from.0).map(|rest| reply.slice_ref(rest)),
+            Err(CallError::Busy | CallError::NoService) => Some(Bytes::new()),
+            _ => None,
         };
-        signers
-            .set
-            .digest()
-            .0
-            .into_iter()
-            .chain(signers.standings.iter().map(|it| *it as u8))
-            .collect()
+        let (state, at) = (&mut *self.0.lock(), Instant::now());
+        let calls = state.calls.entry(from).or_default();
+        calls.last = Some(at);
+        calls.failed_in_a_row = if standings.is_some() { 0 } else { calls.failed_in_a_row + 1 };
+        if let Some(standings) = standings {
+            state.reports.retain(|report| report.from != from);
+            state.reports.push_front(Report { from, at, standings });
+            state.reports.truncate(REPORTS);
+        }
+    }
+
+    /// Those that were asked longest ago. A validator takes them from its links on the mesh, to see
+    /// that they can be called. Any other node takes one that it can call.
+    fn whom_to_ask(
+        &self,
+        own: MeshKey,
+        set: &ValidatorSet,
+        network: &Network,
+    ) -> Vec<(MeshKey, Peer)> {
+        let others = set.iter().filter(|it| it.mesh_key != own);
+        let others =
+            others.filter_map(|it| Some((it.mesh_key, it.state_address.to_string().parse().ok()?)));
+        let (mut others, peers): (Vec<(_, Peer)>, _) = (others.collect(), network.peers());
+        others.shuffle(&mut rand::rng());
+
+        let state = self.0.lock();
+        others.sort_by_key(|(key, _)| state.calls_to(key).last);
+        let Some(signers) = state.signers().filter(|_| state.source == Source::FirstHand) else {
+            let is_open =
+                |address: &Peer| peers.iter().any(|it| it.connected && it.peer == *address);
+            return Vec::from_iter(others.into_iter().find(|(_, address)| is_open(address)));
+        };
+        let is_linked = |index: usize| signers.standings[index].connected;
+        others.retain(|(key, _)| signers.set.index_of(key).is_some_and(is_linked));
+        let (failing, rest): (Vec<_>, _) =
+            others.into_iter().partition(|(key, _)| state.calls_to(key).failed_in_a_row > 0);
+        failing.into_iter().chain(rest.into_iter().take(CALLS_AT_ONCE)).collect()
+    }
+
+    fn reply(&self, own: &MeshKey) -> Bytes {
+        let (state, mut reply) = (self.0.lock(), own.0.to_vec());
+        if let Some(signers) = state.signers().filter(|_| state.source == Source::FirstHand) {
+            reply.extend(signers.set.digest().0);
+            reply.extend(signers.standings.iter().map(|it| it.to_byte()));
+        }
+        reply.into()
     }
 }
 
-/// The standings of `set`, given who is connected and whether each says that it is signing.
-fn report_of(
-    set: &ValidatorSet,
-    connected: impl Iterator<Item = (MeshKey, bool)>,
-) -> Vec<Standing> {
-    let mut standings = vec![Standing::Unreachable; set.len()];
-    for (index, is_signing) in connected.filter_map(|(key, it)| Some((set.index_of(&key)?, it))) {
-        standings[index] = if is_signing { Standing::Signing } else { Standing::Connected };
-    }
-    standings
-}
-
-fn decode(set: &ValidatorSet, reply: &[u8]) -> Option<Vec<Standing>> {
-    let bytes = reply.strip_prefix(&set.digest().0).filter(|it| it.len() == set.len())?;
-    bytes.iter().map(|byte| STANDINGS.get(usize::from(*byte)).copied()).collect()
+fn decode(set: &ValidatorSet, standings: &[u8]) -> Option<Vec<Standing>> {
+    let bytes = standings.strip_prefix(&set.digest().0).filter(|it| it.len() == set.len())?;
+    Some(bytes.iter().copied().map(Standing::from_byte).collect())
 }
 
 fn describe_missing(signers: &Signers) -> Vec<MissingValidator> {
@@ -203,7 +295,8 @@ fn describe_missing(signers: &Signers) -> Vec<MissingValidator> {
             index: index as u32,
             mesh_key: validator.mesh_key,
             mesh_address: validator.mesh_address.to_string(),
-            connected: signers.standings[index] == Standing::Connected,
+            connected: signers.standings[index].connected,
+            state_port_closed: signers.standings[index].closed,
         })
     };
     signers.missing().filter_map(describe).collect()
@@ -230,7 +323,7 @@ impl Log {
         let more = (missing.len() > NAMES_IN_LOG).then(|| "...".to_owned());
         let names = names.chain(more).collect::<Vec<_>>().join(", ");
         let who = format!(
-            "{} of {} validators are not signing ({names})",
+            "{} of {} validators are not signing or cannot be called ({names})",
             missing.len(),
             signers.set.len()
         );

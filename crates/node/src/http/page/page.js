@@ -29,15 +29,17 @@ function heightTrouble({ lag, block_age_ms, ready }) {
   return ready ? null : "Not in touch with the chain";
 }
 
-function duty({ role, voting, standby, ready }) {
+function duty({ role, voting, standby, ready, first_vote }) {
   if (voting) return "Voting";
   if (standby) return "On standby";
+  if (first_vote === "waits_for_copies") return "Filling first";
   if (role === "validator") return "Not voting";
   return ready ? "Following" : "Not yet";
 }
 
-function fillRate({ complete, fill_rate, fill_seconds_left }) {
+function fillRate({ complete, fill_rate, fill_seconds_left, fill_off }) {
   if (complete) return "The whole state";
+  if (fill_off) return "The fill is off";
   if (fill_seconds_left === null) return "Not growing";
   return `${(100 * fill_rate).toPrecision(2)}% a second, ${span(fill_seconds_left)} left`;
 }
@@ -124,7 +126,7 @@ function drawValidators({ quorum_margin: margin, next_switch: next, protocols },
   show("margin", margin === null ? "It is not known yet who is signing." : summary);
   $("quorum").hidden = margin === null || margin > 0;
   show("quorum", `Validators: ${summary}`);
-  fillTable("missing", missing.map((it) => [`${it.mesh_address} (${it.mesh_key.slice(0, 8)})`, it.connected ? "connected, not signing" : "unreachable"]));
+  fillTable("missing", missing.map((it) => [`${it.mesh_address} (${it.mesh_key.slice(0, 8)})`, it.state_port_closed ? "state port closed" : it.connected ? "connected, not signing" : "unreachable"]));
   $("upgrade").hidden = !next || protocols.includes(next.protocol);
   if (next) show("upgrade", `Upgrade this node: the chain switches to protocol ${next.protocol} in epoch ${count(next.epoch)}.`);
 }

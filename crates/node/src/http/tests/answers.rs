@@ -25,7 +25,14 @@ async fn a_starting_node_streams_events_takes_transfers_and_refuses_the_rest() {
     assert_eq!(rig.client.submit(&[rig.pay(0, 1, 0)]).await.unwrap().accepted, 1);
     assert!(rig.request("GET", "/health/live").send().await.unwrap().status().is_success());
     let account = format!("/v1/accounts/{}", address(0));
-    for path in [&account, "/v1/blocks/1", "/v1/validators", "/v1/handovers", "/health/ready"] {
+    for path in [
+        &account,
+        "/v1/blocks/1",
+        "/v1/validators",
+        "/v1/handovers",
+        "/health/ready",
+        "/health/durable",
+    ] {
         assert_eq!(refusal(rig.request("GET", path)).await, ErrorCode::NotYetAvailable, "{path}");
     }
 }

@@ -10,7 +10,12 @@ use super::*;
 async fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
     let mut rig = Rig::running();
     rig.finalize(Vec::new(), Vec::new(), true).await;
-    rig.client.status().await.unwrap();
+    let is_counted = async {
+        while rig.client.status().await.unwrap().history_copies.is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, is_counted).await.unwrap();
     let scrape = rig.request("GET", "/metrics").send().await.unwrap().text().await.unwrap();
     let names = |text: &str| -> HashSet<String> {
         let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');

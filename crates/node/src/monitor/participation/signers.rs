@@ -1,4 +1,4 @@
-//! Decides who is signing. No I/O.
+//! Decides who is signing, and who holds the state. No I/O.
 
 use std::{
     collections::HashMap,
@@ -12,12 +12,27 @@ const MISSES: u64 = 8;
 /// For how long a place in a certificate outweighs what anyone says.
 const PROOF_LASTS: Duration = Duration::from_secs(3);
 
-/// What is known of a validator, the worst first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
-    Unreachable,
-    Connected,
-    Signing,
+/// What is known of a validator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// On the mesh, where a link works whichever side has dialled.
+    pub connected: bool,
+    pub signing: bool,
+    pub complete: bool,
+    /// Calls to its state port fail, so it answers no poll and supplies no state.
+    pub closed: bool,
+}
+
+impl Standing {
+    pub fn to_byte(self) -> u8 {
+        let flags = [self.connected, self.signing, self.complete, self.closed];
+        (0..).zip(flags).map(|(bit, flag)| u8::from(flag) << bit).sum()
+    }
+
+    pub fn from_byte(byte: u8) -> Self {
+        let [connected, signing, complete, closed] = [1, 2, 4, 8].map(|bit| byte & bit != 0);
+        Self { connected, signing, complete, closed }
+    }
 }
 
 /// This node's own votes. It counts blocks and not seconds, so that a halt of the chain does not
@@ -67,7 +82,7 @@ pub struct Signers {
 }
 
 impl Signers {
-    /// Goes by the certificates, and otherwise by the middle one of `reports`, so that one liar
+    /// Goes by the certificates, and otherwise by the majority of `reports`, so that one liar
     /// among three changes nothing. Each report has a standing for each member.
     pub fn new(
         set: &ValidatorSet,
@@ -76,20 +91,35 @@ impl Signers {
         now: Instant,
     ) -> Self {
         let standings = set.iter().enumerate().map(|(index, member)| {
-            let mut said: Vec<_> = reports.iter().map(|report| report[index]).collect();
-            said.sort();
-            let middle = said.get(said.len().saturating_sub(1) / 2).copied();
-            match certified.has(&member.mesh_key, now) {
-                true => Standing::Signing,
-                false => middle.unwrap_or(Standing::Unreachable),
+            let most_say = |flag: fn(Standing) -> bool| {
+                2 * reports.iter().filter(|report| flag(report[index])).count() > reports.len()
+            };
+            let has_signed = certified.has(&member.mesh_key, now);
+            Standing {
+                connected: has_signed || most_say(|it| it.connected),
+                signing: has_signed || most_say(|it| it.signing),
+                complete: most_say(|it| it.complete),
+                closed: most_say(|it| it.closed),
             }
         });
         Self { set: set.clone(), standings: standings.collect() }
     }
 
-    /// The indices of those who are not signing.
+    /// The indices of those who are not signing, or cannot be polled. Queries need a quorum as blocks do.
     pub fn missing(&self) -> impl Iterator<Item = usize> {
-        (0..self.set.len()).filter(|&index| self.standings[index] != Standing::Signing)
+        let is_missing = |it: Standing| !it.signing || it.closed;
+        (0..self.set.len()).filter(move |&index| is_missing(self.standings[index]))
+    }
+
+    /// Whether too few are signing for a block to be made.
+    pub fn lacks_signers(&self) -> bool {
+        self.standings.iter().filter(|it| it.signing).count() < self.set.quorum()
+    }
+
+    /// How many validators besides `own` can supply the whole state.
+    pub fn other_copies(&self, own: &MeshKey) -> u64 {
+        let others = self.set.iter().zip(&self.standings).filter(|(it, _)| it.mesh_key != *own);
+        others.filter(|(_, it)| it.complete && !it.closed).count() as u64
     }
 
     /// How many more may fail before the chain halts. Negative if it has.
@@ -103,7 +133,12 @@ mod tests {
     use kestrel_ledger::testing::Committee;
     use kestrel_trie::Hash;
 
-    use super::{Standing::*, *};
+    use super::*;
+
+    const ABSENT: Standing =
+        Standing { connected: false, signing: false, complete: false, closed: false };
+    const IDLE: Standing = Standing { connected: true, ..ABSENT };
+    const WELL: Standing = Standing { signing: true, complete: true, ..IDLE };
 
     #[test]
     fn a_validator_signs_until_blocks_or_proposals_go_by_without_it() {
@@ -123,11 +158,23 @@ mod tests {
         let margin = |reports: &[&[Standing]], at| {
             Signers::new(chain.set(), reports, &certified, at).margin()
         };
-        let (all, none) = (&[Signing; 4][..], &[Unreachable; 4][..]);
+        let (all, none) = (&[WELL; 4][..], &[ABSENT; 4][..]);
         assert_eq!(margin(&[all], now), 1);
         assert_eq!(margin(&[none], now), 0, "a certificate outweighs reports");
         let later = now + PROOF_LASTS;
-        assert_eq!(margin(&[&[Signing, Signing, Connected, Unreachable]], later), -1);
+        assert_eq!(margin(&[&[WELL, WELL, IDLE, ABSENT]], later), -1);
         assert_eq!([margin(&[all, none, all], later), margin(&[none, all, none], later)], [1, -3]);
+    }
+
+    #[test]
+    fn a_validator_that_cannot_be_called_adds_to_neither_the_margin_nor_the_copies() {
+        let (mut chain, now) = (Committee::new(4, 100, Hash([0; 32])), Instant::now());
+        let (mut certified, tip) = (Certified::default(), chain.step());
+        certified.record(&tip, now);
+        let (hidden, mut report) = (tip.certificate.signers().next().unwrap(), [WELL; 4]);
+        report[hidden] = Standing::from_byte(Standing { closed: true, ..WELL }.to_byte());
+        let signers = Signers::new(chain.set(), &[&report], &certified, now);
+        let own = chain.set().get((hidden + 1) % 4).unwrap().mesh_key;
+        assert_eq!((signers.margin(), signers.other_copies(&own)), (0, 2));
     }
 }

@@ -1,0 +1,98 @@
+//! `kestrel wait`: lets a script go on once a node has come far enough, or can be spared.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use kestrel_client::Overview;
+use kestrel_node::health::{self, Verdict};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    remote::{Remote, explain},
+    setup::parse_seconds,
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+/// A node that has just been stopped counts in the margin and the copies of others for up to this long.
+const NEWS_ARRIVES: Duration = Duration::from_secs(6);
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("goal").required(true).multiple(true)))]
+pub struct Args {
+    /// What must hold
+    #[arg(long = "for", value_name = "CONDITION", group = "goal")]
+    condition: Option<Condition>,
+    /// The height that the node's state must have reached
+    #[arg(long, group = "goal")]
+    height: Option<u64>,
+    /// Fail with the reason after this long, such as 90s or 2h
+    #[arg(long, default_value = "30m", value_parser = parse_timeout)]
+    timeout: Duration,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Condition {
+    /// It has voted since its start
+    Voting,
+    /// It is known to be outside the validator set
+    Follower,
+    /// It holds the whole of the present state
+    Complete,
+    /// It holds a sealed copy of the whole state, the blocks above it, and its history
+    Durable,
+    /// The chain goes on without it, and another validator holds the state
+    SafeToStop,
+    /// Besides, f + 1 other validators hold the state, and two other nodes each of its blocks
+    SafeToWipe,
+}
+
+fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
+    parse_seconds(text).map(Duration::from_secs).ok_or("expected a time such as 90s, 30m or 2h")
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let client = self.remote.client()?;
+        let must_last = match self.condition {
+            Some(Condition::SafeToStop | Condition::SafeToWipe) => NEWS_ARRIVES,
+            _ => Duration::ZERO,
+        };
+        let (began, mut reported, mut holds_since) = (Instant::now(), Instant::now(), None);
+        loop {
+            // A wait outlives a restart of the node.
+            let overview =
+                client.overview().await.map_err(|it| format!("{:#}", explain(&client, it)));
+            if let Err(reason) = overview.and_then(|it| self.judge(&it)) {
+                holds_since = None;
+                if began.elapsed() >= self.timeout {
+                    bail!("gave up after {} s: {reason}", began.elapsed().as_secs());
+                }
+                if reported.elapsed() >= REPORT_EVERY {
+                    eprintln!("waiting: {reason}");
+                    reported = Instant::now();
+                }
+            } else if holds_since.get_or_insert_with(Instant::now).elapsed() >= must_last {
+                return Ok(());
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    fn judge(&self, Overview { status, votes, .. }: &Overview) -> Verdict {
+        match self.condition {
+            _ if status.height < self.height => {
+                Err(format!("its state is at height {}", status.height.unwrap_or(0)))
+            }
+            None => Ok(()),
+            Some(Condition::Voting) => health::voting(status),
+            Some(Condition::Follower) => health::follower(status, votes),
+            Some(Condition::Complete) => health::complete(status),
+            Some(Condition::Durable) => health::durable(status),
+            Some(Condition::SafeToStop) => health::safe_to_stop(status),
+            Some(Condition::SafeToWipe) => health::safe_to_wipe(status),
+        }
+    }
+}

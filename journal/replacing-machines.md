@@ -1,0 +1,71 @@
+# Replacing machines is safe by default
+
+- **Decision.** A blank validator holds its first vote while the state is scarce, and `/health/ready` fails while a node lacks something scarce that it can get.
+- **Main figure.** Before, five validators that were gated on that probe were all wiped within 3.6 s, and the state was lost.
+- **Status.** Current.
+
+## The problem
+
+A validator votes and answers two seconds after it starts with an empty disk. Every sign that an operator or an orchestrator waits for
+therefore came long before the node held anything. Three ways to replace all validators in turn were tried on `385e602`:
+
+| Each step waited for | Outcome |
+|---|---|
+| `/health/ready`, as Kubernetes does | All five validators were wiped within 3.6 s, and the state was lost |
+| The first vote | Each of four nodes was left with 0.1 to 9% of the state, in three runs of three |
+| `complete`, as the README advised | The state survived. Blocks 1 to 419 of about 520 were on no node, in two runs of two |
+
+[The earlier answer](bug-validators-wiped-in-turn.md) was an alert, and an assumption that put this outside the promises.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Fetch the rarest parts first | In a simulation with wipes 3 s apart, no order saved seven validators. Four that vote after 2 s hold at most 1.5 GB together |
+| Never vote before the state is complete | That gives up the fast join, and halts a chain that needs the vote |
+| A second probe for orchestrators, and `/health/ready` as it was | Whoever writes the usual manifest still loses the state. `/health/durable` exists, but safety does not rest on it |
+| Ready only when complete | A joiner beside hundreds of copies would get no traffic for minutes, although it answers |
+| Hold the vote for at most five minutes | One source needs over seven minutes to send 55 GB |
+| **Hold the vote, and readiness, only while something is scarce** | Chosen. An ordinary join does not wait |
+
+## The vote
+
+[The four conditions](../docs/promises.md#when-a-first-vote-waits) are in the promises. Each validator says whether it is complete in
+its answer to the fence, which a joiner needs anyway, so learning that costs no round trip. The checker excuses the wait from the record, and ignores
+what the node says about it.
+
+Ending the wait cannot be undone, so a slow block must not pass for a halt. The waiting validator does not lead, and its turn alone leaves 2.5 s
+between two blocks. So 3 s without a block end the wait only if too few others say that they are signing. After 8 s it ends whatever they say, or a liar could keep the chain halted.
+
+Two older rules would have starved the fill that the vote waits for. The fill was released only after three prompt votes, or 20 s. And each abstention
+told it to give way. Neither applies while the vote is held.
+
+## Readiness
+
+State is scarce with under f + 2 other copies: the next machine to go may hold one, and f + 1 must be left. History is scarce with under three. Only validators count as copies of the state, since anyone
+can run followers. What nobody offers does not fail the probe, or one lost block would take every node out of service for good.
+
+What is not known yet counts as scarce. A validator is also not ready before its first vote, even if that is not held. A disk counts as lost until then, and
+two lost disks among four validators are beyond what consensus assumes.
+
+`kestrel wait` judges the same status with the same functions, in `crates/node/src/health.rs`. `kestrel db reset` runs on a stopped node, so it asks the validators itself.
+
+## Old blocks beside an incomplete state
+
+A node whose fill stood still used to fetch old blocks into half of its free room, in case a snapshot would need them after its peers had deleted them. That could leave too little room for the state. The repair now fetches
+the blocks above any copy that is offered, and no node deletes those above its own. So the history waits for the state, unless the fill stands still with at least 99% of it.
+
+## On Kubernetes
+
+The pods start side by side, and their names are published before they are ready, since none is ready without a quorum. `init --if-missing` is a flag and not the default, because a second `init` with
+other settings would otherwise seem to have changed them. The home and the data are two volumes, so that a new disk keeps the node's recent checkpoint.
+
+## Figures
+
+In `replacing/wiped-in-turn` the third validator held its vote for 87 s and answered after 0.3 s. The other three voted within 2.4 s, and all ended complete.
+
+## What remains
+
+- A vote that the chain needs comes at once, and a validator with its fill off never waits. Whoever goes by votes alone can then still lose the state, and can always lose the history.
+- Copies are what peers say. f liars can make f + 2 copies out of two, and followers can claim blocks that they lack.
+- The probe goes by news that is a few seconds old. It does not protect against two operators who each replace a machine at the same moment.
