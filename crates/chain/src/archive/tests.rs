@@ -242,6 +242,7 @@ fn a_record_whose_sync_failed_is_a_gap_until_it_is_written_again() {
     assert!(!archive.blocks.inventory().confirms(2..=2));
     disk.fail_one_sync_after(0);
     unsynced.sync().unwrap_err();
+    assert_eq!(archive.blocks.gaps(1..=2), [2..=2]);
     // It still reads back, from the page cache.
     archive.blocks.check(1..=2).unwrap();
     assert_eq!(archive.blocks.gaps(1..=2), [2..=2]);
