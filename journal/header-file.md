@@ -49,6 +49,9 @@ outage. Now whatever cannot be read is missing for now. A start that has met an 
 until that works. A record that was given up counts again once the device gives it back, where it used to be written a
 second time.
 
+The simulator found one more case, with seed 129. A file ended in a bad sector, each append had to read that sector first,
+and the node never archived again. Such a file is now replaced by a copy, as one with a bad table is.
+
 ## The rate of old blocks
 
 Both ends had a fixed rate of 4 MB a second, which is not twice what a chain at 15,000 transfers a second adds. Now the asker

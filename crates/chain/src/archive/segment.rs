@@ -136,6 +136,10 @@ impl<'a> Segment<'a> {
         Some(if held { Slot::decode(bytes) } else { Slot::default() })
     }
 
+    pub(super) fn has_readable_end(&self) -> bool {
+        self.size().and_then(|size| self.read(&mut [0], size.saturating_sub(1))).is_some()
+    }
+
     pub(super) fn set_slot(&self, height: u64, slot: Slot) -> io::Result<()> {
         self.file.write(height % HEIGHTS * SLOT_SIZE as u64, &slot.encode())
     }

@@ -76,6 +76,18 @@ fn a_bad_sector_under_the_newest_block_is_a_gap_and_is_repaired() {
     assert_holds(&archive, &all);
 }
 
+/// On a real disk, every append would fail on reading that sector.
+#[test]
+fn nothing_is_appended_to_a_file_that_ends_in_a_bad_sector() {
+    let all = records(9);
+    let (disk, archive) = reopened(&all[..8]);
+    let size = first_file(&disk).size().unwrap();
+    spoil(&disk, size - 1);
+    put(&archive, &all[8..]);
+    assert_eq!(disk.open(REPLACED).unwrap().size().unwrap(), size);
+    assert_holds(&archive, &[&all[..5], &all[8..]].concat());
+}
+
 #[test]
 fn a_bad_sector_in_a_table_is_a_gap_and_is_repaired() {
     let all = records(300);

@@ -98,8 +98,8 @@ impl Shelf {
         Ok(true)
     }
 
-    /// The file of these entries. If it cannot be opened, or their slots cannot be read, a copy takes its
-    /// place, since a part of a bad sector cannot be overwritten.
+    /// The file of these entries. If it cannot be opened, or its end or their slots cannot be read, a copy
+    /// takes its place, since a part of a bad sector cannot be overwritten.
     fn writable(&self, entries: &[Entry], writer: &mut Writer) -> io::Result<Segment<'_>> {
         let number = entries[0].height / HEIGHTS;
         self.list(number);
@@ -108,7 +108,8 @@ impl Shelf {
         let is_bad = match &opened {
             Ok(file) => {
                 let segment = Segment::of(&self.drive, file.clone());
-                entries.iter().any(|it| (0..2).all(|_| segment.slot(it.height).is_none()))
+                let has_slots = || entries.iter().all(|it| segment.slot(it.height).is_some());
+                !(0..2).any(|_| has_slots() && segment.has_readable_end())
             }
             // The last two are for the operator to put right.
             Err(error) => !matches!(
