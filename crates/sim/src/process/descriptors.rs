@@ -72,6 +72,7 @@ impl Process {
             SYS_fcntl => Ok(match (second as i32, self.descriptor(number)?) {
                 (F_DUPFD | F_DUPFD_CLOEXEC, descriptor) => self.add_descriptor(descriptor),
                 (F_GETFL, Descriptor::File(file)) => file.flags.get() as usize,
+                (F_GETFL, _) => O_NONBLOCK as usize,
                 (F_SETFL, Descriptor::File(file)) => {
                     const SETTABLE: i32 = O_APPEND | O_DIRECT;
                     file.flags.update(|old| old & !SETTABLE | third as i32 & SETTABLE);
