@@ -5,6 +5,7 @@ use anyhow::Result;
 use crate::{
     api, checker, fuzz, mutants, packages, peers, pins,
     programs::{self, Program},
+    sim,
     stages::{Stages, at_most, side_by_side},
     tools::{cargo, succeeds},
     typescript,
@@ -18,6 +19,7 @@ pub fn quick() -> Result<()> {
     let mut programs = build(&stages);
     programs.retain(|program| !program.opens_sockets);
     side_by_side(&[&|| lint(&stages), &|| run(&stages, 8, &programs)]);
+    stages.run("simulator", sim::fixed_batch);
     stages.finish()
 }
 
@@ -46,6 +48,7 @@ pub fn whole() -> Result<()> {
         },
         &|| _ = stages.run("benches/peers", peers::check),
     ]);
+    stages.run("simulator", sim::fixed_batch);
     side_by_side(&[&|| run(&stages, 2, &networks), &|| {
         stages.run("the checker's tests", checker::test);
         stages.run("API", api::check);

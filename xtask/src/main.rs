@@ -12,6 +12,7 @@ mod pins;
 mod programs;
 mod python;
 mod scenarios;
+mod sim;
 mod stages;
 mod tools;
 mod typescript;
@@ -26,6 +27,8 @@ const USAGE: &str = "usage: cargo xtask COMMAND
 
   quick             formatting, lints, and the tests and simulations that need no socket
   test              everything that a change must pass, with the time of each stage
+  sim SEEDS [--help]
+                    run whole networks in simulated time, such as the seeds 0..200
   api               fuzz a real node's API, and try its status page
   typescript        test the TypeScript client against a real network
   packages          check that the trie, the store and the sync can be packaged, and build from that
@@ -48,6 +51,7 @@ fn main() -> Result<()> {
     match words.iter().map(String::as_str).collect::<Vec<_>>().as_slice() {
         ["quick"] => gate::quick(),
         ["test"] => gate::whole(),
+        ["sim", rest @ ..] => sim::run_seeds(rest),
         ["api"] => api::check(),
         ["typescript"] => typescript::check(),
         ["packages"] => packages::check(),
