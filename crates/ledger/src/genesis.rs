@@ -1,6 +1,6 @@
 //! Where a chain begins: a state root, validators, governors, fees and the length of an epoch. It
 //! holds no accounts. The chain id is the hash of all that a client needs to check an answer. The first
-//! protocol concerns only those who vote, and [they meet](engine::mesh_namespace) only if they agree on it.
+//! protocol concerns only those who vote, and [they meet](Genesis::mesh_namespace) only if they agree on it.
 
 use std::{num::NonZeroU32, sync::Arc};
 
@@ -165,6 +165,13 @@ impl Genesis {
     /// The protocol that the chain begins with.
     pub fn protocol(&self) -> u32 {
         self.0.file.protocol.map_or(1, NonZeroU32::get)
+    }
+
+    /// What validators must agree on to open a connection for votes: the chain, its first protocol, and
+    /// the kind of messages that came with protocol 2.
+    pub fn mesh_namespace(&self) -> Vec<u8> {
+        [&engine::namespace(self.chain_id())[..], b"_MESH_2", &self.protocol().to_be_bytes()]
+            .concat()
     }
 
     /// How heights fall into epochs.

@@ -13,7 +13,7 @@ use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
 };
-use kestrel_ledger::{engine, testing::node_key};
+use kestrel_ledger::testing::node_key;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
@@ -39,7 +39,7 @@ async fn a_validator_that_floods_is_read_no_faster_for_connecting_again() {
     const LENGTH: usize = 50;
     let mut network = Network::new(4, 0, 100);
     let (began, address) = (Instant::now(), network.address(0));
-    let namespace = [&engine::mesh_namespace(network.genesis())[..], b"_STREAM"].concat();
+    let namespace = [&network.genesis().mesh_namespace()[..], b"_STREAM"].concat();
     network.start([0]);
     let skew = Duration::from_mins(1);
     let signer = node_key(1).mesh().clone();

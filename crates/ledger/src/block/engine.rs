@@ -69,9 +69,3 @@ impl CertifiableBlock for Block {
         self.header().context.clone()
     }
 }
-
-/// What validators must agree on to open a connection for votes: the chain, its first protocol, and
-/// the kind of messages that came with protocol 2.
-pub fn mesh_namespace(genesis: &crate::Genesis) -> Vec<u8> {
-    [&namespace(genesis.chain_id())[..], b"_MESH_2", &genesis.protocol().to_be_bytes()].concat()
-}

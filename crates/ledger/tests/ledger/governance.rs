@@ -115,7 +115,7 @@ fn a_new_chain_begins_with_protocol_2_and_clients_see_the_same_id_and_set() {
     file["protocol"] = 2.into();
     let new: kestrel_ledger::Genesis = serde_json::from_value(file).unwrap();
     assert_eq!(new.block().header(), old.genesis().block().header());
-    let namespaces = [&new, old.genesis()].map(kestrel_ledger::engine::mesh_namespace);
+    let namespaces = [&new, old.genesis()].map(kestrel_ledger::Genesis::mesh_namespace);
     assert_ne!(namespaces[0], namespaces[1]);
     assert_eq!([&new, old.genesis()].map(|it| it.validators().protocol_in(0, it)), [2, 1]);
 
