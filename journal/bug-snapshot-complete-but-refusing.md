@@ -1,6 +1,6 @@
 # A node with a snapshot said `complete`, and refused every query
 
-Replaced by [one-way-to-recover](one-way-to-recover.md).
+Replaced by [recovery-in-the-node](recovery-in-the-node.md).
 
 A node that has a state above height 0 and no block at all no longer says `complete` in its status.
 

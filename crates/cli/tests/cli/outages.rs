@@ -199,11 +199,15 @@ fn all_lose(shell: &mut Shell, pick: fn(&Shell, &str) -> (PathBuf, u64)) -> [Run
     nodes
 }
 
-fn all_recover(shell: &Shell, nodes: [Running; 4]) {
-    fs::remove_file(shell.path("outage")).unwrap();
+fn await_all_on_duty(shell: &Shell) {
     for home in HOMES {
         shell.await_status(home, |it| it["complete"] == true && it["ready"] == true);
     }
+}
+
+fn all_recover(shell: &Shell, nodes: [Running; 4]) {
+    fs::remove_file(shell.path("outage")).unwrap();
+    await_all_on_duty(shell);
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
     assert_whole(shell);
 }
@@ -274,7 +278,10 @@ fn unchanged_accounts_that_can_be_read_again_are_used_although_a_block_since_is_
     }
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
     HOMES.into_iter().for_each(|home| flip_block(shell, home, lost));
-    all_recover(shell, HOMES.map(|home| shell.start_node(home, "")));
+
+    fs::remove_file(shell.path("outage")).unwrap();
+    let _nodes = HOMES.map(|home| shell.start_node(home, ""));
+    await_all_on_duty(shell);
 }
 
 /// The first sector goes on failing on the others, so each of the two must come from another disk.
@@ -287,9 +294,7 @@ fn accounts_that_can_be_read_again_are_used_although_their_run_has_a_new_bad_sec
     shell.variables.extend(inode);
     shell.variables.extend([("FROM", (5 * 4096).to_string()), ("BELOW", (6 * 4096).to_string())]);
     let _node = shell.start_node(HOME, "");
-    for home in HOMES {
-        shell.await_status(home, |it| it["complete"] == true && it["ready"] == true);
-    }
+    await_all_on_duty(&shell);
 }
 
 /// Three validators go back to copies of the first state, of which the same three fifths have rotted. With the

@@ -1,0 +1,58 @@
+# Recovery in the node: no restart, no census, no mark
+
+- **Decision.** The node leaves holes, jumps and the keeping of blocks to [one repair](one-way-to-recover.md). It no longer
+  restarts itself to change states, and asks no validator for leave to jump. `385e602` is the last commit with all of the old ways.
+- **Main figure.** The change took 9,884 lines out of `crates/node`, tests included, and added 200.
+
+## The problem
+
+Six watchers ran beside each node, and six of its errors meant "start me again". They rested on unsigned reports of who was
+complete, so each had a timer against liars. The checker had to excuse both the restarts and the minutes that they took.
+
+## A state without its block
+
+A state that was copied by hand said `complete`, and refused queries until a block confirmed it. A crash can leave the same
+files, and a restart must not look like a loss.
+
+| Option | |
+|---|---|
+| Mark snapshots with a file, as before | Misses every copy by hand |
+| Write no state before its block is synced | A hung sync of the archive would stop the node after 16 blocks, where it now goes on |
+| Show no height until it is confirmed | Hides how old a restored snapshot is |
+| **Say `opening` until it is confirmed** | That already means "cannot say yet" to the checker and the runbook. The mark goes |
+
+The two in the middle were judged by reading, and not built.
+
+## Earlier folders
+
+`tests/pins/unsealed-network.tar.xz` has six homes that a release build of `385e602` wrote. Each opens with all that it
+held. The one that had jumped also brings back the whole state when every validator's is gone. A folder with a kept state is
+refused untouched. To finish a rewind would have meant keeping the code that was to go.
+
+## What real processes showed
+
+Of 61 tests on real nodes, 53 passed on the first build.
+
+| Failed | Cause |
+|---|---|
+| Another chain's state gave `final block is invalid` | A start executed the next block before it compared the head with the archive. The census had hidden that by refusing the skip |
+| `db verify` failed just after a repair | The node was stopped before it had sealed the range again. A clean stop now seals for up to a second |
+| `db verify` said that 0 cells and 0 files were damaged | On a halted chain no frame recorded that the search for damage had ended |
+| Unchanged accounts stayed missing beside a lost block | A roll asked for blocks that it did not need |
+| Two tests of deleted behaviour | A timed-out read now counts as damage and does not end the node, and the log is read past the page cache |
+| Two new tests | They asked the wrong port |
+
+In `two-rotten-backups`, which had left the chain halted, 50,340 accounts were rolled in 0.9 s. That node was complete 4.2 s
+after its start, in one run of a debug build.
+
+The first batch of scenarios shared three cores between four runs, a build and ten test networks. Four of its eight finished runs
+timed out before all nodes were complete. With two or three runs on those cores, all four passed with the same seed. Filling, sealing
+and rolling are background work, so a machine that cannot keep up with its votes repairs slowly too.
+
+## Tests that need a privilege
+
+The tests of a full disk passed without doing anything where no file system could be mounted. The built-in harness cannot
+skip at run time, and a probe in a build script would run in every release build. So they are a test program of their
+own, on `libtest-mimic`, which reports them as ignored.
+
+113 planted bugs went with the code that they were in, and ten were ported or replaced.
