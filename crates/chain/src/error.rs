@@ -70,7 +70,14 @@ pub enum OpenError {
     #[error(
         "{0}, and name it as `checkpoint` under [chain] in config.toml. Or run once with --accept-expired"
     )]
-    Expired(#[from] kestrel_ledger::Expired),
+    Expired(kestrel_ledger::Expired),
+}
+
+/// Derived, it would also be the error's source, and so be printed twice.
+impl From<kestrel_ledger::Expired> for OpenError {
+    fn from(expired: kestrel_ledger::Expired) -> Self {
+        Self::Expired(expired)
+    }
 }
 
 /// Why a block from consensus was not saved.

@@ -6,9 +6,10 @@
 mod file;
 
 use std::{
+    fmt,
     fs::File,
     io::{BufWriter, Read, Seek, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -27,6 +28,17 @@ pub struct Accounts {
     count: u64,
     empty: u64,
     supply: u64,
+    /// The file that they came from, if it can be read again.
+    source: Option<PathBuf>,
+}
+
+#[derive(Debug)]
+struct ListedTwice(Key);
+
+impl fmt::Display for ListedTwice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the address whose SHA-256 is {} is listed twice", hex::encode(self.0.0))
+    }
 }
 
 impl Accounts {
@@ -57,7 +69,7 @@ impl Accounts {
             check(address, balance).and_then(|()| accounts.push(address.key(), balance))
         })
         .with_context(|| format!("cannot take the accounts from {}", path.display()))?;
-        Ok(accounts)
+        Ok(Self { source: path.is_file().then(|| path.into()), ..accounts })
     }
 
     /// Works out a test network's accounts, on all cores.
@@ -78,7 +90,7 @@ impl Accounts {
             .map(|_| Ok(BufWriter::with_capacity(1 << 16, tempfile::tempfile_in(scratch)?)))
             .collect::<Result<_>>()
             .with_context(|| format!("cannot write in {}", scratch.display()))?;
-        Ok(Self { shares, count: 0, empty: 0, supply: 0 })
+        Ok(Self { shares, count: 0, empty: 0, supply: 0, source: None })
     }
 
     fn push(&mut self, key: Key, balance: u64) -> Result<()> {
@@ -130,8 +142,22 @@ impl Accounts {
             let (key, balance) = split(&record);
             Leaf { key: Key(key), value: Account { balance, nonce: 0 }.to_value() }
         }));
-        failure.map_or(root, Err)
+        let Some(failure) = failure else { return root };
+        if let (Some(ListedTwice(key)), Some(path)) = (failure.downcast_ref(), self.source) {
+            name_second_record(&path, key)?;
+        }
+        Err(failure)
     }
+}
+
+/// Only keys are sorted, so the address and its line are looked up afterwards.
+fn name_second_record(path: &Path, key: &Key) -> Result<()> {
+    let mut count = 0;
+    file::read(path, |address, _| {
+        count += u32::from(address.key() == *key);
+        ensure!(count < 2, "{} is listed twice: keep one of its records", address.to_hex());
+        Ok(())
+    })
 }
 
 fn sorted(share: BufWriter<File>) -> Result<Vec<Record>> {
@@ -141,8 +167,7 @@ fn sorted(share: BufWriter<File>) -> Result<Vec<Record>> {
     file.read_exact(records.as_flattened_mut())?;
     records.par_sort_unstable_by_key(|record| Key(split(record).0));
     if let Some(pair) = records.windows(2).find(|pair| split(&pair[0]).0 == split(&pair[1]).0) {
-        let key = hex::encode(split(&pair[0]).0);
-        bail!("an address is listed twice: keep one record of the one whose SHA-256 is {key}");
+        bail!(ListedTwice(Key(split(&pair[0]).0)));
     }
     Ok(records)
 }

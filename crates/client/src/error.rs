@@ -61,7 +61,10 @@ pub enum Error {
     #[error("the payment is invalid: {0}")]
     InvalidPayment(InvalidPayment),
     /// The client was started from a checkpoint, and cannot verify what came before that.
-    #[error("block {0} is older than the checkpoint: use an older checkpoint, or none")]
+    #[error(
+        "block {0} is older than the checkpoint: start from an older one or from genesis, \
+         and if that has expired, accept it (--accept-expired)"
+    )]
     BeforeCheckpoint(u64),
     /// The genesis or the checkpoint is older than the chain's trusting period.
     #[error("{0}, or accept this one with `VerifyingClient::accept_expired`")]

@@ -11,14 +11,16 @@ fn limit_from(read: impl Fn(&str) -> Option<String>) -> Option<u64> {
     let total = info.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
     let mut least = total.split_whitespace().next()?.parse::<u64>().ok()?.checked_mul(1024)?;
     for line in groups.lines() {
-        let (mount, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
-            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+        let (mount, files, group): (_, &[&str], _) = match line.splitn(3, ':').collect::<Vec<_>>()[..]
+        {
+            [_, "", group] => ("/sys/fs/cgroup", &["memory.max", "memory.high"], group),
+            [_, "memory", group] => ("/sys/fs/cgroup/memory", &["memory.limit_in_bytes"], group),
             _ => continue,
         };
         for group in std::path::Path::new(group).ancestors().filter_map(|it| it.to_str()) {
-            let limit = read(&format!("{mount}{}/{file}", group.trim_end_matches('/')));
-            least = least.min(limit.and_then(|it| it.trim().parse().ok()).unwrap_or(u64::MAX));
+            let folder = format!("{mount}{}", group.trim_end_matches('/'));
+            let limit = |file| read(&format!("{folder}/{file}"))?.trim().parse().ok();
+            least = files.iter().filter_map(limit).fold(least, u64::min);
         }
     }
     Some(least)
@@ -41,6 +43,7 @@ mod tests {
         assert_eq!(memory("0::/a/b\n", "/sys/fs/cgroup/c/memory.max"), Some(8192));
         assert_eq!(memory("0::/a/b\n", "/sys/fs/cgroup/a/memory.max"), Some(4096));
         assert_eq!(memory("0::/\n", "/sys/fs/cgroup/memory.max"), Some(4096));
+        assert_eq!(memory("0::/a/b\n", "/sys/fs/cgroup/a/b/memory.high"), Some(4096));
         let old = "/sys/fs/cgroup/memory/memory.limit_in_bytes";
         assert_eq!(memory("4:memory:/docker/1f\n0::/\n", old), Some(4096));
     }

@@ -30,7 +30,8 @@ fn read_csv(file: impl Read, mut each: impl FnMut(Address, u64) -> Result<()>) -
         let fields = fields?;
         let line = || format!("line {}", fields.position().map_or(0, csv::Position::line));
         let balance = fields[1].parse().context("a balance is a whole number below 2^64");
-        each(fields[0].parse().with_context(line)?, balance.with_context(line)?)?;
+        each(fields[0].parse().with_context(line)?, balance.with_context(line)?)
+            .with_context(line)?;
     }
     Ok(())
 }

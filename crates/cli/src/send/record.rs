@@ -90,14 +90,25 @@ impl Record {
     /// Waits until no other command pays with this key file. By default the record is beside it,
     /// under a name for each chain.
     pub fn lock(key: &Path, path: Option<PathBuf>, chain: &ChainId) -> Result<Self> {
-        let lock = File::open(key)?;
+        let extension = format!("{}.last-payment", hex::encode(&chain.0[..4]));
+        let file = fs::canonicalize(key).ok().filter(|it| it.is_file());
+        let beside = file.as_ref().map(|it| it.with_added_extension(extension));
+        let path = path.or(beside).context("a key that comes through a pipe needs --record")?;
+        let path = path::absolute(resolve(path)?)?;
+        // Each command has a pipe of its own, so only the record can keep those apart.
+        let (name, lock) = match file {
+            Some(file) => (file, File::open(key)),
+            None => {
+                (path.with_added_extension("lock"), File::create(path.with_added_extension("lock")))
+            }
+        };
+        let cannot_lock = || format!("cannot lock {}", name.display());
+        let lock = lock.with_context(cannot_lock)?;
         if let Err(TryLockError::WouldBlock) = lock.try_lock() {
             eprintln!("Waiting for another payment with this key.");
         }
-        lock.lock().with_context(|| format!("cannot lock {}", key.display()))?;
-        let extension = format!("{}.last-payment", hex::encode(&chain.0[..4]));
-        let beside = fs::canonicalize(key)?.with_added_extension(extension);
-        Ok(Self { path: path::absolute(resolve(path.unwrap_or(beside))?)?, _lock: lock })
+        lock.lock().with_context(cannot_lock)?;
+        Ok(Self { path, _lock: lock })
     }
 
     pub fn path(&self) -> &Path {

@@ -107,3 +107,13 @@ fn bad_input_is_refused_and_leaves_no_home() {
     }
     assert_eq!(fs::read_dir(shell.path("net")).unwrap().count(), 0);
 }
+
+#[test]
+fn a_repeated_row_is_named_by_its_line_and_its_address() {
+    let (shell, [a, b]) = (Shell::new(), ["11", "22"].map(|byte| byte.repeat(32)));
+    shell.write("a.csv", format!("address,balance\n{a},1\n{b},2\n{a},3\n"));
+    shell.fails(
+        "testnet net --validators 4 --accounts-file a.csv",
+        &format!("line 4: {a} is listed twice"),
+    );
+}

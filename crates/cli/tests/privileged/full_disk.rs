@@ -65,6 +65,42 @@ fn symlink(disk: &Path, data: PathBuf) -> io::Result<()> {
     fs::remove_dir_all(&data).and_then(|()| std::os::unix::fs::symlink(disk, data))
 }
 
+pub fn folders_on_another_disk_are_watched_and_can_be_reset_and_founded() {
+    let shell = Shell::new();
+    shell.write("a.csv", format!("address,balance\n{},5\n", shell.ok("keygen a.key")));
+    let (accounts, port) = ("--accounts-file a.csv", shell.base_port);
+    shell.ok(&format!("testnet net --validators 4 {accounts} --base-port {port}"));
+    let disk = SmallDisk::mount(&shell.path("small")).unwrap();
+    let link = |name: &str, from: &str| {
+        [disk.path.join(name), shell.path(from)]
+            .iter()
+            .for_each(|it| fs::create_dir_all(it).unwrap());
+        symlink(&disk.path.join(name), shell.path(from)).unwrap();
+    };
+    link("data", "founder/data");
+    shell.ok(&format!(
+        "init --home founder --genesis net/genesis.json --key net/node1/node.key {accounts}"
+    ));
+    assert!(
+        shell.read("founder/config.toml").contains(&format!(":{}\"", port + 4)),
+        "its mesh port"
+    );
+
+    link("data/state", "net/node0/data/state");
+    let node = shell.start_node("net/node0", "");
+    disk.fill_but(12 << 20);
+    shell.await_status("net/node0", |it| {
+        it["disk"]["low"] == true && it["disk"]["total_bytes"] == 128 << 20
+    });
+    assert!(node.stop(Signal::TERM).success());
+    let aside = kestrel_node::home::Home::set_state_aside(&shell.path("net/node0")).unwrap();
+    assert_eq!(aside, Some(shell.path("net/node0/data/state/state.old1")));
+    assert_eq!(fs::read_dir(disk.path.join("data/state")).unwrap().count(), 1);
+
+    drop(disk);
+    shell.fails("run --home founder", "mount its disk");
+}
+
 pub fn can_mount() -> bool {
     SmallDisk::mount(&Shell::new().path("small")).is_some()
 }

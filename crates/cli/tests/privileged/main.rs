@@ -25,6 +25,7 @@ fn main() -> ExitCode {
     let mounting = trials!("needs namespaces", full_disk::can_mount(), [
         full_disk::a_validator_warns_stops_and_votes_again_once_there_is_room,
         full_disk::a_follower_warns_stops_and_answers_again_once_there_is_room,
+        full_disk::folders_on_another_disk_are_watched_and_can_be_reset_and_founded,
         full_disk::an_init_that_a_full_disk_cuts_short_can_be_run_again,
         full_disk::an_incomplete_node_stays_on_duty_on_a_low_disk,
         full_disk::a_start_on_a_full_disk_deletes_none_of_the_state_with_or_without_complete_peers,
