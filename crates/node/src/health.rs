@@ -64,7 +64,7 @@ pub fn durable(status: &Status) -> Verdict {
 
 /// The chain goes on without it, and somebody else can supply the state.
 pub fn safe_to_stop(status: &Status) -> Verdict {
-    if status.role == Role::Validator {
+    if status.role == Role::Validator && !status.standby {
         let margin = status.quorum_margin.ok_or("it does not know yet who is signing")?;
         require(margin >= 1, format!("the margin is {margin}, so no validator may stop"))?;
     } else {

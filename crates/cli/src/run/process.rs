@@ -1,7 +1,8 @@
 //! Settings of the whole process, to be made before it has threads.
 
-use std::{ffi::c_long, io, os::fd::RawFd};
+use std::{ffi::c_long, io, os::fd::RawFd, panic};
 
+use kestrel_node::Error;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The usual soft limit of 1,024 files is less than the API alone may have open, and less than a
@@ -29,4 +30,18 @@ pub fn keep_freed_memory() {
     option_set(sys::mi_option_purge_delay, MILLISECONDS);
     option_set(sys::mi_option_arena_purge_immediate_size, LARGEST_KEPT_KIB);
     option_set(sys::mi_option_remap_threshold, LARGEST_KEPT_KIB);
+}
+
+/// Libraries panic if they cannot start a thread. That is no bug, so it gets an error that names the limit.
+pub fn explain_lack_of_threads() {
+    let print = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        match Error::lack_of_threads(panic.payload_as_str().unwrap_or_default()) {
+            Some(error) => {
+                super::logging::end_with(format!("error: {error}"));
+                std::process::exit(1)
+            }
+            None => print(panic),
+        }
+    }));
 }

@@ -131,7 +131,7 @@ fn a_standby_answers_and_is_promoted_only_once_its_primary_has_stopped() {
     scene.shell.write("net/node4/data/promote", "left from an earlier time");
     scene.start(4, "--standby");
     eventually(|| scene.says(4, "complete") && scene.shell.get(4, "/health/ready").0 == 200);
-    scene.shell.await_status("net/node4", |it| it["standby"] == true);
+    scene.shell.await_status("net/node4", |it| it["standby"] == true && it["quorum_margin"] == 1);
     assert!(!scene.shell.read("net/node3.log").contains(IN_USE));
     assert!(!scene.shell.read("net/node4.log").contains("promoted"));
 

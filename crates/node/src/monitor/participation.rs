@@ -27,6 +27,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use self::signers::{Certified, OwnVotes, Signers, Standing};
+use crate::standby::Standby;
 
 /// The request is empty. The reply is the node's key. If it knows them at first hand, a set's digest
 /// follows, and the [`Standing`] of each member.
@@ -161,16 +162,23 @@ impl Participation {
         chain: Chain,
         network: Network,
         consensus: Arc<OnceLock<Handle>>,
+        standby: Arc<Standby>,
     ) {
         let served = self.clone();
         network.register(PARTICIPATION, move |_, _, _| std::future::ready(served.reply(&own)));
         tokio::join!(
-            self.track_signers(own, &chain, &consensus),
+            self.track_signers(own, &chain, &consensus, &standby),
             self.ask_validators(own, &chain, &network)
         );
     }
 
-    async fn track_signers(&self, own: MeshKey, chain: &Chain, consensus: &OnceLock<Handle>) {
+    async fn track_signers(
+        &self,
+        own: MeshKey,
+        chain: &Chain,
+        consensus: &OnceLock<Handle>,
+        standby: &Standby,
+    ) {
         let (mut tips, mut certified, mut log) =
             (chain.tip(), Certified::default(), Log::default());
         loop {
@@ -183,7 +191,8 @@ impl Participation {
             tip.iter().filter(|_| chain.is_current()).for_each(|tip| certified.record(tip, now));
 
             let consensus = consensus.get().inspect(|it| it.set_signing(is_signing));
-            let own_index = set.index_of(&own);
+            // A standby goes by what others say of its key, as a follower does.
+            let own_index = set.index_of(&own).filter(|_| !standby.is_idle());
 
             let state = &mut *self.0.lock();
             state.reports.retain(|report| now - report.at < REPORT_LASTS);
