@@ -1,5 +1,7 @@
 # One bad sector kept a node from starting, or took it off duty
 
+Replaced by [seals](seals.md).
+
 [Telling an outage from a bad sector](bug-outage-taken-for-lost-state.md) brought three faults of its own. None lost data.
 
 **How it showed.** On ext4, on a device with lasting bad sectors:

@@ -1,5 +1,7 @@
 # The last good copy was dropped from the page cache
 
+Replaced by [seals](seals.md).
+
 **Opening a store, and meeting a bad sector, no longer drop whole files from the page cache where the file system has direct reads.**
 Both threw away what [the rescue of rotten cells](bug-rot-under-the-page-cache.md) would have saved, and about half of a small state was lost.
 

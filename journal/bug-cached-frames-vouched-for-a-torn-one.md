@@ -1,5 +1,7 @@
 # Cached frames vouched for a torn one
 
+Replaced by [seals](seals.md).
+
 **An opening that saves a cached end of the log now stops before any damaged frame that a boot would drop.**
 
 **How it showed.** A tester found it on `0c8cf6a`, and it came with [keeping the cached log](bug-cached-copy-dropped.md). A node was killed. Three sectors of one frame rotted and were not cached, and all

@@ -1,5 +1,7 @@
 # Four bugs that came with the fixes for rot under the page cache
 
+Replaced by [seals](seals.md).
+
 **Three fixes for hidden rot brought four lesser bugs, which are fixed too.** Two could lose accounts at a reboot, one filled the disk, and one gave up accounts for the time of an outage.
 A tester found them on `1f2308f`. Their tests are in `crates/store/tests/store/hidden_rot.rs`. No format changes, and no cost was timed.
 

@@ -1,5 +1,7 @@
 # Synced frames went into a segment that a copy had replaced
 
+Replaced by [seals](seals.md).
+
 **A damaged segment of the state's log is now closed and measured under one lock, and an empty one is given up.** Before, blocks that had been synced could be lost at the next start.
 
 **How it showed.** A tester saw it by reading [the code that copies a deleted segment](bug-deleted-segment.md#on-a-halted-chain). In a test, a full disk left the newest segment empty, and that

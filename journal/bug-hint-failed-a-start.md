@@ -1,5 +1,7 @@
 # An error in saving a hint failed a start
 
+Replaced by [seals](seals.md).
+
 A store whose log has gaps [notes them](bug-missed-changes.md#noting-the-gaps) in `.gap` and `.rewrites` files. These are only hints, but
 any error with one, other than a full disk, stopped the node. The store now logs one warning and goes on.
 

@@ -1,5 +1,7 @@
 # Half a second of read errors destroyed the whole state
 
+Replaced by [seals](seals.md).
+
 The store took every `EIO` for lost bytes, and gave them up for good. Now bytes are lost only if they fail nine reads
 while other places of the disk can be read. An outage of any length fails reads or stops the node, and costs no data.
 

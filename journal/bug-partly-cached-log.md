@@ -1,5 +1,7 @@
 # Three ways to lose a log that was only partly cached
 
+Replaced by [seals](seals.md).
+
 **A rotten log of which the page cache lacks a part now costs fewer accounts, and `db verify` says so if it could not save the state.** A tester found three cases on `bfc7f81`,
 with 30,000 accounts on ext4. A *frame* is one change in the state's log, a *segment* is a file of frames, and a *run* is a file with one range of the state as of some frame.
 No format changes, and no cost was timed. Unless said otherwise, the tests are in `crates/store/tests/store/hidden_rot.rs`.

@@ -1,5 +1,7 @@
 # A repair wrote runs as of a frame that the device lacked
 
+Replaced by [seals](seals.md).
+
 **A repair now writes a run only if the device has the log's last frame.** Before, `db verify` and a reboot turned the loss of that one frame into the loss
 of every account. A *frame* is one change in the state's log, and a *run* is a file with one range of the state as of some frame.
 

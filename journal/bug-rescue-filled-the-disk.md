@@ -1,5 +1,7 @@
 # The rescue of cached cells filled the disk
 
+Replaced by [seals](seals.md).
+
 **A run that is written to save cells from the page cache is now read back from the device, and deleted if that fails.**
 Before, a disk that took writes and failed every read got a new copy of a run every 4 s, until it was full.
 

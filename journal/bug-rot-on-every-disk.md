@@ -1,5 +1,7 @@
 # One rotten byte on each validator lost the whole state
 
+Replaced by [seals](seals.md), but for the crown.
+
 A store that had lost any hash counted none of its state as held until a peer showed it the top of the trie, and when
 all had lost one, nobody could. Each block's frame in the log now has parity and the top levels of its root. A rotten
 sector among those frames costs nothing, and a lost run costs only its range. Longer rot on every disk has [a fix of its

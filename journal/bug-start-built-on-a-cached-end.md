@@ -1,5 +1,7 @@
 # A start built on an end of the log that only the page cache had
 
+Replaced by [seals](seals.md).
+
 **An opening now uses only an end of the log that the device has.** A tester found the bug on `e9088f0`, with four validators and 30,000 accounts on ext4.
 The last 50 sectors of each log rotted under the page cache. The nodes ran for six seconds, and a remount then left no account on any of them. A remount alone left every account.
 A *frame* is one change in the state's log, a *segment* is a file of frames, and a *run* is a file with one range of the state as of some frame.

@@ -219,7 +219,8 @@ impl Files {
             (position.ancestor(if position.depth() >= depth { depth } else { 0 }), lifetime);
         let with_room = |number: &u32| {
             let heap = list.files.get(&Name::Heap(*number))?;
-            (heap.bytes() < config.heap_bytes()).then(|| (*number, heap.clone()))
+            (heap.bytes() < config.heap_bytes() && !heap.is_rotten())
+                .then(|| (*number, heap.clone()))
         };
         let (number, heap) = match list.open_heaps.get(&stripe).and_then(with_room) {
             Some(open) => open,

@@ -370,3 +370,23 @@ fn a_bad_sector_in_the_free_space_does_not_keep_a_rotten_run_from_being_replaced
     maintain(&store);
     assert_eq!(owner.accounts_after_a_boot(), ACCOUNTS);
 }
+
+#[test]
+fn a_heap_that_has_rotted_gets_no_more_cells() {
+    let (head, disk) = (loaded(ACCOUNTS).head().unwrap(), MemoryDisk::new());
+    let (store, (left, right)) =
+        (Store::open_on(disk.clone(), CACHED).unwrap(), Position::ROOT.children());
+    let import = |at, limit| store.import(&[head.subtree(at, limit).unwrap().unwrap()]).unwrap();
+    store.jump(0, head.root()).unwrap();
+    import(Position::ROOT, Limit::Levels(1));
+    import(left, ALL);
+    maintain(&store);
+    let name = disk.list().unwrap().into_iter().rfind(|name| name.ends_with("heap")).unwrap();
+    let heap = disk.open(&name).unwrap();
+    disk.rot_under_cache(&name, 0);
+    assert_eq!(store.check().unwrap().damaged_files, [name]);
+
+    let before = heap.size().unwrap();
+    import(right, ALL);
+    assert_eq!(heap.size().unwrap(), before);
+}
