@@ -131,7 +131,8 @@ impl Owner {
         let mut from = Position::ROOT.first_key();
         for _ in 0..self.disk.list().unwrap().len().max(8) {
             from = self.store.scrub(from, 120_000).unwrap_or(from);
-            while self.store.maintain().unwrap_or(false) {}
+            let ends = (0..1000).any(|_| !self.store.maintain().unwrap_or(false));
+            assert!(ends, "maintenance never ends");
         }
     }
 }

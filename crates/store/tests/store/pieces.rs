@@ -138,7 +138,7 @@ fn no_piece_is_replaced_by_one_whose_rot_only_an_unsynced_write_has_put_right() 
     store.import(&[head.subtree(Position::ROOT, ALL).unwrap().unwrap()]).unwrap();
     store.flush().unwrap();
     // A draft appends to the sector, which the cache then writes as a whole.
-    let name = disk.list().unwrap().into_iter().find(|name| name.ends_with("heap")).unwrap();
+    let name = disk.list().unwrap().into_iter().rfind(|name| name.ends_with("heap")).unwrap();
     let heap = disk.open(&name).unwrap();
     disk.rot_under_cache(&name, 0);
     heap.write(heap.size().unwrap(), &[7]).unwrap();
