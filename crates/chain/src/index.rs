@@ -104,10 +104,17 @@ impl TransferIndex {
         }
     }
 
-    /// Waits up to `patience` for the index to take in the blocks that the node holds.
+    /// Waits up to `patience` for the index to take in the blocks that the node holds, and for those
+    /// to be linked to the set of its tip.
     pub async fn catch_up(&self, patience: Duration) {
         let (tip, mut changes) = (*self.window().end(), self.contents.subscribe());
-        drop(timeout(patience, changes.wait_for(|it| it.caught_up_at >= Some(tip))).await);
+        let set = self.chain.tip().borrow().as_ref().map(|it| it.block.header().set);
+        let mut linked_to = self.chain.shared.linked_to.subscribe();
+        let both = async {
+            drop(changes.wait_for(|it| it.caught_up_at >= Some(tip)).await);
+            drop(linked_to.wait_for(|linked| set.is_none_or(|set| set == *linked)).await);
+        };
+        let _ = timeout(patience, both).await;
     }
 
     /// Looks for a transfer in what has been indexed so far.

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     error::Absent,
-    history::{BACKGROUND, digest_of},
+    history::{BACKGROUND, digest_of, fill},
     params::{SETTLE_VOTED, WRITES},
     shared::Shared,
 };
@@ -20,6 +20,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     tokio::join!(
         repeat(|| take_head(&shared)),
         repeat(|| take_final(&shared)),
+        repeat(|| fetch_above(&shared)),
         repeat(|| shared.blocking(forget_archived)),
     );
 }
@@ -58,6 +59,17 @@ async fn take_final(shared: &Arc<Shared>) -> io::Result<()> {
         if let Some(record) = shared.blocking(take).await {
             shared.save(vec![record]).await.synced().await?;
         }
+    }
+    Ok(())
+}
+
+/// Whoever needs a voted block needs the later ones too. So those are fetched, also while the backfill is
+/// not allowed.
+async fn fetch_above(shared: &Arc<Shared>) -> io::Result<()> {
+    if let Some(&lowest) = shared.blocking(|it| it.voted.heights()).await?.first()
+        && !*shared.may_backfill.borrow()
+    {
+        let _ = fill(shared, lowest..=u64::MAX, BACKGROUND).await;
     }
     Ok(())
 }

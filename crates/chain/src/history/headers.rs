@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_ledger::{Digest, Header, Wire};
+use kestrel_ledger::{Digest, Header, Tip, Wire};
 
 use super::{
     replies::keep,
@@ -31,6 +31,29 @@ pub(crate) async fn link_down_to(shared: &Arc<Shared>, bottom: u64, mode: Mode) 
 /// The same for all heights, as far as this node's own disk leads.
 pub(super) async fn link_without_peers(shared: &Arc<Shared>) {
     walk(shared, 1, BACKGROUND, false).await;
+}
+
+/// A node that has missed a change of the set cannot serve its own older blocks until it has the headers
+/// between. So it fetches those at once, on duty or not.
+pub(crate) async fn link_own_blocks(shared: Arc<Shared>) {
+    let mut tips = shared.tip.subscribe();
+    loop {
+        let linked_to = *shared.linked_to.borrow();
+        let set_of = |tip: &Option<Tip>| tip.as_ref().map(|it| it.block.header().set);
+        let changed = tips.wait_for(|tip| set_of(tip).is_some_and(|set| set != linked_to));
+        let Some(set) = changed.await.ok().and_then(|tip| set_of(&tip)) else { return };
+        let highest_unproven = |it: &Shared| {
+            it.unproven(&(it.lowest_kept()..=u64::MAX)).into_iter().rev().find_map(|run| {
+                it.archive.blocks.gaps(run.clone());
+                it.archive.blocks.inventory().held(run).pop()
+            })
+        };
+        if let Some(held) = shared.blocking(highest_unproven).await {
+            // If this fails, the backfill tries again.
+            link_down_to(&shared, *held.end(), BACKGROUND).await;
+        }
+        shared.linked_to.send_replace(set);
+    }
 }
 
 /// The digest of the final block at `height`, for which the headers above it are fetched if need be.

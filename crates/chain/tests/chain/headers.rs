@@ -218,3 +218,15 @@ async fn a_range_far_below_the_tip_is_downloaded_without_the_blocks_between() {
     assert_eq!(join_all(lacking).await, [None, Some(7), Some(49)]);
     assert!(!holds_all(&node, &world).await);
 }
+
+#[tokio::test]
+async fn a_node_that_has_missed_a_change_of_the_set_serves_its_own_blocks_before_it_is_on_duty() {
+    let mut world = three_sets();
+    let away = crate::sources::start_without(&mut world, FOLLOWER, |height| height > 5).await;
+    let dir = Some(away.stop());
+    let _source = world.start_full(0).await;
+    let node = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    node.reaches(50).await;
+    eventually(async || node.chain.block(1).await.is_ok()).await;
+    assert_eq!(node.chain.block(6).await, Err(Absent::NotYet));
+}
