@@ -1,7 +1,7 @@
 # One way to recover: dated pieces, rolled forward
 
 - **Decision.** A hole that no peer can fill is rebuilt from the newest dated pieces on any disk, plus the later blocks.
-  That replaces mending, borrowing, salvage, rewinds, anchors and kept states. `385e602` has all of those.
+  That replaces mending, borrowing, salvage, rewinds, anchors and kept states. `f8aec68d` is the last commit that has those.
 - **Main figure.** One range of 310,000 accounts is rolled over 600 full blocks in 3.6 s on three cores.
 
 ## The problem
@@ -53,6 +53,7 @@ Each seed runs the real store, syncer and repair for 50 simulated seconds of fau
 |---|---|
 | 83, 97, 112, 242, 289 | A complete range was never sealed if under an eighth of it lacked a piece, so the node never became durable |
 | 3688 | A piece was deleted while the heap of its replacement had bytes that were not synced |
+| 100661, 103023, 103961 | A damaged seal was replaced by one over the same damaged cells, and the node counted as durable until its next check |
 | 46, 148, 174, 184, 270 | Nodes named keys as lost that a peer had. Backup folders were not served, and a peer that was behind the tip held its pieces back |
 | 417, 487 | A state became whole while its node asked peers about a jump, and was not sealed |
 | 1895 | A liar that gave one key every few seconds hid the report of what was missing. The first two fixes were too weak |

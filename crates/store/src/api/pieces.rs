@@ -118,6 +118,12 @@ impl Store {
         let its_files = summary.files.iter().filter_map(|name| files.get(*name)).collect();
         let piece = Piece::new(files.disk.clone(), name);
         piece.believe(summary);
+        // What has damaged an older piece may have hit these cells too, so they count only once checked.
+        if shelf.lock().pieces(range).any(|old| old.sound() != old.claimed()) {
+            piece.set_sound(Keys::new());
+            piece.doubt();
+            self.check_piece(&piece);
+        }
         shelf.lock().add(Shelved { piece, files: its_files, seal_bytes: bytes.len() as u64 });
         Ok(true)
     }
