@@ -34,6 +34,7 @@ each left a chain halted in three runs of three, although every account and ever
 | Roll when the fill stands still for 3 s | A liar can drip state for ever, so a trickle counts too. A slow but honest fill would then be joined by a second download, so a peer gives no piece of what the fill can get from it |
 | Always take the newest piece | Among 30 peers, one nearly always has a newer piece than the node's own disk. A piece is good enough if its blocks are on the disk and at most 7,200 |
 | Vote on peers' paths while sealing before a jump | The node replays meanwhile, which needs no second kind of head. Sealing writes about 5% of the state |
+| Replay if nobody serves the tip | A node with the fill off serves the paths of recent blocks. In `stranded-vote-filling` the only complete node jumped on that evidence, and was not complete again in time. It now asks for eight arbitrary keys |
 | The later blocks suffice | The header of the piece's own height is needed too. Every node keeps every header |
 | Without the blocks, refuse | A small hole is still tried as it is. The old code had recovered unchanged accounts across a lost block, and a test on real processes showed the loss |
 
@@ -56,7 +57,7 @@ Each seed runs the real store, syncer and repair for 50 simulated seconds of fau
 | 100661, 103023, 103961 | A damaged seal was replaced by one over the same damaged cells, and the node counted as durable until its next check |
 | 46, 148, 174, 184, 270 | Nodes named keys as lost that a peer had. Backup folders were not served, and a peer that was behind the tip held its pieces back |
 | 417, 487 | A state became whole while its node asked peers about a jump, and was not sealed |
-| 1895 | A liar that gave one key every few seconds hid the report of what was missing. The first two fixes were too weak |
+| 1895, 200426 | A liar that gave one key every few seconds hid the report of what was missing. The first three fixes were too weak |
 | 146 | The simulation's own: its oracle healed a backup's bad sectors, and the calm did not |
 
 Eleven [planted bugs](../mutants/recovery.toml) cover the five rules. Ten were caught at once. One in the account fees survived all 300

@@ -6,12 +6,14 @@
 
 mod situation;
 
+use std::iter::successors;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_ledger::Block;
 use kestrel_store::Store;
 use kestrel_sync::{Priority, Unavailable};
-use kestrel_trie::Key;
+use kestrel_trie::{Fragment, Key};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -19,7 +21,7 @@ use self::situation::Situation;
 pub use self::situation::Step;
 use crate::keep::{Durability, Wanted};
 use crate::params::{
-    A_TRANSFER, ASK_AGAIN, LONG_REPLAY, NEARLY_WHOLE, PROBE_TIME, REPORT_AFTER,
+    A_TRANSFER, ASK_AGAIN, LONG_REPLAY, NEARLY_WHOLE, PROBE_TIME, PROBED_KEYS, REPORT_AFTER,
     ROLLED_BYTES_A_SECOND, SEAL_TIME, STANDSTILL,
 };
 use crate::report::Missing;
@@ -110,7 +112,16 @@ impl CatchUp {
         let store = &shared.store;
         if situation.step() == Step::Jump {
             let is_empty = store.stats().head_bytes == 0 && !store.is_opening();
-            if is_empty || is_served(shared, tip).await {
+            // Even a peer that holds nothing else serves the paths of the tip's own transfers.
+            let can_replay = situation.held >= NEARLY_WHOLE && !is_stuck;
+            let peers_have_it = async {
+                if can_replay {
+                    is_widely_held(shared, tip).await
+                } else {
+                    is_served(shared, tip).await
+                }
+            };
+            if is_empty || peers_have_it.await {
                 return held(store) < NEARLY_WHOLE || seal(shared).await;
             }
         }
@@ -150,15 +161,24 @@ fn held(store: &Store) -> f64 {
 }
 
 /// Whether a peer shows the node below the root of `tip`.
-pub(crate) async fn is_served(Shared { store, syncer, .. }: &Shared, tip: &Block) -> bool {
-    let version = store.bare(tip.height(), tip.header().state_root);
+pub(crate) async fn is_served(shared: &Shared, tip: &Block) -> bool {
     let key = tip.transfers().first().map_or(Key(tip.digest().0), |it| it.from.key());
-    let deadline = Instant::now() + PROBE_TIME;
-    match syncer.load(&version, &[key], Priority::Witness, deadline).await {
+    match probe(shared, tip, &[key]).await {
         Ok(_) => true,
         Err(Unavailable::Late { partial, .. }) => !partial.root().is_stub(),
         Err(_) => false,
     }
+}
+
+/// Whether peers have some arbitrary keys of the state after `tip`.
+async fn is_widely_held(shared: &Shared, tip: &Block) -> bool {
+    let keys = successors(Some(Key(tip.digest().0)), |key| Some(Key::of(&key.0)));
+    probe(shared, tip, &Vec::from_iter(keys.take(PROBED_KEYS))).await.is_ok()
+}
+
+async fn probe(shared: &Shared, tip: &Block, keys: &[Key]) -> Result<Arc<Fragment>, Unavailable> {
+    let version = shared.store.bare(tip.height(), tip.header().state_root);
+    shared.syncer.load(&version, keys, Priority::Witness, Instant::now() + PROBE_TIME).await
 }
 
 /// Whether a whole state gets to the tip sooner by a roll than by a replay. With an account fee, a roll

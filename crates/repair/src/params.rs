@@ -87,6 +87,8 @@ pub const REPLAY_BATCH: u64 = 6;
 pub const REPLAY_TRIES: u32 = 3;
 /// How long peers have to show a path under the tip.
 pub const PROBE_TIME: Duration = Duration::from_secs(2);
+/// A whole state that can replay is given up only if peers have so many arbitrary keys of the tip.
+pub const PROBED_KEYS: usize = 8;
 /// While a replay works, a jump that was refused is not considered again for so long.
 pub const ASK_AGAIN: Duration = Duration::from_secs(4);
 /// How long a jump waits for seals, before some blocks are replayed instead.

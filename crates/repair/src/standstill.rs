@@ -52,7 +52,7 @@ impl Pace {
 pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
     let Shared { store, config, .. } = shared;
     let (mut pace, mut next_roll) = (Pace::new(Instant::now(), 0.0), Instant::now());
-    let mut missing = Vec::new();
+    let (mut missing, mut fill_may_get_it) = (Vec::new(), false);
     // The tips of the last two seconds. A peer that is on duty has executed the first of them.
     let mut tips = [0; 8];
     loop {
@@ -66,13 +66,14 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
         }
         pace.note(now, store.progress(), store.stats().head_bytes);
         let is_starved = now - pace.mark.1 >= REPORT_A_TRICKLE_AFTER;
-        let is_stuck = is_starved || pace.still_for(now) >= REPORT_AFTER;
+        let is_stuck = is_starved || !fill_may_get_it && pace.still_for(now) >= REPORT_AFTER;
         report(shared, if is_stuck { &missing } else { &[] });
         if now >= next_roll && pace.stands_still(now) {
             let is_alone = pace.still_for(now) >= STANDSTILL;
-            missing = try_to_roll(shared, tips[0]).await;
-            if !is_starved && is_held_by_a_peer(shared, &missing).await {
-                missing.clear();
+            fill_may_get_it = true;
+            if let Some(lacked) = try_to_roll(shared, tips[0]).await {
+                fill_may_get_it = is_held_by_a_peer(shared, &lacked).await;
+                missing = lacked;
             }
             let took = now.elapsed();
             let rest = if is_alone { took.min(LONGEST_REST) } else { took * RESTS_A_ROLL };
@@ -81,7 +82,8 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
     }
 }
 
-async fn try_to_roll(shared: &Shared, tip: u64) -> Vec<Missing> {
+/// `None` if it ended early.
+async fn try_to_roll(shared: &Shared, tip: u64) -> Option<Vec<Missing>> {
     let set_rolling = |is_rolling| {
         let mut report = shared.report.lock();
         report.is_rolling = is_rolling;
@@ -96,7 +98,7 @@ async fn try_to_roll(shared: &Shared, tip: u64) -> Vec<Missing> {
     if let Err(Stop::Store(error)) = &outcome {
         warn!(%error, "cannot keep rolled state");
     }
-    outcome.unwrap_or_default()
+    outcome.ok()
 }
 
 /// A peer gives no piece of what it holds. So if the fill is only held up, those keys seem to be lost.

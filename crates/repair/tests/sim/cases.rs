@@ -5,6 +5,7 @@ use std::ops::Range;
 use kestrel_ledger::Fees;
 use kestrel_repair::{Missing, Report};
 use kestrel_store::Disk;
+use kestrel_trie::Position;
 
 use crate::faults::{Damage, Fault, Stop, Trouble};
 use crate::run::{Run, simulate};
@@ -201,6 +202,21 @@ fn a_gap_is_replayed_if_nobody_has_the_state_of_the_tip() {
         (0..40).for_each(|_| run.grow(10, [3]));
         assert!(run.settle().await);
         assert!((0..3).all(|node| run.world.machine(node).jumped.is_none()));
+    });
+}
+
+#[test]
+fn a_gap_is_replayed_if_peers_have_only_the_paths_of_the_tips_transfers() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 1);
+        run.inflict(0, KILL).await;
+        (0..40).for_each(|_| run.grow(10, 1..4));
+        run.wait(3 * SECOND).await;
+        let keys = run.world.ledger.lock().block(40).keys();
+        let paths = run.world.ledger.lock().state(40).prove(Position::ROOT, &keys).unwrap();
+        (1..4).for_each(|node| run.world.process(node).unwrap().store.import(&[&paths]).unwrap());
+        assert!(run.settle().await);
+        assert!(run.world.machine(0).jumped.is_none());
     });
 }
 
