@@ -58,6 +58,7 @@ Each seed runs the real store, syncer and repair for 50 simulated seconds of fau
 | 46, 148, 174, 184, 270 | Nodes named keys as lost that a peer had. Backup folders were not served, and a peer that was behind the tip held its pieces back |
 | 417, 487 | A state became whole while its node asked peers about a jump, and was not sealed |
 | 1895, 200426 | A liar that gave one key every few seconds hid the report of what was missing. The first three fixes were too weak |
+| 203115 | The long pause after a roll beside a slow fill went on although the fill had stopped |
 | 146 | The simulation's own: its oracle healed a backup's bad sectors, and the calm did not |
 
 Eleven [planted bugs](../mutants/recovery.toml) cover the five rules. Ten were caught at once. One in the account fees survived all 300

@@ -1,6 +1,7 @@
 //! Rolls whenever the fill stands still, and reports what no disk had.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_sync::Priority;
@@ -21,11 +22,12 @@ struct Pace {
     last: (f64, Instant),
     /// The share when it last kept up with [`LEAST_PACE`], and when that was.
     mark: (f64, Instant),
+    last_roll: Range<Instant>,
 }
 
 impl Pace {
     fn new(now: Instant, held: f64) -> Self {
-        Self { last: (held, now), mark: (held, now) }
+        Self { last: (held, now), mark: (held, now), last_roll: now..now }
     }
 
     /// The share `held` takes so many `bytes`.
@@ -44,6 +46,13 @@ impl Pace {
         now - self.last.1
     }
 
+    fn has_rested(&self, now: Instant) -> bool {
+        let (took, is_alone) =
+            (self.last_roll.end - self.last_roll.start, self.still_for(now) >= STANDSTILL);
+        let rest = if is_alone { took.min(LONGEST_REST) } else { took * RESTS_A_ROLL };
+        now - self.last_roll.end >= rest.max(STANDSTILL)
+    }
+
     fn stands_still(&self, now: Instant) -> bool {
         self.still_for(now) >= STANDSTILL || now - self.mark.1 >= TRICKLE
     }
@@ -51,7 +60,7 @@ impl Pace {
 
 pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
     let Shared { store, config, .. } = shared;
-    let (mut pace, mut next_roll) = (Pace::new(Instant::now(), 0.0), Instant::now());
+    let mut pace = Pace::new(Instant::now(), 0.0);
     let (mut missing, mut fill_may_get_it) = (Vec::new(), false);
     // The tips of the last two seconds. A peer that is on duty has executed the first of them.
     let mut tips = [0; 8];
@@ -61,23 +70,20 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
         tips.rotate_left(1);
         let now = Instant::now();
         if !config.fill || store.is_opening() || store.is_complete() || store.head().is_none() {
-            (pace, next_roll) = (Pace::new(now, store.progress()), now);
+            pace = Pace::new(now, store.progress());
             missing.clear();
         }
         pace.note(now, store.progress(), store.stats().head_bytes);
         let is_starved = now - pace.mark.1 >= REPORT_A_TRICKLE_AFTER;
         let is_stuck = is_starved || !fill_may_get_it && pace.still_for(now) >= REPORT_AFTER;
         report(shared, if is_stuck { &missing } else { &[] });
-        if now >= next_roll && pace.stands_still(now) {
-            let is_alone = pace.still_for(now) >= STANDSTILL;
+        if pace.stands_still(now) && pace.has_rested(now) {
             fill_may_get_it = true;
             if let Some(lacked) = try_to_roll(shared, tips[0]).await {
                 fill_may_get_it = is_held_by_a_peer(shared, &lacked).await;
                 missing = lacked;
             }
-            let took = now.elapsed();
-            let rest = if is_alone { took.min(LONGEST_REST) } else { took * RESTS_A_ROLL };
-            next_roll = Instant::now() + rest.max(STANDSTILL);
+            pace.last_roll = now..Instant::now();
         }
     }
 }
