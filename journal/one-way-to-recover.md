@@ -55,6 +55,7 @@ Each seed runs the real store, syncer and repair for 50 simulated seconds of fau
 | 83, 97, 112, 242, 289 | A complete range was never sealed if under an eighth of it lacked a piece, so the node never became durable |
 | 3688 | A piece was deleted while the heap of its replacement had bytes that were not synced |
 | 100661, 103023, 103961 | A damaged seal was replaced by one over the same damaged cells, and the node counted as durable until its next check |
+| 302021 | The scrub read unsealed cells only through the page cache, and their later seal counted as sound |
 | 46, 148, 174, 184, 270 | Nodes named keys as lost that a peer had. Backup folders were not served, and a peer that was behind the tip held its pieces back |
 | 417, 487 | A state became whole while its node asked peers about a jump, and was not sealed |
 | 1895, 200426 | A liar that gave one key every few seconds hid the report of what was missing. The first three fixes were too weak |

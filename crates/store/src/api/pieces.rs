@@ -118,8 +118,12 @@ impl Store {
         let its_files = summary.files.iter().filter_map(|name| files.get(*name)).collect();
         let piece = Piece::new(files.disk.clone(), name);
         piece.believe(summary);
+        let mut passed = self.0.scrub.passed.lock();
+        let others = without(&passed, &piece.claimed());
+        let was_passed = std::mem::replace(&mut *passed, others) != *passed;
+        drop(passed);
         // What has damaged an older piece may have hit these cells too, so they count only once checked.
-        if shelf.lock().pieces(range).any(|old| old.sound() != old.claimed()) {
+        if was_passed || shelf.lock().pieces(range).any(|old| old.sound() != old.claimed()) {
             piece.set_sound(Keys::new());
             piece.doubt();
             self.check_piece(&piece);

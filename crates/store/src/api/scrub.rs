@@ -16,7 +16,7 @@ use crate::cores::Cores;
 use crate::draft::{Draft, Target, collides};
 use crate::error::{Error, Result};
 use crate::files::{CellFile, or_unopened};
-use crate::keys::{Keys, below};
+use crate::keys::{Edge, Keys, below};
 use crate::log::Segment;
 use crate::params::SCRUB_SLICE_BYTES;
 use crate::piece::Piece;
@@ -31,6 +31,9 @@ pub(super) struct Scrub {
     lap: Mutex<Option<Lap>>,
     /// Counts the files that the slow scrub has read.
     scrubbed_files: AtomicUsize,
+    /// The keys that the slow scrub has passed since they were last sealed. It read only their pieces from
+    /// the device, so their other cells are checked once they are sealed.
+    pub passed: Mutex<Keys>,
 }
 
 struct Lap {
@@ -67,6 +70,8 @@ impl Store {
     pub fn scrub(&self, from: Key, bytes: usize) -> Result<Key> {
         let Some(head) = self.snapshot().filter(|_| !self.is_opening()) else { return Ok(from) };
         let next = audit(&self.0.cells, &head, from, bytes, &mut Report::default());
+        let passed = Edge::Before(from)..next.map_or(Edge::End, Edge::Before);
+        self.0.scrub.passed.lock().extend(Some(passed).filter(|it| !it.is_empty()));
         for piece in self.pieces(Position::ROOT) {
             let first = piece.position().first_key();
             if from <= first && next.is_none_or(|next| first < next) {
