@@ -69,6 +69,15 @@ def test_it_may_not_wait_for_a_fill_that_stands_still(
     assert story.is_late_after(blocks)
 
 
+@pytest.mark.parametrize(("gap", "is_late"), [(14, False), (28, True)])
+def test_a_later_gain_does_not_excuse_a_long_standstill(
+    story: Join, gap: int, is_late: bool
+) -> None:
+    story.fills[JOINER] = lambda height: ((height >= 5) + (height >= 5 + gap)) / 100
+    story.join()
+    assert story.is_late_after(gap + 5) == is_late
+
+
 def test_it_may_not_wait_through_a_halt(story: Join) -> None:
     story.join()
     story.blocks(5, voters=[0, 1, 2])

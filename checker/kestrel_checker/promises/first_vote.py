@@ -10,7 +10,7 @@ from ..evidence import SLACK_S, Evidence
 
 #: With no final block for this long, the chain has halted.
 HALT_S = 3.0
-#: A fill is advancing within so many seconds of a gain.
+#: A fill is advancing for so many seconds after each gain, and before its first.
 ADVANCING_S = 15.0
 #: A state that is further behind is no copy of the present one.
 OLDEST_COPY_BLOCKS = 30
@@ -26,7 +26,7 @@ def excused_s(evidence: Evidence, node: int, start: float, end: float, limit: fl
     while now < min(end, excused + limit):
         if (
             evidence.is_incomplete({"node": node, "t": now})
-            and any(abs(now - gain) <= ADVANCING_S for gain in gains)
+            and _is_advancing(gains, now)
             and _is_scarce(evidence, node, now)
             and evidence.head_at(now) > evidence.head_at(now - HALT_S)
         ):
@@ -59,6 +59,11 @@ def _gains(evidence: Evidence, node: int, since: float) -> list[float]:
             gains.append(line["t"])
             held, fetched = status["fill"], status["fill_bytes"]
     return gains
+
+
+def _is_advancing(gains: list[float], now: float) -> bool:
+    counted = [gain for gain in gains if gain <= now] or gains[:1]
+    return any(abs(now - gain) <= ADVANCING_S for gain in counted)
 
 
 def _is_scarce(evidence: Evidence, node: int, now: float) -> bool:
