@@ -23,6 +23,11 @@ files, and a restart must not look like a loss.
 
 The two in the middle were judged by reading, and not built.
 
+## A file that is deleted under a running node
+
+The node has it open, so no read fails. It went on calling itself durable until the scrub came to that piece, which can take
+12 hours. Each step of the scrub now lists the folder, and checks any piece that has lost a file. That is every 4 s.
+
 ## Earlier folders
 
 `tests/pins/unsealed-network.tar.xz` has six homes that a release build of `385e602` wrote. Each opens with all that it

@@ -65,16 +65,22 @@ impl Store {
     }
 
     /// Hashes about so many bytes of the head's cells, starting at the key `from`. From the device it also
-    /// reads the pieces that begin among those keys, and one of the files that a restart would read. So
-    /// rot is found where nobody else reads. Returns where to go on next time, which wraps round.
+    /// reads the pieces that begin among those keys or have lost a file, and one file that a restart would
+    /// read. So rot is found where nobody else reads. Returns where to go on next time, which wraps round.
     pub fn scrub(&self, from: Key, bytes: usize) -> Result<Key> {
         let Some(head) = self.snapshot().filter(|_| !self.is_opening()) else { return Ok(from) };
         let next = audit(&self.0.cells, &head, from, bytes, &mut Report::default());
         let passed = Edge::Before(from)..next.map_or(Edge::End, Edge::Before);
         self.0.scrub.passed.lock().extend(Some(passed).filter(|it| !it.is_empty()));
-        for piece in self.pieces(Position::ROOT) {
+        let (pieces, listed) = (self.pieces(Position::ROOT), self.0.files.disk.list()?);
+        let listed = BTreeSet::from_iter(listed);
+        for piece in pieces {
             let first = piece.position().first_key();
-            if from <= first && next.is_none_or(|next| first < next) {
+            let has_its_turn = from <= first && next.is_none_or(|next| first < next);
+            // No read would show that, since the store still has the file open.
+            let has_lost_a_file = piece.sound() == piece.claimed()
+                && piece.files().iter().any(|name| !listed.contains(name));
+            if has_its_turn || has_lost_a_file {
                 self.check_if_kept(&piece)?;
             }
         }

@@ -28,6 +28,19 @@ fn a_load_and_a_fill_give_every_account_back_without_the_log_and_the_outlines() 
 }
 
 #[test]
+fn one_step_of_the_scrub_notices_a_deleted_file_of_any_piece() {
+    for is_seal in [false, true] {
+        let owner = Owner::founder();
+        let files = owner.store.pieces(Position::of(&Key([255; 32]), 256))[0].files();
+        owner.disk.remove(&files[if is_seal { files.len() - 1 } else { 0 }]).unwrap();
+        assert_eq!(owner.store.sealed().whole_from, Some(0));
+
+        owner.store.scrub(Key([1; 32]), 1).unwrap();
+        assert_eq!(owner.store.sealed().whole_from, None);
+    }
+}
+
+#[test]
 fn a_piece_gives_just_the_cells_that_are_asked_for_and_sound() {
     let owner = Owner::founder();
     let key = leaf(7777, 0).key;
