@@ -35,8 +35,10 @@ fn network() -> (Shell, Running, [Running; 3], Load) {
 }
 
 fn assert_whole(shell: &Shell) {
-    let report = shell.ok(&format!("db verify --home {HOME}"));
-    assert!(report.contains("holes     0\n"), "{report}");
+    let output = shell.output(&format!("db verify --home {HOME}"));
+    let has_no_hole = String::from_utf8_lossy(&output.stdout).contains("holes     0\n");
+    let files = Vec::from_iter(files_of(shell, HOME));
+    assert!(output.status.success() && has_no_hole, "{output:?} for {files:#?}");
 }
 
 /// The homes of that network, after all have stopped.

@@ -135,7 +135,7 @@ async fn write(
         return Err(Refusal::new(ErrorCode::NotFound, "height 0 is the genesis file"));
     }
     let chain = &api.node()?.chain;
-    let read = async { Ok((chain.block(height).await?, chain.proof(height).await?)) };
+    let read = async { Ok((chain.block_in_history(height).await?, chain.proof(height).await?)) };
     let encode = move |(block, proof): (Arc<Block>, _)| {
         encode(&block, proof, HEADER_BYTES + block.transfers().len() * transfer_bytes)
     };
