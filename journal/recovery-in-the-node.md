@@ -47,6 +47,11 @@ Of 61 tests on real nodes, 53 passed on the first build.
 | Two tests of deleted behaviour | A timed-out read now counts as damage and does not end the node, and the log is read past the page cache |
 | Two new tests | They asked the wrong port |
 
+Two more showed later. A node gave clients the blocks that it keeps beyond `history_blocks` for its pieces, where the API
+promises a 410. Only peers get those now. And if the end of the log cannot be read at a start, the node cuts it off and
+executes those blocks again. No account is lost, but `db verify` names that segment as damaged until the node has merged past
+it, which takes some blocks. The test now waits for that, as it had once waited for the kept state to go.
+
 In `two-rotten-backups`, which had left the chain halted, 50,340 accounts were rolled in 0.9 s. That node was complete 4.2 s
 after its start, in one run of a debug build.
 

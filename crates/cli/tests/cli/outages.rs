@@ -210,6 +210,11 @@ fn await_all_on_duty(shell: &Shell) {
 fn all_recover(shell: &Shell, nodes: [Running; 4]) {
     fs::remove_file(shell.path("outage")).unwrap();
     await_all_on_duty(shell);
+    // An empty segment stands for an end of the log that was cut off, until the node has merged past it.
+    let is_cut = |it: PathBuf| {
+        it.extension().is_some_and(|it| it == "log") && it.metadata().is_ok_and(|it| it.len() == 0)
+    };
+    eventually(|| !files_of(shell, HOME).any(is_cut));
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
     assert_whole(shell);
 }
