@@ -81,6 +81,9 @@ run three faults in two views, and two in four. It finds a conflict without the 
 
 It also found one in our first version. A primary resumed from a pause, regained tenure from two peers, and then counted a third connection again, which that peer had ended during the pause. Now each connection must answer for itself.
 
+At first a process without tenure signed nothing at all. So when two validators of four were left, neither timed its view out, which two tests of damaged votes noticed. It may now sign a `nullify` in the view in which it lost
+tenure, since no successor can sign a `finalize` there. The search of 32 million states came before that change, and the two smaller ones after it.
+
 A peer used to hold a new call for 1 s while it tried the old connection. By our arithmetic a standby's three quick calls could then all end just before the 3 s were up, and the next could come five seconds later. It now holds a call for 2 s.
 
 ## What is left

@@ -119,11 +119,7 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
 
     /// What may be signed in `round`, whose epoch has these `voters`.
     pub fn permission(&self, round: Round, voters: &[K]) -> Permission {
-        if self.tenure.is_held() {
-            self.fence.permission(round, voters)
-        } else {
-            Permission::Unknown
-        }
+        self.tenure.permission(&self.fence, round, voters)
     }
 
     /// The newest question.
@@ -136,14 +132,14 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
     pub fn review(
         &mut self,
         open: Vec<(K, Connection)>,
-        epoch: Epoch,
+        round: Round,
         voters: &[K],
         now: Moment,
     ) -> bool {
         let was_held = self.tenure.is_held();
         self.notice_pause(now);
         self.awake = Some(now);
-        self.tenure.review(open, (epoch, voters), &self.fence);
+        self.tenure.review(open, (round, voters), &self.fence);
         let is_due =
             !self.has_begun_again || now.instant() >= self.question.about + BEGIN_AGAIN_AFTER;
         if is_due && self.tenure.should_begin_again(voters) {

@@ -11,9 +11,9 @@
 
 use std::collections::BTreeMap;
 
-use commonware_consensus::types::Epoch;
+use commonware_consensus::types::Round;
 
-use crate::{Fence, faults, fence::quorum};
+use crate::{Fence, Permission, faults, fence::quorum};
 
 /// An open connection, on which the peer has spoken.
 #[derive(Clone, Copy, Debug)]
@@ -42,12 +42,15 @@ pub struct Tenure<K> {
     me: K,
     peers: BTreeMap<K, (u64, Peer)>,
     is_held: bool,
+    /// The last round that it was in with tenure. The certificate before it lies behind the fence of any
+    /// successor, which so signs no `finalize` there.
+    last_round: Option<Round>,
 }
 
 impl<K: Ord + Clone> Tenure<K> {
     /// That of a process which has just started.
     pub fn new(me: K) -> Self {
-        Self { me, peers: BTreeMap::new(), is_held: false }
+        Self { me, peers: BTreeMap::new(), is_held: false, last_round: None }
     }
 
     /// Whether this process may sign what its fence admits.
@@ -55,13 +58,31 @@ impl<K: Ord + Clone> Tenure<K> {
         self.is_held
     }
 
-    /// Takes the connections that are `open` now, in an epoch with these `voters`.
+    /// What may be signed in `round`. Without tenure, a process may still time out the view in which it lost it.
+    pub fn permission(&self, fence: &Fence<K>, round: Round, voters: &[K]) -> Permission {
+        let permission =
+            if self.is_held { fence.permission(round, voters) } else { Permission::Unknown };
+        if self.last_round == Some(round) && !permission.admits_nullify() {
+            Permission::Nullify
+        } else {
+            permission
+        }
+    }
+
+    /// Takes the connections that are `open` now, in a round whose epoch has these `voters`.
     pub fn review(
         &mut self,
         open: impl IntoIterator<Item = (K, Connection)>,
-        (epoch, voters): (Epoch, &[K]),
+        (round, voters): (Round, &[K]),
         fence: &Fence<K>,
     ) {
+        if self.is_held
+            && self.last_round != Some(round)
+            && !fence.is_blank()
+            && fence.permission(round, voters).admits_nullify()
+        {
+            self.last_round = Some(round);
+        }
         let new = if self.is_held { Peer::Ours } else { Peer::Unasked };
         let describe = |(key, it): (K, Connection)| {
             let peer = self.on(&key, it.id).unwrap_or(new);
@@ -74,7 +95,7 @@ impl<K: Ord + Clone> Tenure<K> {
         let enough = (faults(voters.len()) + 1).min(voters.len() - 1);
         // Tenure in a set that has been replaced shows nothing.
         let is_kept = self.is_held
-            && fence.believes(epoch)
+            && fence.believes(round.epoch())
             && voters.iter().filter(is_live).count() >= enough;
         let peers = open.into_iter().map(|(key, (Connection { id, is_overdue }, peer))| {
             let peer = match self.on(&key, id) {
@@ -141,7 +162,7 @@ impl<K: Ord + Clone> Tenure<K> {
 mod tests {
     use std::ops::Range;
 
-    use commonware_consensus::types::Round;
+    use commonware_consensus::types::Epoch;
 
     use super::*;
 
@@ -152,7 +173,7 @@ mod tests {
         fence.catch_up(Epoch::zero(), false);
         let open =
             open.map(|peer| (peer, Connection { id: 0, is_overdue: overdue.contains(&peer) }));
-        tenure.review(open, (Epoch::zero(), VOTERS), &fence);
+        tenure.review(open, (Round::zero(), VOTERS), &fence);
         tenure.is_held()
     }
 

@@ -106,14 +106,14 @@ impl Process {
     fn run(&mut self, newest: u8, signed: [u8; 4]) {
         let open = PEERS.into_iter().filter(|peer| self.open[*peer]);
         let open = open.map(|peer| (peer, Connection { id: 0, is_overdue: false }));
-        self.tenure.review(open, (Epoch::zero(), VOTERS), &self.fence);
+        self.tenure.review(open, (round(newest), VOTERS), &self.fence);
         if self.tenure.should_begin_again(VOTERS) {
             self.tenure.begin_again();
             self.fence.begin_again(round(self.votes.nullify.checked_ilog2().unwrap_or(0) as u8));
             (self.claims, self.shared) = (signed, [false; 4]);
         }
-        for view in (1..=newest).filter(|_| self.tenure.is_held()) {
-            let permission = self.fence.permission(round(view), VOTERS);
+        for view in 1..=newest {
+            let permission = self.tenure.permission(&self.fence, round(view), VOTERS);
             if permission.admits_nullify() {
                 self.fence.record_vote(round(view), VOTERS);
                 self.votes.nullify |= 1 << view;

@@ -79,8 +79,8 @@ impl Guard {
     }
 
     /// Takes the connections that are open now.
-    pub(super) fn review(&self, open: Vec<(PublicKey, Connection)>, epoch: Epoch, voters: &Voters) {
-        self.rule.send_if_modified(|rule| rule.review(open, epoch, voters.as_ref(), Moment::now()));
+    pub(super) fn review(&self, open: Vec<(PublicKey, Connection)>, round: Round, voters: &Voters) {
+        self.rule.send_if_modified(|rule| rule.review(open, round, voters.as_ref(), Moment::now()));
     }
 
     /// Nothing is signed while the votes are held.

@@ -193,8 +193,8 @@ impl Prober {
     /// This waits for no disk, since a gap between reviews is taken for a pause of the process.
     async fn review_connections(&self) -> Infallible {
         loop {
-            if let Some((roster, _)) = self.progress.current() {
-                self.guard.review(self.links.connections(), roster.epoch, roster.voters());
+            if let Some((roster, round)) = self.progress.current() {
+                self.guard.review(self.links.connections(), round, roster.voters());
             }
             sleep(TICK).await;
         }

@@ -207,7 +207,7 @@ fn it_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
 #[test]
 fn after_a_pause_nothing_is_signed_until_new_questions_are_answered() {
     let bench = Bench::new();
-    bench.guard.review(Vec::new(), Epoch::zero(), bench.scheme.participants());
+    bench.guard.review(Vec::new(), round(1), bench.scheme.participants());
     let bench = bench.fenced_at(0);
     let before = bench.guard.read().question();
     bench.execute(5, 0);
@@ -215,6 +215,15 @@ fn after_a_pause_nothing_is_signed_until_new_questions_are_answered() {
     assert_eq!(bench.signs(5, 0), [false; 2]);
     assert_ne!(bench.guard.read().question(), before);
     assert_eq!(bench.fenced_at(0).signs(5, 0), [true; 2]);
+}
+
+#[test]
+fn without_its_connections_it_only_times_out_the_view_that_it_was_in() {
+    let bench = Bench::new().fenced_at(0);
+    bench.execute(5, 0);
+    bench.guard.review(Vec::new(), round(5), bench.scheme.participants());
+    assert_eq!(bench.signs(5, 0), [false; 2]);
+    assert_eq!([5, 6].map(|view| bench.nullifies(view)), [true, false]);
 }
 
 #[test]
