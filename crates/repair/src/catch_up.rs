@@ -17,8 +17,8 @@ use kestrel_trie::{Fragment, Key};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use self::situation::Situation;
 pub use self::situation::Step;
+use self::situation::{Jumps, Situation};
 use crate::keep::{Durability, Wanted};
 use crate::params::{
     A_TRANSFER, ASK_AGAIN, LONG_REPLAY, NEARLY_WHOLE, PROBE_TIME, PROBED_KEYS, REPORT_AFTER,
@@ -47,6 +47,7 @@ pub(crate) struct CatchUp {
     pub wanted: Wanted,
     stay: Mutex<Option<Stay>>,
     refused: Mutex<Option<Instant>>,
+    jumps: Mutex<Jumps>,
 }
 
 /// A head that is behind the tip.
@@ -58,7 +59,8 @@ struct Stay {
 
 impl CatchUp {
     pub async fn step(&self, shared: &Shared, gap: Gap<'_>) -> Step {
-        let situation = situation(shared, gap).await;
+        let jumps = self.jumps.lock().note(gap.head, gap.tip.height());
+        let situation = situation(shared, gap, jumps).await;
         let is_stuck = self.stuck_for(shared, &situation).await >= STANDSTILL;
         self.wanted.send_modify(|wanted| {
             *wanted = wanted.take().map(|it| gap.head + 1..=*it.end()).filter(|it| !it.is_empty());
@@ -72,6 +74,7 @@ impl CatchUp {
         if is_stuck || gap.failures > 0 || !is_refused {
             if self.may_jump(shared, &situation, gap.tip, is_stuck).await {
                 self.wanted.send_replace(None);
+                self.jumps.lock().futile += u32::from(shared.config.fill);
                 return Step::Jump;
             }
             *self.refused.lock() = Some(Instant::now());
@@ -137,7 +140,7 @@ impl CatchUp {
     }
 }
 
-async fn situation(shared: &Shared, gap: Gap<'_>) -> Situation {
+async fn situation(shared: &Shared, gap: Gap<'_>, jumps: u32) -> Situation {
     let (Shared { store, blocks, .. }, Gap { head, tip, failures, is_starting }) = (shared, gap);
     let last = if tip.height() > head + 1 { blocks.block(head).await } else { None };
     Situation {
@@ -152,6 +155,7 @@ async fn situation(shared: &Shared, gap: Gap<'_>) -> Situation {
         window: shared.config.retain,
         failures,
         is_starting,
+        jumps,
     }
 }
 

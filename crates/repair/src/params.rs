@@ -85,6 +85,11 @@ pub const NEARLY_WHOLE: f64 = 0.99;
 pub const REPLAY_BATCH: u64 = 6;
 /// Failed replays before a jump is the lesser evil.
 pub const REPLAY_TRIES: u32 = 3;
+/// After so many jumps in a row that left the node behind, it needs this many failed replays for another.
+pub const FUTILE_JUMPS: u32 = 2;
+pub const PATIENT_TRIES: u32 = 2 * REPLAY_TRIES;
+/// A jump has helped once the node has executed so many blocks in a row as they came.
+pub const KEPT_UP: u32 = 8;
 /// How long peers have to show a path under the tip.
 pub const PROBE_TIME: Duration = Duration::from_secs(2);
 /// A whole state that can replay is given up only if peers have so many arbitrary keys of the tip.

@@ -18,7 +18,7 @@ use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
 use super::State;
-use super::params::{MAX_RUNS, PATIENCE};
+use super::params::{BARE_GAP, MAX_RUNS, PATIENCE};
 use crate::stages::round_of;
 
 /// Why there is no state after a block.
@@ -125,7 +125,9 @@ impl State {
     ///
     /// They are read under the head. Whatever later blocks change of them, those blocks reveal.
     pub async fn read_ahead(&self, keys: Vec<Key>) {
-        let Some(head) = self.head() else { return };
+        // From further behind they would be forgotten before their block came up.
+        let is_near = |head: &Version| head.height() + BARE_GAP >= self.tip_height();
+        let Some(head) = self.head().filter(is_near) else { return };
         self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE).await;
     }
 

@@ -62,7 +62,7 @@ impl State {
                     Err(reason) => debug!(%reason, "cannot jump yet"),
                 }
             }
-            match self.replay(head, from..=to.min(from + REPLAY_BATCH - 1), on_final).await {
+            match self.replay(head, from..=to.min(from + REPLAY_BATCH - 1), 0, on_final).await {
                 Ok(()) => {}
                 Err(Stuck::Fatal(error)) => return Err(error),
                 Err(reason) => debug!(%reason, "cannot recover what a crash lost yet"),

@@ -7,8 +7,8 @@
 use std::ops::RangeInclusive;
 
 use crate::params::{
-    A_TRANSFER, BARE_GAP, BARE_SHARE, BEYOND_A_CRASH, COMPLETE_GAP, PARTIAL_GAP, REPLAY_BATCH,
-    REPLAY_TIME, REPLAY_TRIES,
+    A_TRANSFER, BARE_GAP, BARE_SHARE, BEYOND_A_CRASH, COMPLETE_GAP, FUTILE_JUMPS, KEPT_UP,
+    PARTIAL_GAP, PATIENT_TRIES, REPLAY_BATCH, REPLAY_TIME, REPLAY_TRIES,
 };
 
 /// What the decision rests on.
@@ -31,6 +31,8 @@ pub(super) struct Situation {
     pub failures: u32,
     /// Whether the head has not moved since the start.
     pub is_starting: bool,
+    /// [`Jumps::futile`].
+    pub jumps: u32,
 }
 
 /// What to do next about a gap.
@@ -40,6 +42,27 @@ pub enum Step {
     Replay(RangeInclusive<u64>),
     /// Sync the tip's block, and make its root the head.
     Jump,
+}
+
+/// Whether jumps have helped.
+#[derive(Default)]
+pub(super) struct Jumps {
+    /// How many there have been since the node last kept up with the chain.
+    pub futile: u32,
+    head: u64,
+    kept_up: u32,
+}
+
+impl Jumps {
+    /// Notes a gap, and returns [`Self::futile`].
+    pub fn note(&mut self, head: u64, tip: u64) -> u32 {
+        let is_next = head == std::mem::replace(&mut self.head, head) + 1;
+        self.kept_up = if is_next && tip == head + 1 { KEPT_UP.min(self.kept_up + 1) } else { 0 };
+        if self.kept_up == KEPT_UP {
+            self.futile = 0;
+        }
+        self.futile
+    }
 }
 
 impl Situation {
@@ -53,6 +76,10 @@ impl Situation {
             // Were every complete node to jump after a power cut, nobody would hold the new root.
             Self { complete: true, has_next_block: true, .. } => {
                 return Step::Replay(self.head + 1..=self.head + 1);
+            }
+            // It is too slow for the chain until its fill is further on, and each jump sets that back.
+            Self { jumps: FUTILE_JUMPS.., failures: ..PATIENT_TRIES, .. } => {
+                self.window - self.window / 4
             }
             Self { failures: REPLAY_TRIES.., .. } => 0,
             Self { failures: 0, complete: true, .. } => COMPLETE_GAP.min(self.affordable()),
@@ -95,7 +122,24 @@ mod tests {
             window: 120,
             failures: 0,
             is_starting: false,
+            jumps: 0,
         }
+    }
+
+    #[test]
+    fn a_node_that_jumps_do_not_help_jumps_only_before_peers_prune_its_root() {
+        let slow =
+            |gap| Situation { jumps: FUTILE_JUMPS, failures: REPLAY_TRIES, ..behind(gap, 0.0) };
+        assert_eq!(slow(90).step(), Step::Replay(101..=106));
+        assert_eq!(slow(91).step(), Step::Jump);
+        assert_eq!(Situation { failures: PATIENT_TRIES, ..slow(1) }.step(), Step::Jump);
+    }
+
+    #[test]
+    fn a_moment_at_the_tip_does_not_show_that_a_jump_has_helped() {
+        let mut jumps = Jumps { futile: 2, ..Jumps::default() };
+        assert!((100..150).all(|head| jumps.note(head, head + 1 + head % 4 / 3) == 2));
+        assert_eq!((150..160).map(|head| jumps.note(head, head + 1)).min(), Some(0));
     }
 
     #[test]
