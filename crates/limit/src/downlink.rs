@@ -5,11 +5,15 @@
 //!
 //! - a reply has begun on it, and has not ended;
 //! - it has its share of what the fastest connection has;
-//! - and all together have their share of the link's *capacity*, the most that it has carried.
+//! - and all such connections together have their share of the link's *capacity*, the most that it has carried.
 //!
 //! A silent peer fails the first test, and one that drips fails one of the others. The capacity is
 //! halved whenever connections fail the last test together, or a reply that was arriving is given up.
 //! Neither excuses the reply that caused it, so another peer gets to show that the link is faster.
+//!
+//! On a link that overflows, TCP shares too unevenly for the second test. Such a link is *jammed*: most
+//! pings wait in its queue, which no minority of peers can feign. The second test is then left out, and
+//! a connection that fails another has some grace, in proportion to that wait.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,6 +27,13 @@ const SHARE: f64 = 0.25;
 /// In bytes a second: 100 and 0.25 Mbit/s.
 const FIRST_CAPACITY: f64 = 12.5e6;
 const LEAST_CAPACITY: f64 = 31.25e3;
+/// A link is jammed if most pings take so much longer than their connections' best.
+const LONG_QUEUE: Duration = Duration::from_millis(50);
+/// A packet that such a link drops is sent again after several times the wait in its queue.
+const GRACE_IN_QUEUES: u32 = 8;
+const LONGEST_GRACE: Duration = Duration::from_secs(2);
+/// A ping counts for so long, and another of the same connection only after two thirds of that.
+const PING_COUNTS: Duration = Duration::from_secs(6);
 /// How often an overdue reply is looked at.
 const TICK: Duration = Duration::from_millis(50);
 
@@ -44,9 +55,13 @@ pub struct Arriving<'a>(&'a Flow);
 #[derive(Debug)]
 struct Link {
     total: Rate,
+    /// Of the connections on which a reply is arriving.
+    active: Rate,
     fastest: Rate,
     capacity: f64,
     slow_connections: usize,
+    /// How long each had waited, and when it came back. In order.
+    pings: Vec<(Duration, Instant)>,
 }
 
 #[derive(Debug, Default)]
@@ -56,6 +71,10 @@ struct Connection {
     arriving: usize,
     /// Since it was last idle, it has had its share of a link that seemed to have room.
     is_slow: bool,
+    /// Since when it has failed the tests.
+    failed: Option<Instant>,
+    /// The best round trip, and when the last one was counted.
+    pinged: Option<(Duration, Instant)>,
 }
 
 /// Bytes a second, as of some time. It fades.
@@ -71,6 +90,12 @@ impl Rate {
         self.raise(now, self.at(now) + bytes as f64 / MEMORY.as_secs_f64())
     }
 
+    /// Adds another rate, or with a `sign` of -1 takes it away.
+    fn join(&mut self, other: Self, sign: f64) {
+        let latest = [self.0, other.0].into_iter().flatten().map(|(_, at)| at).max();
+        self.0 = latest.map(|now| (self.at(now) + sign * other.at(now), now));
+    }
+
     fn raise(&mut self, now: Instant, least: f64) -> f64 {
         self.0.insert((self.at(now).max(least), now)).0
     }
@@ -78,12 +103,20 @@ impl Rate {
 
 impl Default for Link {
     fn default() -> Self {
-        let (total, fastest) = Default::default();
-        Self { total, fastest, capacity: FIRST_CAPACITY, slow_connections: 0 }
+        let (total, active, fastest, pings) = Default::default();
+        Self { total, active, fastest, capacity: FIRST_CAPACITY, slow_connections: 0, pings }
     }
 }
 
 impl Link {
+    /// By how much most recent pings were slower than their connections' best.
+    fn queue(&self, now: Instant) -> Duration {
+        let recent = self.pings.iter().filter(|(_, at)| now < *at + PING_COUNTS);
+        let median =
+            (recent.clone().count() / 2).checked_sub(1).and_then(|n| recent.clone().nth(n));
+        median.map_or(Duration::ZERO, |(waited, _)| *waited)
+    }
+
     fn halve_capacity(&mut self) {
         self.capacity = (self.capacity / 2.0).max(LEAST_CAPACITY);
     }
@@ -102,12 +135,31 @@ impl Flow {
         let (mut own, mut link) = (self.own.lock(), self.link.0.lock());
         own.bytes += bytes as u64;
         link.fastest.raise(now, own.rate.add(now, bytes));
+        link.active.add(now, if own.arriving > 0 { bytes } else { 0 });
         link.capacity = link.total.add(now, bytes).max(link.capacity);
     }
 
     /// The bytes a second that all connections on its link have lately received.
     pub fn link_rate(&self, now: Instant) -> f64 {
         self.link.0.lock().total.at(now)
+    }
+
+    /// Takes the time of a ping. Every connection should have one at least every 6 s.
+    pub fn pinged(&self, now: Instant, round_trip: Duration) {
+        let (mut own, mut link) = (self.own.lock(), self.link.0.lock());
+        let (best, counted) = own.pinged.get_or_insert((round_trip, now));
+        *best = round_trip.min(*best);
+        if now >= *counted + PING_COUNTS * 2 / 3 {
+            *counted = now;
+            link.pings.retain(|(_, at)| now < *at + PING_COUNTS);
+            link.pings.push((round_trip - *best, now));
+            link.pings.sort_unstable();
+        }
+    }
+
+    /// Whether most pings on its link have lately waited in a long queue.
+    pub fn is_jammed(&self, now: Instant) -> bool {
+        self.link.0.lock().queue(now) > LONG_QUEUE
     }
 
     /// How many bytes it has received.
@@ -122,7 +174,11 @@ impl Flow {
 
     /// Says that a reply has begun.
     pub fn arriving(&self) -> Arriving<'_> {
-        self.own.lock().arriving += 1;
+        let mut own = self.own.lock();
+        own.arriving += 1;
+        if own.arriving == 1 {
+            self.link.0.lock().active.join(own.rate, 1.0);
+        }
         Arriving(self)
     }
 
@@ -130,17 +186,24 @@ impl Flow {
     /// would only slow it. Ask only about one that is overdue: the answer counts as a measurement.
     pub fn keeps_pace(&self, now: Instant) -> bool {
         let (mut own, mut link) = (self.own.lock(), self.link.0.lock());
-        if own.arriving == 0 || own.rate.at(now) < SHARE * link.fastest.at(now) {
-            return false;
-        }
-        let is_full = link.total.at(now) >= SHARE * link.capacity;
-        if !is_full && !std::mem::replace(&mut own.is_slow, true) {
-            link.slow_connections += 1;
-            if link.slow_connections > 1 {
-                link.halve_capacity();
+        let queue = link.queue(now);
+        let has_share = own.rate.at(now) >= SHARE * link.fastest.at(now) || queue > LONG_QUEUE;
+        if own.arriving > 0 && has_share {
+            let together = if queue > LONG_QUEUE { link.total } else { link.active };
+            if together.at(now) >= SHARE * link.capacity {
+                own.failed = None;
+                return true;
+            }
+            if !std::mem::replace(&mut own.is_slow, true) {
+                link.slow_connections += 1;
+                if link.slow_connections > 1 {
+                    link.halve_capacity();
+                }
             }
         }
-        is_full
+        own.failed.take_if(|at| now >= *at + 2 * LONGEST_GRACE);
+        let grace = LONGEST_GRACE.min(GRACE_IN_QUEUES * queue.saturating_sub(LONG_QUEUE / 2));
+        now - *own.failed.get_or_insert(now) < grace
     }
 
     /// Says that a reply is being thrown away for its lateness. The next try then has a better chance.
@@ -186,8 +249,10 @@ impl Drop for Arriving<'_> {
     fn drop(&mut self) {
         let mut own = self.0.own.lock();
         own.arriving -= 1;
-        if own.arriving == 0 && std::mem::take(&mut own.is_slow) {
-            self.0.link.0.lock().slow_connections -= 1;
+        if own.arriving == 0 {
+            let mut link = self.0.link.0.lock();
+            link.active.join(own.rate, -1.0);
+            link.slow_connections -= usize::from(std::mem::take(&mut own.is_slow));
         }
     }
 }

@@ -5,6 +5,7 @@
 //! and again a moment later. So this stands in its channel, and refuses requests:
 //!
 //! - those to a peer that is in the middle of a long message, behind which replies would pile up;
+//! - most others while long messages crowd a jammed link. The node gets final blocks by itself too;
 //! - all repeats, while a reply is coming as fast as the link allows;
 //! - once a late reply is here, those to other peers. The repeat to its sender is answered with it,
 //!   so the engine checks it as usual and blames the right peer.
@@ -20,7 +21,6 @@ use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients, Sender};
 use commonware_runtime::{IoBuf, IoBufs};
-use kestrel_limit::Flow;
 use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
@@ -36,6 +36,8 @@ const REQUEST: u8 = 0;
 const DATA: u8 = 1;
 /// How long a request is remembered while nothing is arriving from its peer.
 const REMEMBERED: Duration = Duration::from_secs(30);
+/// Between two requests on a crowded link.
+const CROWDED_GAP: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Asking<S> {
@@ -59,6 +61,7 @@ struct Requests {
     flows: Flows,
     by_subject: HashMap<Vec<u8>, Vec<Request>>,
     subjects: HashMap<Id, Vec<u8>>,
+    last_sent: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -95,15 +98,11 @@ fn split(message: &IoBuf) -> Option<(Id, u8, &[u8])> {
     rest.split_first().map(|(tag, rest)| (*id, *tag, rest))
 }
 
-impl Request {
-    fn may_be_arriving(&self, flow: &Flow) -> bool {
-        flow.is_arriving() && flow.bytes() < self.due_by_byte
-    }
-}
-
 impl Requests {
     fn judge(&mut self, to: &PublicKey, subject: &[u8]) -> Verdict {
-        let is_busy = self.flows.of(to).is_some_and(|flow| flow.is_arriving());
+        let is_busy = self.flows.of(to).is_some_and(|flow| flow.is_arriving())
+            || (self.last_sent.is_some_and(|at| at.elapsed() < CROWDED_GAP)
+                && self.flows.is_crowded());
         let mut verdict = if is_busy { Verdict::Refuse } else { Verdict::Send };
         for earlier in self.by_subject.get_mut(subject).into_iter().flatten() {
             let Some(flow) = self.flows.of(&earlier.peer) else { continue };
@@ -111,7 +110,7 @@ impl Requests {
                 return Verdict::Answer(reply);
             }
             let is_coming =
-                earlier.may_be_arriving(&flow) && flow.keeps_pace(Instant::now().into_std());
+                flow.bytes() < earlier.due_by_byte && flow.keeps_pace(Instant::now().into_std());
             if is_coming || earlier.late_reply.is_some() {
                 verdict = Verdict::Refuse;
             }
@@ -124,6 +123,7 @@ impl Requests {
         let request = Request { id, peer, at: Instant::now(), due_by_byte, late_reply: None };
         self.by_subject.entry(subject.into()).or_default().push(request);
         self.subjects.insert(id, subject.into());
+        self.last_sent = Some(Instant::now());
     }
 
     fn received(&mut self, (peer, message): &Message<PublicKey>) -> Option<()> {
@@ -141,7 +141,10 @@ impl Requests {
         let is_kept = |request: &Request| {
             let time = if request.due_by_byte == 0 { 2 * self.timeout } else { REMEMBERED };
             request.at.elapsed() < time
-                || self.flows.of(&request.peer).is_some_and(|flow| request.may_be_arriving(&flow))
+                || self
+                    .flows
+                    .of(&request.peer)
+                    .is_some_and(|flow| flow.is_arriving() && flow.bytes() < request.due_by_byte)
         };
         self.by_subject.retain(|_, requests| {
             for forgotten in requests.extract_if(.., |it| !is_kept(it)) {

@@ -22,6 +22,13 @@ impl Flows {
         self.0.lock().get(peer).cloned()
     }
 
+    /// Whether a long message is making its way through a jammed link.
+    pub(super) fn is_crowded(&self) -> bool {
+        let flows = self.0.lock();
+        flows.values().next().is_some_and(|any| any.is_jammed(Instant::now().into_std()))
+            && flows.values().any(Flow::is_arriving)
+    }
+
     /// Waits, for `most` at most, while any long message is coming as fast as the link allows.
     pub async fn lull(&self, most: Duration) {
         let end = Instant::now() + most;

@@ -68,3 +68,42 @@ async fn a_lone_peer_on_one_megabit_gets_a_block_through_in_the_end() {
         assert!(failures <= 5);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_uneven_share_is_excused_only_while_most_pings_wait() {
+    for (waiting, hedge) in [(4, Some(SECOND)), (8, None)] {
+        let link = Downlink::default();
+        let flows = [(); 12].map(|()| link.flow());
+        flows.iter().for_each(|flow| flow.pinged(Instant::now().into_std(), SECOND / 20));
+        for _ in 0..5 {
+            sleep(SECOND).await;
+            flows[..waiting].iter().for_each(|flow| flow.pinged(Instant::now().into_std(), SECOND));
+        }
+        flows[waiting..]
+            .iter()
+            .for_each(|flow| flow.pinged(Instant::now().into_std(), SECOND / 20));
+        let slow = link.flow();
+        let (_arriving, began) = (slow.arriving(), Instant::now());
+        let fast = link.flow();
+        let hedged = tokio::select! {
+            () = download(&fast, 3_500_000) => None,
+            () = slow.late(SECOND) => Some(began.elapsed()),
+        };
+        assert_eq!(hedged, hedge);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_jammed_link_a_reply_may_begin_as_much_later_as_the_queue_explains() {
+    let link = Downlink::default();
+    let flows = [(); 3].map(|()| link.flow());
+    for millis in [50, 175] {
+        sleep(5 * SECOND).await;
+        flows
+            .iter()
+            .for_each(|flow| flow.pinged(Instant::now().into_std(), SECOND / 1000 * millis));
+    }
+    let began = Instant::now();
+    flows[0].late(SECOND).await;
+    assert_eq!(began.elapsed().as_millis(), 1800);
+}

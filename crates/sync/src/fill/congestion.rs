@@ -19,9 +19,9 @@ use std::time::{Duration, Instant};
 use kestrel_work::Job;
 
 use crate::params::congestion::{
-    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, LEAST_SHARE, MAX_IN_FLIGHT,
-    MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES, SLACK, SLOW_START,
-    TARGET_QUEUE,
+    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, LEAST_SHARE, LONGEST_LATENCY,
+    MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES, SLACK,
+    SLOW_START, TARGET_QUEUE,
 };
 
 /// The chunks that have been asked for and are not yet stored.
@@ -37,7 +37,7 @@ pub(super) struct InFlight {
 }
 
 pub(super) struct Congestion {
-    /// In bytes.
+    /// In bytes, as far as the queue allows.
     window: f64,
     /// The bytes a second that the whole node is receiving.
     pub link_rate: f64,
@@ -74,7 +74,9 @@ impl Congestion {
     }
 
     pub fn window(&self) -> f64 {
-        self.window
+        // With no limit on the latency, a window that lengthens it would grow for that reason.
+        let share = LEAST_SHARE * self.link_rate * self.latency.min(LONGEST_LATENCY).as_secs_f64();
+        self.window.max(share.min(MAX_WINDOW))
     }
 
     /// How many bytes were asked for lately, and so are likely to be soon.
@@ -103,13 +105,13 @@ impl Congestion {
         if flights.on_network >= 0.75 * self.window {
             self.last_full = Some(now);
         }
-        flights.bytes < self.window && self.paced_until(now).is_none()
+        flights.bytes < self.window() && self.paced_until(now).is_none()
     }
 
     /// By how many levels to split a chunk of so many bytes, if it is too large for the link. A peer
     /// sends each at once, and at 10 Mbit/s a usual one overflows a queue of 100 ms by itself.
     pub fn split(&self, bytes: f64) -> Option<usize> {
-        let halves = 2.0 * bytes / self.window;
+        let halves = 2.0 * bytes / self.window();
         (halves > 1.0).then(|| (halves.log2().ceil() as usize + 1).min(MAX_SPLIT_LEVELS))
     }
 
@@ -125,7 +127,7 @@ impl Congestion {
         }
         self.sent.push_back((now, bytes));
         // A window is spread over nearly a round trip. Sent at once, it would all be queue.
-        let gap = self.latency.mul_f64(0.9 * bytes / self.window);
+        let gap = self.latency.mul_f64(0.9 * bytes / self.window());
         self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap.min(LATELY));
         let probes = self.next_probe <= Some(now);
         self.next_probe = self.next_probe.max(probes.then(|| now + PROBE_EVERY));
@@ -134,7 +136,7 @@ impl Congestion {
 
     /// Whether so little is asked for that any delay must have another cause.
     pub fn is_idle(&self) -> bool {
-        self.window < 2.0 * MIN_WINDOW
+        self.window() < 2.0 * MIN_WINDOW
     }
 
     /// A probe took so much longer than its peer's best.
@@ -162,9 +164,7 @@ impl Congestion {
         // what is asked for answer at once with next to nothing.
         let was_full = self.last_full.is_some_and(|at| now < at + 2 * self.latency);
         if gain < 0.0 || (was_full && bytes >= expected / 2.0) {
-            let share = LEAST_SHARE * self.link_rate * self.latency.as_secs_f64();
-            let wanted = share.max(self.window + gain * bytes.min(expected));
-            self.window = wanted.clamp(MIN_WINDOW, MAX_WINDOW);
+            self.window = (self.window + gain * bytes.min(expected)).clamp(MIN_WINDOW, MAX_WINDOW);
         }
     }
 
@@ -178,7 +178,7 @@ impl Congestion {
         let longest = std::mem::take(&mut self.longest_queue);
         tracing::debug!(
             kb_a_second = (self.lately(now) / LATELY.as_secs_f64() / 1e3) as u64,
-            window_kb = (self.window / 1e3) as u64,
+            window_kb = (self.window() / 1e3) as u64,
             in_flight = flights.chunks,
             latency_ms = self.latency.as_millis(),
             queueing_ms = self.queueing_delay().as_millis(),

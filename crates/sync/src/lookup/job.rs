@@ -200,6 +200,7 @@ impl<W> Job<W> {
             if wanted
                 && now < self.deadline
                 && let Some(choice) = self.next_peer(now, index, index..index + 1, peers)
+                && !self.stripes[index].has_recovered(now)
             {
                 self.call(now, index, choice, actions);
             }
@@ -394,6 +395,11 @@ impl Pending {
 impl Stripe {
     fn new(holes: Vec<Hole>) -> Self {
         Self { holes: holes.into(), calls: Vec::new(), failed: BTreeMap::new() }
+    }
+
+    /// Whether a call that was found late at an earlier look is keeping pace again.
+    fn has_recovered(&self, now: Instant) -> bool {
+        self.calls.iter().any(|call| call.is_past(now, PATIENCE) && call.flow.keeps_pace(now))
     }
 
     fn fail(&mut self, now: Instant, peer: PeerId) {

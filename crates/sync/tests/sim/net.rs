@@ -17,8 +17,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// How long a real transport takes to notice that a connection is dead.
 const SILENCE: Duration = Duration::from_secs(3);
 
-const PACKET: usize = 4096;
-
 #[derive(Clone, Default)]
 pub struct Host {
     pub server: Option<Server>,
@@ -45,7 +43,11 @@ pub struct Host {
     pub false_queue: Option<FalseQueue>,
     /// With this, the replies to it share its link packet by packet, and it sees them arrive.
     pub downlink: Option<Downlink>,
+    /// A reply has one packet of this size in the link's queue at a time.
+    pub packet: usize,
     pub flows: BTreeMap<(usize, Lane), Flow>,
+    /// It sees only whole replies all the same.
+    pub hides_flows: bool,
     /// How long it waits before each packet of a reply to such a host.
     pub drip: Duration,
 }
@@ -139,6 +141,9 @@ impl Transport for Link {
 
     fn flow(&self, &to: &usize, lane: Lane) -> Flow {
         self.net.host(self.from, |host| {
+            if host.hides_flows {
+                return Flow::default();
+            }
             let new = || host.downlink.clone().unwrap_or_default().flow();
             host.flows.entry((to, lane)).or_insert_with(new).clone()
         })
@@ -178,7 +183,9 @@ impl Transport for Link {
         }
         let (flow, drip) = (self.flow(&to, lane), self.net.host(to, |host| host.drip));
         let _arriving = flow.arriving();
-        for (index, packet) in reply.chunks(PACKET).enumerate() {
+        for (index, packet) in
+            reply.chunks(self.net.host(self.from, |host| host.packet)).enumerate()
+        {
             if index > 0 && !drip.is_zero() {
                 sleep(drip).await;
             }

@@ -20,6 +20,7 @@ async fn join(world: &World, mbit: u32, fill: bool) -> Joiner {
     let joiner = world.join(config(1, fill));
     world.net.host(joiner.host, |host| {
         (host.bytes_a_second, host.downlink) = (mbit * MBIT, Some(Downlink::default()));
+        host.packet = 4096;
     });
     sleep(SECOND).await;
     joiner
@@ -59,33 +60,43 @@ fn a_thin_link_carries_each_witness_once_after_the_first_has_measured_it() {
     }
 }
 
+/// The slowest of eight witnesses on a fast link, beside near peers that pause so long between packets.
+async fn beside_drips(liars: usize, gap: Duration, hides_flows: bool) -> Duration {
+    let world = world(15);
+    (0..liars).for_each(|_| world.net.host(world.honest(millis(1)), |host| host.drip = gap));
+    let (joiner, mut longest) = (join(&world, 1000, false).await, Duration::ZERO);
+    world.net.host(joiner.host, |host| host.hides_flows = hides_flows);
+    for _ in 0..8 {
+        longest = longest.max(witness_time(&world, &joiner, 6000).await);
+        sleep(SECOND).await;
+    }
+    longest
+}
+
+/// Several that together send a quarter of the most that the link has carried do pass for a full link.
 #[test]
-fn near_peers_that_drip_their_bytes_make_no_witness_late_on_a_fast_link() {
-    for (liars, gap) in [(1, 1), (1, 100), (5, 1), (5, 10), (5, 100)] {
-        simulate(async {
-            let world = world(15);
-            for _ in 0..liars {
-                world.net.host(world.honest(millis(1)), |host| host.drip = millis(gap));
-            }
-            let (joiner, mut longest) = (join(&world, 1000, false).await, Duration::ZERO);
-            for _ in 0..8 {
-                longest = longest.max(witness_time(&world, &joiner, 6000).await);
-                sleep(SECOND).await;
-            }
-            println!("{liars} liars, {gap} ms between packets: {longest:?}");
-            assert!(longest < millis(650), "{longest:?}");
-        });
+fn drips_make_no_witness_late_and_a_lone_one_costs_no_more_than_under_fixed_timeouts() {
+    for (liars, gap) in [(1, 1), (1, 10), (1, 100), (5, 1), (5, 10), (5, 100)] {
+        let [paced, fixed] = [false, true].map(|it| simulate(beside_drips(liars, millis(gap), it)));
+        println!("{liars} liars, {gap} ms between packets: {paced:?} against {fixed:?}");
+        assert!(paced < millis(650) && (liars > 1 || paced <= fixed));
     }
 }
 
-#[test]
-fn the_fill_keeps_a_share_of_a_link_whose_queue_other_traffic_keeps_full() {
+/// What the fill gets of a link whose queue other traffic keeps at 100 ms.
+fn share_of_a_full_link(hides_flows: bool) -> f64 {
     simulate(async {
         let world = world(3);
         let joiner = join(&world, 20, true).await;
+        // Behind that queue a smaller packet would hold each reply to less than TCP's first window.
+        world
+            .net
+            .host(joiner.host, |host| (host.packet, host.hides_flows) = (32 << 10, hides_flows));
         joiner.syncer.release_fill();
+        sleep(SECOND).await;
+        let before = joiner.syncer.stats().fill.received;
         let other = world.net.host(joiner.host, |host| host.downlink.clone().unwrap().flow());
-        for _ in 0..3000 {
+        for _ in 0..1500 {
             let (now, full) = (Instant::now(), Instant::now() + millis(100));
             let free = world.net.host(joiner.host, |host| {
                 let free = host.link_free.unwrap().max(now);
@@ -96,8 +107,13 @@ fn the_fill_keeps_a_share_of_a_link_whose_queue_other_traffic_keeps_full() {
             other.received(now.into_std(), bytes as usize);
             sleep(millis(10)).await;
         }
-        let share = joiner.syncer.stats().fill.received as f64 / f64::from(30 * 20 * MBIT);
-        println!("the fill had {share:.3} of the link");
-        assert!((0.08..0.25).contains(&share), "{share}");
-    });
+        (joiner.syncer.stats().fill.received - before) as f64 / f64::from(15 * 20 * MBIT)
+    })
+}
+
+#[test]
+fn the_fill_keeps_a_share_of_a_link_whose_queue_other_traffic_keeps_full() {
+    let [share, by_the_queue_alone] = [false, true].map(share_of_a_full_link);
+    println!("the fill had {share:.3} of the link, against {by_the_queue_alone:.3}");
+    assert!((0.2..0.45).contains(&share) && share > 2.0 * by_the_queue_alone);
 }
