@@ -1,6 +1,7 @@
 //! What all parts of a repair work with.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::blocks::Blocks;
 use crate::config::{Config, Worker};
+use crate::params::LOOK_FOR_NEWER;
 use crate::report::Report;
 use crate::shelves::Shelves;
 use crate::wire::MAX_REPLY_BYTES;
@@ -28,6 +30,8 @@ pub(crate) struct Shared {
     pub peers: Box<dyn Fn() -> Vec<Call> + Send + Sync>,
     pub worker: Worker,
     pub report: Mutex<Report>,
+    /// What has become of [`LOOK_FOR_NEWER`] since the store was last complete.
+    pub look_for_newer: Mutex<Duration>,
 }
 
 impl Shared {
@@ -44,7 +48,8 @@ impl Shared {
         });
         let (worker, report) = (config.worker(), Mutex::default());
         let shelves = Shelves::new(store.clone(), &config);
-        Self { config, store, syncer, shelves, blocks: Box::new(blocks), peers, worker, report }
+        let (blocks, look_for_newer) = (Box::new(blocks), LOOK_FOR_NEWER.into());
+        Self { config, store, syncer, shelves, blocks, peers, worker, report, look_for_newer }
     }
 
     /// Does blocking `work` on the store, in its turn.

@@ -9,8 +9,8 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::params::{
-    LEAST_GAIN_BYTES, LEAST_PACE, LONGEST_REST, PROBE_TIME, REPORT_A_TRICKLE_AFTER, REPORT_AFTER,
-    RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
+    LEAST_GAIN_BYTES, LEAST_PACE, LONGEST_REST, LOOK_FOR_NEWER, PROBE_TIME, REPORT_A_TRICKLE_AFTER,
+    REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
 };
 use crate::report::Missing;
 use crate::roll::{Stop, roll};
@@ -71,6 +71,7 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
         let now = Instant::now();
         if !config.fill || store.is_opening() || store.is_complete() || store.head().is_none() {
             pace = Pace::new(now, store.progress());
+            *shared.look_for_newer.lock() = LOOK_FOR_NEWER;
             missing.clear();
         }
         pace.note(now, store.progress(), store.stats().head_bytes);

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cover::Cover;
 use crate::effects::fees::NewAccounts;
-use crate::params::{LEAST_PACE, LOOK_FOR_NEWER, STANDSTILL};
+use crate::params::{LEAST_PACE, STANDSTILL};
 use crate::shared::Shared;
 use crate::sources::Sources;
 
@@ -64,19 +64,21 @@ impl<'a> Roll<'a> {
 
     /// Returns once the fill moves, or all `wanted` keys can be had at these `heights`. Without this, a liar
     /// that offered an ancient piece while the others were away would have the node read years of blocks.
+    /// A liar can also withhold that piece from the next roll, which therefore waits twice as long to look.
     pub async fn overtaken(
         &self,
         position: Position,
         wanted: &[Position],
         heights: RangeInclusive<u64>,
     ) {
-        let mut cover = Cover::new(position);
-        while self.check_fill().is_ok()
-            && !self.shared.store.is_complete()
-            && !cover.heights(wanted).is_ok_and(|dates| heights.contains(&dates[0]))
-        {
-            sleep(LOOK_FOR_NEWER).await;
+        let (mut cover, pause) = (Cover::new(position), *self.shared.look_for_newer.lock());
+        while self.check_fill().is_ok() && !self.shared.store.is_complete() {
+            sleep(pause).await;
             self.sources.afresh().improve(&mut cover, wanted, heights.clone()).await;
+            if cover.heights(wanted).is_ok_and(|dates| heights.contains(&dates[0])) {
+                *self.shared.look_for_newer.lock() = 2 * pause;
+                break;
+            }
         }
     }
 

@@ -156,12 +156,12 @@ impl<'a, 'b> Sweep<'a, 'b> {
             let effects = self.scan.effects(cover.position, &dates, last, most).await;
             effects.map_err(|Unread(height)| height..=height)
         };
+        let overtaken = roll.overtaken(cover.position, wanted, first.midpoint(last) + 1..=last);
         let effects = tokio::select! {
             biased;
             effects = read => effects.map_err(|heights| Unfit::Lacks(Missing::Blocks(heights)))?,
-            () = roll.overtaken(cover.position, wanted, first.midpoint(last) + 1..=last) => {
-                return Err(Unfit::Overtaken);
-            }
+            // The next roll would settle for a recent piece again.
+            () = overtaken, if first < self.recent => return Err(Unfit::Overtaken),
         };
         effects.ok_or(Unfit::TooManyEffects)
     }

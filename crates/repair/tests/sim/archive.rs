@@ -43,6 +43,9 @@ impl Blocks for NodeBlocks {
     }
 
     async fn block(&self, height: u64) -> Option<Arc<Block>> {
+        if let Some(time) = self.own(|archive| archive.read_time) {
+            sleep(time).await;
+        }
         self.own(|archive| archive.drop_if_rotten(height));
         self.own(|it| it.seems_to_have(height)).then(|| self.world.ledger.lock().block(height))
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kestrel_ledger::Fees;
 use kestrel_repair::{Missing, Report};
-use kestrel_store::Disk;
+use kestrel_store::{Disk, MemoryDisk, Store};
 use kestrel_trie::Position;
 
 use crate::faults::{Damage, Fault, Stop, Trouble};
@@ -47,6 +47,18 @@ impl Run {
 
     fn report(&self, node: usize) -> Report {
         self.world.process(node).unwrap().repair.report()
+    }
+
+    /// A folder with pieces of the keys `within`, as they were at `height`.
+    fn backup(&self, height: u64, within: Position) -> Option<MemoryDisk> {
+        let (disk, state) = (MemoryDisk::new(), self.world.ledger.lock().state(height));
+        let keys = Vec::from_iter(within.select(state.leaves()).iter().map(|leaf| leaf.key));
+        let store = Store::open_on(disk.clone(), STORE).unwrap();
+        store.jump(height, state.hash()).unwrap();
+        store.import(&[state.prove(Position::ROOT, &keys).unwrap()]).unwrap();
+        while store.maintain().unwrap() {}
+        assert!(!store.pieces(within).is_empty());
+        Some(disk)
     }
 
     fn take_counts(&self) -> Counts {
@@ -300,5 +312,40 @@ fn an_ancient_piece_is_given_up_once_a_newer_one_turns_up() {
         run.wait(60 * SECOND).await;
         assert!(run.world.process(1).unwrap().store.is_complete());
         assert!(run.world.machine(1).archive.blocks.len() < 1000);
+    });
+}
+
+/// At the real size, each reading of the blocks takes minutes.
+#[test]
+fn slow_rolls_end_although_each_node_has_newer_pieces_than_the_other_of_some_keys() {
+    simulate(async {
+        let mut run = Run::new(Setup { nodes: 2, fees: Fees::ZERO, ..FOUR }, 2);
+        run.inflict_on(0..2, &[KILL, Fault::Damage(Damage::LostFiles(".log"))]).await;
+        (0..60).for_each(|_| run.grow(10, 0..2));
+        for (node, half) in <[_; 2]>::from(Position::ROOT.children()).into_iter().enumerate() {
+            run.world.machine(node).backup = run.backup(50, half);
+            run.world.machine(node).archive.read_time = Some(5 * SECOND);
+        }
+        assert!(run.settle().await);
+    });
+}
+
+#[test]
+fn a_peer_that_shows_a_newer_piece_only_during_a_roll_cannot_end_every_roll() {
+    simulate(async {
+        let mut run = Run::new(Setup { nodes: 2, accounts: 30, fees: Fees::ZERO, ..FOUR }, 1);
+        run.inflict_on(0..2, &[KILL, Fault::Damage(Damage::LostFiles(".log"))]).await;
+        (0..8000).for_each(|height| run.grow(usize::from(height % 100 == 99), 0..2));
+        run.world.machine(0).archive.read_time = Some(SECOND / 10);
+        run.world.machine(1).backup = run.backup(7900, Position::ROOT);
+        run.world.machine(1).troubles.has_no_repair = true;
+        (0..2).for_each(|node| run.start(node));
+        let mut seconds_of_roll = 0;
+        for _ in 0..600 {
+            run.world.machine(1).troubles.is_cut_off = seconds_of_roll < 5;
+            run.wait(SECOND).await;
+            seconds_of_roll = if run.report(0).is_rolling { seconds_of_roll + 1 } else { 0 };
+        }
+        assert!(run.world.process(0).unwrap().store.is_complete());
     });
 }

@@ -67,6 +67,8 @@ pub struct Archive {
     pub rotten: BTreeSet<u64>,
     /// Beside the blocks, and in memory only.
     pub unsynced: BTreeSet<u64>,
+    /// What reading a block takes.
+    pub read_time: Option<Duration>,
 }
 
 #[derive(Default)]
