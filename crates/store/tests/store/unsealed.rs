@@ -99,3 +99,26 @@ fn a_folder_in_the_middle_of_a_repair_is_refused_with_the_step_to_take_and_left_
         assert_eq!((disk.list().unwrap(), disk.used_bytes()), before);
     }
 }
+
+#[test]
+fn the_state_from_before_a_jump_outlasts_a_file_that_cannot_be_read_for_a_while() {
+    let before_the_jump = &chain()[3];
+    for name in copy_of("jumped").list().unwrap() {
+        let disk = copy_of("jumped");
+        disk.set_unopenable(&name, true);
+        drop(Store::open_on(disk.clone(), CONFIG).and_then(|store| store.maintain()));
+        if disk.list().unwrap().contains(&name) {
+            disk.set_unopenable(&name, false);
+        }
+        Store::open_on(disk.clone(), CONFIG).unwrap();
+        assert_eq!(sealed_accounts(&disk, before_the_jump), ACCOUNTS, "{name}");
+    }
+}
+
+/// A node whose disk is full deletes the older blocks at this point.
+#[test]
+fn an_opening_knows_the_height_from_before_a_jump_although_that_state_has_no_piece_yet() {
+    let (store, opening) = Store::begin_open(copy_of("jumped"), CONFIG).unwrap();
+    assert_eq!((store.sealed().oldest, store.head().unwrap().height()), (None, 12));
+    assert_eq!(opening.oldest_height(), Some(3));
+}
