@@ -67,6 +67,18 @@ seeds, because after most storms some node can simply replay. Half of the storms
 repairs, and seed 3 catches it. A roll that adds a block twice is first caught by seed 219, since pieces of different
 heights seldom share a chunk there. So a test of its own now rolls from five heights at once.
 
+## What a close reading found
+
+The simulation missed the first two, since its blocks took no time to read.
+
+| Bug | Fix |
+|---|---|
+| A roll settles for its own recent piece, but gave up after 10 s of reading if a peer had a newer one, and then settled for its own again. Two nodes that each had one half newer were still stuck after 600 simulated seconds. At the real size most readings take that long | A recent piece is never given up |
+| A peer that showed a newer piece only during a roll ended every roll from an old one | Each such end doubles the pause before the next look. To go on with that piece would let a liar cost 10 s for each of 131,000 chunks |
+| One file that could not be opened, at the first start after an upgrade, lost the whole state from before a jump | The opening fails, and keeps that state |
+| A start on a low disk deleted blocks that such a state, or another node's piece, still needed | Only a full disk does, and never above any state of its own |
+| With a short history, nothing checked the blocks that were kept only for the state, so rot there left the node `durable` | The archive's scrub reads them too |
+
 ## What a roll costs
 
 One run each of `time_a_roll`, with 10 million accounts and blocks of 15,000 transfers, on three cores of a busy machine.

@@ -43,7 +43,7 @@ told it to give way. Neither applies while the vote is held.
 ## Readiness
 
 State is scarce with under f + 2 other copies: the next machine to go may hold one, and f + 1 must be left. History is scarce with under three. Only validators count as copies of the state, since anyone
-can run followers. What nobody offers does not fail the probe, or one lost block would take every node out of service for good.
+can run followers. A validator counts copies of history in the same way, since at first two followers' word made its only copy safe to wipe. What nobody offers does not fail the probe, or one lost block would take every node out of service for good.
 
 What is not known yet counts as scarce. A validator is also not ready before its first vote, even if that is not held. A disk counts as lost until then, and
 two lost disks among four validators are beyond what consensus assumes.

@@ -1,7 +1,10 @@
 //! Which blocks the peers say that they hold. No I/O. It proves nothing, and only steers the fetching of
 //! old blocks and the node's account of how safe they are.
 
-use std::{collections::HashMap, ops::RangeInclusive};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::RangeInclusive,
+};
 
 use kestrel_net::Peer;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
@@ -15,11 +18,15 @@ pub struct Lacking {
     pub heights: RangeInclusive<u64>,
     /// How many reachable peers of the working set say that they hold them.
     pub offers: usize,
+    /// How many of those count as copies. Anyone can run followers, so a validator counts only validators.
+    pub copies: usize,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Offers {
     pub(crate) by_peer: HashMap<Peer, RangeInclusiveSet<u64>>,
+    /// The peers whose offers count as copies.
+    pub(crate) counted: HashSet<Peer>,
     /// The tip when the peers were last asked by a node that was current. Any other may not have found them.
     pub(crate) known_to: Option<u64>,
 }
@@ -33,21 +40,27 @@ impl Offers {
     /// `heights` in runs that have one count of offers each. `None` if peers were not asked about some.
     pub(crate) fn of(&self, heights: &RangeInclusiveSet<u64>) -> Option<Vec<Lacking>> {
         (heights.last().map(|run| *run.end()) <= self.known_to).then_some(())?;
-        let mut counts = RangeInclusiveMap::from_iter(heights.iter().map(|run| (run.clone(), 0)));
-        for offer in self.by_peer.values().flat_map(RangeInclusiveSet::iter) {
-            let raise = |(run, count): (&RangeInclusive<u64>, &usize)| {
-                (*run.start().max(offer.start())..=*run.end().min(offer.end()), count + 1)
-            };
-            counts.extend(Vec::from_iter(counts.overlapping(offer).map(raise)));
+        let mut counts =
+            RangeInclusiveMap::from_iter(heights.iter().map(|run| (run.clone(), (0, 0))));
+        for (peer, held) in &self.by_peer {
+            let copy = usize::from(self.counted.contains(peer));
+            for offer in held.iter() {
+                let raise = |(run, (offers, copies)): (&RangeInclusive<u64>, &(usize, usize))| {
+                    let both = *run.start().max(offer.start())..=*run.end().min(offer.end());
+                    (both, (offers + 1, copies + copy))
+                };
+                counts.extend(Vec::from_iter(counts.overlapping(offer).map(raise)));
+            }
         }
-        Some(counts.into_iter().map(|(heights, offers)| Lacking { heights, offers }).collect())
+        let lacking = |(heights, (offers, copies))| Lacking { heights, offers, copies };
+        Some(counts.into_iter().map(lacking).collect())
     }
 
-    /// The runs from `floor` up with fewer than two offers. Peers may have yet to write the newest blocks.
+    /// The runs from `floor` up with fewer than two copies. Peers may have yet to write the newest blocks.
     pub(crate) fn scarce_from(&self, floor: u64) -> Vec<Lacking> {
         let top = self.known_to.unwrap_or(0).saturating_sub(RECENT as u64);
         let mut runs = self.of(&set_of(floor..=top)).unwrap_or_default();
-        runs.retain(|run| run.offers < 2);
+        runs.retain(|run| run.copies < 2);
         runs
     }
 }
@@ -60,7 +73,8 @@ mod tests {
     fn offers_are_counted_for_each_height_that_the_peers_were_asked_about() {
         let held = [("a:1", vec![1..=4, 8..=40]), ("b:1", vec![3..=40])];
         let by_peer = held.map(|(peer, runs)| (peer.parse().unwrap(), runs.into_iter().collect()));
-        let offers = Offers { by_peer: by_peer.into(), known_to: Some(42) };
+        let counted = by_peer.clone().map(|(peer, _): (Peer, _)| peer).into();
+        let offers = Offers { by_peer: by_peer.into(), counted, known_to: Some(42) };
         let counts =
             |runs: Vec<Lacking>| Vec::from_iter(runs.into_iter().map(|it| (it.heights, it.offers)));
         let expected = [(2..=2, 1), (3..=4, 2), (5..=7, 1), (8..=40, 2), (41..=42, 0)];

@@ -43,7 +43,10 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 pub(super) async fn ask_all(shared: &Shared) -> Offers {
     let peers = shared.peers().into_iter().filter(|info| info.connected || info.validator);
     let answers = join_all(peers.map(async |info| (ask(shared, &info.peer).await, info))).await;
+    let is_follower = !shared.network.is_validator();
+    let counted = answers.iter().filter(|(_, info)| info.validator || is_follower);
     let mut offers = shared.offers.lock();
+    offers.counted = counted.map(|(_, info)| info.peer.clone()).collect();
     let or_last = |(held, info): (Option<_>, PeerInfo)| {
         let last = offers.by_peer.remove(&info.peer).filter(|_| info.connected);
         Some((info.peer, held.or(last)?))

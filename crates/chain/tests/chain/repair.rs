@@ -59,6 +59,20 @@ async fn rot_in_an_old_block_is_reported_and_repaired_although_nobody_reads_it()
     assert!(holds_all(&stays, &world).await);
 }
 
+/// The node counts as durable on this answer.
+#[tokio::test]
+async fn rot_is_found_in_a_block_that_is_kept_only_for_the_state() {
+    let mut world = World::new();
+    world.grow(60);
+    let dir = world.start_full(FOLLOWER).await.stop();
+    rot(dir.path(), 30);
+    let (dir, keep_blocks, needed_from) = (Some(dir), Some(10), Some(20));
+    let node =
+        world.start(FOLLOWER, Options { dir, keep_blocks, needed_from, ..Options::default() });
+    node.chain.allow_backfill(true);
+    eventually(async || node.chain.highest_lacking(20..=60).await == Some(30)).await;
+}
+
 /// Consensus deletes its own copies on this answer.
 #[tokio::test]
 async fn a_damaged_block_from_before_the_start_does_not_pass_for_held() {

@@ -1,6 +1,5 @@
 //! What the node says about itself.
 
-use std::ops::RangeBounds;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::{Json, extract::State};
@@ -62,15 +61,16 @@ impl Api {
 }
 
 fn history_copies(chain: &Chain) -> Option<HistoryCopies> {
-    fn blocks(runs: &[Lacking], offers: impl RangeBounds<usize>) -> u64 {
-        let runs = runs.iter().filter(|run| offers.contains(&run.offers));
+    fn blocks(runs: &[Lacking], counts: impl Fn(&&Lacking) -> bool) -> u64 {
+        let runs = runs.iter().filter(counts);
         runs.map(|run| run.heights.end() - run.heights.start() + 1).sum()
     }
     let (lacking, scarce) = (chain.lacking_history()?, chain.scarce_history());
+    let not_held = blocks(&lacking, |run| run.copies < 2);
     Some(HistoryCopies {
-        scarce_blocks_held: blocks(&scarce, ..2).saturating_sub(blocks(&lacking, ..2)),
-        scarce_blocks_left: blocks(&lacking, 1..3),
-        lost_blocks: blocks(&lacking, ..1),
+        scarce_blocks_held: blocks(&scarce, |_| true).saturating_sub(not_held),
+        scarce_blocks_left: blocks(&lacking, |run| run.offers > 0 && run.copies < 3),
+        lost_blocks: blocks(&lacking, |run| run.offers == 0),
     })
 }
 
