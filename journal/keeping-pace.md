@@ -1,7 +1,7 @@
 # A late reply is excused while it keeps pace with the link
 
 - **Decision.** Every connection reports its bytes to one meter of the node's link. A reply that is arriving at its share of a full
-  link is not hedged or given up, consensus takes late replies, and the fill keeps a third of what arrives.
+  link is not hedged or given up, consensus takes late replies, and the fill keeps a share of what arrives.
 - **Main figure.** A validator that is wiped behind 20 Mbit/s is complete after 161 s. Before, it had a fifth of its state after 180 s.
 
 ## The problem
@@ -61,6 +61,7 @@ which measures the link, takes 1.4 s, and 17 to 35 s.
   one's rate in over half of all looks, and many replies had not begun when they were due. Pings show that state, and no minority can feign it.
 - **That the fill's share is a window of rate times latency.** A fill that TCP gives less lengthens its own latency. The window grew to
   19 MB on a link of 2.5 MB a second. The latency now counts up to a second, and the share does not move the window that follows the queue.
+- **That a third suits every link.** On 50 Mbit/s, duty then came 16 s after the pause. The fill now gets over an eighth only to reach 0.85 MB a second.
 - **That reaching the tip shows that a jump has helped.** On a jammed link the node's own tip is old.
 
 ## What liars gain

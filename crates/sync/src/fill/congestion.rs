@@ -19,9 +19,9 @@ use std::time::{Duration, Instant};
 use kestrel_work::Job;
 
 use crate::params::congestion::{
-    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, LEAST_SHARE, LONGEST_LATENCY,
-    MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES, SLACK,
-    SLOW_START, TARGET_QUEUE,
+    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, LEAST_RATE, LEAST_SHARE,
+    LONGEST_LATENCY, MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES,
+    SLACK, SLOW_START, TARGET_QUEUE,
 };
 
 /// The chunks that have been asked for and are not yet stored.
@@ -74,8 +74,9 @@ impl Congestion {
     }
 
     pub fn window(&self) -> f64 {
+        let rate = LEAST_RATE.clamp(LEAST_SHARE.0 * self.link_rate, LEAST_SHARE.1 * self.link_rate);
         // With no limit on the latency, a window that lengthens it would grow for that reason.
-        let share = LEAST_SHARE * self.link_rate * self.latency.min(LONGEST_LATENCY).as_secs_f64();
+        let share = rate * self.latency.min(LONGEST_LATENCY).as_secs_f64();
         self.window.max(share.min(MAX_WINDOW))
     }
 
