@@ -2,7 +2,8 @@
 
 - **Decision.** A hole that no peer can fill is rebuilt from the newest dated pieces on any disk, plus the later blocks.
   That replaces mending, borrowing, salvage, rewinds, anchors and kept states. `f8aec68d` is the last commit that has those.
-- **Main figure.** One range of 310,000 accounts is rolled over 600 full blocks in 3.6 s on three cores.
+- **Main figure.** In 10,000 new simulated storms, no node lost what the faults had left.
+  One range of 310,000 accounts is rolled over 600 full blocks in 3.6 s on three cores.
 
 ## The problem
 
@@ -61,6 +62,9 @@ Each seed runs the real store, syncer and repair for 50 simulated seconds of fau
 | 1895, 200426 | A liar that gave one key every few seconds hid the report of what was missing. The first three fixes were too weak |
 | 203115 | The long pause after a roll beside a slow fill went on although the fill had stopped |
 | 146 | The simulation's own: its oracle healed a backup's bad sectors, and the calm did not |
+
+After these fixes, the seeds 400,000 to 409,999 passed at their first run. After the storm, 7,677 recovered, and 2,323 named
+what was lost. In 5,721 some node rolled. Three earlier runs of that size were stopped at the failures above.
 
 Eleven [planted bugs](../mutants/recovery.toml) cover the five rules. Ten were caught at once. One in the account fees survived all 300
 seeds, because after most storms some node can simply replay. Half of the storms are now followed by a loss that only a roll
