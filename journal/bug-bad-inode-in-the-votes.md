@@ -1,5 +1,7 @@
 # One bad inode among the files of consensus ended every start
 
+Replaced by [vote-log](vote-log.md).
+
 A file of votes that could not be opened kept a validator off duty until an operator checked the file system, although the other copy
 was whole. The start now leaves that file behind, and mends it from the copy.
 

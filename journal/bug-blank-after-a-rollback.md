@@ -1,5 +1,7 @@
 # A crash, a rollback and an upgrade made a sound validator count as blank
 
+Replaced by [vote-log](vote-log.md).
+
 The two files of a view's votes then disagreed, which a start took for damage. It now recognises that case, unless a `finalize` is at stake.
 
 **How it showed.** On a halted chain, two validators were killed when the copy had a record that the engine's file lacked. They ran the

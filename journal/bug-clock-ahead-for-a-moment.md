@@ -1,5 +1,7 @@
 # A clock that was ahead for a moment cut two validators apart
 
+Replaced by [vote-log](vote-log.md).
+
 - **Decision.** Every reading of the wall clock that the engine or the mesh takes is compared with the one before, and
   consensus starts again if the clock has gone back. It used to look only every 200 ms.
 - **Main figure.** A clock that was 48.6 s ahead for about 40 ms kept one link down for over 30 s.

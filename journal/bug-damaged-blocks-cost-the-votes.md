@@ -1,5 +1,7 @@
 # Damaged blocks cost a validator its votes, and two forked the chain
 
+Replaced by [vote-log](vote-log.md).
+
 Whichever file under `data/consensus` was damaged, the node set all of them aside, also its sound journals of votes. Now
 it gives up only the damaged part.
 

@@ -1,5 +1,7 @@
 # The consensus engine panics on a damaged file
 
+Replaced by [vote-log](vote-log.md).
+
 The list of promises says that no damaged file makes a node panic. The engine did so at a start. Each start now reads the
 engine's files first, and mends them or sets them aside. Damage that comes later leads to another such start.
 

@@ -1,5 +1,7 @@
 # A validator took back votes that were lost for good
 
+Replaced by [vote-log](vote-log.md).
+
 **The fix for [unreadable votes](bug-unreadable-votes-given-up.md) let the chain fork.** A file that was kept in case it recovered could be
 the very file to which the engine went on writing. A start now replaces every file that has a second name.
 

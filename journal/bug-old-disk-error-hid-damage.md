@@ -1,5 +1,7 @@
 # An old disk error made a start take damage for a failing disk
 
+Replaced by [vote-log](vote-log.md).
+
 **A start of consensus now judges its store of blocks only by the calls that it has made itself.** Before, any failed call in the
 life of the process made it end with an error, where it should have set a damaged store aside.
 

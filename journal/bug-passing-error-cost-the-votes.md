@@ -1,5 +1,7 @@
 # One refused `open` cost a validator its votes, and two forked the chain
 
+Replaced by [vote-log](vote-log.md).
+
 The engine hides why it cannot open its files, and the node took every such failure for damage and set its sound vote
 journal aside. Now only what a file holds, or a sector that stays unreadable, counts as damage.
 

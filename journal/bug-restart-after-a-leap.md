@@ -1,5 +1,7 @@
 # On an old chain, a joiner that restarted early hung for minutes
 
+Replaced by [vote-log](vote-log.md).
+
 - **Decision.** At its start, consensus cuts the range of epochs that its store of recent blocks must search to the
   newest 17, and deletes the files of older ones.
 - **Main figure.** On a chain a year old, the audit of `59d6e77` saw such a validator not vote for over 500 s. It now

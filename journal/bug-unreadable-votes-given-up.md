@@ -1,5 +1,7 @@
 # Votes that could not be read for a while were given up
 
+Replaced by [vote-log](vote-log.md).
+
 Read errors on all files of votes, while the rest of the disk worked, made a start replace them with empty ones. On all validators at
 once, that halted the chain until an operator came. A start now takes that for an outage, for ten minutes. After that it keeps the
 files, and takes them back once they can be read.

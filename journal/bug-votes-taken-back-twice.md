@@ -1,5 +1,7 @@
 # Votes that had been taken back made up for a later loss
 
+Replaced by [vote-log](vote-log.md).
+
 **The files of [unreadable votes](bug-unreadable-votes-given-up.md) stayed until the next start, also once they had been taken back.** They
 are now deleted at once.
 

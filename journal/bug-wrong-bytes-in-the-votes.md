@@ -1,5 +1,7 @@
 # Wrong bytes in a journal cost a validator its votes, and two forked the chain
 
+Replaced by [vote-log](vote-log.md).
+
 One flipped bit made a validator forget votes that it had sent. It now keeps each view's votes in two files, and mends one
 from the other. If it loses both, it says that its disk is blank, so the chain waits where it used to fork.
 

@@ -1,5 +1,7 @@
 # A start believed the wrong one of a view's two files of votes
 
+Replaced by [vote-log](vote-log.md).
+
 The start that [mends votes from their copies](bug-wrong-bytes-in-the-votes.md) took two kinds of damaged file for whole. On two
 validators of four, each forked the chain. It now checks whose records a file holds, and how much a broken one once held.
 

@@ -46,3 +46,17 @@ profile the node's own code took 44%, the kernel 40%, the simulator 9% and the C
 | A release build of the node | 18.1 s for 72 blocks. Not needed |
 
 The wrong guess was that signatures would dominate. BLS took 6%.
+
+## What it showed
+
+Seeds 100 to 199 were each run twice, and every pair had the same hash of all traffic.
+
+| Found | By | |
+|---|---|---|
+| After a bad sector in the last page of the archive, every append failed, and the validator left its duty | 3 of 200 seeds | Fixed, and kept as a test |
+| After a power cut, a node whose state had outlasted its block did not say `complete` while it was alone | The audit, with slow syncs | It says `opening` until a peer shows that block. The audit now allows exactly that |
+
+The three seeds stopped finding the first bug as soon as the simulator drew its faults differently, so the test has another
+that was seen to fail. **A kept seed keeps its plan, and may lose its timing.** Each fault now has a seed of its own, so that its strength at least stays.
+
+The simulator itself broke once: tokio asks whether a socket that it did not make blocks, and was told that it does.

@@ -16,8 +16,6 @@ FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk
 #: The ways to spoil a reply for state, and those with which none is of any use.
 STATE_LIES = ("corrupt", "omit", "missing", "stall", "drip", "junk", "lure")
 WITHHOLDING = {"corrupt", "missing", "junk", "tease"}
-#: A clock that goes back by more makes a validator start consensus again (docs/consensus.md).
-SET_BACK_S = 2
 #: The ways to break the rules of consensus. The mode `byzantine` is a changing mix of them.
 BEHAVIOURS = (
     *("selective", "delay", "withhold_votes", "withhold_pieces", "two_blocks", "conflicting_votes"),
@@ -52,9 +50,8 @@ class Condition:
     #: The nodes that none of its packets reach.
     unheard_by: frozenset[int] = frozenset()
     lossy: bool = False
-    #: How many seconds its wall clock is ahead, and when that last went back by over `SET_BACK_S`.
+    #: How many seconds its wall clock is ahead.
     skew: float = 0
-    set_back: float = -inf
     #: The `disk` step in force, and `since` when.
     disk: dict | None = None
 
@@ -170,10 +167,6 @@ def _apply(line: dict, nodes: list[Condition]) -> None:
         for node in senders:
             change([node], unheard_by=nodes[node].unheard_by | set(receivers) - {node})
 
-    def set_clocks(who: Iterable[int], skew: float) -> None:
-        change([n for n in who if nodes[n].skew - skew > SET_BACK_S], set_back=line["t"])
-        change(who, skew=skew)
-
     step, who, now = line["step"], line["nodes"], line["t"]
     match step["do"]:
         case "start":
@@ -202,10 +195,10 @@ def _apply(line: dict, nodes: list[Condition]) -> None:
         case "loss":
             change(who, lossy=True)
         case "skew":
-            set_clocks(who, step["seconds"])
+            change(who, skew=step["seconds"])
         case "disk":
             change(who, disk={**step, "since": line["ended"]})
         case "heal":
             everyone = range(len(nodes))
             change(everyone, unheard_by=frozenset(), lossy=False, disk=None)
-            set_clocks(everyone, 0)
+            change(everyone, skew=0)

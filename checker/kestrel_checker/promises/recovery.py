@@ -137,7 +137,7 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
         now, nodes = sight["t"], evidence.timeline.at(sight["t"]).nodes
         # A Byzantine validator may claim any age, so it counts as neither old nor new.
         truthful = (n for n, c in enumerate(nodes) if c.active and not c.byzantine)
-        began = {n: max(nodes[n].started, nodes[n].set_back) for n in truthful}
+        began = {n: nodes[n].started for n in truthful}
         ages = {evidence.vote_key(node, now): now - time for node, time in began.items()}
         older = sum(ages.get(each.vote_key, 0) > NEWCOMER_S + SLACK_S for each in signers.members)
         if 3 * older <= len(signers.members):
@@ -165,7 +165,7 @@ def filling_nodes_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
                 continue
             if said == {False}:
                 filling.add(key)
-            elif said == {True} and max(condition.started, condition.set_back) < since - NEWCOMER_S:
+            elif said == {True} and condition.started < since - NEWCOMER_S:
                 complete.add(key)
         if filling and len(complete) >= 2 * signers.faulty:
             verdict.count("blocks while filling validators rested")

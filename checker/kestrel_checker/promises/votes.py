@@ -9,7 +9,7 @@ from ..evidence import CURRENT_S, SLACK_S, Evidence, who
 from ..verdict import Verdict
 
 #: Where in its data a validator keeps the blocks that it votes for (docs/record.md).
-BLOCK_STORE = "consensus/recent"
+BLOCK_STORE = "chain/voted"
 #: Blocks that can be under way beyond the newest that the lab knows to be final.
 IN_FLIGHT = 3
 #: How every wrong root that a misbehaving leader proposes begins (docs/record.md).

@@ -1,9 +1,8 @@
 //! What a node tells consensus about itself.
 
 use std::{
-    io,
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -15,7 +14,7 @@ use crate::params::REST_SHARE;
 /// How to run consensus.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// A folder of its own, for the engine's votes and the last few blocks.
+    /// A folder of its own, for its votes.
     pub directory: PathBuf,
     /// Where other validators connect.
     pub listen: SocketAddr,
@@ -34,9 +33,6 @@ pub struct Config {
     pub assured_load: usize,
     /// In a long halt views rest now and then, for this share of the time that it has lasted.
     pub rest_share: f64,
-    /// Fails unless the device under a folder can be read now, and not only its cache. An unreadable file
-    /// counts as damaged only if this works. By default it never does, and such a file ends the start.
-    pub probe: fn(&Path) -> io::Result<()>,
 }
 
 impl Config {
@@ -53,7 +49,7 @@ impl Config {
             started: Instant::now(),
             direct_up_to: 20,
             rest_share: REST_SHARE,
-            probe: |_| Err(io::ErrorKind::Unsupported.into()),
+
             assured_load: Self::ASSURED_LOAD,
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The vote key is reachable only through `scheme`, which asks the `guard`. That wants `evidence`
 //! that a block was executed and synced. The `prober` exchanges claims with the other validators, and
-//! the `watermarks` carry this one's over a restart.
+//! the marks of the `vote_store` carry this one's over a restart.
 
 pub(crate) mod evidence;
 pub(crate) mod guard;
@@ -10,4 +10,3 @@ pub(crate) mod prober;
 pub(crate) mod scheme;
 #[cfg(test)]
 mod tests;
-pub(crate) mod watermarks;

@@ -44,7 +44,7 @@ mod validator;
 #[cfg(feature = "adversary")]
 pub use adversary::Adversary;
 pub use error::Error;
-pub use monitor::disk::Disk;
+use monitor::disk::Disk;
 #[cfg(feature = "baselines")]
 pub use options::Baseline;
 pub use options::Options;

@@ -35,10 +35,10 @@
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
 //! | A [`Connection`] | `consensus/transport/links.rs` | that peer's only one with this key, and ended or overdue before the peer takes another |
-//! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
-//! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
+//! | This disk's highest round | `consensus/vote_store/marks.rs` | above every vote that was sent from this disk |
+//! | The two blank marks | `chain/blank.rs`, `consensus/vote_store/marks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
 //! | That a validator is a newcomer | `chain/blank.rs`, `consensus/signing/guard.rs` | so only if its disk is older than its set, or its key is new |
-//! | The mark of damage | `consensus/damage.rs` | on disk before any damaged vote is given up |
+//! | The mark of damage | `consensus/vote_store.rs` | on disk before any damaged vote is given up |
 //! | [`Evidence`] | `consensus/signing/evidence.rs` | made only from a synced block and a root that was hashed here |
 //! | The vote key | `consensus/signing/scheme.rs` | used only after [`Guard::permit`] |
 //! | Spans of time | the monotonic clock | within 5% of other nodes' |

@@ -24,6 +24,8 @@ pub struct Status {
     pub role: String,
     pub ready: bool,
     pub complete: bool,
+    pub opening: bool,
+    pub fill: f64,
     /// Missing in builds that do not know it.
     pub durable: Option<bool>,
     pub history_blocks_left: Option<u64>,

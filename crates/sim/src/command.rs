@@ -2,11 +2,13 @@
 
 use std::{
     env,
+    io::{Write, stdout},
     ops::Range,
     path::PathBuf,
     process::{Command, ExitCode, Stdio},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -14,7 +16,7 @@ use clap::{Parser, ValueEnum};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use crate::{
-    plan::{Fault, Plan},
+    plan::{Calm, Fault, Plan},
     run::run,
 };
 
@@ -28,9 +30,24 @@ struct Arguments {
     /// How many validators [default: 4 to 30, by the seed]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(4..=200))]
     validators: Option<u8>,
+    /// The longest round trip between two nodes [default: 2 to 200, by the seed]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(1..))]
+    round_trip_ms: Option<u16>,
     /// Leave out these kinds of fault
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     without: Vec<Fault>,
+    /// Leave out all kinds of fault but these
+    #[arg(long, value_name = "FAULT,...", value_delimiter = ',', conflicts_with_all = ["without", "calm"])]
+    with: Vec<Fault>,
+    /// In place of faults, count the blocks and syncs of so many seconds without any
+    #[arg(long, value_name = "SECONDS", conflicts_with = "without")]
+    calm: Option<u16>,
+    /// In such a run, make each sync take so much longer. The nodes take the values in turn
+    #[arg(long, value_name = "MS,...", value_delimiter = ',', requires = "calm")]
+    sync_ms: Vec<u16>,
+    /// In such a run, start the last nodes only when the time is over
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "calm")]
+    down: usize,
     /// The folder of the `kestrel` to run [default: that of this program]
     #[arg(long, value_name = "DIR")]
     build: Option<PathBuf>,
@@ -61,7 +78,16 @@ pub fn main() -> Result<ExitCode> {
 
 impl Arguments {
     fn plan(&self, seed: u64) -> Plan {
-        Plan::draw(seed, self.validators.map(usize::from)).without(&self.without)
+        let mut plan = Plan::draw(seed, self.validators.map(usize::from));
+        plan.round_trip_ms = self.round_trip_ms.unwrap_or(plan.round_trip_ms);
+        let is_wanted =
+            |it| !self.without.contains(&it) && (self.with.is_empty() || self.with.contains(&it));
+        let Some(seconds) = self.calm else { return plan.keep(is_wanted) };
+        let sync_delays =
+            self.sync_ms.iter().map(|ms| Duration::from_millis((*ms).into())).collect();
+        let calm =
+            Calm { lasts: Duration::from_secs(seconds.into()), sync_delays, down: self.down };
+        Plan { calm: Some(calm), storms: vec![Vec::new()], ..plan }
     }
 
     fn run_here(&self, seed: u64) -> Result<bool> {
@@ -93,7 +119,8 @@ impl Arguments {
         });
         let mut failed = failed?.concat();
         failed.sort();
-        println!("{} of {count} seeds passed; failed: {failed:?}", count - failed.len());
+        let passed = count - failed.len();
+        writeln!(stdout(), "{passed} of {count} seeds passed; failed: {failed:?}")?;
         Ok(failed.is_empty())
     }
 
@@ -110,7 +137,7 @@ impl Arguments {
             report +=
                 &format!("\n{}\n  repeat it with: {}", self.plan(seed), self.command_for(seed));
         }
-        println!("seed {seed}: {report}");
+        writeln!(stdout(), "seed {seed}: {report}")?;
         Ok(has_passed)
     }
 
@@ -128,8 +155,13 @@ impl Arguments {
     fn command_for(&self, seed: u64) -> String {
         let mut words = Vec::from_iter(env::args().take(1).chain([format!("{seed} --log")]));
         words.extend(self.validators.map(|count| format!("--validators {count}")));
-        let left_out = self.without.iter().filter_map(Fault::to_possible_value);
-        words.extend(left_out.map(|fault| format!("--without {}", fault.get_name())));
+        words.extend(self.calm.map(|it| format!("--calm {it} --down {}", self.down)));
+        words.extend(self.sync_ms.iter().map(|ms| format!("--sync-ms {ms}")));
+        words.extend(self.round_trip_ms.map(|ms| format!("--round-trip-ms {ms}")));
+        for (flag, faults) in [("with", &self.with), ("without", &self.without)] {
+            let faults = faults.iter().filter_map(Fault::to_possible_value);
+            words.extend(faults.map(|fault| format!("--{flag} {}", fault.get_name())));
+        }
         words.extend(self.build.iter().map(|folder| format!("--build {}", folder.display())));
         words.join(" ")
     }

@@ -10,7 +10,7 @@ use crate::{
     payers::Payers,
     plan::{Fault, Step},
     record::{Loss, Seen},
-    scheduler::{any_below, any_micros, any_of, happens, now, sleep, timeout},
+    scheduler::{any_below, any_micros, any_of, happens, now, reseed, sleep, timeout},
     world::{Node, World},
 };
 
@@ -40,6 +40,8 @@ async fn take_step(world: &World, payers: &Payers<'_>, step: &Step) {
         sleep(any_micros(0..4000)).await;
     }
     world.operator.log(format_args!("{fault:?} begins on {:?}", step.nodes));
+    // So a seed keeps its faults when the program changes.
+    reseed(step.seed);
     match fault {
         Fault::Burst => payers.pay(any_below(2000), nodes[0]).await,
         Fault::Partition => partition(world, step).await,

@@ -76,6 +76,8 @@ pub struct Step {
     pub after: Duration,
     pub lasts: Duration,
     pub nodes: Vec<usize>,
+    /// Decides how strong the fault is.
+    pub seed: u64,
 }
 
 /// One run. The validators are the first nodes, and the followers the rest.
@@ -88,9 +90,21 @@ pub struct Plan {
     pub accounts: usize,
     pub epoch_blocks: u64,
     pub retain_blocks: u64,
+    /// The longest between two nodes. The shortest is a quarter of it.
+    pub round_trip_ms: u16,
     /// For a transfer, and for a new account.
     pub fees: [u64; 2],
     pub storms: Vec<Vec<Step>>,
+    pub calm: Option<Calm>,
+}
+
+/// A time before the first storm, for measuring.
+pub struct Calm {
+    pub lasts: Duration,
+    /// What each sync takes in addition, for the nodes in turn. It holds for the whole run.
+    pub sync_delays: Vec<Duration>,
+    /// How many of the last nodes start only afterwards.
+    pub down: usize,
 }
 
 impl Plan {
@@ -120,7 +134,9 @@ impl Plan {
             epoch_blocks: one_of(chance, &[4, 8, 20]),
             retain_blocks: one_of(chance, &[8, 120]),
             fees: one_of(chance, &[[0, 0], [3, 50]]),
+            round_trip_ms: [2, 100, 200][(seed % 3) as usize],
             storms: Vec::new(),
+            calm: None,
         };
         // In the first storm the blank validators have yet to vote, and so count as having lost data.
         let mut may_lose = Vec::from_iter(validators - tolerated..validators);
@@ -139,9 +155,9 @@ impl Plan {
         plan
     }
 
-    /// Leaves out the steps with these faults.
-    pub fn without(mut self, faults: &[Fault]) -> Self {
-        self.storms.iter_mut().for_each(|storm| storm.retain(|it| !faults.contains(&it.fault)));
+    /// Leaves out the steps with other faults.
+    pub fn keep(mut self, is_wanted: impl Fn(Fault) -> bool) -> Self {
+        self.storms.iter_mut().for_each(|storm| storm.retain(|it| is_wanted(it.fault)));
         self
     }
 
@@ -164,7 +180,7 @@ impl Plan {
         let longest = one_of(chance, &[1_000, 6_000, 20_000]);
         let [after, lasts] =
             [15_000, longest].map(|ms| Duration::from_millis(chance.random_range(0..ms)));
-        Step { fault, after, lasts, nodes }
+        Step { fault, after, lasts, nodes, seed: self.seed ^ after.as_nanos() as u64 }
     }
 }
 
@@ -174,11 +190,11 @@ fn one_of<T: Copy>(chance: &mut ChaCha8Rng, choices: &[T]) -> T {
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { validators, blank, followers, accounts, epoch_blocks, .. } = self;
+        let Self { validators, blank, followers, accounts, epoch_blocks, round_trip_ms, .. } = self;
         write!(f, "  validators: {validators}, blank: {blank}, followers: {followers}, ")?;
-        write!(f, "accounts: {accounts}, blocks in an epoch: {epoch_blocks}")?;
+        write!(f, "accounts: {accounts}, epoch: {epoch_blocks}, round trip: {round_trip_ms} ms")?;
         for (number, storm) in (1..).zip(&self.storms) {
-            for Step { fault, after, lasts, nodes } in storm {
+            for Step { fault, after, lasts, nodes, .. } in storm {
                 write!(
                     f,
                     "\n  storm {number}, after {after:.1?}: {fault:?} {nodes:?} for {lasts:.1?}"

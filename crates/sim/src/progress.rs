@@ -71,7 +71,16 @@ pub async fn audit(world: &World) -> Result<(), Breach> {
         if world.record.borrow().has_damage(client.node.index) {
             return Ok(());
         }
-        await_status(client, "keeps-state", EVENTUALLY, |it| it.complete).await?;
+        let holds_all = |it: &Status| it.fill == 1.0 && (it.complete || it.opening);
+        if await_status(client, "keeps-state", ON_DUTY_WITHIN, |it| it.complete).await.is_err() {
+            // A node whose state has outlasted its block says `opening` until a peer shows that block.
+            let height = client.status().await.and_then(|it| it.height).unwrap_or(0);
+            let lacks_its_block = height > 0 && client.block(height).await.is_none();
+            return await_status(client, "keeps-state", Duration::ZERO, |it| {
+                lacks_its_block && holds_all(it)
+            })
+            .await;
+        }
         for _ in 0..AUDITED_ACCOUNTS {
             let refusal = || format!("node {} refuses to answer alone", client.node.index);
             let answers = async || client.query(true).await.then_some(()).ok_or_else(refusal);

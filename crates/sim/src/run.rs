@@ -14,9 +14,12 @@ use crate::{
     population::FIRST_BALANCE,
     progress,
     record::Breach,
-    scheduler::{now, simulate, unless},
+    scheduler::{now, simulate, sleep, unless},
     world::World,
 };
+
+/// A calm is measured from this time on, when the chain has begun.
+const START_OF_CALM: Duration = Duration::from_secs(10);
 
 /// How a run went.
 pub struct Verdict {
@@ -27,7 +30,8 @@ pub struct Verdict {
     blocks: usize,
     votes: usize,
     answers: usize,
-    syncs: usize,
+    /// Blocks and syncs.
+    in_calm: Option<[usize; 2]>,
     traffic_hash: u64,
 }
 
@@ -37,10 +41,15 @@ pub fn run(plan: Plan, folder: PathBuf, prints_log: bool) -> Result<Verdict> {
     simulate(plan.seed, async move {
         let world = &World::found(plan, folder, prints_log).await?;
         let payers = &Payers::new(world);
-        if let Some(Err(breach)) = unless(background(world, payers), storms(world, payers)).await {
+        let mut in_calm = None;
+        let story = async {
+            in_calm = calm(world).await;
+            storms(world, payers).await
+        };
+        if let Some(Err(breach)) = unless(background(world, payers), story).await {
             world.record.borrow_mut().breaches.push(breach);
         }
-        Ok(verdict(world))
+        Ok(verdict(world, in_calm))
     })
 }
 
@@ -66,7 +75,22 @@ async fn storms(world: &World, payers: &Payers<'_>) -> Result<(), Breach> {
     progress::audit(world).await
 }
 
-fn verdict(world: &World) -> Verdict {
+/// Returns how many blocks became final after the start, and how many syncs all nodes made meanwhile.
+async fn calm(World { nodes, plan, record, .. }: &World) -> Option<[usize; 2]> {
+    let calm = plan.calm.as_ref()?;
+    for (node, delay) in nodes.iter().zip(calm.sync_delays.iter().cycle()) {
+        node.machine.troubles.sync_delay.set(*delay);
+    }
+    let _down = Vec::from_iter(nodes.iter().rev().take(calm.down).map(|node| node.kill()));
+    let counts =
+        || [record.borrow().height() as usize, nodes.iter().map(|it| it.machine.syncs.get()).sum()];
+    sleep(START_OF_CALM).await;
+    let before = counts();
+    sleep(calm.lasts).await;
+    Some([0, 1].map(|index| counts()[index] - before[index]))
+}
+
+fn verdict(world: &World, in_calm: Option<[usize; 2]>) -> Verdict {
     let (plan, record, nodes) = (&world.plan, world.record.borrow(), world.nodes.len());
     let addresses = (0..plan.accounts).map(|index| world.population.address(index));
     let genesis = Ledger::new(addresses, FIRST_BALANCE, plan.fees);
@@ -77,21 +101,24 @@ fn verdict(world: &World) -> Verdict {
         blocks: record.blocks.len(),
         votes: record.votes.len(),
         answers: record.answers.len(),
-        syncs: world.nodes.iter().map(|node| node.machine.syncs.get()).sum(),
+        in_calm,
         traffic_hash: world.network.traffic_hash(),
     }
 }
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { breaches, nodes, time, blocks, votes, answers, syncs, traffic_hash } = self;
+        let Self { breaches, nodes, time, blocks, votes, answers, in_calm, traffic_hash } = self;
         let outcome = if breaches.is_empty() { "passed" } else { "FAILED" };
         write!(
             f,
             "{outcome}, {nodes} nodes, {} s, {blocks} blocks, {votes} votes, ",
             time.as_secs()
         )?;
-        write!(f, "{answers} answers, {syncs} syncs, traffic {traffic_hash:016x}")?;
+        write!(f, "{answers} answers, traffic {traffic_hash:016x}")?;
+        if let Some([blocks, syncs]) = in_calm {
+            write!(f, ", {blocks} calm blocks, {syncs} calm syncs")?;
+        }
         breaches.iter().try_for_each(|it| write!(f, "\n  broke `{}`: {}", it.promise, it.evidence))
     }
 }

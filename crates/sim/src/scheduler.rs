@@ -37,7 +37,7 @@ thread_local! {
 pub fn simulate<T: 'static>(seed: u64, main: impl Future<Output = T> + 'static) -> T {
     let mut pool = LocalPool::new();
     NOW.take();
-    CHANCE.set(ChaCha8Rng::seed_from_u64(seed));
+    reseed(seed);
     SPAWNER.set(Some(pool.spawner()));
     let mut main = pool.spawner().spawn_local_with_handle(main).expect("the pool lives");
     loop {
@@ -130,6 +130,11 @@ impl Changes {
             self.0.notified().await;
         }
     }
+}
+
+/// Makes the next draws independent of how many there have been.
+pub fn reseed(seed: u64) {
+    CHANCE.set(ChaCha8Rng::seed_from_u64(seed));
 }
 
 pub fn draw<T>(from: impl FnOnce(&mut ChaCha8Rng) -> T) -> T {

@@ -18,7 +18,7 @@ use crate::{
     population::{Population, SPENDERS},
     process::{Exit, Process},
     record::Record,
-    scheduler::{Changes, any_below, any_micros, any_of, sleep},
+    scheduler::{Changes, any_below, any_micros, sleep},
 };
 
 /// As in `deploy/kestrel.service`.
@@ -100,7 +100,7 @@ impl Node {
 impl World {
     /// Runs `kestrel testnet`, and gives each node a disk with its home.
     pub async fn found(plan: Plan, folder: PathBuf, prints_log: bool) -> Result<Self> {
-        let (network, radius) = (Rc::<Network>::default(), any_of([500, 25_000, 50_000]));
+        let (network, radius) = (Rc::<Network>::default(), 250 * u64::from(plan.round_trip_ms));
         let machine = |address, disk, name: String| {
             let host = network.add_host(address, Some(any_micros(radius / 4..radius)));
             Machine::new(host, disk, prints_log.then_some(name))

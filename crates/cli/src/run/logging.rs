@@ -4,8 +4,10 @@
 //! that do not fit its queue are dropped and counted. Only the end of the process waits, briefly.
 
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     fmt::Display,
     io::{self, IsTerminal, Write},
+    panic,
     sync::{
         OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -64,14 +66,26 @@ pub fn mute_engine() {
     ENGINE_MUTED.store(true, Relaxed);
 }
 
+/// The standard hook would wait for whoever reads the log, and so keep a broken process alive.
+pub fn report_panic(panic: &panic::PanicHookInfo) {
+    let (thread, stack) = (thread::current(), Backtrace::capture());
+    write_line(format!("thread '{}' {panic}", thread.name().unwrap_or("unnamed")));
+    if stack.status() == BacktraceStatus::Captured {
+        write_line(stack);
+    }
+    flush();
+}
+
 /// Queues plain text, whatever the filter says.
-pub fn write_line(text: impl Display) {
-    if let Some(mut queue) = QUEUE.get() {
-        let _ = queue.write_all(format!("{text}\n").as_bytes());
+fn write_line(text: impl Display) {
+    let line = format!("{text}\n");
+    match QUEUE.get() {
+        Some(mut queue) => drop(queue.write_all(line.as_bytes())),
+        None => drop(io::stderr().write_all(line.as_bytes())),
     }
 }
 
-/// Gives the queued lines a moment to be written, before the process ends or replaces itself.
+/// Gives the queued lines a moment to be written, before the process ends.
 pub fn flush() {
     let Some(queue) = QUEUE.get() else { return };
     let (flushing, flushed) = mpsc::channel();

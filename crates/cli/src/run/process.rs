@@ -33,15 +33,14 @@ pub fn keep_freed_memory() {
 }
 
 /// Libraries panic if they cannot start a thread. That is no bug, so it gets an error that names the limit.
-pub fn explain_lack_of_threads() {
-    let print = panic::take_hook();
+pub fn log_panics() {
     panic::set_hook(Box::new(move |panic| {
         match Error::lack_of_threads(panic.payload_as_str().unwrap_or_default()) {
             Some(error) => {
                 super::logging::end_with(format!("error: {error}"));
                 std::process::exit(1)
             }
-            None => print(panic),
+            None => super::logging::report_panic(panic),
         }
     }));
 }

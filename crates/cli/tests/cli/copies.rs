@@ -1,6 +1,6 @@
 //! What an operator has copied into a home is on the disk before the node reports it as held.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use crate::{shell::Shell, slow_disk::start_with};
 
@@ -32,6 +32,18 @@ fn a_follower_syncs_the_state_that_it_finds() {
     let _ = fs::remove_dir_all(&state);
     fs::rename(shell.path("net/node0/data/state"), state).unwrap();
     assert!(synced_by_follower(&mut shell, "syncfs").ends_with("node4/data/state\n"));
+}
+
+#[test]
+fn a_restart_syncs_no_file_system_unless_the_state_was_copied_in_since_the_last() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    for _ in 0..2 {
+        let script = "rm -rf node4/data/state && cp -a node0/data/state node4/data";
+        let copy = Command::new("sh").args(["-c", script]).current_dir(shell.path("net")).status();
+        assert!(copy.unwrap().success());
+        assert!(synced_by_follower(&mut shell, "syncfs").ends_with("node4/data/state\n"));
+        assert_eq!(synced_by_follower(&mut shell, "syncfs"), "");
+    }
 }
 
 #[test]

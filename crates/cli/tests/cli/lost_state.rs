@@ -234,12 +234,6 @@ fn a_validator_that_cannot_complete_keeps_what_it_holds_through_a_restart_beside
 
 /// Ruins the stopped node's only copy of a block. A second call undoes that.
 pub fn flip_block(shell: &Shell, home: &str, height: u64) {
-    // Consensus has its own copies of recent blocks.
-    for entry in fs::read_dir(shell.path(home).join("data/consensus")).unwrap().flatten() {
-        if entry.file_name().to_string_lossy().starts_with("recent-") {
-            fs::remove_dir_all(entry.path()).unwrap();
-        }
-    }
     let path = shell.path(home).join("data/chain/0000000000.blocks-v1");
     let file = fs::File::options().read(true).write(true).open(path).unwrap();
     let (mut slot, mut bytes) = ([0; 8], [0; 3]);

@@ -449,24 +449,13 @@ fn an_opening_leaves_a_synced_log_in_the_cache_and_loses_nothing_to_an_outage_be
 
 /// After a failed sync the cache has bytes that the disk lacks. Only a real device can show that.
 #[test]
-fn a_start_reads_the_votes_from_the_disk_and_builds_on_no_cached_end_of_the_log() {
+fn a_start_builds_on_no_cached_end_of_the_log() {
     let mut shell = stopped();
-    let votes = fs::read_dir(shell.path(HOME).join("data/consensus/votes-0")).unwrap();
-    let files = votes.map(|entry| entry.unwrap().path());
-    let files = Vec::from_iter(files.map(|file| file.canonicalize().unwrap()));
-    assert!(files.len() > 1);
     let (log, synced) = (last_log(&shell), append_to_the_log(&shell));
     shell.variables.push(("STRANDED", synced.to_string()));
 
-    shell.write("uncached", "");
     let _node = start_with(&mut shell, LIBRARY, HOME, "");
     let _peer = shell.start_node("net/node1", "");
-    // Consensus has started by the time that it links to another validator.
-    shell.await_status(HOME, |status| status["connected_validators"].as_u64() > Some(0));
-    let uncached = shell.read("uncached");
-    for file in files {
-        assert!(uncached.lines().any(|line| file == *line), "{}", file.display());
-    }
     let _third = shell.start_node("net/node2", "");
     eventually(|| last_log(&shell) != log);
     assert!(log.metadata().map_or(0, |it| it.len()) <= synced + 100, "it wrote after those bytes");

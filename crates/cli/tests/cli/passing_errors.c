@@ -1,7 +1,7 @@
 // Preloaded into a node. The variable FAILING names a kind of call, and FAILURES says how many of the
-// first such calls fail on the engine's store of verified blocks. No file is changed.
-// If it is `outage`, every read under `data/consensus` fails but for a file that was just written and so
-// is in the cache. If it is `folders`, `data/chain` cannot be listed, and no new file be read from the disk.
+// first such calls fail on the files of votes. No file is changed.
+// If it is `outage`, every read under `data/consensus` fails.
+// If it is `folders`, `data/chain` cannot be listed, and no new file be read from the disk.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -18,15 +18,13 @@
 
 static int fails(const char *call, const char *path) {
     static atomic_int failures;
-    // The process that replaces this one after a report of damage meets no error.
-    if (getenv("KESTREL_RESTARTED")) return 0;
     int is_read = !strcmp(call, "read");
     if (!strcmp(getenv("FAILING"), "outage"))
-        return is_read && strstr(path, "/data/consensus/") && !strstr(path, "/marks/") && !strstr(path, "/damage-reported");
+        return is_read && strstr(path, "/data/consensus/");
     if (!strcmp(getenv("FAILING"), "folders"))
         return is_read ? strstr(path, "/probe-") != 0 : !strcmp(call, "list") && strstr(path, "data/chain");
     if (strcmp(getenv("FAILING"), call)) return 0;
-    return strstr(path, "-verified-key/") && failures++ < atoi(getenv("FAILURES"));
+    return strstr(path, "/votes.") && failures++ < atoi(getenv("FAILURES"));
 }
 
 static int fails_on(const char *call, int file) {

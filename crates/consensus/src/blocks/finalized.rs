@@ -1,8 +1,7 @@
 //! The last few final blocks and certificates, in memory.
 //!
-//! Marshal expects these on disk, but here that would be a third copy. A block that this node
-//! voted for stays among the synced candidates until the node has put it in its own archive, and
-//! after a restart marshal begins afresh from the node's tip.
+//! Marshal expects these on disk. Here the node keeps each block that it voted for until its archive has
+//! that height, and after a restart marshal begins afresh from the node's tip.
 
 use std::{collections::BTreeMap, convert::Infallible};
 

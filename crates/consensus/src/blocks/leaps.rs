@@ -1,6 +1,6 @@
 //! Moves `marshal` on to tips that consensus did not bring itself, one at a time.
 //!
-//! Marshal may get to a leap many epochs later if its disk is slow, and panics if it cannot check the
+//! Marshal may get to a leap many epochs later if it is slow, and panics if it cannot check the
 //! tip's certificate then. So each leap brings its scheme, which is kept until marshal has answered.
 //! Meanwhile only the newest tip waits, and nobody waits for it.
 

@@ -1,16 +1,10 @@
 //! The evidence that a vote for a block needs. Each type has one constructor, which does the checking.
 
-use std::future::pending;
+use std::sync::Arc;
 
-use commonware_consensus::{
-    marshal::{coding::Coding, core::Mailbox},
-    types::Round,
-};
-use commonware_cryptography::{Committable, Sha256, certificate::Scheme, ed25519::PublicKey};
-use kestrel_ledger::{
-    Block, Header, Transition,
-    engine::{self, Commitment},
-};
+use commonware_consensus::types::Round;
+use commonware_cryptography::Committable;
+use kestrel_ledger::{Block, Header, Transition, engine::Commitment};
 use kestrel_safety::Evidence;
 
 use crate::{coding::Coded, event::Voted};
@@ -22,16 +16,13 @@ pub(crate) struct Synced {
 }
 
 impl Synced {
-    /// Has the engine's block store write and sync `block`.
-    pub async fn store<S: Scheme>(
-        marshal: &Mailbox<S, Coding<Block, engine::Coding, Sha256, PublicKey>>,
+    /// `keep` must make the block durable.
+    pub async fn by<F: Future<Output = ()>>(
+        keep: impl FnOnce(Arc<Block>) -> F,
         round: Round,
         block: Coded,
     ) -> Self {
-        if !marshal.verified(round, block.clone()).await {
-            // Marshal has stopped, and all of consensus ends with it.
-            return pending().await;
-        }
+        keep(block.inner_shared()).await;
         Self { round, block }
     }
 }

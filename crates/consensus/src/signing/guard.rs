@@ -12,8 +12,8 @@ use kestrel_safety::{Connection, Moment, Permission, Refusal, Vote};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
-use super::{evidence::Executed, watermarks::BlankMark};
-use crate::roster::Voters;
+use super::evidence::Executed;
+use crate::{roster::Voters, vote_store::Marks};
 
 type Rule = kestrel_safety::Guard<PublicKey, Executed>;
 
@@ -21,17 +21,17 @@ pub(crate) struct Guard {
     me: MeshKey,
     rule: watch::Sender<Rule>,
     /// Held while the mark is removed, so that no other vote overtakes that.
-    blank_mark: Mutex<Option<BlankMark>>,
+    blank_mark: Mutex<Option<Arc<Marks>>>,
     /// Why it could not be removed. Nothing is signed after that.
     failure: SetOnce<io::Error>,
 }
 
 impl Guard {
-    /// `on_disk` is a round above which this disk holds no vote.
+    /// `on_disk` is a round above which this disk holds no vote. `blank_mark` is given if it is blank.
     pub fn new(
         me: PublicKey,
         on_disk: Round,
-        blank_mark: Option<BlankMark>,
+        blank_mark: Option<Arc<Marks>>,
         started: Instant,
     ) -> Self {
         let rule =
@@ -65,7 +65,7 @@ impl Guard {
         let mut mark = self.blank_mark.lock();
         let first_vote = self.read().fence.claim(Round::zero()).ever_signed;
         if let Some(round) = first_vote
-            && let Some(Err(error)) = mark.take().map(|mark| mark.end_at(round))
+            && let Some(Err(error)) = mark.take().map(|mark| mark.end_blankness_at(round))
         {
             let _ = self.failure.set(error);
         }

@@ -22,7 +22,7 @@ use kestrel_safety::{Answer, Claim, Moment, Question};
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::{guard::Guard, watermarks::Watermarks};
+use super::guard::Guard;
 use crate::{
     error::Error,
     params::{CLOCK_RATE_MARGIN, JOINING, RETRY, TICK},
@@ -33,6 +33,7 @@ use crate::{
         links::Links,
         routes::Routes,
     },
+    vote_store::VoteStore,
 };
 
 /// The nonce names the asking process and its question, so that no earlier answer is taken for fresh. Both
@@ -124,7 +125,7 @@ impl Ping {
 pub(crate) struct Prober {
     pub started: Instant,
     pub guard: Arc<Guard>,
-    pub marks: Arc<Watermarks>,
+    pub votes: Arc<VoteStore>,
     pub progress: Arc<Progress>,
     pub routes: Arc<Routes>,
     pub certificates: Outlet,
@@ -234,7 +235,7 @@ impl Prober {
                 continue;
             }
             if self.guard.permission(round, roster.voters()).admits_nullify() {
-                self.marks.mark(round).await?;
+                self.votes.mark(round).await?;
                 self.guard.update(|rule| rule.marked(round));
             } else if let Some(entry) = self.progress.entry().filter(|_| now >= next_spread) {
                 next_spread = now + RETRY;

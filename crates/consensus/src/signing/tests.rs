@@ -15,10 +15,6 @@ use commonware_cryptography::{
     certificate::{Scheme, Verifier},
 };
 use commonware_parallel::Sequential;
-use commonware_runtime::{
-    Runner as _,
-    tokio::{Config, Runner},
-};
 use futures::FutureExt;
 use kestrel_ledger::{
     engine::{Commitment, Proposal},
@@ -27,13 +23,9 @@ use kestrel_ledger::{
 use kestrel_safety::{Answer, Claim, Moment, ROUNDS_KEPT};
 use kestrel_trie::Hash;
 
-use super::{
-    evidence::Executed,
-    guard::Guard,
-    scheme::Guarded,
-    watermarks::{BlankMark, Watermarks},
-};
+use super::{evidence::Executed, guard::Guard, scheme::Guarded};
 use crate::event::Voted;
+use crate::vote_store::{Marks, VoteStore};
 
 fn round(view: u64) -> Round {
     Round::new(Epoch::zero(), View::new(view))
@@ -51,7 +43,7 @@ impl Bench {
         Self::with(None)
     }
 
-    fn with(blank_mark: Option<BlankMark>) -> Self {
+    fn with(blank_mark: Option<Arc<Marks>>) -> Self {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
         let guard = Arc::new(Guard::new(
             node_key(0).mesh().public_key(),
@@ -229,7 +221,7 @@ fn without_its_connections_it_only_times_out_the_view_that_it_was_in() {
 #[test]
 fn it_is_blank_only_on_an_empty_disk() {
     let is_blank = |blank: bool| {
-        let blank = blank.then(|| BlankMark::of(Path::new("unused")));
+        let blank = blank.then(|| marks(tempfile::tempdir().unwrap().path()));
         Guard::new(node_key(0).mesh().public_key(), round(0), blank, Instant::now())
             .read()
             .fence
@@ -240,10 +232,12 @@ fn it_is_blank_only_on_an_empty_disk() {
 
 /// Whether a start finds the disk blank, and its highest round.
 fn start(folder: &Path) -> (bool, Round) {
-    Runner::new(Config::new().with_storage_directory(folder)).start(|context| async {
-        let marks = Watermarks::new(context);
-        (marks.is_blank().await.unwrap(), marks.highest().await.unwrap())
-    })
+    let marks = marks(folder);
+    (marks.is_blank(), marks.highest())
+}
+
+fn marks(folder: &Path) -> Arc<Marks> {
+    VoteStore::open(folder).unwrap().marks
 }
 
 /// No journal is written here, as after a crash that follows the signature at once.
@@ -252,7 +246,7 @@ fn the_disk_is_no_longer_blank_and_knows_the_round_by_the_time_that_the_first_vo
     for is_nullify in [false, true] {
         let folder = tempfile::tempdir().unwrap();
         assert_eq!(start(folder.path()), (true, round(0)));
-        let bench = Bench::with(Some(BlankMark::of(folder.path()))).fenced_at(7);
+        let bench = Bench::with(Some(marks(folder.path()))).fenced_at(7);
         (8..=9).for_each(|view| bench.execute(view, 0));
         assert_eq!(bench.signs(8, 0), [false; 2]);
         assert_eq!(start(folder.path()), (true, round(0)), "a refused vote proves nothing");
@@ -265,7 +259,7 @@ fn the_disk_is_no_longer_blank_and_knows_the_round_by_the_time_that_the_first_vo
 fn a_nullify_of_a_dead_view_leaves_the_disk_blank() {
     let folder = tempfile::tempdir().unwrap();
     start(folder.path());
-    let bench = Bench::with(Some(BlankMark::of(folder.path())));
+    let bench = Bench::with(Some(marks(folder.path())));
     let claim = Claim { signed: round(7), ever_signed: Some(round(7)), timed_out: round(7) };
     bench.hear_from_all(claim);
     assert!(bench.nullifies(7));
@@ -275,8 +269,9 @@ fn a_nullify_of_a_dead_view_leaves_the_disk_blank() {
 #[test]
 fn nothing_is_signed_if_the_blank_mark_cannot_be_removed() {
     let folder = tempfile::tempdir().unwrap();
+    let bench = Bench::with(Some(marks(folder.path()))).fenced_at(7);
+    fs::remove_dir_all(folder.path().join("marks")).unwrap();
     fs::write(folder.path().join("marks"), "no folder").unwrap();
-    let bench = Bench::with(Some(BlankMark::of(folder.path()))).fenced_at(7);
     bench.execute(9, 0);
     assert_eq!((bench.signs(9, 0), bench.nullifies(10)), ([false; 2], false));
     assert!(bench.guard.failed().now_or_never().is_some());

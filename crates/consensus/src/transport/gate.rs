@@ -14,7 +14,7 @@ use std::{
 };
 
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_runtime::{Clock, IoBufs, Sink, Stream};
+use commonware_runtime::{Clock, IoBufs, Sink, Stream, Supervisor};
 use commonware_stream::{Receiver, Upgrader};
 use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use rand::CryptoRng;
@@ -25,6 +25,7 @@ use super::{
     flows::Metered,
     links::{Call, Line, Links},
 };
+use crate::runtime::Context;
 
 /// The transport does not say where a handshake comes from, so each counts as a caller of its own.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +46,7 @@ type Guard = oneshot::Sender<()>;
 #[derive(Clone)]
 pub(super) struct Gate<U> {
     inner: U,
+    wall_clock: Arc<Context>,
     links: Arc<Links>,
     handshakes: ConcurrencyLimiter<Handshake, Guard>,
     begun: Arc<AtomicU64>,
@@ -64,13 +66,15 @@ impl<U> Gate<U> {
     /// `room` is for so many handshakes at once. A peer may send one message each `message_cost`.
     pub fn new(
         inner: U,
+        context: &Context,
         links: Arc<Links>,
         room: usize,
         backlogs: Arc<Backlogs>,
         message_cost: Duration,
     ) -> Self {
         let handshakes = Handshake::limiter(room);
-        Self { inner, links, handshakes, begun: Arc::default(), backlogs, message_cost }
+        let wall_clock = Arc::new(context.on_wall_clock());
+        Self { inner, wall_clock, links, handshakes, begun: Arc::default(), backlogs, message_cost }
     }
 }
 
@@ -88,7 +92,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
 
     async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
         self,
-        context: C,
+        _: C,
         namespace: &[u8],
         max_size: u32,
         peer: PublicKey,
@@ -98,6 +102,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         let _call = Call::begin(self.links.clone(), peer.clone());
         let flow = self.links.downlink.flow();
         let (stream, sink) = (Metered(stream, flow.clone()), Watched { sink, handshake: None });
+        let context = self.wall_clock.child("dial");
         let dialing = self.inner.dial(context, namespace, max_size, peer.clone(), stream, sink);
         let (sender, receiver) = dialing.await.map_err(Refusal::Handshake)?;
         let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
@@ -106,7 +111,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
 
     async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
         self,
-        context: C,
+        _: C,
         namespace: &[u8],
         max_size: u32,
         bouncer: B,
@@ -129,6 +134,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
             links.make_way(&peer).await;
             bouncer(peer).await
         };
+        let context = self.wall_clock.child("listen");
         let listening = self.inner.listen(context, namespace, max_size, bouncer, stream, sink);
         let (peer, sender, receiver) = tokio::select! {
             biased;

@@ -16,8 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    files::Sparing,
     params::{BUFFER, PEER_TIMEOUT, UNREAD_TIMEOUT},
+    runtime::Context,
 };
 
 pub(crate) struct Listener(TcpListener);
@@ -31,7 +31,7 @@ fn split(socket: TcpStream) -> (Sink, Stream) {
     (Sink(writer), Stream(BufReader::with_capacity(BUFFER.get(), reader)))
 }
 
-impl runtime::Network for Sparing {
+impl runtime::Network for Context {
     type Listener = Listener;
 
     async fn bind(&self, address: SocketAddr) -> Result<Listener, Error> {
@@ -45,7 +45,7 @@ impl runtime::Network for Sparing {
     }
 }
 
-impl runtime::Resolver for Sparing {
+impl runtime::Resolver for Context {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         Ok(self.sockets.resolve(host).await)
     }

@@ -172,9 +172,8 @@ async fn the_chain_goes_on_when_a_validator_returns_after_hundreds_of_views_with
     network.start(0..3);
     // Every leader passes at once, which makes the views of a halt of months in seconds.
     pass_turns(&network, true);
-    let views = || fs::read_dir(network.directory(0).join("votes-0")).map_or(0, Iterator::count);
     for goal in [100, 200, 300, 400, 500] {
-        network.until("views to time out", |_| views() > goal).await;
+        network.until("views to time out", |_| network.handle(0).views_kept() > goal).await;
     }
     assert!(open_files(&network) < 200);
 
@@ -198,11 +197,8 @@ async fn a_validator_that_is_long_in_fetching_the_views_that_it_missed_wakes_the
     network.start(0..3);
     pass_turns(&network, true);
     abstain(&network, [3], true);
-    let views = |network: &Network, node| {
-        fs::read_dir(network.directory(node).join("votes-0")).map_or(0, Iterator::count)
-    };
     for goal in [100, 200, 300, 400, 500] {
-        network.until("views to time out", |_| views(&network, 0) > goal).await;
+        network.until("views to time out", |_| network.handle(0).views_kept() > goal).await;
     }
     network.kill(0..3).await;
     (network.block_time, network.rest_share) = (BLOCK_TIME / 4, FOR_EVER);
@@ -210,7 +206,7 @@ async fn a_validator_that_is_long_in_fetching_the_views_that_it_missed_wakes_the
     rests(&network).await;
 
     network.start([3]);
-    network.until("most of the fetch", |_| views(&network, 3) > 350).await;
+    network.until("most of the fetch", |_| network.handle(3).views_kept() > 350).await;
     wakes(&network, view(&network)).await;
 }
 
@@ -234,17 +230,14 @@ async fn restart_after_a_leap(has_marked: bool) {
     network.age(epoch);
     network.start(0..2);
     let folder = network.directory(0);
-    let made = [format!("votes-{epoch}"), format!("recent-cache-cache-{epoch}-verified-value")];
-    network.until("the leap", |_| made.iter().all(|name| folder.join(name).exists())).await;
+    let has_leapt = |_: &Log| network.handle(0).turn().borrow().is_some_and(|it| it.epoch == epoch);
+    network.until("the leap", has_leapt).await;
     network.kill([0]).await;
     if !has_marked {
-        for name in ["marks", &made[0]] {
-            fs::remove_dir_all(folder.join(name)).expect("a folder");
-        }
+        fs::remove_dir_all(folder.join("marks")).expect("a folder");
     }
     network.start([0, 2]);
     network.all_vote([0]).await;
-    assert!(!folder.join("recent-cache-cache-0-verified-metadata").exists());
 }
 
 #[tokio::test]
@@ -322,6 +315,13 @@ async fn a_validator_that_skips_to_a_tip_hands_over_its_certificates_too() {
     network.until("the certificate of a skipped block", has_one).await;
 }
 
+/// Repairs the first node's archive, which must then get the blocks that consensus has kept for it.
+async fn hands_over_up_to(network: &Network, height: u64) {
+    network.behaviour(0).archive_sticks_at.store(0, SeqCst);
+    let has_all = |log: &Log| (1..=height).all(|it| log.given.contains(&(0, it)));
+    network.until("the blocks that the archive lacks", has_all).await;
+}
+
 #[tokio::test]
 async fn a_validator_that_cannot_archive_some_old_blocks_keeps_them_and_votes_in_later_epochs() {
     let mut network = Network::new(4, 0, 40);
@@ -340,11 +340,8 @@ async fn a_validator_that_cannot_archive_some_old_blocks_keeps_them_and_votes_in
 
     network.until("a block of the second epoch", |log| log.height() > 40).await;
     network.until("a block of the third epoch", |log| log.height() > 80).await;
-    let first_blocks = network.directory(0).join("recent-cache-cache-0-verified-metadata");
-    assert!(first_blocks.exists(), "it has deleted blocks that the archive lacks");
 
-    network.behaviour(0).archive_sticks_at.store(0, SeqCst);
-    network.until("the leap", |_| !first_blocks.exists()).await;
+    hands_over_up_to(&network, tip.height()).await;
     network.all_vote([0]).await;
 }
 
@@ -373,11 +370,8 @@ async fn so_does_one_that_is_removed_and_added_again_meanwhile() {
     network.add_validator(0);
     network.until("a block of the set that has it again", is_in_office(2)).await;
     network.all_vote([0]).await;
-    let first_blocks = network.directory(0).join("recent-cache-cache-0-verified-metadata");
-    assert!(first_blocks.exists(), "it has deleted blocks that the archive lacks");
 
-    network.behaviour(0).archive_sticks_at.store(0, SeqCst);
-    network.until("the leap", |_| !first_blocks.exists()).await;
+    hands_over_up_to(&network, tip.height()).await;
     network.all_vote([0]).await;
 }
 

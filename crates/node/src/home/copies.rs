@@ -10,17 +10,22 @@ use std::{
     path::Path,
 };
 
-use super::Home;
+use super::{Home, origin};
 
 impl Home {
     /// A job that syncs each file system with a state, blocks or a checkpoint of this home. Run it
-    /// before anything is reported as held. A blank node has none of them, and so waits for nothing.
+    /// before anything is reported as held. That waits for other programs' writes too, so it leaves out what
+    /// was there at the last start, and a blank node has nothing to sync.
     pub(crate) fn sync_copies(&self) -> impl FnOnce() + Send + use<> {
         let checkpoint = self.config.chain.checkpoint.as_ref().map(|file| self.path.join(file));
-        let paths = [self.state_dir(), self.chain_dir()]
-            .into_iter()
-            .filter(|it| has_contents(it))
-            .chain(checkpoint);
+        let (state, chain) = (self.state_dir(), self.chain_dir());
+        // A copy has its own file of that name, or has just been given one.
+        let state_name = state.join(format!("{}.chain", self.genesis.chain_id()));
+        let is_new = |file: &Path| !origin::was_there_at_last_start(file, &chain);
+        let mut paths =
+            Vec::from_iter((is_new(&state_name) && has_contents(&state)).then_some(state));
+        paths.extend((is_new(&chain) && has_contents(&chain)).then(|| chain.clone()));
+        paths.extend(checkpoint.filter(|file| is_new(file)));
         move || {
             let mut devices = HashSet::new();
             for path in paths {

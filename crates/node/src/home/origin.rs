@@ -68,6 +68,13 @@ fn is_copy(folder: &Path) -> bool {
     })
 }
 
+/// Whether the stamp in `stamped` is no copy, and is younger than this folder, or than this file's last change.
+pub(super) fn was_there_at_last_start(path: &Path, stamped: &Path) -> bool {
+    let time = |path: &Path| times(path).ok()?[usize::from(path.is_file())].parse::<u128>().ok();
+    let start = stamps(stamped).filter_map(|stamp| stamp.extension()?.to_str()?.parse().ok()).max();
+    !is_copy(stamped) && time(path).zip(start).is_some_and(|(time, start)| time <= start)
+}
+
 /// When `file` was born, and when its inode last changed, in nanoseconds. The second stands in where the
 /// file system keeps no birth time. No copy keeps that either, but `chown` changes it too.
 fn times(file: &Path) -> io::Result<[String; 2]> {

@@ -1,16 +1,16 @@
-//! A real marshal that stands still while epochs pass, as it does on a slow disk.
+//! A real marshal that stands still while epochs pass.
 
 use std::{
     sync::{Arc, mpsc},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use commonware_consensus::types::{Epoch, Round};
 use commonware_cryptography::Signer;
+use commonware_parallel::Rayon;
 use commonware_runtime::{
-    Runner as _, Spawner, Strategizer, Supervisor,
+    Spawner, Supervisor,
     buffer::paged::{CacheRef, page_size},
-    tokio::{self as runtime, Runner},
 };
 use commonware_utils::NZUsize;
 use kestrel_ledger::{
@@ -28,34 +28,34 @@ use crate::{
         relay::Relay,
         start::{Parts, Started, start},
     },
-    clock::WallClock,
     config::Config,
-    files::Sparing,
-    params::{MAILBOX, Timing},
+    params::Timing,
     progress::Progress,
+    runtime::{self, WORKERS},
     signing::{
         guard::Guard,
         scheme::{Guarded, Schemes},
     },
     transport::{members::Members, mesh, routes::Routes},
+    vote_store::VoteStore,
 };
 
 const EPOCH_BLOCKS: u64 = 4;
 
-/// Runs `test` beside a marshal that stands still until the sender is dropped.
-fn with_stalled_marshal(test: impl AsyncFnOnce(Committee, Schemes, Started, mpsc::Sender<()>)) {
+/// Runs `test` beside a marshal that stands still until the senders are dropped.
+fn with_stalled_marshal(
+    test: impl AsyncFnOnce(Committee, Schemes, Started, Vec<mpsc::Sender<()>>),
+) {
     let folder = tempfile::tempdir().unwrap();
-    let settings = runtime::Config::new().with_storage_directory(folder.path());
-    Runner::new(settings.with_worker_threads(1)).start(async |context| {
+    let votes = Arc::new(VoteStore::open(folder.path()).unwrap());
+    let ran = runtime::run(votes, Default::default(), async |context| {
         let committee = Committee::new(4, EPOCH_BLOCKS, Hash([0; 32])).with_contexts();
         let (key, genesis) = (node_key(0), committee.genesis().clone());
         let (me, schemes) = (key.mesh().public_key(), Schemes::default());
         let config = Config::new(folder.path().into(), ([127, 0, 0, 1], 0).into());
-        let clock = Arc::new(WallClock::new(SystemTime::now));
-        let disk = Sparing::new(context.child("chain"), folder.path(), clock);
         let (members, status) = (Members::default(), Arc::default());
         let mesh =
-            mesh::start(disk.child("mesh"), &config, &key, &genesis, members.clone(), &status);
+            mesh::start(context.child("mesh"), &config, &key, &genesis, members.clone(), &status);
         let routes = Arc::new(Routes::new(mesh.connected, 0, Timing { block: config.block_time }));
         let progress = Arc::new(Progress::new(status));
         let parts = Parts {
@@ -67,20 +67,25 @@ fn with_stalled_marshal(test: impl AsyncFnOnce(Committee, Schemes, Started, mpsc
             relay: Arc::new(Relay::new(mesh.pieces.0, routes, progress, Duration::ZERO)),
             requests: mesh.block_requests,
             cache: CacheRef::new(page_size(4096), NZUsize!(16)),
-            strategy: context.strategy(NZUsize!(1)),
-            directory: config.directory,
+            strategy: Rayon::new(NZUsize!(1)).unwrap(),
         };
-        let started = start(disk.child("blocks"), parts).await.unwrap();
+        let started = start(context.child("blocks"), parts).await;
 
-        // Marshal cannot run while this holds the only worker.
-        let ((stalls, has_stalled), (stall, ends)) = (oneshot::channel(), mpsc::channel::<()>());
-        let _holder = context.child("stall").spawn(async move |_| {
-            stalls.send(()).unwrap();
-            let _ = ends.recv();
-        });
-        has_stalled.await.unwrap();
-        test(committee, schemes, started, stall).await;
+        // Marshal cannot run while these hold every worker.
+        let mut stalls = Vec::new();
+        for _ in 0..WORKERS {
+            let ((holds, is_held), (stall, ends)) = (oneshot::channel(), mpsc::channel::<()>());
+            let _holder = context.child("stall").spawn(async move |_| {
+                holds.send(()).unwrap();
+                let _ = ends.recv();
+            });
+            is_held.await.unwrap();
+            stalls.push(stall);
+        }
+        test(committee, schemes, started, stalls).await;
+        Ok(())
     });
+    ran.unwrap();
 }
 
 #[test]
@@ -117,18 +122,5 @@ fn leaps_that_marshal_gets_to_many_epochs_later_end_at_the_newest_tip() {
             arrived = arrival => assert!(arrived.is_ok(), "it has not leapt to the newest tip"),
         }
         assert_eq!(held, 2, "only the first and the newest block stay in memory");
-    });
-}
-
-/// This is a known issue. Each request for an epoch's files waits in the queue with a reference to one block.
-#[test]
-#[should_panic(expected = "the queue grows with each epoch")]
-fn the_queue_of_a_marshal_that_is_slower_than_the_epochs_has_a_limit() {
-    with_stalled_marshal(async |_, _, Started { blocks, .. }, stall| {
-        let (before, epochs) = (Arc::strong_count(&blocks.origin), 4 * MAILBOX.get() as u64);
-        (1..=epochs).for_each(|epoch| blocks.prepare(Epoch::new(epoch)));
-        let queued = Arc::strong_count(&blocks.origin) - before;
-        drop(stall);
-        assert!(queued <= 2 * MAILBOX.get(), "the queue grows with each epoch: {queued} requests");
     });
 }

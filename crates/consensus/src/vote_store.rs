@@ -1,0 +1,210 @@
+//! What this validator has signed, on its disk.
+//!
+//! The engine's journal has a few [pages] for each view, with its own votes and the certificates that it saw.
+//! All are kept in memory. Before a vote leaves, the views that have changed go to a mirrored [log] as one
+//! record, and a [mark](marks) is raised to the vote's round. A certificate waits for the next vote. So a crash
+//! takes the journal back to some moment since the last vote, as if it had come then.
+//!
+//! What cannot be read is missing for now. If that may be a vote in an open view, the validator counts as
+//! blank, and leaves the log as it is until it signs again. Until then a later reading can undo the loss.
+
+mod log;
+mod marks;
+mod pages;
+#[cfg(test)]
+mod tests;
+mod view_files;
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    ops::RangeBounds,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use commonware_codec::{Decode, Encode};
+use commonware_consensus::types::{Epoch, Round, View};
+use kestrel_disk::{Disk, Folder};
+use kestrel_work::blocking;
+use parking_lot::Mutex;
+
+use self::log::{Log, side_by_side};
+pub use self::marks::{MARKS_FOLDER, mark_damaged, mark_restored};
+pub(crate) use self::{marks::Marks, pages::PAGE};
+use crate::error::Error;
+
+/// How often a validator that may have lost votes reads its log again.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// The pages of some views.
+type Views = BTreeMap<Round, Bytes>;
+
+/// What a reading of the disk gave.
+#[derive(Default)]
+struct Found {
+    views: Views,
+    /// No vote among them is higher.
+    highest: Round,
+    /// The highest round whose votes may be missing.
+    lost_up_to: Option<Round>,
+}
+
+pub(crate) struct VoteStore {
+    pub marks: Arc<Marks>,
+    disk: Arc<dyn Disk>,
+    /// Where data format 2 has its [`view_files`].
+    directory: PathBuf,
+    lost_up_to: Option<Round>,
+    views: Mutex<Views>,
+    unsaved: Mutex<Views>,
+    /// `None` until this process has begun its own.
+    log: Mutex<Option<Log>>,
+}
+
+impl VoteStore {
+    /// It blocks. Call [`Self::settle`] next.
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        let marks = directory.join(MARKS_FOLDER);
+        fs::create_dir_all(&marks)?;
+        Self::on(
+            Arc::new(Folder::unlocked(directory)?),
+            Arc::new(Folder::unlocked(&marks)?),
+            directory,
+        )
+    }
+
+    fn on(disk: Arc<dyn Disk>, marks: Arc<dyn Disk>, directory: &Path) -> io::Result<Self> {
+        let (marks, ()) = side_by_side(|| Marks::open(marks), || disk.sync())?;
+        let Found { views, highest, lost_up_to } = read(&*disk, directory, marks.highest())?;
+        marks.raise(highest)?;
+        let (unsaved, log) = Default::default();
+        Ok(Self {
+            marks: marks.into(),
+            disk,
+            directory: directory.into(),
+            lost_up_to,
+            views: views.into(),
+            unsaved,
+            log,
+        })
+    }
+
+    /// Decides whether the disk counts as blank. No vote up to the round `decided` is needed any more,
+    /// once `sync_tip` has made sure that every later start knows that too. It blocks.
+    pub async fn settle(&self, decided: Option<Round>, sync_tip: impl Future) -> io::Result<()> {
+        if self.lost_up_to > decided {
+            tracing::error!(
+                "votes may be lost, so this validator counts as one that has lost its disk"
+            );
+            self.marks.suspect_loss();
+            return Ok(());
+        }
+        if self.lost_up_to.is_some() {
+            sync_tip.await;
+        }
+        // The last process may have left a record in only one file, and the engine may send it again.
+        self.save(self.marks.highest())
+    }
+
+    /// Returns once another start would find the votes that this one missed above `decided`.
+    pub async fn readable_again(self: &Arc<Self>, decided: Option<Round>) {
+        while self.marks.suspects_loss() {
+            tokio::time::sleep(READ_AGAIN_AFTER).await;
+            let this = self.clone();
+            let found =
+                blocking(move || read(&*this.disk, &this.directory, this.marks.highest())).await;
+            if found.is_ok_and(|it| it.lost_up_to <= decided) && self.marks.suspects_loss() {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    pub fn views(&self, epoch: Epoch) -> Vec<View> {
+        self.views.lock().keys().filter(|it| it.epoch() == epoch).map(|it| it.view()).collect()
+    }
+
+    pub fn views_kept(&self) -> usize {
+        self.views.lock().len()
+    }
+
+    pub fn pages(&self, round: Round) -> Bytes {
+        self.views.lock().get(&round).cloned().unwrap_or_default()
+    }
+
+    /// Replaces a view's pages. If they have a new vote, all views are durable on return.
+    pub async fn put(self: &Arc<Self>, round: Round, pages: Bytes) -> Result<(), Error> {
+        let before = self.views.lock().insert(round, pages.clone()).unwrap_or_default();
+        self.unsaved.lock().insert(round, pages.clone());
+        if pages::adds_only_certificates(&before, &pages) {
+            return Ok(());
+        }
+        let this = self.clone();
+        blocking(move || this.save(round)).await.map_err(Error::Disk)
+    }
+
+    /// [`Marks::raise`], off the async threads.
+    pub async fn mark(&self, round: Round) -> Result<(), Error> {
+        let marks = self.marks.clone();
+        blocking(move || marks.raise(round)).await.map_err(Error::Disk)
+    }
+
+    /// They leave the disk when the next log begins.
+    pub fn forget(&self, rounds: impl RangeBounds<Round>) {
+        for views in [&self.views, &self.unsaved] {
+            views.lock().retain(|round, _| !rounds.contains(round));
+        }
+    }
+
+    fn save(&self, voted: Round) -> io::Result<()> {
+        let (mut log, highest) = (self.log.lock(), voted.max(self.marks.highest()));
+        let unsaved = std::mem::take(&mut *self.unsaved.lock());
+        // After a failure nothing more is appended to that log.
+        *log = Some(match log.take().filter(|log| !log.is_long()) {
+            Some(log) => {
+                side_by_side(
+                    || log.append(&(highest, unsaved).encode()),
+                    || self.marks.raise(voted),
+                )?
+                .0
+            }
+            None => {
+                // The new log will not show what the old one has lost.
+                self.marks.confirm_loss()?;
+                let all = (highest, self.views.lock().clone()).encode();
+                let (log, ()) =
+                    side_by_side(|| Log::replace(&*self.disk, &all), || self.marks.raise(voted))?;
+                view_files::remove(&self.directory);
+                log
+            }
+        });
+        Ok(())
+    }
+}
+
+/// No vote that was sent is above `highest_mark`.
+fn read(disk: &dyn Disk, directory: &Path, highest_mark: Round) -> io::Result<Found> {
+    let Some(records) = log::read(disk)? else { return view_files::read(directory) };
+    let (mut found, mut follows_gap) = (Found::default(), false);
+    let any_size = ((), ((..).into(), ((), (..).into())));
+    for record in records {
+        let Some((highest, views)) =
+            record.and_then(|it| <(Round, Views)>::decode_cfg(it, &any_size).ok())
+        else {
+            follows_gap = true;
+            continue;
+        };
+        if std::mem::take(&mut follows_gap) {
+            found.lost_up_to = Some(highest);
+        }
+        found.highest = highest;
+        found.views.extend(views);
+    }
+    Ok(Found {
+        lost_up_to: if follows_gap { Some(highest_mark) } else { found.lost_up_to },
+        ..found
+    })
+}
