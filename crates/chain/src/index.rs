@@ -12,7 +12,7 @@ use std::{
 };
 
 use kestrel_disk::Disk;
-use kestrel_ledger::{BLOCK_TIME, TransferId};
+use kestrel_ledger::{BLOCK_TIME, Tip, TransferId};
 use kestrel_work::blocking;
 use rangemap::RangeInclusiveSet;
 use table::{BLOCKS, Draft, Table};
@@ -108,10 +108,15 @@ impl TransferIndex {
     /// to be linked to the set of its tip.
     pub async fn catch_up(&self, patience: Duration) {
         let (tip, mut changes) = (*self.window().end(), self.contents.subscribe());
-        let set = self.chain.tip().borrow().as_ref().map(|it| it.block.header().set);
+        let (newest_set, mut tips) =
+            (self.chain.shared.lineage().latest().serial(), self.chain.tip());
         let mut linked_to = self.chain.shared.linked_to.subscribe();
         let both = async {
             drop(changes.wait_for(|it| it.caught_up_at >= Some(tip)).await);
+            // A handover that it had missed comes before the tip from which it can link.
+            let is_new = |tip: &Tip| tip.next_set.serial() >= newest_set;
+            drop(tips.wait_for(|tip| tip.as_ref().is_none_or(is_new)).await);
+            let set = tips.borrow().as_ref().map(|it| it.block.header().set);
             drop(linked_to.wait_for(|linked| set.is_none_or(|set| set == *linked)).await);
         };
         let _ = timeout(patience, both).await;
