@@ -60,6 +60,8 @@ pub(super) enum Refusal<E> {
     Handshake(E),
     #[error("pushed out by newer handshakes")]
     Crowded,
+    #[error("given up for a call from that peer")]
+    Superseded,
 }
 
 impl<U> Gate<U> {
@@ -99,12 +101,16 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         stream: I,
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), Self::Error> {
-        let _call = Call::begin(self.links.clone(), peer.clone());
+        let call = Call::begin(self.links.clone(), peer.clone());
         let flow = self.links.downlink.flow();
         let (stream, sink) = (Metered(stream, flow.clone()), Watched { sink, handshake: None });
         let context = self.wall_clock.child("dial");
         let dialing = self.inner.dial(context, namespace, max_size, peer.clone(), stream, sink);
-        let (sender, receiver) = dialing.await.map_err(Refusal::Handshake)?;
+        let (sender, receiver) = tokio::select! {
+            biased;
+            done = dialing => done.map_err(Refusal::Handshake)?,
+            () = call.superseded() => return Err(Refusal::Superseded),
+        };
         let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
         Ok((sender, Line::new(receiver, peer, self.links, flow)))
     }

@@ -4,7 +4,7 @@
 //! busy or not. So the gate shows each connection here as it opens, speaks and closes.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
@@ -51,8 +51,8 @@ pub(crate) struct Links {
     returned: Mutex<HashMap<PublicKey, Instant>>,
     /// When each peer's last connection ended, if it had spoken on it.
     lost: Mutex<HashMap<PublicKey, Instant>>,
-    /// The peers with which this node has begun a handshake.
-    calling: watch::Sender<HashSet<PublicKey>>,
+    /// The peers with which this node has begun a handshake, each with its start and a way to end it.
+    calling: watch::Sender<HashMap<PublicKey, (Instant, Arc<Notify>)>>,
 }
 
 pub(super) struct Link {
@@ -99,7 +99,7 @@ impl Links {
         if returned.get(peer).is_some_and(|at| at.elapsed() > PEER_TIMEOUT) {
             returned.remove(peer);
         }
-        returned.contains_key(peer) || self.calling.borrow().contains(peer)
+        returned.contains_key(peer) || self.calling.borrow().contains_key(peer)
     }
 
     /// Asks after quiet peers, answers theirs, and hangs up on the silent.
@@ -173,11 +173,18 @@ impl Links {
 
     /// When two call each other, each transport would refuse the other. So the higher key holds the
     /// incoming call until its own has been refused.
+    ///
+    /// Either key gives up a call that has had no answer for long. The peer's address may lead to a process
+    /// that hangs, and its standby would be refused for as long as this node waits there.
     pub async fn give_way(&self, peer: &PublicKey) {
         let mut calling = self.calling.subscribe();
-        if self.me > *peer && calling.borrow().contains(peer) {
-            let _ =
-                timeout(PEER_TIMEOUT, calling.wait_for(|calling| !calling.contains(peer))).await;
+        let Some((began, superseded)) = calling.borrow().get(peer).cloned() else { return };
+        let is_overdue = began.elapsed() >= PEER_TIMEOUT;
+        if is_overdue {
+            superseded.notify_one();
+        }
+        if is_overdue || self.me > *peer {
+            let _ = timeout(PEER_TIMEOUT, calling.wait_for(|it| !it.contains_key(peer))).await;
             sleep(RELEASE).await;
         }
     }
@@ -203,18 +210,25 @@ fn encode(kind: u8, standing: Standing) -> Vec<u8> {
 }
 
 /// Shows one of our own handshakes in [`Links`] until it ends or is dropped.
-pub(super) struct Call(Arc<Links>, PublicKey);
+pub(super) struct Call(Arc<Links>, PublicKey, Arc<Notify>);
 
 impl Call {
     pub fn begin(links: Arc<Links>, peer: PublicKey) -> Self {
-        links.calling.send_if_modified(|calling| calling.insert(peer.clone()));
-        Self(links, peer)
+        let superseded = Arc::<Notify>::default();
+        let call = (Instant::now(), superseded.clone());
+        links.calling.send_modify(|calling| drop(calling.insert(peer.clone(), call)));
+        Self(links, peer, superseded)
+    }
+
+    /// Waits until the peer's own call is to take its place.
+    pub async fn superseded(&self) {
+        self.2.notified().await;
     }
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.0.calling.send_if_modified(|calling| calling.remove(&self.1));
+        self.0.calling.send_if_modified(|calling| calling.remove(&self.1).is_some());
     }
 }
 
