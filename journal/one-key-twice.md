@@ -84,6 +84,13 @@ It also found one in our first version. A primary resumed from a pause, regained
 At first a process without tenure signed nothing at all. So when two validators of four were left, neither timed its view out, which two tests of damaged votes noticed. It may now sign a `nullify` in the view in which it lost
 tenure, since no successor can sign a `finalize` there. The search of 32 million states came before that change, and the two smaller ones after it.
 
+Three more runs of the fifty failovers, on a crowded machine, had no conflict either, but showed two faults:
+
+- One promotion after a pause took 18.7 s. The likely cause is that a peer refused the standby while its own call to the hung primary waited for an answer. It now gives up such a call after a second.
+  Five promotions 7 to 11 s after a pause took 0.7 to 5.3 s before that change, and 0.7 to 1.3 s after it. One that followed a pause at once has still taken 7.3 s since, and we do not know why.
+- A promoted standby lost its quorum for a moment, just as the primary resumed. Both had been signing, and chance decided for the primary.
+  Ranking them by the view in which each last *could* sign failed too, probably since a resumed process believes that for a moment. Now the one that did sign in the later view stays.
+
 A peer used to hold a new call for 1 s while it tried the old connection. By our arithmetic a standby's three quick calls could then all end just before the 3 s were up, and the next could come five seconds later. It now holds a call for 2 s.
 
 ## What is left

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use kestrel_chain::Chain;
 use kestrel_consensus::Handle;
 use kestrel_net::Network;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::{error, info, warn};
 
@@ -27,6 +28,8 @@ pub struct Standby {
     twins: Twins,
     stance: watch::Sender<Stance>,
     has_rival: AtomicBool,
+    /// The latest vote that the stance does not show yet.
+    signed: Mutex<Option<(u64, u64)>>,
 }
 
 impl Standby {
@@ -37,6 +40,7 @@ impl Standby {
             twins: Twins::new(home.key.clone(), *home.genesis.chain_id()),
             stance: watch::Sender::new(if is_standby { Stance::Standby } else { Stance::Starting }),
             has_rival: AtomicBool::new(false),
+            signed: Mutex::default(),
         }
     }
 
@@ -53,6 +57,12 @@ impl Standby {
     /// Whether it has a twin, and neither is a standby.
     pub fn has_rival(&self) -> bool {
         self.has_rival.load(Relaxed)
+    }
+
+    /// Records a vote of this process.
+    pub fn has_signed(&self, epoch: u64, view: u64) {
+        let mut signed = self.signed.lock();
+        *signed = Some((epoch, view)).max(*signed);
     }
 
     /// Waits until [`Self::is_idle`] is as given.
@@ -82,21 +92,23 @@ impl Standby {
             tokio::time::sleep(TICK).await;
             let (stance, twins) = (self.stance(), self.twins.present(Instant::now()));
             let is_promoted = stance == Stance::Standby && request.exists();
+            let voting = consensus.get().filter(|consensus| consensus.voting());
+            let turn = voting.and_then(|consensus| *consensus.turn().borrow());
+            let opened = turn.filter(|_| stance == Stance::Starting).map(|it| (it.epoch, it.view));
             let situation = Situation {
                 process: self.twins.process,
                 stance,
                 since,
                 retreat,
                 is_promoted,
-                is_voting: consensus.get().is_some_and(Handle::voting),
+                reached: self.signed.lock().take().max(opened),
             };
             let next = situation.next(&twins);
-            if next != stance {
+            if self.stance.send_replace(next) < Stance::Starting {
                 since = Instant::now();
-                self.stance.send_replace(next);
             }
             match next {
-                Stance::Signing => retreat = Stance::Aside,
+                Stance::Signed(..) => retreat = Stance::Aside,
                 Stance::Standby if stance != next => {
                     warn!("not promoted, since another process signs with this key");
                 }
@@ -138,12 +150,13 @@ impl Standby {
 struct Situation {
     process: u64,
     stance: Stance,
-    /// When it took that stance. A twin that was last seen before may be the one whose place it has taken.
+    /// When it was last idle. A twin that was last seen before may be the one whose place it has taken.
     since: Instant,
     /// The stance that it takes if it gives way.
     retreat: Stance,
     is_promoted: bool,
-    is_voting: bool,
+    /// The epoch and view in which it has just signed, or has first become able to.
+    reached: Option<(u64, u64)>,
 }
 
 impl Situation {
@@ -156,8 +169,7 @@ impl Situation {
             Stance::Aside if twins.iter().any(|twin| twin.stance > Stance::Aside) => Stance::Aside,
             Stance::Standby | Stance::Aside => Stance::Starting,
             _ if twins.iter().any(outranks) => self.retreat,
-            _ if self.is_voting => Stance::Signing,
-            stance => stance.min(Stance::Interrupted),
+            stance => self.reached.map_or(stance, |it| stance.max(Stance::Signed(it.0, it.1))),
         }
     }
 }
@@ -167,21 +179,20 @@ mod tests {
     use super::{Instant, Situation, Stance::*, TICK, Twin};
 
     #[test]
-    fn a_process_gives_way_only_to_a_higher_twin_that_it_has_seen_since_it_took_its_stance() {
+    fn a_process_gives_way_only_to_a_higher_twin_that_it_has_seen_since_it_was_last_idle() {
         let earlier = Instant::now();
         let since = earlier + TICK;
-        for (stance, is_voting, twin, process, seen, next) in [
-            (Starting, false, Signing, 1, since, Aside),
-            (Starting, false, Interrupted, 1, since, Aside),
-            (Starting, false, Starting, 9, since, Aside),
-            (Starting, false, Starting, 1, since, Starting),
-            (Starting, true, Signing, 9, earlier, Signing),
-            (Signing, true, Starting, 9, since, Signing),
-            (Signing, false, Starting, 9, since, Interrupted),
-            (Interrupted, false, Signing, 1, since, Aside),
-            (Aside, false, Signing, 1, earlier, Aside),
-            (Aside, false, Aside, 9, since, Starting),
-            (Standby, false, Aside, 9, since, Standby),
+        for (stance, reached, twin, process, seen, next) in [
+            (Starting, None, Signed(0, 1), 1, since, Aside),
+            (Starting, None, Starting, 9, since, Aside),
+            (Starting, None, Starting, 1, since, Starting),
+            (Starting, Some((0, 7)), Signed(0, 5), 9, earlier, Signed(0, 7)),
+            (Signed(0, 7), Some((0, 8)), Starting, 9, since, Signed(0, 8)),
+            (Signed(0, 7), None, Signed(0, 6), 9, since, Signed(0, 7)),
+            (Signed(0, 7), None, Signed(1, 1), 1, since, Aside),
+            (Aside, None, Signed(0, 1), 1, earlier, Aside),
+            (Aside, None, Aside, 9, since, Starting),
+            (Standby, None, Aside, 9, since, Standby),
         ] {
             let situation = Situation {
                 process: 5,
@@ -189,7 +200,7 @@ mod tests {
                 since,
                 retreat: Aside,
                 is_promoted: false,
-                is_voting,
+                reached,
             };
             let twin = Twin { process, stance: twin, seen, age_ms: 0 };
             assert_eq!(situation.next(&[twin]), next, "{stance:?} beside {twin:?}");

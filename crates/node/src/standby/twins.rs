@@ -39,9 +39,9 @@ pub(super) enum Stance {
     /// It has given way, and waits for its twin to end.
     Aside,
     Starting,
-    /// It was signing, and cannot now, as on a halted chain.
-    Interrupted,
-    Signing,
+    /// It has got as far as this epoch and view. That it believes it may sign would be no rank, since a process
+    /// that has just been resumed believes so too.
+    Signed(u64, u64),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -207,7 +207,7 @@ mod tests {
         let (twins, keeper) = ([process(0, 1), process(0, 1)], Keeper::default());
         let (now, mut heard, mut notes) = (twins[0].started, [Vec::new(), Vec::new()], Vec::new());
         for turn in [0, 1, 0, 1, 0, 1] {
-            notes = keeper.swap(twins[turn].sign(Stance::Signing, heard[turn].clone()), now);
+            notes = keeper.swap(twins[turn].sign(Stance::Signed(0, 2), heard[turn].clone()), now);
             heard[turn] = twins[turn].take(notes.clone());
         }
         assert_eq!(twins.each_ref().map(|it| it.present(now).len()), [1, 1]);
@@ -221,15 +221,16 @@ mod tests {
     fn only_the_own_keys_signature_on_a_beat_of_this_process_is_evidence() {
         let this = process(0, 1);
         let beat = || vec![this.sign(Stance::Starting, Vec::new()).note.beat];
-        let earlier = process(0, 1).sign(Stance::Signing, Vec::new());
+        let earlier = process(0, 1).sign(Stance::Signed(0, 2), Vec::new());
         let forged = Signed { note: Note { heard: beat(), ..earlier.note.clone() }, ..earlier };
-        let others = [process(1, 1), process(0, 2)].map(|it| it.sign(Stance::Signing, beat()));
-        for note in [earlier, forged, this.sign(Stance::Signing, beat())].into_iter().chain(others)
+        let others = [process(1, 1), process(0, 2)].map(|it| it.sign(Stance::Signed(0, 2), beat()));
+        for note in
+            [earlier, forged, this.sign(Stance::Signed(0, 2), beat())].into_iter().chain(others)
         {
             this.take(vec![note]);
             assert!(this.present(this.started).is_empty());
         }
-        this.take(vec![process(0, 1).sign(Stance::Signing, beat())]);
+        this.take(vec![process(0, 1).sign(Stance::Signed(0, 2), beat())]);
         assert_eq!(this.present(this.started).len(), 1);
     }
 
@@ -237,7 +238,7 @@ mod tests {
     fn the_notes_of_one_key_are_bounded_and_fit_their_messages() {
         let (keeper, longest) = (Keeper::default(), Beat { process: u64::MAX, age_ms: u64::MAX });
         for _ in 0..3 * NOTES {
-            let note = process(0, 1).sign(Stance::Interrupted, vec![longest; NOTES]);
+            let note = process(0, 1).sign(Stance::Signed(u64::MAX, u64::MAX), vec![longest; NOTES]);
             assert!(to_json(&note).len() < 1000);
             assert!(keeper.swap(note, Instant::now()).len() < NOTES);
         }
