@@ -91,6 +91,8 @@ Three more runs of the fifty failovers, on a crowded machine, had no conflict ei
 - A promoted standby lost its quorum for a moment, just as the primary resumed. Both had been signing, and chance decided for the primary.
   Ranking them by the view in which each last *could* sign failed too, probably since a resumed process believes that for a moment. Now the one that did sign in the later view stays.
 
+With both changes, fifty more failovers had no conflict among 284 votes, and their promotions took 0.3 to 4.1 s.
+
 A peer used to hold a new call for 1 s while it tried the old connection. By our arithmetic a standby's three quick calls could then all end just before the 3 s were up, and the next could come five seconds later. It now holds a call for 2 s.
 
 ## What is left
