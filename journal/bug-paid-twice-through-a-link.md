@@ -23,3 +23,6 @@ step, where it was removed and made again, so a run that cannot sign no longer l
 Never signing anew would also cover a copy of the file that is used with a copy of the key and a record of its own. We did not choose that,
 since scripts rely on a second run making the payment. That case remains: the chain has nothing by which to tell a successor from
 a new payment of the same amount.
+
+Our first version replaced the successor's file freely, trusting the key's lock. But two copies of a key that share a `--record` have two locks. Run at the same time on two copies
+of the file, they paid twice in three trials of four. The first successor to be written now stands.

@@ -139,17 +139,17 @@ impl Record {
         self.path.with_added_extension(format!("instead-of-{name}"))
     }
 
-    /// Puts `next` in the file of `--once` if that still holds `lost`. A command with a copy of the key
-    /// may have been first. Either way, the file's new payment is recorded as the successor.
+    /// Makes `next` the successor of `lost`, and puts that in the file of `--once`. A command with a copy
+    /// of the key may have been first at either step, and its payment then takes the place of `next`.
     pub fn replace(&self, file: &Path, lost: &Payment, next: Saved) -> Result<()> {
         let _lock = lock_folder_of(file)?;
-        let other = load(file)?.filter(|held| held.payment != *lost);
-        write(&self.successor_path(lost), other.as_ref().unwrap_or(&next), NamedTempFile::persist)?;
-        if other.is_none() {
-            write(&notes_of(file)?, &next, NamedTempFile::persist)?;
-            write(file, &next.payment, NamedTempFile::persist)?;
+        if let Some(other) = load(file)?.filter(|held| held.payment != *lost) {
+            return write(&self.successor_path(lost), &other, NamedTempFile::persist);
         }
-        Ok(())
+        write_new(&self.successor_path(lost), &next)?;
+        let next = self.successor_of(lost)?.unwrap_or(next);
+        write(&notes_of(file)?, &next, NamedTempFile::persist)?;
+        write(file, &next.payment, NamedTempFile::persist)
     }
 
     /// Whether the record is of another payment with this one's id, which is paid in its place.
@@ -253,9 +253,13 @@ pub fn create(path: &Path, saved: &Saved) -> Result<bool> {
     }
     // First, so that a crash leaves no payment without them.
     write(&notes, saved, NamedTempFile::persist)?;
-    let payment = &saved.payment;
+    write_new(path, &saved.payment)
+}
+
+/// False if the file exists, which is then left as it is.
+fn write_new(path: &Path, contents: &impl Serialize) -> Result<bool> {
     let exists = |it: &PersistError| it.error.kind() == io::ErrorKind::AlreadyExists;
-    match write(path, payment, NamedTempFile::persist_noclobber) {
+    match write(path, contents, NamedTempFile::persist_noclobber) {
         Err(error) if error.downcast_ref().is_some_and(exists) => Ok(false),
         written => written.map(|()| true),
     }
@@ -398,6 +402,21 @@ mod tests {
         assert_eq!(load(&file).unwrap(), Some(Saved::bare(payment(1))));
         let notes = notes_of(&file).unwrap();
         assert!(load(&notes).is_err() && create(&notes, &Saved::bare(payment(2))).is_err());
+    }
+
+    #[test]
+    fn copies_of_a_key_that_share_a_record_put_one_successor_in_copies_of_a_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().join(name);
+        let successors = [1, 2].map(|copy| {
+            let (key, file) = (path(&format!("key{copy}")), path(&format!("invoice{copy}")));
+            fs::write(&key, "").unwrap();
+            let record = Record::lock(&key, Some(path("record")), &ChainId([0; 32])).unwrap();
+            assert!(create(&file, &Saved::bare(payment(0))).unwrap());
+            record.replace(&file, &payment(0), Saved::bare(payment(copy))).unwrap();
+            load(&file).unwrap().unwrap().payment
+        });
+        assert_eq!(successors, [payment(1); 2]);
     }
 
     #[test]
