@@ -95,6 +95,11 @@ With both changes, fifty more failovers had no conflict among 284 votes, and the
 
 A peer used to hold a new call for 1 s while it tried the old connection. By our arithmetic a standby's three quick calls could then all end just before the 3 s were up, and the next could come five seconds later. It now holds a call for 2 s.
 
+Two more errors showed only on real processes, and both took a standby for the validator.
+
+- A standby that had started before its key was added attested like a validator that knows its own votes. Three validators of five then passed for a quorum. Its attestations are now always provisional.
+- An old primary that came back as a standby answered calls in the validator's name. So the margin was 1 and `safe-to-stop` passed, and after that stop two of the three validators left refused all queries. The state port now counts as closed until the address leads to the process that signs.
+
 ## What is left
 
 Twins count as one faulty validator, so none of these forks the chain within the assumptions. The model shows the first two.

@@ -120,7 +120,7 @@ impl Standby {
                 _ => {}
             }
             consensus.get().inspect(|consensus| consensus.stand_aside(self.is_idle()));
-            if next == Stance::Aside {
+            if self.is_idle() {
                 chain.another_process_votes();
             }
             self.report_rival(retreat == Stance::Aside, &twins);

@@ -146,6 +146,41 @@ fn a_standby_answers_and_is_promoted_only_once_its_primary_has_stopped() {
     scene.assert_no_conflict();
 }
 
+/// Polls go to the old primary, so one more failure would leave nobody able to answer.
+#[test]
+fn a_promoted_standby_is_left_out_of_the_margin_while_its_address_leads_to_the_old_primary() {
+    let mut scene = Scene::new();
+    scene.start(4, "--standby");
+    eventually(|| scene.says(4, "ready"));
+    scene.restart(3, "--standby");
+    scene.shell.ok("validator promote --home net/node4");
+    (0..10).for_each(|_| scene.await_vote(4));
+    scene.shell.await_status("net/node0", |it| it["quorum_margin"] == 0 && it["other_copies"] == 2);
+    assert!(scene.shell.ok("validator list --home net/node0").contains("STATE PORT CLOSED"));
+}
+
+/// It cannot know what its primary has voted to finalize.
+#[test]
+fn a_standby_that_began_before_its_key_was_added_makes_no_node_current() {
+    let shell = Shell::with_testnet("--followers 1 --epoch-blocks 5");
+    let (key, port) = ("--key net/node4/node.key", shell.base_port + 15);
+    shell.ok(&format!("init --home net/node5 --genesis net/genesis.json {key} --base-port {port}"));
+    let mut nodes = Vec::from_iter((0..5).map(|node| shell.start_node(&home(node), "")));
+    let _standby = shell.start_node("net/node5", "--standby");
+    for node in [4, 5] {
+        shell.await_status(&home(node), |it| it["ready"] == true && it["complete"] == true);
+    }
+    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
+    shell.ok("validator add new.json --home net/node0 --key net/governance/0.key --key net/governance/1.key");
+    shell.await_status("net/node4", |it| it["voting"] == true);
+    let height = shell.get(4, "/v1/status").1["height"].as_u64().unwrap();
+    shell.ok(&format!("wait --height {} --timeout 2m --home net/node5", height + 3));
+
+    nodes.truncate(3);
+    shell.await_status("net/node0", |it| it["block_age_ms"].as_u64() > Some(10_000));
+    assert_eq!([0, 5].map(|node| shell.get(node, "/v1/status").1["ready"] == true), [false; 2]);
+}
+
 /// `KESTREL_FAILOVERS=50` makes it longer, and `--nocapture` shows how long each took.
 #[test]
 fn failovers_among_kills_pauses_and_returning_primaries_sign_no_conflicting_vote() {

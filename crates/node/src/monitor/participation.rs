@@ -164,8 +164,11 @@ impl Participation {
         consensus: Arc<OnceLock<Handle>>,
         standby: Arc<Standby>,
     ) {
-        let served = self.clone();
-        network.register(PARTICIPATION, move |_, _, _| std::future::ready(served.reply(&own)));
+        let (served, process) = (self.clone(), standby.clone());
+        // A standby's word counts in no poll, so it must not pass for the validator at whose address it is.
+        network.register(PARTICIPATION, move |_, _, _| {
+            std::future::ready(if process.is_idle() { Bytes::new() } else { served.reply(&own) })
+        });
         tokio::join!(
             self.track_signers(own, &chain, &consensus, &standby),
             self.ask_validators(own, &chain, &network)
