@@ -49,6 +49,8 @@ What is not known yet counts as scarce. A validator is also not ready before its
 two lost disks among four validators are beyond what consensus assumes.
 
 `kestrel wait` judges the same status with the same functions, in `crates/node/src/health.rs`. `kestrel db reset` runs on a stopped node, so it asks the validators itself.
+Both were wrong at first. `safe-to-stop` had to hold for 6 s, which is enough to notice a killed process. Just after another validator was frozen it passed in one trial of three, so it now takes 10 s. And
+`db reset` took the validators from a checkpoint, which on a chain with no trusting period meant the founders. It now follows the saved handovers.
 
 ## Old blocks beside an incomplete state
 

@@ -14,8 +14,10 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
-/// A node that has just been stopped counts in the margin and the copies of others for up to this long.
-const NEWS_ARRIVES: Duration = Duration::from_secs(6);
+/// A machine that has just been switched off counts in the margin and the copies of others for up to this long.
+const NEWS_ARRIVES: Duration = Duration::from_secs(10);
+/// And for so much longer for each fault that the set bears, since its connections may be quiet for longer.
+const NEWS_PER_FAULT: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("goal").required(true).multiple(true)))]
@@ -56,15 +58,17 @@ fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let client = self.remote.client()?;
-        let must_last = match self.condition {
-            Some(Condition::SafeToStop | Condition::SafeToWipe) => NEWS_ARRIVES,
-            _ => Duration::ZERO,
-        };
         let (began, mut reported, mut holds_since) = (Instant::now(), Instant::now(), None);
         loop {
             // A wait outlives a restart of the node.
             let overview =
                 client.overview().await.map_err(|it| format!("{:#}", explain(&client, it)));
+            let must_last = match (self.condition, &overview) {
+                (Some(Condition::SafeToStop | Condition::SafeToWipe), Ok(it)) => {
+                    NEWS_ARRIVES + NEWS_PER_FAULT * it.status.max_faulty as u32
+                }
+                _ => Duration::ZERO,
+            };
             if let Err(reason) = overview.and_then(|it| self.judge(&it)) {
                 holds_since = None;
                 if began.elapsed() >= self.timeout {

@@ -2,12 +2,13 @@
 //! and one damaged byte spoils their whole file, so there are two copies.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 
 use bytes::Bytes;
 use kestrel_ledger::{Handover, Wire};
 
 use super::Archive;
-use crate::{folders, framing};
+use crate::{durable, folders, framing};
 
 /// The names carry the format's version.
 pub(super) const COPIES: [&str; 2] = ["handovers-v1", "handovers-copy-v1"];
@@ -43,6 +44,12 @@ impl Archive {
             bytes => decode(&self.drive.or_missing(bytes)?.into()),
         })
     }
+}
+
+/// The handovers of the archive in `dir`, which may be in use. None if no copy can be read.
+pub fn saved_handovers(dir: &Path) -> Vec<Handover> {
+    let read = |name| decode(&durable::read(&dir.join(name)).ok()?.into());
+    COPIES.into_iter().find_map(read).unwrap_or_default()
 }
 
 fn decode(bytes: &Bytes) -> Option<Vec<Handover>> {

@@ -1,6 +1,6 @@
 //! Stopping and replacing machines, and the figures that say when that is safe.
 
-use std::{fs, io, io::Write, process::Stdio};
+use std::{fs, io, io::Write, process::Stdio, time::Instant};
 
 use rustix::{
     fs::{OFlags, fcntl_setfl},
@@ -68,6 +68,21 @@ fn wait_ends_once_its_condition_holds_and_otherwise_gives_the_reason() {
     shell.ok(&wait(0, "--for safe-to-wipe --timeout 2m"));
 }
 
+/// It closes no connection, so the others notice only its silence.
+#[test]
+fn no_validator_is_safe_to_stop_just_after_another_has_been_switched_off() {
+    let shell = Shell::with_testnet("");
+    let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    await_margin(&shell, 0..3, 1);
+    let began = Instant::now();
+    shell.ok("wait --for safe-to-stop --timeout 2m --home net/node0");
+    assert!(began.elapsed().as_secs() >= 10, "silence can take that long to show");
+    nodes[3].signal(Signal::STOP);
+    let wait = |node| format!("wait --for safe-to-stop --timeout 0s --home {}", home(node));
+    let waits = [0, 1, 2].map(|node| shell.start(&wait(node), &format!("wait{node}.log")));
+    assert_eq!(waits.map(|it| it.wait().code()), [Some(1); 3]);
+}
+
 /// It listens on another port than the set names, and so can only call out.
 #[test]
 fn a_validator_that_cannot_be_called_is_warned_and_left_out_of_the_margin_and_the_copies() {
@@ -127,5 +142,20 @@ fn one_of_the_last_copies_of_the_state_is_reset_only_by_force() {
         .unwrap();
     drop(joiner);
     let _filling = shell.start_node(&home(3), "");
+    eventually(|| shell.output("db reset --home net/node0").status.success());
+}
+
+/// Without a trusting period, a node keeps no checkpoint.
+#[test]
+fn a_reset_counts_the_copies_of_the_present_validators_and_not_of_the_founders() {
+    let shell = Shell::with_testnet("--blank 2 --followers 1 --epoch-blocks 5");
+    let flags = ["", "", "--fill off", "--fill off", ""];
+    let [stopped, _others @ ..] = [0, 1, 2, 3, 4].map(|it| shell.start_node(&home(it), flags[it]));
+    shell.ok("wait --for complete --timeout 2m --home net/node4");
+    await_margin(&shell, [0], 1);
+    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
+    shell.ok("validator add new.json --home net/node0 --key net/governance/0.key --key net/governance/1.key");
+    shell.await_status(&home(0), |it| it["other_copies"] == 2 && it["quorum_margin"] == 1);
+    assert!(stopped.stop(Signal::TERM).success());
     eventually(|| shell.output("db reset --home net/node0").status.success());
 }
