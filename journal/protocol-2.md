@@ -1,7 +1,7 @@
 # New chains begin with protocol 2, and their chain id does not say so
 
 A genesis names its first protocol in a field that the chain id and the set's digest leave out. Validators bind it into the handshake
-of their connections instead. So a verifier that was written for protocol 1 checks a new chain unchanged.
+of their connections instead. So a verifier that was written for protocol 1 checks a new chain unchanged, if it ignores unknown fields. The Rust one of `385e602` does not.
 Protocol 2 makes a transfer from any of the 14 keys of small order invalid.
 
 ## The problem
