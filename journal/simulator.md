@@ -60,3 +60,19 @@ The three seeds stopped finding the first bug as soon as the simulator drew its 
 that was seen to fail. **A kept seed keeps its plan, and may lose its timing.** Each fault now has a seed of its own, so that its strength at least stays.
 
 The simulator itself broke once: tokio asks whether a socket that it did not make blocks, and was told that it does.
+
+## Planted bugs
+
+Twelve of [the planted bugs](../mutants/README.md) were built into one program, each behind a switch. Each was given seeds
+from 0 upwards with four validators, for 200 s, which was 10 to 12 seeds. The others have not been tried.
+
+| Bugs | Outcome |
+|---|---|
+| `voted-block-not-kept`, `no-folder-sync` | `synced-first`, by seed 0 |
+| `stuck-view`, `poll-needs-nobody` | `recovers`, by seed 0 |
+| `no-backfill` | `saved`, by seed 0 |
+| `no-fees-at-opening`; `fill-stops-short` | `no-crash`; `completes`, both by seed 2 |
+| `lease-without-end` | `fresh`, by seed 10 |
+| `blank-words-count`, `fence-without-poll` | **Missed.** By their descriptions they need a quorum with lost disks, and a storm takes at most f |
+| `guard-ignores-fence` | **Missed.** It needs a wipe between a `finalize` and that view's timeout, which is rare |
+| `history-unsynced` | **Missed.** The audit's power cut comes after it has read the blocks, and it allows a node that has lost its block to say `opening` |
