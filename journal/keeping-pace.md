@@ -39,7 +39,7 @@ messages, so it hung up on any block that took 5 s.
 
 ## What each step gained
 
-Real nodes in a debug build, on three cores of a busy machine. The first step alone cured the pause and the halt: a block became final
+Real nodes in a debug build, on three cores of a busy machine. The first step alone cured the halt: a block became final
 7.9 s after the join, with 12 MB received. The wiped validator on 20 Mbit/s needed all of them. Its link carries 2.5 MB a second,
 of which pieces take 0.8, forwarded transfers 0.35 and witnesses about 1.2. Each row adds to the one above, and is one run with an MTU of 60,000.
 
@@ -51,6 +51,13 @@ of which pieces take 0.8, forwarded transfers 0.35 and witnesses about 1.2. Each
 | Grace on a jammed link | 0.4 | 74% after 147 s, and seven jumps |
 | A jump has helped only after eight blocks on time, and a third for the fill | 0.5 | **Complete after 164 s** |
 | One request for a block every 5 s on a jammed link | 0.5 | **Complete after 161 s**, and at the tip from 97 s on |
+
+That last row was run before two small changes: the one for [the lone liar](#what-liars-gain), and the limit of 0.85 MB a second below.
+
+**The pause is not settled.** With the first step alone, the joiner voted on time from about 2 s after it, in one run. With all steps, five runs
+came on duty after 1.9 s, 17.4 s, not within 67 s, 3.1 s and 30.4 s. The machine's load average was over 300, and in the third run even the full
+validators' votes took 1.6 s at p99. In the three of them that we traced, the joiner was back at the tip within 12 s. But the joins before the pause
+had more late votes than in the first run, so the later steps may cost something on 50 Mbit/s. That needs runs on a quiet machine.
 
 In simulation, a witness of 20,000 keys takes 1.32 s on 20 Mbit/s and 12.7 s on 2 Mbit/s, within 4% of its bytes alone. The first one,
 which measures the link, takes 1.4 s, and 17 to 35 s.
