@@ -69,12 +69,14 @@ These are builds for tests, on three cores of a busy machine. So the outcomes co
 | Scenario | Runs that lost nothing | What happened |
 |---|---|---|
 | `faults/rolling-replacement` | 2 of 2 | In the first, all five voted within 1.9 s. The third was ready after 28 s, and the others after 1 to 2 s. That run broke `duty`, while its nodes waited up to 2.7 s for cores in one second. The second was not timed |
-| `replacing/wiped-in-turn` | 2 of 2 | The third validator held its vote for 87 and 63 s, and answered within 0.4 s. In one run the fourth held its vote too, for 29 s |
+| `replacing/wiped-in-turn` | 2 of 3 | [One lost the state](#what-remains). In the others, the third validator held its vote for 87 and 63 s, and answered within 0.4 s. In one run the fourth held its vote too, for 29 s |
 | `replacing/wiped-in-turn-with-a-snapshot` | 1 of 1 | The third held its vote for 82 s |
 | `replacing/wiped-in-turn-once-complete` | 1 of 1 | The second was ready only after 62 s. In the end every node served every block |
 
 ## What remains
 
 - A vote that the chain needs comes at once, and a validator with its fill off never waits. Whoever goes by votes alone can then still lose the state, and can always lose the history.
+  That has happened. With three runs on three cores, `replacing/wiped-in-turn` (seed `4dab3e063511d831`) left every node with 17% of the state: three views in a row failed while a quorum was up, which ended
+  the wait after 11 s. A longer limit would make that rarer, but one liar could then halt the chain for as long.
 - Copies are what peers say. f liars can make f + 2 copies out of two, and followers can claim blocks that they lack.
 - The probe goes by news that is a few seconds old. It does not protect against two operators who each replace a machine at the same moment.
