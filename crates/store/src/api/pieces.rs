@@ -100,12 +100,18 @@ impl Store {
         if *head.snapshot.sequence > synced {
             self.sync()?;
         }
-        self.seal(&head, range, keys)
+        self.seal(&head, range, keys, Trust::Sync)
     }
 
     /// Makes these `keys` of a version a piece. They lie in `range`, and their cells are complete and
-    /// synced. False if the seal did not read back.
-    pub(super) fn seal(&self, version: &Restorable, range: Position, keys: Keys) -> Result<bool> {
+    /// have earned this `trust`. False if the seal did not read back.
+    pub(super) fn seal(
+        &self,
+        version: &Restorable,
+        range: Position,
+        keys: Keys,
+        trust: Trust,
+    ) -> Result<bool> {
         let Shared { config, files, shelf, .. } = &*self.0;
         let number = files.next_number();
         let name = SealName { height: version.height, number, position: range };
@@ -123,7 +129,8 @@ impl Store {
         let was_passed = std::mem::replace(&mut *passed, others) != *passed;
         drop(passed);
         // What has damaged an older piece may have hit these cells too, so they count only once checked.
-        if was_passed || shelf.lock().pieces(range).any(|old| old.sound() != old.claimed()) {
+        let was_hit = shelf.lock().pieces(range).any(|old| old.sound() != old.claimed());
+        if trust == Trust::Sync && (was_passed || was_hit) {
             piece.set_sound(Keys::new());
             piece.doubt();
             self.check_piece(&piece);

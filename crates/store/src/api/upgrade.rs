@@ -8,7 +8,7 @@ use std::io;
 
 use super::{Shared, Store};
 use crate::error::{Error, Result};
-use crate::files::Name;
+use crate::files::{Name, Trust};
 use crate::log::Log;
 use crate::recover::recover;
 use crate::shelf::schedule::{complete_keys, ranges};
@@ -63,7 +63,7 @@ impl Store {
         })?;
         for (range, _) in ranges(&version.snapshot.top, config, |_| true) {
             let keys = complete_keys(&version.snapshot, range);
-            if !keys.is_empty() && !self.seal(version, range, keys)? {
+            if !keys.is_empty() && !self.seal(version, range, keys, Trust::Sync)? {
                 return Err(Error::DiskAway);
             }
         }
