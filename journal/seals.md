@@ -80,6 +80,8 @@ makes about 80 ms a range. At full load a merge replaces about one range a block
 - One of its 3,800 seeds lost a piece. A heap's sector had rotted under the page cache, and an unsynced append had made that page dirty. A direct read first writes such a page, so the
   check passed, and a power cut would have brought the rot back. A piece's heaps are now synced between the check and the deletion.
 - Without parity, empty frames are so small that two bad sectors took both a crown and its repetition 20 frames later, and nothing counted as held. Crowns are now repeated at doubling distances.
+- On a disk that gave each new run a bad sector, every merge led to the next, and no piece could replace another. A state of 2 MB took 386 MB after 70 s. A merged run is no
+  longer checked twice, and a second merge is made only for cells that the page cache can still give.
 - On a halted chain, the last frame went on calling the store suspect after the search had ended. An empty frame now says so.
 
 ## What is weaker

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_trie::Position;
+use kestrel_trie::{Fragment, Lookup, Position};
 
 use super::{Shared, Store};
 use crate::commit::Restorable;
@@ -180,8 +180,12 @@ impl Store {
         piece.set_sound(finding.sound);
         shelf.lock().refresh(piece.position());
 
-        let rotten = finding.rotten_files.iter().filter_map(|name| files.get(*name));
-        rotten.for_each(|file| file.mark_rotten());
+        let mut newly_lost = finding.lost_cells.clone();
+        newly_lost.retain(|cell| before.is_empty() || lost.overlaps(&keys::below(*cell)));
+        if self.may_gain_by_a_merge(piece, &newly_lost) {
+            let rotten = finding.rotten_files.iter().filter_map(|name| files.get(*name));
+            rotten.for_each(|file| file.mark_rotten());
+        }
         finding.lost_cells.into_iter().for_each(|cell| cells.doubt(cell));
         let mut damaged = BTreeSet::from_iter(finding.rotten_files.iter().map(Name::to_string));
         damaged.extend((!finding.has_whole_seal).then(|| piece.name().to_string()));
@@ -190,5 +194,15 @@ impl Store {
             tracing::warn!(file, "a file of the state is damaged, and will be replaced");
         }
         Some(damaged)
+    }
+
+    /// Where rot has struck again before an older piece was replaced, each merge may only add another
+    /// damaged run. One is then made only for `lost` cells that the head can still read.
+    fn may_gain_by_a_merge(&self, piece: &Piece, lost: &[Position]) -> bool {
+        let is_damaged = |old: &Piece| old.name() < piece.name() && old.sound() != old.claimed();
+        let keys = Vec::from_iter(lost.iter().map(|cell| cell.first_key()));
+        let can_read_any = |paths: Fragment| keys.iter().any(|it| paths.get(it) != Lookup::Missing);
+        !self.pieces(piece.position()).iter().any(is_damaged)
+            || self.head().and_then(|head| head.prove(&keys).ok()).is_some_and(can_read_any)
     }
 }

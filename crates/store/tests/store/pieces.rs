@@ -226,3 +226,24 @@ fn copies_of_the_files_of_a_store_that_is_in_use_give_its_pieces() {
     let all = Fragment::stub(NodeId::root(head.root())).merge(&Vec::from_iter(held));
     assert_eq!(Some(all), head.subtree(Position::ROOT, ALL).unwrap());
 }
+
+#[test]
+fn a_disk_on_which_every_run_gets_a_bad_sector_is_not_filled_with_merges() {
+    let (disk, source) = (MemoryDisk::new(), loaded(2000));
+    let store = Store::open_on(disk.clone(), Config::default()).unwrap();
+    store.load(genesis(2000)).unwrap();
+    let mut runs = std::collections::BTreeSet::new();
+    for _ in 0..10 {
+        for name in kestrel_store::Disk::list(&disk).unwrap() {
+            if name.ends_with(".run") {
+                disk.set_bad_sectors(&name, 5120..5121);
+                runs.insert(name);
+            }
+        }
+        store.check().unwrap();
+        maintain(&store);
+        fill(&store, &source.head().unwrap());
+    }
+    assert_eq!(runs.len(), 2);
+    assert!(store.is_complete() && store.check().unwrap().is_sound());
+}
