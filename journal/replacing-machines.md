@@ -68,10 +68,26 @@ These are builds for tests, on three cores of a busy machine. So the outcomes co
 
 | Scenario | Runs that lost nothing | What happened |
 |---|---|---|
-| `faults/rolling-replacement` | 2 of 2 | In the first, all five voted within 1.9 s. The third was ready after 28 s, and the others after 1 to 2 s. That run broke `duty`, while its nodes waited up to 2.7 s for cores in one second. The second was not timed |
+| `faults/rolling-replacement` | 12 of 12 | In the first, all five voted within 1.9 s. The third was ready after 28 s, and the others after 1 to 2 s. That run broke `duty`, while its nodes waited up to 2.7 s for cores in one second. The second was not timed. The other ten are below |
 | `replacing/wiped-in-turn` | 2 of 3 | [One lost the state](#what-remains). In the others, the third validator held its vote for 87 and 63 s, and answered within 0.4 s. In one run the fourth held its vote too, for 29 s |
 | `replacing/wiped-in-turn-with-a-snapshot` | 1 of 1 | The third held its vote for 82 s |
 | `replacing/wiped-in-turn-once-complete` | 1 of 1 | The second was ready only after 62 s. In the end every node served every block |
+
+These ten had new seeds, and ran in this order on eleven cores, three at a time but for the last. Compilers shared those cores, and the load average of the 32-core machine fell from over 300 to 55.
+In every run all five validators were replaced, ended complete and served every block. Five runs failed, each only by late votes or answers, and were not repeated on quiet cores.
+
+| Seed | Blocks | Slowest first vote | Slowest fill | Verdict |
+|---|--:|--:|--:|---|
+| `4a065f3f` | 230 | 7.0 s | 138 s | **Broke `duty`** 13 times. A node's threads waited up to 17 s for cores in one second |
+| `47a70633` | 230 | 10.8 s | 128 s | **Broke `duty`** 16 times. A node's threads waited up to 19 s for cores in one second |
+| `4c680440` | 235 | 6.7 s | 131 s | **Broke `duty`** 13 times. A node's threads waited up to 21 s for cores in one second |
+| `6baff10b` | 204 | 1.7 s | 89 s | Passed |
+| `905c23f1` | 199 | 2.4 s | 104 s | **Broke `duty`** 4 times. A node's threads waited up to 14 s for cores in one second |
+| `218f6faa` | 195 | 1.9 s | 102 s | **Broke `duty`** 5 times. A node's threads waited up to 23 s for cores in one second |
+| `34341b0b` | 163 | 2.5 s | 75 s | Passed |
+| `97c62956` | 159 | 1.9 s | 75 s | Passed |
+| `fcc296aa` | 154 | 1.9 s | 63 s | Passed |
+| `86c97b73` | 101 | 1.8 s | 28 s | Passed |
 
 ## What remains
 
