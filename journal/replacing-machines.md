@@ -70,8 +70,8 @@ These are builds for tests, on three cores of a busy machine. So the outcomes co
 |---|---|---|
 | `faults/rolling-replacement` | 12 of 12 | In the first, all five voted within 1.9 s. The third was ready after 28 s, and the others after 1 to 2 s. That run broke `duty`, while its nodes waited up to 2.7 s for cores in one second. The second was not timed. The other ten are below |
 | `replacing/wiped-in-turn` | 2 of 3 | [One lost the state](#what-remains). In the others, the third validator held its vote for 87 and 63 s, and answered within 0.4 s. In one run the fourth held its vote too, for 29 s |
-| `replacing/wiped-in-turn-with-a-snapshot` | 1 of 1 | The third held its vote for 82 s |
-| `replacing/wiped-in-turn-once-complete` | 1 of 1 | The second was ready only after 62 s. In the end every node served every block |
+| `replacing/wiped-in-turn-with-a-snapshot` | 1 of 2 | The third held its vote for 82 s. In a run on shared cores the wait ended early, and blocks 6 to 171 were left on no disk, so the snapshot was of no use |
+| `replacing/wiped-in-turn-once-complete` | 1 of 1 | The second was ready only after 62 s. In the end every node served every block. Another run, on shared cores, failed before its first fault: its blocks outgrew the links |
 
 These ten had new seeds, and ran in this order on eleven cores, three at a time but for the last. Compilers shared those cores, and the load average of the 32-core machine fell from over 300 to 55.
 In every run all five validators were replaced, ended complete and served every block. Five runs failed, each only by late votes or answers, and were not repeated on quiet cores.
