@@ -75,7 +75,7 @@ load average was 270 to 700. That was a mistake of the check, but a failed run s
 | `two-rotten-backups` | `290e1a1f` | `6ec1e0f11061fe8f` | Passed. All were complete within 5 s |
 | `wiped-in-turn` | `290e1a1f` | `4dab3e063511d831` | **Lost the state.** It was interrupted after minutes in which no peer could supply more than 17% |
 | `wiped-in-turn-with-a-snapshot` | `290e1a1f` | `3b87bd0dbb967b6d` | **Lost the state and blocks 6 to 171,** so the snapshot of height 5 was of no use. The node named those blocks |
-| `wiped-in-turn-once-complete` | `290e1a1f` | `df47545d3101c359` | **Failed before its first fault.** The chain made 40 blocks in 620 s |
+| `wiped-in-turn-once-complete` | `290e1a1f` | `df47545d3101c359` | **Failed before its first fault.** The chain made 74 blocks in 880 s, and the run was interrupted at height 183 of 500 |
 
 **A few bad views end a waiting vote for good.** In `wiped-in-turn` the third validator held its vote, while the other three were up. Two views
 had no proposal, and in the next one vote came 2.9 s late. That made 8 s without a block, so it voted after 11 s, and the last complete disk was wiped.
@@ -83,7 +83,7 @@ All four waits in the two runs ended because the chain seemed to need the vote. 
 goes by votes on a slow network. A longer limit would let one liar halt the chain for that long.
 
 **A thin link did not recover from one missed view.** At 3 Mbit/s and 150 transfers a second, the chain made a block a second for 110 s. After
-one missed view, blocks grew to as many as 2,000 transfers, and most views timed out from then on. The likely cause is the rule for a block's size, which
+one missed view, blocks grew to as many as 2,000 transfers, and most views timed out from then on, also once the cores were 40% idle. The likely cause is the rule for a block's size, which
 assumes a faster link.
 
 The outside script's run of 25 minutes (seed `a77556ec`, at `290e1a1f`, without liars) had not ended when this was written.
