@@ -116,7 +116,7 @@ impl TransferIndex {
             // A handover that it had missed comes before the tip from which it can link.
             let is_new = |tip: &Tip| tip.next_set.serial() >= newest_set;
             drop(tips.wait_for(|tip| tip.as_ref().is_none_or(is_new)).await);
-            let set = tips.borrow().as_ref().map(|it| it.block.header().set);
+            let set = tips.borrow().as_ref().map(|it| it.next_set.digest());
             drop(linked_to.wait_for(|linked| set.is_none_or(|set| set == *linked)).await);
         };
         let _ = timeout(patience, both).await;

@@ -39,7 +39,7 @@ pub(crate) async fn link_own_blocks(shared: Arc<Shared>) {
     let mut tips = shared.tip.subscribe();
     loop {
         let linked_to = *shared.linked_to.borrow();
-        let set_of = |tip: &Option<Tip>| tip.as_ref().map(|it| it.block.header().set);
+        let set_of = |tip: &Option<Tip>| tip.as_ref().map(|it| it.next_set.digest());
         let changed = tips.wait_for(|tip| set_of(tip).is_some_and(|set| set != linked_to));
         let Some(set) = changed.await.ok().and_then(|tip| set_of(&tip)) else { return };
         let highest_unproven = |it: &Shared| {
