@@ -68,7 +68,7 @@ fn damaged_store() -> Target {
     let disk = MemoryDisk::new();
     fixture::store(disk.clone()).flush().unwrap();
     let (intact, keys) = (store::files(&disk).unwrap(), fixture::keys());
-    Target::new("store_damage", vec![Vec::new(), vec![2, 0, 9, 0x80]], move |harms| {
+    Target::new("store_damage", vec![Vec::new(), vec![1, 0, 9, 0x80]], move |harms| {
         let disk = store::disk(&damage(intact.clone(), harms)).unwrap();
         let Ok(store) = Store::open_on(disk, fixture::STORE) else { return false };
         let Some(head) = store.head() else { return false };

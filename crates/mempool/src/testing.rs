@@ -6,7 +6,8 @@ use kestrel_trie::{Fragment, Leaf, Position};
 use crate::pool::Identified;
 
 pub fn address(index: u64) -> Address {
-    let mut bytes = [0; 32];
+    // All zeros would be a key of small order, which cannot pay.
+    let mut bytes = [7; 32];
     bytes[..8].copy_from_slice(&index.to_be_bytes());
     Address(bytes)
 }
