@@ -31,7 +31,7 @@ hashes, or be sent and stored unchanged, without another kind of seal.
 ## When to hash
 
 Hashing a run as it is written proves little by the time that its block is synced and the older piece may go. Hashing at both times doubles the largest cost. So a new
-file is only compared with what the device gives back, and the hashing comes in the same call as the deletion. A fill replaces nothing, and is not hashed twice.
+file is only compared with what the device gives back, and the hashing comes in the same call as the deletion. A fill replaces nothing. But what the scrub has passed is hashed again when it is sealed, which may be most of a fill. That cost was not measured.
 
 ## What it costs
 
@@ -82,6 +82,8 @@ makes about 80 ms a range. At full load a merge replaces about one range a block
 - Without parity, empty frames are so small that two bad sectors took both a crown and its repetition 20 frames later, and nothing counted as held. Crowns are now repeated at doubling distances.
 - On a disk that gave each new run a bad sector, every merge led to the next, and no piece could replace another. A state of 2 MB took 386 MB after 70 s. A merged run is no
   longer checked twice, and a second merge is made only for cells that the page cache can still give.
+- Pieces kept whole heaps for a few cells each until they had aged. In 3 of 14 runs of one seed of the race test, a state of 166 KB took 1.9 MB. Such pieces are now
+  renewed once the files take four times the state. That seed does not repeat exactly, probably because a large change is written by several threads.
 - On a halted chain, the last frame went on calling the store suspect after the search had ended. An empty frame now says so.
 
 ## What is weaker

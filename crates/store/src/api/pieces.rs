@@ -12,9 +12,10 @@ use crate::cores::Cores;
 use crate::error::Result;
 use crate::files::{Name, SealName, Trust};
 use crate::keys::{self, Keys, without};
-use crate::params::SEALS_A_THREAD;
+use crate::params::{MOST_FILES_A_STATE, SEALS_A_THREAD};
 use crate::piece::Piece;
 use crate::seal::{self, pages};
+use crate::share::Share;
 use crate::shelf::schedule::{complete_keys, is_worth_sealing};
 use crate::shelf::{Sealed, Shelved};
 
@@ -88,7 +89,8 @@ impl Store {
         let Some(head) = head else { return Ok(false) };
 
         let mut sealing = sealing.lock();
-        let due = sealing.begin_turn(head.height, imports, &shelf.lock());
+        let mut due = sealing.begin_turn(head.height, imports, &shelf.lock());
+        due.extend(self.keys_that_keep_garbage(&head));
         let Some(range) = sealing.choose(&head.snapshot.top, &due, config) else {
             return Ok(false);
         };
@@ -101,6 +103,30 @@ impl Store {
             self.sync()?;
         }
         self.seal(&head, range, keys, Trust::Sync)
+    }
+
+    /// A piece keeps whole files for the sake of a few cells. Once the files far outweigh a complete head,
+    /// these are the keys whose newest piece is older and keeps a file that the head does not use.
+    fn keys_that_keep_garbage(&self, head: &Restorable) -> Keys {
+        let (top, files) = (&head.snapshot.top, &self.0.files);
+        let allowed = MOST_FILES_A_STATE * top.sizes.bases + self.0.config.file_bytes;
+        if top.missing != Share::NONE || files.bytes() <= allowed {
+            return Keys::new();
+        }
+        let mut used = BTreeSet::new();
+        top.each_range(Position::ROOT, &mut |_, index| {
+            used.extend(index.files().map(|it| it.name))
+        });
+        let keeps_garbage = |piece: &Piece| {
+            piece.height() < head.height
+                && piece.cell_files().is_some_and(|names| names.iter().any(|it| !used.contains(it)))
+        };
+        let (pieces, mut keys) = (self.pieces(Position::ROOT), Keys::new());
+        for piece in pieces.into_iter().filter(keeps_garbage) {
+            let not_renewed = self.0.shelf.lock().lacking_from(piece.height() + 1);
+            keys.extend(without(&piece.claimed(), &without(&piece.claimed(), &not_renewed)));
+        }
+        keys
     }
 
     /// Makes these `keys` of a version a piece. They lie in `range`, and their cells are complete and
