@@ -53,7 +53,7 @@ pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
     let transfers = vec![pay(0), pay(1)];
 
     let actions = [
-        Action::Add(candidate(4).into()),
+        Action::Add(candidate(4)),
         Action::Remove(candidate(0).validator.mesh_key),
         Action::Move {
             mesh_key: candidate(1).validator.mesh_key,
