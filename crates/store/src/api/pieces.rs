@@ -159,7 +159,12 @@ impl Store {
         if trust == Trust::Sync && (was_passed || was_hit) {
             piece.set_sound(Keys::new());
             piece.doubt();
-            self.check_piece(&piece);
+            let damaged = self.check_piece(&piece).unwrap_or_default();
+            // It has never counted. If it stayed, each attempt would add another.
+            if piece.sound().is_empty() && damaged.contains(&name.to_string()) {
+                files.remove(name, bytes.len() as u64);
+                return Ok(false);
+            }
         }
         shelf.lock().add(Shelved { piece, files: its_files, seal_bytes: bytes.len() as u64 });
         Ok(true)
