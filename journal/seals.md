@@ -85,7 +85,7 @@ makes about 80 ms a range. At full load a merge replaces about one range a block
 - Pieces kept whole heaps for a few cells each until they had aged. In 3 of 14 runs of one seed of the race test, a state of 166 KB took 1.9 MB. Such pieces are now
   renewed once the files take four times the state. That seed does not repeat exactly, probably because a large change is written by several threads.
 - Where no seal could be read under its final name, the check of each new one made the next one due. `db verify` never ended, and wrote 8 GB of seals in nine minutes.
-  Such a seal now counts as one that did not read back.
+  Deleting such a seal was wrong: in seed 21 of the simulation the error would have passed, and it was the last copy. It now stays, and each such failure doubles the wait for the next attempt.
 - On a halted chain, the last frame went on calling the store suspect after the search had ended. An empty frame now says so.
 
 ## What is weaker

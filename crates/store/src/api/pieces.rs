@@ -102,7 +102,9 @@ impl Store {
         if *head.snapshot.sequence > synced {
             self.sync()?;
         }
-        self.seal(&head, range, keys, Trust::Sync)
+        let is_sealed = self.seal(&head, range, keys, Trust::Sync)?;
+        self.0.sealing.lock().note_attempt(is_sealed);
+        Ok(is_sealed)
     }
 
     /// A piece keeps whole files for the sake of a few cells. Once the files far outweigh a complete head,
@@ -156,18 +158,15 @@ impl Store {
         drop(passed);
         // What has damaged an older piece may have hit these cells too, so they count only once checked.
         let was_hit = shelf.lock().pieces(range).any(|old| old.sound() != old.claimed());
+        let mut is_readable = true;
         if trust == Trust::Sync && (was_passed || was_hit) {
             piece.set_sound(Keys::new());
             piece.doubt();
             let damaged = self.check_piece(&piece).unwrap_or_default();
-            // It has never counted. If it stayed, each attempt would add another.
-            if piece.sound().is_empty() && damaged.contains(&name.to_string()) {
-                files.remove(name, bytes.len() as u64);
-                return Ok(false);
-            }
+            is_readable = !piece.sound().is_empty() || !damaged.contains(&name.to_string());
         }
         shelf.lock().add(Shelved { piece, files: its_files, seal_bytes: bytes.len() as u64 });
-        Ok(true)
+        Ok(is_readable)
     }
 
     /// Deletes some pieces that newer ones have replaced, and returns whether there may be more.

@@ -25,6 +25,9 @@ pub(crate) struct SealSchedule {
     imports: (u64, u32),
     /// The range with holes that was looked at last.
     last_partial: Option<Position>,
+    /// How many seals in a row did not read back, and how many turns the next one must still wait.
+    failures: u32,
+    turns_to_wait: u64,
 }
 
 impl SealSchedule {
@@ -39,8 +42,18 @@ impl SealSchedule {
         shelf.lacking_from(self.wanted_height.min(height).max(by_age))
     }
 
+    /// A seal that cannot be read may stay on the disk, so each further one doubles the wait for the next.
+    pub fn note_attempt(&mut self, has_read_back: bool) {
+        self.turns_to_wait = if has_read_back { 0 } else { 2u64.saturating_pow(self.failures) - 1 };
+        self.failures = if has_read_back { 0 } else { self.failures + 1 };
+    }
+
     /// A range in which some of the `due` keys may be held.
     pub fn choose(&mut self, top: &Top, due: &Keys, config: &Config) -> Option<Position> {
+        if self.turns_to_wait > 0 {
+            self.turns_to_wait -= 1;
+            return None;
+        }
         let is_due = |position| due.overlaps(&below(position));
         let ranges = ranges(top, config, is_due);
         if let Some((complete, _)) = ranges.iter().find(|(_, missing)| *missing == Share::NONE) {
