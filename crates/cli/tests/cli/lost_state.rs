@@ -372,7 +372,12 @@ fn a_node_gets_the_blocks_for_a_snapshot_although_nobody_supplies_the_state() {
     shell.ok("db reset --force --home net/node4");
     fs::rename(shell.path("kept"), shell.path("net/node4/data/state")).unwrap();
     let _follower = shell.start_node(&home(4), "");
-    shell.ok("wait --for durable --height 20 --timeout 2m --home net/node4");
+    // Either side may be first to bring the snapshot up to date. If the peers are, they then drop the
+    // old blocks as they are set to, so the follower need not end with all of the history.
+    shell.ok("wait --for complete --height 20 --timeout 2m --home net/node4");
+    for node in 0..3 {
+        shell.ok(&format!("wait --for durable --height 20 --timeout 2m --home {}", home(node)));
+    }
     assert!(shell.ok(&format!("balance {friend} --home net/node4")).contains("balance  777\n"));
 }
 
