@@ -16,7 +16,7 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="the run's --out; verdict.json is written there")
     # With --untimed a busy machine cannot fail a record. The gain was not measured. It is off
     # because `duty` is then not timed. Turn it on for the record of an untimed run. See
-    # journal/faults.md.
+    # journal/testing/faults.md.
     parser.add_argument("--untimed", action="store_true", help="judge no recovery time")
     parser.add_argument("--workers", type=int, default=min(os.cpu_count() or 1, 8))
     parser.add_argument("--filler", type=int, help="computed accounts that the record omits")

@@ -4,6 +4,7 @@ mod api;
 mod checker;
 mod fuzz;
 mod gate;
+mod journal;
 mod lines;
 mod mutants;
 mod packages;
@@ -42,6 +43,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   scenarios [--help]
                     run every scenario that fits this machine. --build-only makes the programs
                     for that in target/scenarios
+  journal           write the index of each folder of the journal
   lines [COMMIT...] count each crate's lines without tests
   demo              a small network under load, and a blank validator that joins it";
 
@@ -64,6 +66,7 @@ fn main() -> Result<()> {
         ["check", rest @ ..] => checker::check(rest),
         ["mutants", rest @ ..] => mutants::command(rest),
         ["scenarios", rest @ ..] => scenarios::run_all(rest),
+        ["journal"] => journal::write_indexes(),
         ["lines", rest @ ..] => lines::print(rest),
         ["demo"] => demo(),
         _ => bail!(USAGE),

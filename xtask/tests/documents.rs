@@ -51,11 +51,19 @@ fn every_rust_file_that_is_named_exists() {
 #[test]
 fn the_journal_lists_every_entry() {
     let journal = root().join("journal");
-    let index = fs::read_to_string(journal.join("README.md")).unwrap();
-    for entry in documents().filter(|path| path.starts_with(&journal)) {
-        let name = entry.file_name().unwrap().to_str().unwrap();
-        assert!(name == "README.md" || index.contains(&format!("]({name})")), "{name} is missing");
+    let (indexes, entries): (Vec<_>, Vec<_>) = documents()
+        .filter(|path| path.starts_with(&journal))
+        .partition(|path| path.ends_with("README.md"));
+    let mut listed = Vec::new();
+    for index in &indexes {
+        for event in events(index) {
+            if let Event::Start(Tag::Link { dest_url, .. }) = event {
+                listed.push(index.with_file_name(&*dest_url));
+            }
+        }
     }
+    let missing: Vec<_> = entries.iter().filter(|entry| !listed.contains(entry)).collect();
+    assert!(missing.is_empty(), "run `cargo xtask journal` to list {missing:#?}");
 }
 
 fn leads_somewhere(document: &Path, link: &str) -> bool {

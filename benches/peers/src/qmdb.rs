@@ -1,5 +1,5 @@
 //! commonware's QMDB, in the variant that has least to write, to copy and to rebuild: `any`,
-//! unordered, with values of a fixed size. `journal/peers.md` says how it was tuned.
+//! unordered, with values of a fixed size. `journal/state/peers.md` says how it was tuned.
 
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::Path;

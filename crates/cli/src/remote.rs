@@ -38,7 +38,7 @@ pub struct Remote {
     // A checkpoint keeps retired keys from forging a history, and spares the walk through the
     // changes of the set, which took 1.2 s for 1,000 handovers. There is none by default, because
     // only the user can choose one to trust. Give one once the set has changed or genesis has
-    // expired. See journal/headers-and-set-changes.md and journal/trusting-period.md.
+    // expired. See journal/chain/headers-and-set-changes.md and journal/chain/trusting-period.md.
     /// A validator set to trust in place of genesis's [default: that of --home,
     /// $KESTREL_CHECKPOINT, or that of $KESTREL_HOME]
     #[arg(long, value_name = "FILE")]
@@ -46,7 +46,7 @@ pub struct Remote {
     // It lets a command go on from a validator set that is older than the trusting period. The gain
     // was not measured. It is off because keys that have retired since could forge a history. Turn
     // it on for one start or call, after checking the set with someone you trust, if no recent
-    // checkpoint can be had. See journal/trusting-period.md.
+    // checkpoint can be had. See journal/chain/trusting-period.md.
     /// Believe the genesis or the checkpoint although the chain's trusting period has run out
     #[arg(long)]
     accept_expired: bool,

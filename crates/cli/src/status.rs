@@ -22,12 +22,12 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 #[derive(clap::Args)]
 pub struct Args {
     // It shows progress as it happens. The gain was not measured. It is off because the command
-    // then never ends. Turn it on to follow a join. See journal/operating.md.
+    // then never ends. Turn it on to follow a join. See journal/operating/operating.md.
     /// Show it again every second, until Ctrl-C
     #[arg(long)]
     watch: bool,
     // It gives output that a program can parse. The gain was not measured. It is off because people
-    // read the plain form more easily. Turn it on in scripts. See journal/operating.md.
+    // read the plain form more easily. Turn it on in scripts. See journal/operating/operating.md.
     /// Print the node's status as one line of JSON
     #[arg(long)]
     json: bool,

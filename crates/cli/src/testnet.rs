@@ -75,7 +75,7 @@ pub struct Shape {
     memory_mb: Option<NonZeroU32>,
     // Setting it bounds each node's history on disk. The gain was not measured. It is off, as on a
     // real node, so that every block can be had. Set it for a long run, or to test pruning. See
-    // journal/archive.md.
+    // journal/chain/archive.md.
     /// How many of the newest final blocks each node keeps [default: all]
     #[arg(long, value_name = "B")]
     history_blocks: Option<NonZeroU64>,
@@ -84,7 +84,7 @@ pub struct Shape {
     assured_load: NonZeroUsize,
     // With it, damage to one node's files does not reach the others. The gain was not measured. It
     // is off because each copy takes the room of a whole state. Turn it on for a test that damages
-    // files. See journal/store-cells.md.
+    // files. See journal/state/store-cells.md.
     /// Give each full node a copy of the first state. By default they share its files by hard links
     #[arg(long)]
     copy_state: bool,

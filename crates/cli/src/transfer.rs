@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, value_name = "H")]
     height: Option<u64>,
     // It gives output that a program can parse. The gain was not measured. It is off because people
-    // read the plain form more easily. Turn it on in scripts. See journal/operating.md.
+    // read the plain form more easily. Turn it on in scripts. See journal/operating/operating.md.
     /// Print JSON
     #[arg(long)]
     json: bool,

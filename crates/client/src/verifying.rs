@@ -74,7 +74,7 @@ impl VerifyingClient {
     // It lets a client go on from a validator set that is older than the trusting period. The gain
     // was not measured. It is off because keys that have retired since could forge a history. Turn
     // it on for one start or call, after checking the set with someone you trust, if no recent
-    // checkpoint can be had. See journal/trusting-period.md.
+    // checkpoint can be had. See journal/chain/trusting-period.md.
     /// Believes its genesis or checkpoint for another trusting period, however old that is.
     /// Earlier clones do not, and so share no more sets with it.
     pub fn accept_expired(mut self) -> Self {

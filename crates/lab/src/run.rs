@@ -108,7 +108,7 @@ struct Changes {
     time_scale: f64,
     // With it a busy machine cannot fail a run. The gain was not measured. It is off because no
     // time is then judged. Turn it on where cores are shared, as the test suite does. See
-    // journal/faults.md.
+    // journal/testing/faults.md.
     /// Drops the limits, and waits only until nodes are working where it would wait for duty
     #[arg(long)]
     untimed: bool,

@@ -57,7 +57,7 @@ pub struct Network {
     pub joiner_cores: Option<usize>,
     // With it a join fits a machine whose disk is too small. The gain was not measured. It is off
     // because the joiner's disk is then not tested. Turn it on only if there is no room. See
-    // journal/kestrel-scale.md.
+    // journal/joining/kestrel-scale.md.
     /// Keeps the homes of the nodes that start blank in memory, where the disk has no room.
     pub blank_in_memory: bool,
     /// Cargo features for the nodes that start with state. The lab builds that binary.
@@ -230,7 +230,7 @@ pub struct Watch {
     pub cold_queries: f64,
     // 2,000 cold queries a second take 1,700 packets a second with it, and 7,200 without. It is off
     // so that scenarios test the protocol that most clients speak. Turn it on for a flood of
-    // queries. See journal/query-floods.md.
+    // queries. See journal/network/query-floods.md.
     /// Whether all queries for accounts go over HTTP/2.
     pub http2: bool,
     /// Questions a second, to each node, about what became of a transfer that is final.
@@ -276,7 +276,7 @@ impl Default for Watch {
 pub struct Limits {
     // It makes a run fail if a joiner is slow, and makes nothing faster. It is off because times
     // mean little on a busy machine. Turn it on for a scenario that measures a join. See
-    // journal/lab.md.
+    // journal/testing/lab.md.
     /// All five gates on the time to duty.
     pub gates: bool,
     pub duty_s: Option<f64>,

@@ -1,7 +1,7 @@
 //! Holds a blank validator's first vote back while the state is scarce.
 //!
 //! Operators take that vote as the sign that the next machine may be replaced. If it always came at once,
-//! replacing all in turn would leave nobody with the state. `journal/replacing-machines.md` has the reasons.
+//! replacing all in turn would leave nobody with the state. `journal/recovery/replacing-machines.md` has the reasons.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

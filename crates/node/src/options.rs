@@ -9,24 +9,24 @@ pub struct Options {
     // It lets a node go on from a validator set that is older than the trusting period. The gain
     // was not measured. It is off because keys that have retired since could forge a history. Turn
     // it on for one start or call, after checking the set with someone you trust, if no recent
-    // checkpoint can be had. See journal/trusting-period.md.
+    // checkpoint can be had. See journal/chain/trusting-period.md.
     /// Whether to start although the trusting period has run out.
     pub accepts_expired: bool,
     // It keeps a second machine ready to take over a validator's key within seconds. It is off because
     // such a node signs nothing. Turn it on for every machine with that key but one. See
-    // journal/one-key-twice.md.
+    // journal/consensus/one-key-twice.md.
     /// Whether to sign nothing until the node is promoted.
     pub is_standby: bool,
     // With it, tests can attack honest nodes. Such runs found a defect that cost honest leaders 7
     // of 257 turns. It is off because such a node lies. Turn it on for fault tests. See
-    // journal/byzantine.md.
+    // journal/testing/byzantine.md.
     /// How to attack other nodes.
     #[cfg(feature = "adversary")]
     pub adversary: crate::Adversary,
     // It gives figures to compare with: a joiner that downloads first took 52.7 s to be on duty,
     // against about 2 s, and one that fetches by hash cast 0 of 119 votes on time. It is off
     // because these ways are worse. Turn it on only to repeat that comparison. See
-    // journal/witnesses.md and journal/herds.md, and docs/benchmarks-earlier.md for the figures.
+    // journal/joining/witnesses.md and journal/joining/herds.md, and journal/runs/benchmarks-earlier.md for the figures.
     /// A simpler way to join.
     #[cfg(feature = "baselines")]
     pub baseline: Option<Baseline>,

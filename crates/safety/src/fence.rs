@@ -14,7 +14,7 @@
 //!
 //! Claims are believed only from a set that is still in office, so nothing opens until the node
 //! has caught up. And f + 1 of them must come from validators that remember what they signed, as a
-//! newcomer does. `journal/double-signing.md` has the argument in full.
+//! newcomer does. `journal/consensus/double-signing.md` has the argument in full.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

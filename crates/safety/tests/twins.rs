@@ -2,7 +2,7 @@
 //!
 //! The key is validator 0 of four. An adversary decides which process each peer is connected to, which answers
 //! arrive and who signs each certificate. It also pauses and restarts the processes. Each signs all that it
-//! may, as soon as it may. `journal/one-key-twice.md` has the results and the limits.
+//! may, as soon as it may. `journal/consensus/one-key-twice.md` has the results and the limits.
 #![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeSet;

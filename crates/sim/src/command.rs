@@ -52,12 +52,12 @@ struct Arguments {
     #[arg(long, value_name = "DIR")]
     build: Option<PathBuf>,
     // It shows that nothing but the seed decides a run. It is off because it doubles the time. Turn it on
-    // after a change of the simulator, the toolchain or a dependency. See journal/simulator.md.
+    // after a change of the simulator, the toolchain or a dependency. See journal/testing/simulator.md.
     /// Run each seed twice, and fail unless all traffic is the same
     #[arg(long)]
     twice: bool,
     // It shows why a seed fails, and does not change the run. It is off because a seed prints thousands
-    // of lines. Turn it on for one seed at a time. See journal/simulator.md.
+    // of lines. Turn it on for one seed at a time. See journal/testing/simulator.md.
     /// Print every fault, vote and line of a node's log, with its simulated time
     #[arg(long)]
     log: bool,

@@ -20,7 +20,7 @@ pub struct Config {
     /// Decides the choice between peers, and where the fill starts. Random by default.
     pub seed: u64,
     // It gains nothing but a comparison: such a joiner cast 0 of 119 votes on time, which is why it
-    // is off. Turn it on only to repeat that. See journal/witnesses.md.
+    // is off. Turn it on only to repeat that. See journal/joining/witnesses.md.
     /// Fetch paths by hash, a few levels in each round trip.
     #[cfg(feature = "baselines")]
     pub node_by_node: bool,

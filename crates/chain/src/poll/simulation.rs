@@ -1,7 +1,7 @@
 //! Polls among 300 validators and 700 followers, while f validators collude and see who is asked.
 //!
 //! A seed replays a run. The colluders give no attestation, so every honest validator is needed for every
-//! quorum. `journal/polls-without-seats.md` has the figures of 1,000 seeds:
+//! quorum. `journal/chain/polls-without-seats.md` has the figures of 1,000 seeds:
 //!
 //!     cargo test --release -p kestrel-chain --lib -- --ignored --nocapture thousand_seeds
 

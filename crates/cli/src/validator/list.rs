@@ -14,12 +14,12 @@ use crate::{params::RETRY_TIMEOUT, remote::Remote, status};
 pub struct Args {
     // It shows which validators are complete, and their releases. The gain was not measured. It is
     // off because it must reach every validator. Turn it on before an upgrade, and before removing
-    // any data. See journal/who-is-signing.md.
+    // any data. See journal/operating/who-is-signing.md.
     /// Also ask each validator for its release, and whether it holds the whole state
     #[arg(long)]
     ask: bool,
     // It gives output that a program can parse. The gain was not measured. It is off because people
-    // read the plain form more easily. Turn it on in scripts. See journal/operating.md.
+    // read the plain form more easily. Turn it on in scripts. See journal/operating/operating.md.
     /// Print JSON
     #[arg(long, conflicts_with = "ask")]
     json: bool,

@@ -17,12 +17,12 @@ pub struct AccountQuery {
     pub min_height: Option<u64>,
     // It gets an answer from a halted chain, or from a node that is cut off. The gain was not
     // measured. It is off because that answer may be out of date. Turn it on to look into an
-    // outage, and never to decide a payment. See journal/quorum-polls.md.
+    // outage, and never to decide a payment. See journal/chain/quorum-polls.md.
     /// Answer from the newest final state held, even if no peer confirms that it is current.
     pub stale: bool,
     // With it a client need not trust the node. The gain was not measured. It is off because it
     // makes the answer larger, and is of use only to a client that checks it. Turn it on for any
-    // node that is not your own. See journal/http-api.md.
+    // node that is not your own. See journal/network/http-api.md.
     /// Add what is needed to check the answer against the validator set.
     pub proof: bool,
 }

@@ -32,7 +32,7 @@ use self::{meter::timed, workload::Workload};
 pub struct Options {
     // It measures the store at the size that it is built for, and makes nothing faster. It is off
     // because of the disk that it needs. Turn it on before quoting a figure for the real size. See
-    // journal/store-cells.md.
+    // journal/state/store-cells.md.
     /// Kestrel's real size: 1.5 billion accounts, 30,000 keys a block, cold reads, four cores. It
     /// needs 70 GB of disk.
     #[arg(long)]
@@ -75,7 +75,7 @@ pub struct Options {
     page_cache_mb: u64,
     // It measures reads from the disk, and makes nothing faster. It is off because a small state
     // fits the cache on a real node too. Turn it on to stand in for a state that does not. See
-    // journal/reading-cells.md.
+    // journal/state/reading-cells.md.
     /// Empty the operating system's cache of the store before each measured block.
     #[arg(long, default_value_if("real_size", "true", "true"))]
     cold: bool,
@@ -92,7 +92,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
     // It gives output that a program can parse. The gain was not measured. It is off because people
-    // read the plain form more easily. Turn it on in scripts. See journal/store-layout.md.
+    // read the plain form more easily. Turn it on in scripts. See journal/state/store-layout.md.
     /// Print one line of JSON.
     #[arg(long)]
     json: bool,

@@ -134,7 +134,7 @@ fn the_state_comes_back_when_every_segment_of_every_log_has_rotted() {
     });
 }
 
-/// A known issue: see `journal/deriving-account-fees.md`.
+/// A known issue: see `journal/recovery/deriving-account-fees.md`.
 #[test]
 #[should_panic(expected = "it does not settle")]
 fn a_roll_passes_the_first_payment_to_an_empty_account_on_a_chain_with_an_account_fee() {

@@ -2,7 +2,7 @@
 //!
 //! Four founders hand over to a second set. An adversary chooses every quorum and who learns of each
 //! block, restarts nodes on good, empty and old disks, and may control one validator. Every reachable
-//! state within [`assumptions`] is visited. `journal/model-check.md` has the results and the limits.
+//! state within [`assumptions`] is visited. `journal/consensus/model-check.md` has the results and the limits.
 //!
 //!     cargo test --release -p kestrel-safety --test model -- --ignored --nocapture    # the larger runs
 #![allow(clippy::unwrap_used)]

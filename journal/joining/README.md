@@ -1,0 +1,49 @@
+# journal/joining
+
+`cargo xtask journal` writes this part of [the journal](../README.md)'s index.
+
+## Entries
+
+- [Attacking hints, the size rule and the mempool's shares](attacking-the-pipeline.md). A hostile review made eight attacks that took capacity from the chain or from a joining node, and we removed the cause of each.
+- [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
+- [Hints from two blocks ahead](early-hints.md). The leader after next also sends hints, which list the keys that its own block and the one before will touch.
+- [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
+- [The fill's pace](fill-pace.md). The fill, a joiner's background download of the state, has no fixed rate.
+- [Measuring the link's queue with probes](fill-probes.md). The fill, a joiner's background download, limits its requests in flight (its window) by the queue on its link.
+- [The fill](fill.md). The fill, which downloads the rest of the state in the background, keeps no record of its progress.
+- [The memory for the next block is mapped before the block comes](fresh-memory.md). After each block, a thread of low priority writes to the two arrays that a block twice as large would need.
+- [A herd of validators](herds.md). When many validators join at once (a herd), each reply says how much its server has been sending.
+- [Hints](hints.md). The next leader sends hints, which list the keys that it is reading for its block.
+- [A wiped validator keeps its checkpoint, and a new one needs one word](joining-an-old-chain.md). A node writes its own checkpoint to `trust/` as well as to `data/`, so a wipe no longer stops it on a chain that is older than the trusting period.
+- [Keeping all that was verified](keeping-verified-state.md). A node never drops verified state to save disk space or CPU time.
+- [Peers that lure](luring-peers.md). A joiner treats a peer's claim to be idle as no better than the median claim.
+- [Mapping the memory of every block ahead, and not only that of a large one](mapping-every-block.md). All the large arrays that a vote needs are written to beforehand by a thread of low priority, for every block.
+- [What hints cost one core](one-core-cost.md). We accept that hints and reading ahead cost a small machine CPU time and memory.
+- [One core, in the order of urgency](one-core.md). A node runs its work on separate threads by urgency: votes first, then answers, then storing, then background work.
+- [A connection for queries, and the time left](query-lane.md). Queries and the fill's probes use a third connection to each peer, so a query's reply never waits behind a witness.
+- [The refill after a jump](refill.md). A node that has jumped to a newer root repairs its old state by sending a compact digest of its old leaves.
+- [A validator does not lead while it fills](resting-while-filling.md). In a set of over 20, a validator gives up its turns to lead for as long as its state is incomplete, if 2f others are there and complete.
+- [Coming back with an old state](returning.md). Nothing that a returning node does for its old state may delay its votes.
+- [The room that a fill needs](room-for-a-fill.md). To keep a joiner's disk small, the store deletes a temporary file as soon as no kept version needs it, and postpones merging while the download (the fill) is fast.
+- [Serving state](serving.md). A node serves state to its peers within one budget for bytes and CPU time.
+- [A disk that is too slow is raced against peers](slow-disks.md). When reading a block's keys from disk would take too long, a node also asks its peers for whatever is still unread.
+- [A crowd of followers feeds itself](swarm.md). When hundreds of followers join at once (a crowd), the validators together give them a fixed total rate.
+- [The fill's window in bytes](window-in-bytes.md). The fill, a joiner's background download, limits what it has asked for and not yet received (its window) in bytes, and no longer in chunks, the subtrees that it asks for.
+- [Witnesses and cold queries](witnesses.md). A joiner asks its peers for a block's paths by key, and says for each key how deep its own knowledge goes.
+
+## Bugs
+
+- [A jump outlived its block in a crash, and the validator could not vote for that block](bug-a-jump-ahead-of-its-block.md). The chain halted although three of four validators were up.
+- [With no complete peer, a fill fetched the same parts again and again](bug-fill-from-sparse-peers.md). An incomplete peer that has failed at a chunk is asked only for the holes that the asker has.
+- [A race took a peer out of the fill for good](bug-fill-leaks-a-place.md). If a chunk failed just after the store had been complete, the fill counted a request against a peer and never sent it.
+- [A jump over one block counted nothing as held](bug-jump-over-one-block.md). An incomplete node that could not execute the one block that it had missed jumped to it, and its `fill` fell to 0.
+- [Leaders that waste their turns keep a joiner off duty](bug-leaders-that-waste-their-turns.md). We change nothing.
+- [Near liars kept a fill from an honest peer for ever](bug-liars-stall-the-fill.md). Peers that hung up on each chunk, or repeated one true reply, were asked again and again while an honest, complete peer was never tried.
+- [Without a quorum, a joiner never became complete](bug-no-completion-without-a-quorum.md). A node now jumps to the state that its one peer serves, whether or not a quorum is in reach.
+- [One stranger could stop the fill of every follower](bug-one-stranger-stops-the-fill.md). What validators give a crowd of followers is shared among origins.
+
+## Replaced
+
+- [Whole cells ahead of a block](cells-ahead.md). Ahead of a block, a joiner fetches only the paths of that block's keys.
+- [Kestrel's own size](kestrel-scale.md). To test at the real size on one machine, the full nodes compute most of their 1.5 billion accounts from a seed.
+- [Asking for a witness before the block is here](witness-by-name.md). A joiner asked for a block's witness, the state needed to execute it, by the block's name, at the first sight of its proposal.

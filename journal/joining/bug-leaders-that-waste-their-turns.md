@@ -1,0 +1,53 @@
+# Leaders that waste their turns keep a joiner off duty
+
+- **Decision.** We change nothing. Neither skipping such leaders nor ignoring their hints put the joiner on duty, and
+  empty blocks get round any rule for whom to skip.
+- **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s.
+- **Status.** Open, and among [the known issues](../../README.md#known-issues).
+
+## How it showed
+
+In `scenarios/attacks/leaders-waste.toml`, two leaders let their turns time out and flood hints, at 2,500 transfers a
+second. In the audit of `59d6e77` the joiner was not on duty in two runs of two. With [the new rule for the size of
+blocks](../consensus/bug-blocks-grow-behind-a-backlog.md) it took 13 s, 17 s and over 75 s, against a limit of 15 s.
+
+## The cause
+
+The chain then makes 0.67 blocks a second, so the honest blocks must hold 1.5 times the load, and the false hints share
+the joiner's link. Smaller blocks would turn the load away.
+
+## What we tried
+
+We tried two cures in that scenario, with seven nodes on three cores, seed 1, and one run for each figure.
+
+**Not waiting for them.** The best that any rule for skipping leaders could do is that their turns cost no timeout. To
+measure that, we had the two leaders pass their turns at once. We also tried the answer that they would have, which is to
+propose valid blocks with no transfers.
+
+**Not reading their hints.** We built a rule that ignores a leader's hints for one turn if its last ones named over 8,192
+keys, and over 16 for each transfer of its block. That excludes no leader, and costs an honest one little.
+
+| The two leaders | The others | Blocks a second | The joiner was on duty after |
+|---|---|--:|---|
+| Time out, and flood hints | As they are | 0.74 | Not within 75 s |
+| Time out, and send no false hints | As they are | 0.79 | 3.4 s |
+| Pass at once, and flood hints | As they are | 1.03 | 25 s |
+| Propose empty blocks, and flood hints | As they are | 0.97 | Not within 75 s |
+| Time out, and flood hints | Ignore those hints | 0.78, 0.76 | Not within 75 s, and 13 s |
+| Propose empty blocks, and flood hints | Ignore those hints | 0.85 | Not within 75 s |
+
+So a perfect skip restores the pace of blocks, but the joiner still misses its 15 s. The flood matters more than the
+lost time. It is about 4 MB each time, which takes two thirds of a second of the joiner's link whether or not it is read.
+A rate limit that stopped it would also stop a full block, which is 5.8 MB.
+
+No rule for whom to skip can close this. A leader that proposes an empty block takes a block time and carries nothing,
+yet it looks the same as [an honest one that is slow](../mempool/slow-leaders.md), or that no transfers have reached. If that were
+punished, it could fill its blocks with valid transfers of its own, which look the same as any load. Either way the other
+leaders must carry all the honest load in their turns. Besides, the engine skips only a leader that it has not heard
+from. To make it skip another, a validator would have to drop that leader's votes, and liars who had spoilt an honest
+leader's turn could then take it out of the quorum.
+
+## The test
+
+`leaders_that_waste_their_turns_make_no_vote_of_a_slow_validator_late` shows it in simulated time, and is expected to
+fail.

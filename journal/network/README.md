@@ -1,0 +1,35 @@
+# journal/network
+
+`cargo xtask journal` writes this part of [the journal](../README.md)'s index.
+
+## Entries
+
+- [What a stranger or a faulty validator can cost a node](bounds.md). A node stops reading from a flooding peer, and does not spend work on refusing it.
+- [The most expensive form of every request](dearest-requests.md). Requests for blocks, and the whole HTTP API, are charged to the same rate limiter that guards the rest of the state port.
+- [Connecting the validators' mesh](dialing.md). In the mesh, which connects every pair of validators, the two sides of a pair take turns to dial.
+- [Followers relay blocks for each other](follower-relay.md). Followers, the nodes that do not vote, pass blocks on to each other.
+- [The HTTP server](http-api.md). The API runs its own accept loop around the `hyper` library, and limits clients by the bytes that they hold, and not by their number of requests.
+- [A late reply is excused while it keeps pace with the link](keeping-pace.md). Every connection reports its bytes to one meter of the node's link.
+- [What one validator may send](mesh-rates.md). On the mesh, which connects the validators, each peer has one budget of 32 messages for each block time.
+- [Both ports share one set of sockets and names](ordinary-hosts.md). The mesh no longer uses its library's sockets.
+- [Paying for the disk](paying-for-the-disk.md). A caller that is not a validator is charged for the time that the disk takes to read its paths.
+- [Paying for work as it is done](paying-for-work.md). A request for state is charged step by step, on the thread that does the work.
+- [A flood of queries costs packets](query-floods.md). Queries for accounts can also go over HTTP/2, and the API lets only 128 new connections wait.
+- [Sockets for state traffic](state-sockets.md). State travels over plain HTTP/2, apart from the validators' own connections.
+- [Two limiters for every port](two-limiters.md). One rate limiter and one concurrency limiter, in the crate `limit`, guard all three ports.
+
+## Bugs
+
+- [Clients of the API took the places that followers need for their polls](bug-clients-took-followers-places.md). How it showed.
+- [A clock that was ahead for a moment cut two validators apart](bug-clock-ahead-for-a-moment.md). Replaced by vote-log.
+- [A validator behind NAT counted in the margin](bug-closed-state-port.md). Validators call each other's state ports in turn.
+- [One stranger could make a validator dial it until it crashed](bug-dialling-without-end.md). A node greets at most four learned addresses a second, in equal parts by who named them.
+- [The stream of events said nothing of the blocks that a node skipped](bug-events-silent-on-a-jump.md). After a jump, `/v1/events` went on at the new height with no sign.
+- [A follower behind a follower swallowed transfers](bug-follower-behind-a-follower.md). A node that cannot reach the leaders hands its outbox to its peers, one after another.
+- [Strangers could take a whole core with frames that nobody counted](bug-frames-that-nobody-counted.md). A node hangs up on a peer that keeps changing its HTTP/2 settings, and on a dialled peer that sends more than it was asked for.
+- [Greetings to unreachable validators starved a follower's only peer](bug-greetings-starved-a-seed.md). A follower that reached only another follower could take a minute to greet it again.
+- [The API served heads of over 64 KiB](bug-heads-over-the-limit.md). Requests with heads of 70 and 100 KB got 200, though the API's limit is 64 KiB.
+- [Idle connections crashed a validator that had a low limit on files](bug-idle-connections.md). The API and the state port may each use a quarter of the limit on open files, and handshakes at the mesh port a sixteenth.
+- [Polls do not pass a long line of followers](bug-long-line-of-followers.md). The fifth follower in a line cannot answer a client's poll, and the sixth is never current.
+- [The mesh did not get BBR](bug-mesh-without-bbr.md). Replaced by ordinary-hosts.
+- [One address could shut all others out of a port](bug-work-that-could-not-wait.md). At the state port every call passes the rate limit on its own, also in a connection's first bytes.

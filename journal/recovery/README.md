@@ -1,0 +1,87 @@
+# journal/recovery
+
+`cargo xtask journal` writes this part of [the journal](../README.md)'s index.
+
+## Entries
+
+- [Attacking changes of the set, upgrades and recovery](attacking-upgrades-and-recovery.md). A hostile review broke a promise in four ways, and found three smaller defects.
+- [Checking the new recovery from outside](checking-the-new-recovery.md). The changed fault tests were read apart from their writing, and a release build was run under faults.
+- [Who paid the fee for a new account is derived, and not stored](deriving-account-fees.md). A roll works out from the recipients' accounts which transfers made them.
+- [Mending after a short outage](mending.md). A node that was away jumps: it takes the newest root without executing the missed blocks.
+- [One way to recover: dated pieces, rolled forward](one-way-to-recover.md). A hole that no peer can fill is rebuilt from the newest dated pieces on any disk, plus the later blocks.
+- [Recovery in the node: no restart, no census, no mark](recovery-in-the-node.md). The node leaves holes, jumps and the keeping of blocks to one repair.
+- [Replacing machines is safe by default](replacing-machines.md). A blank validator holds its first vote while the state is scarce, and `/health/ready` fails while a node lacks something scarce that it can get.
+- [Seals: dating the state where it lies](seals.md). Each range of the state has a seal: a small file with a height, the path from that height's root, and each cell's hash and place.
+- [Three ways to catch up, on real processes](three-ways-back.md). A node that was away still jumps to the newest root and compares the hashes of its cells with a peer's.
+- [A join takes as long with sealed pieces as without](timing-the-new-recovery.md). A blank validator was on duty after 1.9 s at the test size, and after 1.8 to 2.3 s at the real size, as it was at `385e602`.
+
+## Bugs
+
+- [One bad inode among the files of the state ends every start](bug-bad-inode-in-the-state.md). Replaced by one-way-to-recover.
+- [A copy that nobody synced](bug-copy-never-synced.md). At its start, a node now syncs each file system that has its state, its blocks or its checkpoint.
+- [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
+- [A deleted segment of the log was not replaced](bug-deleted-segment.md). Replaced by seals.
+- [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
+- [Synced frames went into a segment that a copy had replaced](bug-frames-went-into-a-replaced-segment.md). Replaced by seals.
+- [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
+- [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
+- [Rot under the page cache](bug-rot-under-the-page-cache.md). Replaced by seals.
+- [A rotten file of the state stayed while the chain was idle](bug-rotten-file-stays-on-an-idle-chain.md). A node that had found rot in its log or in the hashes of a run did not replace that file unless blocks had transfers.
+- [A snapshot could hold no accounts](bug-snapshot-without-accounts.md). `kestrel db snapshot` reported success on a node that was still filling.
+- [Validators that are wiped in turn lose the state, and nothing said so](bug-validators-wiped-in-turn.md). Replaced by replacing-machines.
+
+## Replaced
+
+- [A node never went back to an anchor that its peers could complete](bug-anchor-refused-for-good.md). Replaced by one-way-to-recover.
+- [One bad sector kept a node from starting, or took it off duty](bug-bad-sector-taken-for-outage.md). Replaced by seals.
+- [The last good copy was dropped from the page cache](bug-cached-copy-dropped.md). Replaced by seals.
+- [Cached frames vouched for a torn one](bug-cached-frames-vouched-for-a-torn-one.md). Replaced by seals.
+- [Cells that skipped blocks had changed were lost](bug-changed-cells-lost-after-a-jump.md). Replaced by one-way-to-recover.
+- [A `db` command made a rewind in the place of the node](bug-db-command-made-the-rewind.md). Replaced by one-way-to-recover.
+- [Pooling failed on holes in which many leaves differ](bug-digest-hid-a-leaf.md). Replaced by one-way-to-recover.
+- [Each `db verify` wrote one more copy of the state](bug-each-verify-wrote-a-copy.md). `kestrel db verify` now writes the state anew only once for a damaged segment of the log.
+- [A passing error was taken for a rotten anchor](bug-error-taken-for-a-rotten-anchor.md). Replaced by one-way-to-recover.
+- [The first state of a later anchor was deleted](bug-first-state-of-a-later-anchor.md). Replaced by one-way-to-recover.
+- [Four bugs that came with the fixes for rot under the page cache](bug-four-after-the-cached-copy.md). Replaced by seals.
+- [An error in saving a hint failed a start](bug-hint-failed-a-start.md). Replaced by seals.
+- [A power cut and a few damaged cells lost the state](bug-jump-after-a-power-cut.md). After a power cut, a complete validator no longer takes the archive's last root as its head unless f + 1 others are complete there.
+- [A jump could not be undone](bug-jump-could-not-be-undone.md). Replaced by one-way-to-recover.
+- [A jump after a rewind left the kept state behind](bug-jump-left-the-kept-state-behind.md). Replaced by one-way-to-recover.
+- [A kept state was deleted beside a damaged file](bug-kept-state-deleted-beside-a-damaged-file.md). Replaced by one-way-to-recover.
+- [A kept state was deleted on a low disk, and it was the last copy](bug-kept-state-deleted-on-a-low-disk.md). Replaced by one-way-to-recover.
+- [The blocks that a kept state held back could fill the disk for good](bug-kept-state-held-back-blocks.md). Replaced by one-way-to-recover.
+- [A kept state had the missing accounts, and the node did not take them](bug-kept-state-left-unused.md). Replaced by one-way-to-recover.
+- [Ranges were lost although one disk and the blocks had all of them](bug-missed-changes.md). Replaced by one-way-to-recover.
+- [Validators jumped on each other's word](bug-mutual-jump.md). A validator now counts another as a reason to jump only if that one is above its own height.
+- [One validator could keep the others from undoing a rewind](bug-one-validator-held-the-undoing.md). Replaced by one-way-to-recover.
+- [Half a second of read errors destroyed the whole state](bug-outage-taken-for-lost-state.md). Replaced by seals.
+- [Three ways to lose a log that was only partly cached](bug-partly-cached-log.md). Replaced by seals.
+- [Sectors that failed for some seconds were given up for good](bug-passing-errors-taken-for-bad-sectors.md). Replaced by one-way-to-recover.
+- [One report of pooling held the chain](bug-pooling-report-held-the-chain.md). Replaced by one-way-to-recover.
+- [A state that was put back passed for whole, and the one that worked was deleted](bug-put-back-state-passed-for-whole.md). Replaced by one-way-to-recover.
+- [Ranges that no disk could confirm were lost](bug-ranges-that-no-disk-could-confirm.md). Replaced by one-way-to-recover.
+- [A repair wrote runs as of a frame that the device lacked](bug-repair-outran-the-log.md). Replaced by seals.
+- [Lost changes that later frames had repeated](bug-repeated-leaves.md). Replaced by one-way-to-recover.
+- [A replay deleted the blocks that the kept anchor needed](bug-replay-deleted-the-kept-anchors-blocks.md). Replaced by one-way-to-recover.
+- [The rescue of cached cells filled the disk](bug-rescue-filled-the-disk.md). Replaced by seals.
+- [A rewind deleted the newer state](bug-rewind-deleted-the-newer-state.md). Replaced by one-way-to-recover.
+- [A rewind went back to an anchor that had rotted](bug-rewind-to-a-rotten-anchor.md). Replaced by one-way-to-recover.
+- [Validators rewound and undid without ever backing off](bug-rewinds-without-end.md). Replaced by one-way-to-recover.
+- [A rewound state kept a disk full](bug-rewound-state-kept-a-disk-full.md). Replaced by one-way-to-recover.
+- [After a rewind, the older state passed for whole, and the newer one was deleted](bug-rewound-state-passed-for-whole.md). Replaced by one-way-to-recover.
+- [The runbook let a node roll back while it kept an older state](bug-rollback-beside-an-anchor.md). Replaced by one-way-to-recover.
+- [Rot in the log of a partly held state left accounts unavailable](bug-rot-after-a-jump.md). Replaced by one-way-to-recover.
+- [One rotten byte on each validator lost the whole state](bug-rot-on-every-disk.md). Replaced by seals, but for the crown.
+- [After a jump, a salvage fetched the state beside the fill](bug-salvage-beside-the-fill.md). Replaced by one-way-to-recover.
+- [A salvage fetched each account twice from every peer that held it](bug-salvage-fetched-accounts-many-times.md). Replaced by one-way-to-recover.
+- [A newer file could not be set aside while a state is kept for a bad sector](bug-second-fault-while-a-state-is-kept.md). Replaced by one-way-to-recover.
+- [A slow peer held the undoing of a rewind](bug-slow-peer-held-the-undoing.md). Replaced by one-way-to-recover.
+- [A slow return beside a silent validator](bug-slow-return-beside-a-silent-validator.md). A validator that lacks a few cells now jumps as soon as f + 1 others are further on, complete or not.
+- [A validator gave up the only whole state while its blocks were still coming](bug-snapshot-given-up-for-a-slow-download.md). Replaced by one-way-to-recover.
+- [A start built on an end of the log that only the page cache had](bug-start-built-on-a-cached-end.md). Replaced by seals.
+- [A state that could not be linked was given up](bug-state-given-up-without-links.md). A node that cannot keep its state as hard links now stops at a bad sector, and gives up nothing.
+- [A kept state was put back although it had new bad sectors](bug-state-put-back-with-new-damage.md). Replaced by one-way-to-recover.
+- [A kept state was put back although the blocks since were gone](bug-state-put-back-without-its-blocks.md). Replaced by one-way-to-recover.
+- [One sender with many payees kept its range from being recovered](bug-too-many-payees.md). Replaced by one-way-to-recover.
+- [`db verify` said `sound` of a rotten disk while a rewind was due](bug-verify-before-a-rewind.md). Replaced by one-way-to-recover.
+- [Weak sectors made a node put its old state back again and again](bug-weak-sectors-restart-the-node.md). Replaced by one-way-to-recover.

@@ -1,0 +1,30 @@
+# journal/state
+
+`cargo xtask journal` writes this part of [the journal](../README.md)'s index.
+
+## Entries
+
+- [Attacking the store](attacking-the-store.md). The store deletes files on the evidence of the last entry in its log.
+- [The filler behind the disk](filler.md). To test a state that is too large for the machine, we put a special disk, the filler, under the store.
+- [Making the first accounts](first-accounts.md). A test network's accounts follow from a seed, and only those that spend get a key.
+- [Old versions at a bounded cost](old-versions.md). The store keeps 120 old versions of the state.
+- [Paths are kept in memory, and a proof is gathered from them](paths-in-memory.md). The trie paths that a node reads or fetches stay in memory for five blocks.
+- [Beside QMDB and nomt](peers.md). We keep our own store, because it can serve and hold a partial state.
+- [A cache of cells, and disks that fail](reading-cells.md). When the state is too large for the page cache, the store keeps recently read cells (its units of about 45 accounts) in a least-recently-used cache.
+- [The state layer as crates that stand alone](standalone-state.md). The trie has its own code for sixteen SHA-256 hashes at once, in place of a library's.
+- [A store for 1.5 billion accounts](store-cells.md). The trie is stored as cells, which are subtrees of about 45 leaves, in immutable files.
+- [Making the store readable, and two faults that this turned up](store-walks.md). The store's walks got plain names, worked examples with pictures, and assertions where they rely on an invariant.
+- [The trie's shape](trie-shape.md). The state is a binary Merkle trie with no path compression and no deletes.
+- [Answering before the state is written](write-backlog.md). A node answers from the newest final state that it has executed, even if that state is not yet written.
+
+## Bugs
+
+- [A node held the version that it started with for good](bug-first-version-held.md). With no fault at all, a node never freed the files of its first state or the history of later changes.
+- [A node answered from the state of another chain](bug-foreign-state.md). A node that was given another chain's snapshot served its balances as final.
+- [An idle validator's memory crept up, and we found no leak](bug-idle-heap.md). The audit of `59d6e77` saw an idle validator's resident memory rise by about 1 KB a block.
+- [Memory had no bound while the store opened](bug-memory-while-opening.md). A store that is opening keeps what it is given in memory, and nothing counted that.
+
+## Replaced
+
+- [Making a block cheap to read and store](store-cpu.md). We made the first store cheaper by doing each step for many items at once.
+- [The store's layout](store-layout.md). The first store kept pages of the trie in an append-only log of our own.
