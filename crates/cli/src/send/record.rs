@@ -128,28 +128,10 @@ impl Record {
         }))
     }
 
-    /// The payment that was signed in place of `lost`, through whichever name or copy of its file.
+    /// The payment that an earlier release signed in place of `lost`, with random bytes.
     pub fn successor_of(&self, lost: &Payment) -> Result<Option<Saved>> {
-        read(&self.successor_path(lost))
-    }
-
-    /// Equal payments have one id, but never one signature.
-    fn successor_path(&self, lost: &Payment) -> PathBuf {
         let name = hex::encode(&lost.transfer.signature.0[..16]);
-        self.path.with_added_extension(format!("instead-of-{name}"))
-    }
-
-    /// Makes `next` the successor of `lost`, and puts that in the file of `--once`. A command with a copy
-    /// of the key may have been first at either step, and its payment then takes the place of `next`.
-    pub fn replace(&self, file: &Path, lost: &Payment, next: Saved) -> Result<()> {
-        let _lock = lock_folder_of(file)?;
-        if let Some(other) = load(file)?.filter(|held| held.payment != *lost) {
-            return write(&self.successor_path(lost), &other, NamedTempFile::persist);
-        }
-        write_new(&self.successor_path(lost), &next)?;
-        let next = self.successor_of(lost)?.unwrap_or(next);
-        write(&notes_of(file)?, &next, NamedTempFile::persist)?;
-        write(file, &next.payment, NamedTempFile::persist)
+        read(&self.path.with_added_extension(format!("instead-of-{name}")))
     }
 
     /// Whether the record is of another payment with this one's id, which is paid in its place.
@@ -254,6 +236,14 @@ pub fn create(path: &Path, saved: &Saved) -> Result<bool> {
     // First, so that a crash leaves no payment without them.
     write(&notes, saved, NamedTempFile::persist)?;
     write_new(path, &saved.payment)
+}
+
+/// Puts a successor in the file of `--once`. If a slow command puts back an earlier one, that leads to
+/// the later ones again.
+pub fn replace(path: &Path, next: &Saved) -> Result<()> {
+    let _lock = lock_folder_of(path)?;
+    write(&notes_of(path)?, next, NamedTempFile::persist)?;
+    write(path, &next.payment, NamedTempFile::persist)
 }
 
 /// False if the file exists, which is then left as it is.
@@ -402,21 +392,6 @@ mod tests {
         assert_eq!(load(&file).unwrap(), Some(Saved::bare(payment(1))));
         let notes = notes_of(&file).unwrap();
         assert!(load(&notes).is_err() && create(&notes, &Saved::bare(payment(2))).is_err());
-    }
-
-    #[test]
-    fn copies_of_a_key_that_share_a_record_put_one_successor_in_copies_of_a_file() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = |name: &str| folder.path().join(name);
-        let successors = [1, 2].map(|copy| {
-            let (key, file) = (path(&format!("key{copy}")), path(&format!("invoice{copy}")));
-            fs::write(&key, "").unwrap();
-            let record = Record::lock(&key, Some(path("record")), &ChainId([0; 32])).unwrap();
-            assert!(create(&file, &Saved::bare(payment(0))).unwrap());
-            record.replace(&file, &payment(0), Saved::bare(payment(copy))).unwrap();
-            load(&file).unwrap().unwrap().payment
-        });
-        assert_eq!(successors, [payment(1); 2]);
     }
 
     #[test]

@@ -219,3 +219,44 @@ fn a_payment_whose_file_is_also_named_through_a_link_is_made_once() {
     assert!(shell.path("link").is_symlink());
     assert_eq!(shell.ok(&send("1 --nonce 2")).matches("final").count(), 1);
 }
+
+#[test]
+fn copies_of_a_lost_payments_file_pay_once_whatever_their_keys_and_records() {
+    let (mut shell, _nodes) = old_chain();
+    shell.variables = vec![("KESTREL_HOME", "net/node0".into())];
+    let friend = shell.ok("keygen friend.key");
+    let genesis: Genesis = read_json(&shell.path("net/genesis.json")).unwrap();
+    let key = Secret::read(&shell.path("net/spenders/0.key")).unwrap().account_key();
+    let lose = |nonce| {
+        let transfer = key.unique_transfer(genesis.chain_id(), friend.parse().unwrap(), 300, nonce);
+        Payment { transfer, unused_at: 0 }
+    };
+    let lost = lose(0);
+    for machine in 0..4 {
+        fs::copy(shell.path("net/spenders/0.key"), shell.path(&format!("key{machine}"))).unwrap();
+        shell.write(&format!("invoice{machine}"), json!(lost).to_string());
+    }
+    let send = |machine: usize| format!("send --key key{machine} --to {friend} --amount 300");
+    let once = |machine: usize| {
+        let said = shell.ok(&format!("{} --once invoice{machine}", send(machine)));
+        said.lines().last().unwrap().to_owned()
+    };
+
+    // Equal payments take its nonce and the next, and neither may pass for its successor.
+    shell.ok(&send(0));
+    shell.ok(&send(0));
+    let receipts = std::thread::scope(|scope| {
+        [scope.spawn(|| once(0)), scope.spawn(|| once(1))].map(|it| it.join().unwrap())
+    });
+    shell.ok(&format!("{} --nonce 3", send(0)));
+    assert_eq!([once(2), once(2)], receipts);
+
+    // An earlier release kept its successor, whose signature is random, beside the record.
+    let (old, paid) = (lose(1), shell.json("invoice2.kestrel-notes"));
+    shell.write("invoice3", json!(old).to_string());
+    let name = format!("record.instead-of-{}", hex::encode(&old.transfer.signature.0[..16]));
+    shell.write(&name, paid.to_string());
+    shell.ok(&format!("{} --once invoice3 --record record", send(3)));
+
+    shell.ok(&format!("{} --nonce 4", send(0)));
+}

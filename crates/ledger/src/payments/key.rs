@@ -65,9 +65,19 @@ impl AccountKey {
     ) -> Transfer {
         let unsigned =
             Transfer { from: self.address, to, amount, nonce, signature: Signature([0; 64]) };
+        self.sign_salted(chain, unsigned, &rand::random::<[u8; 32]>())
+    }
+
+    /// Signs `lost` anew with `nonce`. The old signature takes the place of the random bytes, so all
+    /// who hold `lost` and the key sign the same bytes, and can tell them in a block from an equal
+    /// payment's. Files of payments rely on that, so these bytes must never change.
+    pub fn successor(&self, chain: &ChainId, lost: &Transfer, nonce: u64) -> Transfer {
+        self.sign_salted(chain, Transfer { nonce, ..*lost }, &lost.signature.0)
+    }
+
+    fn sign_salted(&self, chain: &ChainId, unsigned: Transfer, salt: &[u8]) -> Transfer {
         let mut secret = hazmat::ExpandedSecretKey::from(&self.seed());
-        let hedged = [secret.hash_prefix, rand::random()];
-        secret.hash_prefix = tagged_hash("kestrel/hedge/v1", hedged.as_flattened());
+        secret.hash_prefix = tagged_hash("kestrel/hedge/v1", &[&secret.hash_prefix, salt].concat());
         let message =
             commonware_utils::union_unique(&transfer::namespace(chain), &unsigned.payload());
         let signature = hazmat::raw_sign::<Sha512>(&secret, &message, &VerifyingKey::from(&secret));

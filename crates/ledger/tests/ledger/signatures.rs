@@ -81,3 +81,17 @@ fn unique_transfers_share_an_id_and_differ_in_signatures_that_both_hold() {
     assert!(twins[0].id() == twins[1].id() && twins[0] != twins[1]);
     assert!(badly_signed(&CHAIN, &twins).is_empty());
 }
+
+#[test]
+fn equal_payments_have_different_successors_and_each_has_always_the_same() {
+    let key = account_key(0);
+    let twins = [(); 2].map(|()| key.unique_transfer(&CHAIN, Address([2; 32]), 1, 0));
+    let successors = twins.map(|lost| key.successor(&CHAIN, &lost, 1));
+    assert!(successors[0] != successors[1] && all_signed(&CHAIN, &successors));
+
+    let pinned = key.successor(&CHAIN, &key.transfer(&CHAIN, Address([2; 32]), 1, 0), 1);
+    assert_eq!(
+        pinned.signature.to_string(),
+        "52b978dbb9e0a2c79bb4cc9c68e6b3883b089f6a4143424fb31b5a964dc0562f19e97f2e35b17c2225b9f93aef9ce57fd3ac1cdc3ab8c5108c7ff9a90e8f5900"
+    );
+}
