@@ -6,6 +6,7 @@
 
 - [Attacking the fixes to payments, searches and serving](attacking-the-mends.md). A `kestrel send` that is resumed or retried must name its payment, by its id or by a file of its own.
 - [Clients that get past bad nodes](client-failover.md). Both client libraries rank their nodes by one number, the time at which each node's penalty ends.
+- [Successors that are derived from the lost payment](derived-successors.md). When a payment of `--once` loses its nonce, its successor is signed with the next nonce and a signature derived from the lost one, so copies of the file pay once wherever they run.
 - [A payment that reports success is paid, once](paid-once.md). Each payment gets a randomized signature, and a client gives a receipt only if a final block holds those very bytes.
 - [Streams of payments](payment-streams.md). The API streams one event for every final block, and ends the stream where the node lacks a block.
 
