@@ -35,6 +35,10 @@ pub fn select(candidates: &[Transfer], parent: &Fragment, fees: Fees) -> Vec<Tra
     // One walk in the order of the keys. A large witness is too big for the processor's cache, and
     // a walk for each key would miss it at every level.
     let Touched { keys, places } = Touched::by(candidates);
+    #[cfg(feature = "hollow")]
+    if let Some(hollow) = kestrel_ledger::hollow::get() {
+        return hollow.select(candidates, |it| (it.from.0, it.nonce)).take(MAX_TRANSFERS).collect();
+    }
     let found = parent.get_many(&keys).into_iter().map(read);
     let (is_known, mut accounts): (Vec<_>, Vec<_>) =
         found.map(|account| (account.is_some(), account.flatten())).unzip();

@@ -25,6 +25,8 @@ mod error;
 mod first_vote;
 mod governance;
 pub mod health;
+#[cfg(feature = "hollow")]
+pub mod hollow;
 pub mod home;
 mod http;
 mod memory;

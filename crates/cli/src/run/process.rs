@@ -32,6 +32,13 @@ pub fn keep_freed_memory() {
     option_set(sys::mi_option_remap_threshold, LARGEST_KEPT_KIB);
 }
 
+/// Hundreds of hollow nodes share one machine's memory.
+#[cfg(feature = "hollow")]
+pub fn return_freed_memory() {
+    const MILLISECONDS: c_long = 100;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, MILLISECONDS);
+}
+
 /// Libraries panic if they cannot start a thread. That is no bug, so it gets an error that names the limit.
 pub fn log_panics() {
     panic::set_hook(Box::new(move |panic| {

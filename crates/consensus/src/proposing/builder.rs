@@ -127,6 +127,7 @@ impl Builder {
 
     async fn build(self, context: Context, parent: Coded) -> Option<Draft> {
         let Reviews { host, blocks, schedule, hints, timing, .. } = &*self.reviews;
+        tracing::debug!(target: "turn", "began");
         self.early.lock().expecting = None;
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = schedule.lock().due(parent.height(), asked);
@@ -145,6 +146,7 @@ impl Builder {
             host.propose(parent.clone(), blocks.ancestors_of(parent), slot)
         });
         let Built { block, transition } = propose.await?;
+        tracing::debug!(target: "turn", "built");
         let built = Instant::now();
         let block = blocks.encode(block, &self.roster.set).await;
         Some(Draft { block, transition, due, coded_in: built.elapsed() })

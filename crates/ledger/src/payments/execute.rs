@@ -44,6 +44,10 @@ pub fn execute(
     let before = before.into();
     assert_eq!(before.id().position, Position::ROOT, "a block applies to a whole state");
     let Touched { keys, places } = Touched::by(transfers);
+    #[cfg(feature = "hollow")]
+    if let Some(hollow) = crate::hollow::get() {
+        return Ok(hollow.execute(before, keys.len()));
+    }
 
     let mut accounts = Vec::with_capacity(keys.len());
     for found in before.get_many(&keys) {

@@ -80,6 +80,10 @@ fn decode(signer: &Address, signature: &Signature) -> (VerifyingKey, signing::Si
 }
 
 fn batch_holds(namespace: &[u8], claims: &[Claim]) -> bool {
+    #[cfg(feature = "hollow")]
+    if let Some(hollow) = crate::hollow::get() {
+        return hollow.all_signed(claims.len());
+    }
     // Whoever can predict the weights can make two bad signatures cancel, so they are never seeded.
     VerifyingKey::verify_batch(
         &mut rand::rng(),
