@@ -182,7 +182,7 @@ that it serve A. In the forged world, No forgery demands that it does not. One o
 
 - **A node that lacks A does not take it.** Otherwise leaked keys could feed a forgery to any joiner at any time, and a
   checkpoint would not shut them out. The operator, who knows whom to trust, [copies the
-  files](../../docs/runbook.md#when-no-peer-has-a-block).
+  files](../../docs/disasters.md#when-no-peer-has-a-block).
   `two_lost_blocks_of_a_retired_set_do_not_keep_the_older_ones_from_a_joiner` is expected to fail.
 - **A node that holds A serves it**, until it sees a rival. Refusing would be safe. But the true world needs only a node that
   was away during a change of the set, for longer than its peers keep blocks, and it may have the only copy of the history.
@@ -193,7 +193,7 @@ that it serve A. In the forged world, No forgery demands that it does not. One o
 The proof covers only a node to which both worlds look alike. It is no excuse where a handover or a peer's block tells them apart, as in
 [three cases that were found later](bug-forgery-past-the-checks.md). Nor does it cover a node that had the whole chain, and lost the two blocks
 afterwards. That node could have noted on disk that its older blocks were joined to the newest set. It keeps no such note, so after a restart or a
-change of the set, a rival has its true blocks withheld, unless the headers of the lost blocks are still whole on its disk. That is a refusal and no wrong answer, and the [runbook](../../docs/runbook.md#when-no-peer-has-a-block)
+change of the set, a rival has its true blocks withheld, unless the headers of the lost blocks are still whole on its disk. That is a refusal and no wrong answer, and the [runbook](../../docs/disasters.md#when-no-peer-has-a-block)
 says how to end it. It is [an open bug](bug-what-retired-keys-can-still-do.md#true-blocks-are-withheld).
 
 The blocks of the two tests are empty, against premise 2, and stand for any others. A node could guess the timestamps of empty blocks

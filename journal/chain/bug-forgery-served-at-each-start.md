@@ -15,7 +15,7 @@ that for about 2 s at each start. In the test below, where the validators that e
 its API has a state to answer from. An empty file cannot be torn, and needs no free block of the disk.
 
 **The cost.** A node that holds the true history stays down too, until its operator [deletes the
-file](../../docs/runbook.md#after-a-safety-violation). Earlier builds ignore the file. If the disk refuses to create it, the node
+file](../../docs/disasters.md#after-a-safety-violation). Earlier builds ignore the file. If the disk refuses to create it, the node
 logs that it must not be started, and a start is then as it was before.
 
 **The tests.** `a_node_that_has_stopped_over_a_forgery_serves_nothing_at_its_next_start` in `crates/chain`, and

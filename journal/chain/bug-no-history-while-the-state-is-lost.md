@@ -5,7 +5,7 @@ Replaced by [replacing-machines](../recovery/replacing-machines.md).
 **A node whose fill has gained nothing for 20 s now fetches and checks its history**, and stops as soon as the fill moves again.
 
 **How it showed.** In a test, every validator had lost its state. A follower that was set to keep all blocks lacked the first twenty, and did not fetch them from the validators, which had them.
-The chain goes on with empty blocks in such an outage. So validators with `history_blocks` would in time delete blocks that [a snapshot needs](../../docs/runbook.md#bring-back-a-lost-state).
+The chain goes on with empty blocks in such an outage. So validators with `history_blocks` would in time delete blocks that [a snapshot needs](../../docs/disasters.md#bring-back-a-lost-state).
 
 **Who found it.** A tester, by reading the code.
 

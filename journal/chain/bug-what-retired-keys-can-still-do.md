@@ -24,7 +24,7 @@ The tests are `a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_r
 The node then needs something that it wrote down beforehand. A note of the heights that were held is unsafe. A node that held the forged blocks 11 to 14, lost 13 and 14, and then
 got the true 14, would take the forged 11 and 12 for confirmed. So the note must name blocks, and nobody knows beforehand which will border on
 a gap. That takes a second store, best with a copy of every header, which the same hashes could check. We have not built it, since every
-node of every chain would have to write and prune it with each block. This bug takes leaked keys and is only a refusal, which [the operator can end](../../docs/runbook.md#when-no-peer-has-a-block).
+node of every chain would have to write and prune it with each block. This bug takes leaked keys and is only a refusal, which [the operator can end](../../docs/disasters.md#when-no-peer-has-a-block).
 
 **The expected failure** is `nor_does_one_that_has_lost_the_headers_of_two_blocks`.
 
@@ -96,7 +96,7 @@ that word. It counts only when a node checks a block that it holds already. So h
 vouch again. A misled one does not count its own word, and the f faulty ones are too few to confirm its forgery.
 
 **The cost.** One more call to each validator that does not vouch. If exactly f + 1 validators hold the true blocks and are shown a rival, none has f + 1 others,
-so new nodes no longer get those blocks until [the operator ends the dispute](../../docs/runbook.md#when-no-peer-has-a-block). They look just like f faulty
+so new nodes no longer get those blocks until [the operator ends the dispute](../../docs/disasters.md#when-no-peer-has-a-block). They look just like f faulty
 validators and a misled one, and a refusal is the lesser harm. Earlier builds lack the new service, and still vouch for what they withhold.
 
 **The tests** are `a_validator_does_not_vouch_for_a_forged_block_that_it_withholds` and `validators_that_all_withhold_the_true_blocks_confirm_them_to_each_other`.

@@ -37,6 +37,6 @@ costs nothing. A proven fork still stops the command. The test is
 
 A payment that was made without `--once` still holds up its key in the second case. A gap looks the same as an outage of a minute, and the key's record is the only copy of
 such a payment. If the record gave way, a script that retries the command would pay a second time during the outage, and `--resume` could no longer find out about the first.
-So the operator decides, by [leaving that node out](../../docs/runbook.md#make-a-payment). The same holds for junk, which may be the page of a proxy whose node is down for a minute.
+So the operator decides, by [leaving that node out](../../docs/payments.md#make-a-payment). The same holds for junk, which may be the page of a proxy whose node is down for a minute.
 The expected failures are `a_payment_without_a_file_holds_up_its_key_only_once_while_its_block_is_in_a_gap` and
 `a_payment_without_a_file_holds_up_its_key_only_once_while_a_node_gives_junk_for_its_block`.

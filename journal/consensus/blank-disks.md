@@ -52,7 +52,7 @@ The tests `wiped_founders_do_not_...` in `crates/chain/tests/chain/head.rs` stag
 
 - If fewer than f + 1 disks are left, the chain now stays halted. It used to go on from whatever was left, and might
   have dropped final blocks silently. Going on is now [an operator's
-  decision](../../docs/runbook.md#restart-a-halted-chain).
+  decision](../../docs/disasters.md#restart-a-halted-chain).
 - A new network in which at most f founders hold the state waits for all founders, and not only for a quorum.
 - A blank node on a halted chain asks half again as many validators (158 of 300, and not 108), since a third of the
   answers may not count.

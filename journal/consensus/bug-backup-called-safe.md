@@ -2,7 +2,7 @@
 
 Replaced by [restored-data](restored-data.md).
 
-The runbook now has [a recipe](../../docs/runbook.md#restore-a-backup) that marks a backup as blank before the node starts on it.
+The runbook now has [a recipe](../../docs/disasters.md#restore-a-backup) that marks a backup as blank before the node starts on it.
 
 **How it showed.** One of four validators was down, and the other three were restored from backups. They went on from there by themselves,
 and nine heights got other final blocks. With empty disks the same three made no block.

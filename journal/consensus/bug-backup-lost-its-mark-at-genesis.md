@@ -20,4 +20,4 @@ with no peer in reach. So did a start on old blocks with a snapshot of height 0.
 
 **The tests** are `a_marked_backup_that_goes_back_to_genesis_stays_blank` and `so_does_one_that_has_blocks_and_the_state_of_genesis` in `crates/cli`. Both failed without the fix.
 
-A backup with the state of genesis and no block is the very disk of a founder, and still loses the mark. [The runbook](../../docs/runbook.md#restore-a-backup) says to use none.
+A backup with the state of genesis and no block is the very disk of a founder, and still loses the mark. [The runbook](../../docs/disasters.md#restore-a-backup) says to use none.

@@ -1,7 +1,7 @@
 # A checkpoint above all blocks that are left keeps a chain halted
 
 **Validators whose checkpoint names a set of which no node has a block stay blank, though their disks are sound.** This is open. Nothing is lost, and
-[the runbook](../../docs/runbook.md#restart-a-halted-chain) has the way out.
+[the runbook](../../docs/disasters.md#restart-a-halted-chain) has the way out.
 
 **How it showed.** Three of four validators crashed just before they learned that the first block of a new set was final. They were given the fourth's `--stale`
 checkpoint, and the fourth was lost before they started. In both of two runs they logged that too many validators had empty disks, and made no block. Once

@@ -12,6 +12,6 @@ its disk. The first was renewed as the runbook says. All three reached the tip, 
 **The fix,** in `chain/src/shared.rs` (`pass_own_blocks`). Such a start writes no mark. Once the tip is above the node's own blocks, it attests to no less than it would
 without the checkpoint, and stops being blank. A mark that was there before stays.
 
-**The cost.** None. An unmarked backup that is given a newer checkpoint is no longer blank by that accident, so [mark it](../../docs/runbook.md#restore-a-backup).
+**The cost.** None. An unmarked backup that is given a newer checkpoint is no longer blank by that accident, so [mark it](../../docs/disasters.md#restore-a-backup).
 
 **The tests** are `a_checkpoint_above_their_blocks_does_not_make_validators_blank`, which failed without the fix, and `nor_does_it_end_their_blankness`, in `crates/chain`.

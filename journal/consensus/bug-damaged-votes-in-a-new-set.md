@@ -29,7 +29,7 @@ are not blank. Those include a signer of the finalization.
 abstains until f + 1 others have voted with the disks that they have. Newcomers can do that without its vote, but not always, as is said below.
 But if the set has passed some views without them, and now needs the damaged one, it waits for an absent member, as any older set does.
 In the case above the block is now kept. But three of the four are blank there, with the newcomer, so the chain makes no further block
-until [an operator restarts it](../../docs/runbook.md#restart-a-halted-chain).
+until [an operator restarts it](../../docs/disasters.md#restart-a-halted-chain).
 
 **What it does not cover.** A disk that was wiped knows of no damage, and [looks like a newcomer's](blank-disks.md#what-cannot-be-closed).
 

@@ -3,7 +3,7 @@
 Replaced by [restored-data](restored-data.md).
 
 **"Replace a disk" told the operator to swap `data.old` back in if the new disk did not become whole.** The node had voted since, so that was an
-unmarked backup. [A recipe](../../docs/runbook.md#go-back-to-the-old-data) now marks it as blank first.
+unmarked backup. [A recipe](../../docs/disasters.md#go-back-to-the-old-data) now marks it as blank first.
 
 **How it showed.** One of four validators had replaced its disk and voted again. Two others crashed and the fourth lost its disk, so the wait did not end, and
 the operator swapped the folders. The chain went on from height 7, and a payment that was final at height 11 was gone, in three of three runs. With the marks, or

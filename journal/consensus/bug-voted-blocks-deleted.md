@@ -25,7 +25,7 @@ our reading it also missed the second block of a leader that sent two, and files
 
 **Cost.** Each block is written once more: about 2 MB a second at 15,000 transfers. A vote waits for two more syncs,
 which run side by side with the others. At 3,000 a second that was [within the
-noise](../../docs/benchmarks.md#one-joiner-before-and-after-the-fixes-for-the-audit). We have not measured it at full load. The folder holds a few blocks, and in a
+noise](../runs/benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit). We have not measured it at full load. The folder holds a few blocks, and in a
 halt those of every view. A full disk under `data/chain` now stops a validator's votes at once. No message changes.
 
 **What it needs.** The blocks between the voted one and the tip must still be had from somebody, since only they show

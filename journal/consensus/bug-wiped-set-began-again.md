@@ -19,7 +19,7 @@ disks as at any other height. To refuse at the first would halt a change during 
 gains nothing, since it could already block that rule by silence. The model check keeps the laxer rule.
 
 **The cost.** If so many old members are wiped just as a mostly blank set starts, the chain waits for [an operator's
-decision](../../docs/runbook.md#restart-a-halted-chain). No format changes.
+decision](../../docs/disasters.md#restart-a-halted-chain). No format changes.
 
 **The tests** are `wiped_members_of_the_old_set_do_not_pass_for_newcomers` and
 `a_new_set_of_blank_newcomers_starts_though_one_old_member_was_wiped` in `crates/chain`.

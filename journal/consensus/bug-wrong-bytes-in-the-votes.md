@@ -46,7 +46,7 @@ rest of that file. And a validator that had set its votes aside still counted am
 
 **The cost.** A validator makes twice the syncs for its votes, but none more in a row. The copies take 4 kB a view, and an earlier
 build ignores them. The node now knows the format of the engine's pages, which the tests of `mend.rs` check against the engine. If fewer
-than f + 1 validators are left that are not blank, the chain [waits for an operator](../../docs/runbook.md#restart-a-halted-chain).
+than f + 1 validators are left that are not blank, the chain [waits for an operator](../../docs/disasters.md#restart-a-halted-chain).
 
 **What a tester of this fix found.** It did not hold [at a new set's first block](bug-damaged-votes-in-a-new-set.md), for [some
 pairs of files](bug-wrong-file-of-votes-believed.md) or for [a bad inode](bug-bad-inode-in-the-votes.md). Those are fixed too.

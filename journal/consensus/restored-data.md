@@ -37,7 +37,7 @@ The state of genesis used to end any blankness, since it marks a founder. It now
 
 ## The cost
 
-A faithful copy counts too. If more than n - f - 1 validators are copied to new disks at once, the chain waits for [an operator](../../docs/runbook.md#restart-a-halted-chain).
+A faithful copy counts too. If more than n - f - 1 validators are copied to new disks at once, the chain waits for [an operator](../../docs/disasters.md#restart-a-halted-chain).
 No node can tell that case from the fork.
 
 ## What is not noticed

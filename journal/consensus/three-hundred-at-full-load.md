@@ -6,7 +6,7 @@
 - **Main figure.** Each relay sent 13.7 MB for one block, which takes 110 ms of its link. It now sends 5.5 MB.
 - **Status.** Current. **[The one run of that size](#the-run) missed its aims**: 41 of 99 joiners were on duty within 5
   s, and the chain made 0.86 to 0.94 blocks a second. [The
-  benchmarks](../../docs/benchmarks.md#300-validators-at-the-real-size) have its figures.
+  benchmarks](../runs/benchmarks-until-385e602.md#300-validators-at-the-real-size) have its figures.
 
 We wrote this before any run of that size, for 201 full validators and 99 joiners with 4 cores and 1 Gbit/s each. The
 costs of a key are from 16 machines with the same ratio of joiners to servers.

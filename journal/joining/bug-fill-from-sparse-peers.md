@@ -4,7 +4,7 @@
 - **Main figure.** In a simulation, a node beside four peers that each held the same tenth of a state of 2 MB fetched
   14.4 MB in ten minutes. It now stays within the checker's bound of 3 MB.
 - **Status.** The repeats are fixed. The hashes that prove scattered accounts still come on top of the state, which is a
-  [known issue](../../README.md#known-issues).
+  [known issue](../../docs/known-issues.md#known-issues).
 
 **How it showed.** Scenarios in which no complete node was current for a while broke the bound of `keeps-state` now and
 then: the first form of [`stranded-vote`](../consensus/bug-stranded-vote.md) with 9.9 MB where 9.4 were enough, and

@@ -3,7 +3,7 @@
 - **Decision.** We change nothing. Neither skipping such leaders nor ignoring their hints put the joiner on duty, and
   empty blocks get round any rule for whom to skip.
 - **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s.
-- **Status.** Open, and among [the known issues](../../README.md#known-issues).
+- **Status.** Open, and among [the known issues](../../docs/known-issues.md#known-issues).
 
 ## How it showed
 

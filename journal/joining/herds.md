@@ -110,7 +110,7 @@ up to a second off the restart of a halted chain (reasoned).
 
 ## What 300 still show
 
-[Three runs](../../docs/benchmarks.md#herds) at `aee5635` met every limit for the joiners. They left two problems, neither
+[Three runs](../runs/benchmarks-until-385e602.md#herds) at `aee5635` met every limit for the joiners. They left two problems, neither
 of them a joiner's:
 
 - **Late votes of full validators.** Eight times, a full validator's vote took 1.00 to 1.16 s so soon after a start that

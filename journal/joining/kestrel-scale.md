@@ -7,7 +7,7 @@
 - **Main figure.** The target was missed. The joiner was on duty after 2.8 and 3.6 s in the last two runs, but only 96%
   and 95% of its votes were on time. The chain carried 14,300 and 14,500 transfers a second, at 0.91 blocks a second.
 - **Status.** Superseded. [Hints](hints.md) and [the present store](../state/store-cells.md) came later, and [meet the
-  target](../../docs/benchmarks.md#at-the-real-size).
+  target](../runs/benchmarks-until-385e602.md#at-the-real-size).
 
 The target is that a joiner with 4 cores and 1 Gbit/s joins 1.5 billion accounts at 15,000 transfers a second. It must
 be *on duty*, which means casting 30 on-time votes in a row, within 5 s. And it must vote on time in 99% of 300 blocks.

@@ -172,7 +172,7 @@ double their upload over three minutes. In the run with 240 followers, it lasted
 
 ## 699 on separate machines
 
-We made [one run](../../docs/benchmarks.md#1000-machines), at `aee5635`. The scaled simulation had predicted 230 s for 680
+We made [one run](../runs/benchmarks-until-385e602.md#1000-machines), at `aee5635`. The scaled simulation had predicted 230 s for 680
 followers, and the arithmetic 1.5 times the upload. They were complete after 174 to 199 s, and validators sent 1.41
 times as much. The traffic had the shape that the simulation showed. For 50 s each follower received 2 MB a second,
 which is little more than blocks and witnesses, and then each filled at its own limit. So **699 followers took less time

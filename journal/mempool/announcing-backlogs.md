@@ -51,4 +51,4 @@ small sets, where nothing was wrong.
 - Only validators' backlogs are remembered, since a stranger could announce one from each of many addresses for nothing.
   Hundreds of followers with backlogs could still flood a leader.
 - The figures here are simulated. That the flood caused the small blocks is inferred from the logs. [The
-  benchmarks](../../docs/benchmarks.md) have the runs on real machines.
+  benchmarks](../runs/benchmarks-until-385e602.md) have the runs on real machines.

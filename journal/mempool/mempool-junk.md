@@ -93,7 +93,7 @@ program had no limit on its rate, and no honest transfer became final. Against t
 and the 99th percentile was 1.1 s. Our own first attacker sent evenly paced batches, and the old build *passed* at
 3.6 s. The attack depends on taking all the room at once.
 
-The [most expensive junk](../../SECURITY.md#the-most-expensive-requests) is five forged transfers in each request. Sent to
+The [most expensive junk](../runs/attacks.md#the-most-expensive-requests) is five forged transfers in each request. Sent to
 the API of a follower with one core, it uses up the API's CPU time, and honest clients then have only their address's
 share. The 99th percentile was 1.9 s at 1,000 honest transfers a second, and 3.4 s at 3,000. In the second run the
 follower passed on only 2,660 a second during the 16 s of the attack, so a longer attack might have taken it past 5 s.

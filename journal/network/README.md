@@ -16,6 +16,7 @@
 - [Paying for work as it is done](paying-for-work.md). A request for state is charged step by step, on the thread that does the work.
 - [A flood of queries costs packets](query-floods.md). Queries for accounts can also go over HTTP/2, and the API lets only 128 new connections wait.
 - [Sockets for state traffic](state-sockets.md). State travels over plain HTTP/2, apart from the validators' own connections.
+- [The tuning of consensus, the state port and the sync at `07caa5fc`](tuning-at-07caa5fc.md). Every threshold of these heuristics at that commit, of which the manual keeps only the outline.
 - [Two limiters for every port](two-limiters.md). One rate limiter and one concurrency limiter, in the crate `limit`, guard all three ports.
 
 ## Bugs

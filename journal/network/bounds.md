@@ -20,7 +20,7 @@ out the usual limit for each address.
 
 ## Measured
 
-[SECURITY.md](../../SECURITY.md#under-attack) describes the attacks and the conditions. Each cell has the victim's votes on
+[SECURITY.md](../runs/attacks.md#under-attack) describes the attacks and the conditions. Each cell has the victim's votes on
 time, its use of the core, and its peak heap. "Before" is `0506641`, so the columns also differ by other work, such as
 giving the API its own threads. The builds ran one after the other and not alternately, with the machine's load average
 between 50 and 250.

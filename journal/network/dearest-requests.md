@@ -4,7 +4,7 @@
   of the state port. It shares capacity by source address. The API's CPU time is measured, and not estimated.
 - **Main figure.** Sixteen addresses that asked for the newest block, or for blocks as JSON, left an honest client 0
   answers of 11. It now gets 11 of 11.
-- **Status.** Current. [SECURITY.md](../../SECURITY.md#the-most-expensive-requests) has the table of attacks. The limiter
+- **Status.** Current. [SECURITY.md](../runs/attacks.md#the-most-expensive-requests) has the table of attacks. The limiter
   has since been [rebuilt](two-limiters.md), and 29 addresses can no longer hold the memory for request bodies.
 
 ## How it came about

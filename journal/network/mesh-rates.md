@@ -40,7 +40,7 @@ run it among 300 live validators.
 ## The most expensive form of each message
 
 We read every handler for its worst case, and found two more problems.
-[SECURITY.md](../../SECURITY.md#the-most-expensive-requests) has the whole table.
+[SECURITY.md](../runs/attacks.md#the-most-expensive-requests) has the whole table.
 
 - **A forged certificate** costs a pairing check, and gets its sender shut out for 10 s. But the engine went on to check
   all that this sender had queued. Those messages are now dropped.

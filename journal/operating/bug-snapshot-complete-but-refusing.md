@@ -12,7 +12,7 @@ A node that has a state above height 0 and no block at all no longer says `compl
 **The cause.** A node answers from a stored state only once a final block names its root. The status did not ask that.
 
 **The fix.** Such a node says `complete` from its first block on, and the refusal gives the true reason. Only the status changes. What
-the node tells its peers and when it skips blocks do not, so [bringing back a lost state](../../docs/runbook.md#bring-back-a-lost-state) works as before.
+the node tells its peers and when it skips blocks do not, so [bringing back a lost state](../../docs/disasters.md#bring-back-a-lost-state) works as before.
 
 **The cost.** Until then `kestrel status` shows 99.9% held.
 

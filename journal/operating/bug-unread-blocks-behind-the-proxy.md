@@ -33,7 +33,7 @@ to 15 s. The cause is the same: all clients had one address, and the node shares
 **The cost.** A stream that loses its event is cut off, and its client must resume it. The first part needs the node on
 the proxy's machine, and clients of IPv4, which are all that the file listens for. Two clients whose addresses differ only
 in the first byte share a part. Behind a proxy that gives all clients one address, they still share the other limits.
-That is [a limit of such a proxy](../../README.md#safety-and-operation): the node sees one caller, and a header that named
+That is [a limit of such a proxy](../runs/results-and-costs-at-07caa5fc.md#safety-and-operation): the node sees one caller, and a header that named
 another could be forged by any client that reaches the node directly.
 
 **The tests.** `unread_events_of_one_client_leave_room_for_another_behind_the_same_proxy` and

@@ -8,7 +8,7 @@ After a power cut and some rot on every disk, four validators stayed at 99.98%, 
 together seem to have had everything. A node now works out its holes from its stale accounts and the blocks'
 transfers. Large holes whose accounts have different ages have [a fix of their own](bug-missed-changes.md).
 
-**How it showed.** In [`damage-0` of the seed `third`](../../docs/promise-list.md#the-runs), on `2832eea`. Its record has
+**How it showed.** In [`damage-0` of the seed `third`](../runs/verdicts.md#the-runs), on `2832eea`. Its record has
 each node's share of the state, here in 16,384ths of the keys, which are about one cell each.
 
 | Node | After the cut | When the fills stood still | After the jump of 1 and 3 |

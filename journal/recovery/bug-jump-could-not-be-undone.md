@@ -37,7 +37,7 @@ log twice, and it was then deleted while in use.
 
 ## What it costs
 
-- [Disk](../../docs/scaling.md#room-for-the-state-from-before-a-jump), and one sync of a folder before a jump.
+- [Disk](../runs/sizing.md#room-for-the-state-from-before-a-jump), and one sync of a folder before a jump.
 - A jump that nobody can complete costs five minutes, a restart and the replay. Payments may stop for that long.
 - If the anchor lacks cells or has rotted, and no peer has them, the replay stops at the first block that needs one. The
   node then jumps again. At first [a rewind also deleted the newer state](bug-rewind-deleted-the-newer-state.md).

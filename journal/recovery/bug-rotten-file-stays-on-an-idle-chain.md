@@ -16,7 +16,7 @@ adds next to none. So rot that the node knew of stayed, and more could add to it
 
 **The fix.** While such a file waits, every block pays for at least one run (`store/merge/schedule.rs`). That is about the pace
 of a large state under full load. We did not make it faster, since the rewrite competes with votes for the disk. So `db
-verify` still names the file for a while after a node is complete, and [the runbook](../../docs/runbook.md#check-a-disk) says so.
+verify` still names the file for a while after a node is complete, and [the runbook](../../docs/disasters.md#check-a-disk) says so.
 In the idle run above, the file is now gone after 24 s.
 
 **The cost.** After such rot, an idle node writes its state once, at one run a block. A halted chain makes no blocks, and so

@@ -5,7 +5,7 @@
 Replaced by [one-way-to-recover](one-way-to-recover.md).
 
 **A complete validator now goes on downloading a gap for as long as the blocks come faster than the chain makes them.**
-Before, it jumped after 3 s or a minute, which undid [the runbook's last resort](../../docs/runbook.md#bring-back-a-lost-state).
+Before, it jumped after 3 s or a minute, which undid [the runbook's last resort](../../docs/disasters.md#bring-back-a-lost-state).
 
 **How it showed.** A tester of the operator's tools gave one validator a snapshot. The blocks since then were on a
 follower with a link of 400 KB a second. In 3 of 3 runs the validator jumped within 7 s, and no node was complete. The one

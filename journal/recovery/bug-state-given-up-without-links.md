@@ -17,6 +17,6 @@ one it went on without keeping anything.
 file. We do not copy instead: a copy cannot hold the sectors that fail, which are the ones that matter.
 
 **The cost.** With such a file, or on a file system without hard links, a lasting bad sector ends every start until the operator acts.
-[The runbook](../../docs/runbook.md#when-something-is-wrong) says how.
+[The runbook](../../docs/disasters.md#when-something-is-wrong) says how.
 
 **The test** is `no_sector_is_given_up_if_the_state_cannot_be_linked` in `crates/cli`.

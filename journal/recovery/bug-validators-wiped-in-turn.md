@@ -33,7 +33,7 @@ else.
 - A node that is incomplete and is gaining no state looks up 16 random keys every two seconds. After five trials in a
   row in which two or more were not to be had, `state_unavailable` is true and `ready` is false, until a trial passes.
   It still answers for the accounts that it can get. A loss of a few percent of the keys shows only in the count.
-- [The last resort](../../docs/runbook.md#bring-back-a-lost-state) puts a snapshot on one validator, which executes the
+- [The last resort](../../docs/disasters.md#bring-back-a-lost-state) puts a snapshot on one validator, which executes the
   blocks since and supplies the others.
 
 **The cost** is those lookups, some kilobytes a second on a node whose fill is off or stalled. No message between nodes

@@ -13,7 +13,7 @@ test files of the store that were deleted or rewritten whole, were compared only
 
 ## What is promised
 
-[The list](../../docs/promise-list.md) has 46 promises. The documents now add these. The outside scripts predate them.
+[The list](../runs/verdicts.md) has 46 promises. The documents now add these. The outside scripts predate them.
 
 | New promise | Checked from outside by |
 |---|---|
@@ -86,5 +86,39 @@ goes by votes on a slow network. A longer limit would let one liar halt the chai
 one missed view, blocks grew to as many as 2,000 transfers, and most views timed out from then on, also once the cores were 40% idle. The likely cause is the rule for a block's size, which
 assumes a faster link.
 
-The outside script's run of 25 minutes (seed `a77556ec`, at `290e1a1f`, without liars) had not ended when this was written.
-Its other forms had not run, for lack of cores.
+At `2e88f336`, `wiped-in-turn`, `two-rotten-backups` and the copied backups passed. The other two were not repeated.
+
+## The outside scripts
+
+They ran unmodified, on release builds. No run had a wrong answer, a fork or a double vote. The last fixes to the store and to
+the status came after them, and no independent check followed those.
+
+| Check | Commit | Seed | Result |
+|---|---|---|---|
+| The promises, for 25 minutes | `290e1a1f` | `a77556ec` | All 29 held |
+| The promises, with four validators and liars | `2e88f336` | `d8855390` | All 29 held |
+| The promises, in the plain form | | | Not run |
+| A join from outside, twice | `2e88f336` | | Passed, with duty in 2.0 and 3.7 s |
+
+Two further rounds of independent testing found 13 bugs, which are fixed. One of them paid twice.
+
+## The gate never passed whole
+
+| Run of `cargo xtask test` | What failed |
+|---|---|
+| `4c985d4e`, on a shared machine | Nine tests of the mempool that paid from the zero address, two tests of the documents, a fuzzing seed, the pins and five tests of the command. Seven fault runs: `random-0`, `fast-clock`, `retired-voters`, `only-complete-follower-jumps`, both `stranded-vote` and `voters-away` |
+| `2e88f336`, stopped early | Pieces kept garbage of eleven times the state, `db verify` wrote seals without end, and a lint in `fuzz/` |
+| `a03da5cd`, stopped early | The first fix for those seals deleted a last copy in five simulated seeds. One test had a race in its setup |
+| `c78d2c3e`, which ran out of time | One of 261 tests of the command, and `just-complete`. 61 of the 86 fault runs had passed by then |
+| `07caa5fc` | It exited with 1 after 1,937 s |
+
+- The test was `lost_state::a_node_gets_the_blocks_for_a_snapshot...`. The peers rolled first and pruned as configured, so
+  the follower never had the old history. `07caa5fc` replaced its last wait. A review found the old assertion wrong, and the new
+  one not quite as strict: it no longer checked that the follower is sealed.
+- In `just-complete` the chain stood still near height 30 before any fault, while the whole batch was slow and a compiler
+  ran beside it. The cause was not found.
+- A separate batch of the short fault runs passed 85 of 86, `just-complete` among them. In `joiner-killed` a node said `ready`
+  22 blocks behind, by a race in the status. `eef242d2` fixed that, without a test of its own.
+- `stranded-vote` with the seed `e40d24c6` and `voters-away` with `77c9d358` failed, and had not passed with those seeds since their fixes.
+- The timed `short-history` broke `duty` twice, and `peers-dropped` once. `thin-link` failed four times with earlier designs.
+  One test of `lost_state` halted once, for no reason that we found.

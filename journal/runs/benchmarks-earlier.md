@@ -2,7 +2,7 @@
 
 These are the oldest runs. Most are from before we cut a node's CPU cost and introduced [collectors and
 relays](../consensus/collectors.md). The first runs with 300 validators came just after that.
-[benchmarks.md](../../docs/benchmarks.md) has the later runs, and defines [the terms and conditions](../../docs/benchmarks.md#conditions).
+[benchmarks.md](benchmarks-until-385e602.md) has the later runs, and defines [the terms and conditions](benchmarks-until-385e602.md#conditions).
 Some scenarios, such as the baselines and a joiner that is killed, were last run on separate machines here. We leave out
 three trials of the setup that kept fewer versions of the state.
 

@@ -192,7 +192,7 @@ full disk into that exit. And a crash in the second before a `kill` goes unseen.
 The checker was made stricter about a full disk's exit during this check. All records were judged again, with the same result.
 
 The simulation of `sync` passed 10,000 new seeds, 910,000 to 919,999, each given as `KESTREL_SEED`. So did the store's model, with
-`STORE_SEEDS`: each seed under one of its five mixes of faults, in turns of 20. Fuzzing was [not repeated](../../docs/fuzzing.md#after-the-decoders-changed) at full length, nor were the power cuts.
+`STORE_SEEDS`: each seed under one of its five mixes of faults, in turns of 20. Fuzzing was [not repeated](fuzzing.md#after-the-decoders-changed) at full length, nor were the power cuts.
 
 ## Earlier checks
 
@@ -226,4 +226,4 @@ joiner as it fills, then everyone, then everyone again with five disks removed f
 
 In the last run the joiner had one late vote of 24 both before and after its own cut. The lab also times each `recover` step anew, and its slowest was 13.1 s.
 
-The [herds among 300 validators, and the 1,000 machines](../../docs/benchmarks.md#what-the-checker-says), broke no promise but `duty`, which a single late vote among tens of thousands is enough to break.
+The [herds among 300 validators, and the 1,000 machines](benchmarks-until-385e602.md#what-the-checker-says), broke no promise but `duty`, which a single late vote among tens of thousands is enough to break.

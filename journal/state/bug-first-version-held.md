@@ -17,7 +17,7 @@ levels off at one more copy.
 one request, one block or one attempt to catch up, or in a list that is bounded and trimmed as the head moves.
 
 **The cost** is none. The heaps that were measured before the fix include the leak, and
-[scaling.md](../../docs/scaling.md#what-to-buy) says so.
+[scaling.md](../runs/sizing.md#what-to-buy) says so.
 
 **The test** is `a_node_lets_go_of_the_state_that_it_started_from`, which waits for a merge and requires the first runs
 to be deleted. It fails with the planted bug `first-version-held`.

@@ -46,7 +46,7 @@ We ran one network, at a load average of 45 to 64. It was `scenarios/join.toml` 
 computed accounts and a million real ones, ten versions kept, and 3,000 transfers a second. The joiner ran the default
 build on a link of 1 Gbit/s. It was on duty after 1.9 s, and cast all 49 votes on time. It fetched 3,668 MB, was
 complete after 51 s, and passed the audit. We did not look for merges in that run. Networks with 1.5 billion accounts
-[came later](../../docs/benchmarks.md#at-the-real-size).
+[came later](../runs/benchmarks-until-385e602.md#at-the-real-size).
 
 `crates/filler/tests` compares a computed store with one that really holds the same leaves: the same roots, proofs and
 exported bytes through 30 blocks, merges and restarts.

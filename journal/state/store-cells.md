@@ -9,7 +9,7 @@
   later](old-versions.md).
 
 [ARCHITECTURE.md](../../ARCHITECTURE.md#how-the-trie-is-stored) defines the parts, and [the
-benchmarks](../../docs/benchmarks.md#the-store) have today's figures and their conditions. Figures here are measured unless
+benchmarks](../runs/benchmarks-until-385e602.md#the-store) have today's figures and their conditions. Figures here are measured unless
 they are marked as reasoned. The *head* is the newest version of the state.
 
 ## The problem

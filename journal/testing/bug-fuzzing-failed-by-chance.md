@@ -16,7 +16,7 @@ Both inputs are well formed, and the bounds of the two targets were wrong:
 
 - The cell has keys that share most of their bits. Two keys that share 255 are 66 bytes, and their subtree has 513 nodes of
   44 bytes, so no way of building it meets a bound of 256 bytes a byte. The store reads cells only from its own disk,
-  behind a checksum. Where a peer sends such keys, [they are counted first](../../docs/fuzzing.md#what-it-found).
+  behind a checksum. Where a peer sends such keys, [they are counted first](../runs/fuzzing.md#what-it-found).
 - Reading the run's cells takes one buffer, of 256 KiB at most whatever their number. `store_frame` already allowed for it.
 
 **The fix.** `store_cell` allows the larger of its old bound and 156 bytes a node. `store_run` allows a well-formed run what

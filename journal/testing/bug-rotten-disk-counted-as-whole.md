@@ -16,7 +16,7 @@ it for a source of the whole state.
 if any disk of that node did. No limit, workload or seed has changed. The same record now passes, with those twelve
 returns excused and the other 69 still shown.
 
-**The cost.** None to the nodes. The checker asks for `duty` wherever [the promise](../../docs/promises.md#progress) does.
+**The cost.** None to the nodes. The checker asks for `duty` wherever [the promise](../../docs/promises.md#progress-by-the-checkers-names) does.
 
 **The test** is `test_a_harmed_disk_counts_as_a_source_only_if_it_was_once_complete`. Three of its cases fail without the
 fix. The other four show that a harmed disk which was once complete still excuses nothing.

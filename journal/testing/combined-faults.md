@@ -10,7 +10,7 @@
   nodes that hold only part of the state.
 
 Another 200 runs at a later commit broke no promise either, though the checker excused old answers in two of them.
-[docs/promises.md](../../docs/promises.md#faults-in-combination) describes the scenarios, has every batch, and defines the
+[docs/promises.md](../../docs/testing.md#the-faults) describes the scenarios, has every batch, and defines the
 checks that are named here, such as `fresh` and `duty`.
 
 Some terms: the *fill* is a node's background download of the state, and `fill` in its status is the share that it

@@ -6,7 +6,7 @@
 - **Main figure.** The first such run of [`rough.toml`](../../scenarios/rough.toml) missed its limit of 10 s to duty by
   52 s. It showed two causes that no hand-written scenario had shown.
 - **Status.** Current. `rough` still fails: with [flow control](../consensus/flow-control.md), one seed gave 9.8 s, but five new ones
-  gave 25 s and more. [The benchmarks](../../docs/benchmarks.md#large-networks-while-things-go-wrong) have the latest runs.
+  gave 25 s and more. [The benchmarks](../runs/benchmarks-until-385e602.md#large-networks-while-things-go-wrong) have the latest runs.
 
 Code: `crates/lab/src/run/{plan,outages}.rs` and `load/traffic.rs`. [docs/lab.md](../../docs/lab.md#drawn-outages) is the
 manual.

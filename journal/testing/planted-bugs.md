@@ -5,7 +5,7 @@
 - **Main figure.** In the first full run of 74 bugs, four were not caught, although each named a test that passes and
   looks right. One of those tests had stopped testing anything.
 - **Status.** Current. The bugs are in [`mutants/`](../../mutants), and the latest results are in
-  [promises.md](../../docs/promises.md#does-the-checker-catch-anything).
+  [promises.md](../runs/fault-runs.md#does-the-checker-catch-anything).
 
 ## The problem
 

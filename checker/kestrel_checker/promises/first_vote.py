@@ -1,4 +1,4 @@
-"""When a blank validator may hold its first vote back (P19 in docs/promise-list.md).
+"""When a blank validator may hold its first vote back (P19 in docs/promises.md).
 
 What the node says about that vote counts for nothing. Each condition is read off the record.
 """

@@ -31,7 +31,7 @@ PACE_S, LONGEST_FILL_S = 180.0, 2 * 3600.0
 JUMP_S = 60.0
 #: A status of one process may be stamped so long after the step that starts the next.
 STRAGGLING_S = 2
-#: How a node ends when its disk is full (docs/runbook.md).
+#: How a node ends when its disk is full (docs/disasters.md).
 FULL_DISK_EXIT = "exit status: 1"
 
 

@@ -196,7 +196,7 @@ async fn three_at_a_handover(world: &mut World) -> Vec<Node> {
     disks.into_iter().enumerate().map(start).collect()
 }
 
-/// A known issue, which the README describes: only the retired set has signed the blocks that are left.
+/// A known issue (`docs/known-issues.md`): only the retired set has signed the blocks that are left.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "three sound disks of four may not vote")]
 async fn a_checkpoint_above_all_blocks_that_are_left_does_not_halt_the_chain() {

@@ -6,7 +6,10 @@ use rustix::process::Signal;
 
 use crate::shell::{Running, Shell};
 
-const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const RUNBOOK: &str = concat!(
+    include_str!("../../../../docs/runbook.md"),
+    include_str!("../../../../docs/disasters.md")
+);
 /// Makes a build with the feature `next-protocol` play the release before it.
 const OLD_BUILD: (&str, &str) = ("KESTREL_WITHOUT_NEXT_PROTOCOL", "1");
 

@@ -81,7 +81,7 @@ fn a_recent_block_settles_a_payment_though_no_node_names_it() {
     assert!(matches!(send(11, 6, &[None]), Err(Error::Conflict { height: USED_AT, .. })));
 }
 
-/// A known issue, which the README describes: no node can name the block of a rival.
+/// A known issue (`docs/known-issues.md`): no node can name the block of a rival.
 #[test]
 #[should_panic(expected = "the rival was not found")]
 fn a_rival_is_found_in_any_block_that_is_kept() {

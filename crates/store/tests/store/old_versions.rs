@@ -70,7 +70,7 @@ fn cpu<T>(work: impl FnOnce() -> T) -> Duration {
 
 /// `cargo test --release -p kestrel-store --all-features dearest -- --ignored --nocapture`
 #[test]
-#[ignore = "prints the figures of SECURITY.md, and takes two minutes"]
+#[ignore = "prints the figures of journal/runs/attacks.md, and takes two minutes"]
 fn the_dearest_requests() {
     println!(
         "accounts | shared bits | changes | commit | a node | head's paths | oldest paths | partial"

@@ -81,7 +81,7 @@ fn mix_junk_with_valid_transfers() -> (usize, usize) {
     (served - others.count(), delayed)
 }
 
-/// A known issue, which the README describes.
+/// A known issue (`docs/known-issues.md`).
 #[test]
 #[should_panic(expected = "the other client had to wait")]
 fn later_junk_from_an_address_that_also_sends_valid_transfers_holds_up_no_busy_client() {

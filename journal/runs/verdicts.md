@@ -1,15 +1,17 @@
-# The list of promises
+# The verdicts on each promise, from `59d6e77` to `385e602`
+
+The 46 promises as they were first listed, and every check of them up to `385e602`. [The manual](../../docs/promises.md) has the promises as they stand.
 
 This is everything that Kestrel's goals and documents promised at `59d6e77`: 46 promises, what they assume, how each is
 checked, and [each one's newest verdict](#verdicts). Someone who wrote none of the node drew it up, without reading the
-node's source. [promises.md](promises.md) says how the checker judges most of them.
+node's source. [promises.md](../../docs/promises.md) says how the checker judges most of them.
 
 **No promise, assumption or limit on this page may be weakened.** Only the verdicts change. The one amendment is in
 P19, where it conflicted with P14. A promise that is broken is
 still broken if the documents admit it. A run counts once: it is not repeated until it passes, and no excuse is added
 after it.
 
-A row's source is a document, a promise's name in [promises.md](promises.md), a *goal* that Kestrel was built to meet,
+A row's source is a document, a promise's name in [promises.md](../../docs/promises.md), a *goal* that Kestrel was built to meet,
 or the *rule* that killing, pausing, cutting off or restarting a node may cost time, but never a right answer or data
 that cannot be replaced. Where a goal or the rule promises more than the documents did at `59d6e77`, the row has the
 stronger form. *Given up then* names what those documents left out, and is no exception to the promise.
@@ -38,7 +40,7 @@ These are all. With n validators, f = floor((n - 1) / 3), and a quorum is n - f.
 |---|---|
 | **F** | `cargo xtask faults --seed NEW --random 12`, of which every failure and every excuse is read. F `NAME` is one scenario |
 | **L** `NAME` | `kestrel-lab run scenarios/NAME.toml` |
-| **T** | `cargo xtask test`, by the tests that [promises.md](promises.md#promised-but-not-in-a-record) names for that promise |
+| **T** | `cargo xtask test`, by the tests that [promises.md](fault-runs.md#promised-but-not-in-a-record) names for that promise |
 | **X** | Testers who wrote none of the code read it for ways to break a promise, and try those on the real programs, with scripts of their own that are not in this repository |
 | **O** | The audit's check from outside, with a new seed. O `NAME` is one of its episodes of faults |
 
@@ -74,10 +76,10 @@ them.
 | | Promise | Source | Checked by |
 |---|---|---|---|
 | P15 | There is one chain, in which each block follows its parent, comes from its view's leader and has a quorum's certificate, and whose set and protocol change only as the governors in office approved, each change once. | `one-chain` | F, O |
-| P16 | A block holds at most 40,000 transfers, each valid, sent and applied once, whose fees are burned, and names the root that [protocol.md](protocol.md) gives. | `valid-blocks`; protocol.md | O, F |
+| P16 | A block holds at most 40,000 transfers, each valid, sent and applied once, whose fees are burned, and names the root that [protocol.md](../../docs/protocol.md) gives. | `valid-blocks`; protocol.md | O, F |
 | P17 | Every `vote` event is a real vote, and no validator signs against its earlier votes, even after an empty or old disk. The one exception is a `nullify` after a forgotten `finalize`, in a view in which a quorum has timed out. | `real-votes`, `no-double-vote` | F, O |
 | P18 | The chain goes on by itself after every fault, also if it needs a validator that lost its disk or whose clock was set back, no f validators can halt it, and a node that was away comes back by itself, however long that was. *Progress.* | `recovers`; SECURITY.md; runbook | O, O `long_absence`, F |
-| P19 | When faults end, every honest node is on duty (the first of 30 votes in a row within 1 s each, and of 30 s with 99% good answers) within 10 s, or 15 s after a halt or among liars, on a machine that is not overloaded, and also behind a backlog. P14 outranks this in one case: with its fill on, a blank validator [holds its first vote](promises.md#when-a-first-vote-waits) while it is incomplete, its fill is advancing, fewer than f + 1 validators are complete, and the chain advances without it. The time for its votes counts from when that ends, and that for its answers is unchanged. *Progress.* *Given up then:* the blocks of Byzantine leaders, times when another node is away, and nodes with no complete disk in reach. | `duty` | F, O `backlog` |
+| P19 | When faults end, every honest node is on duty (the first of 30 votes in a row within 1 s each, and of 30 s with 99% good answers) within 10 s, or 15 s after a halt or among liars, on a machine that is not overloaded, and also behind a backlog. P14 outranks this in one case: with its fill on, a blank validator [holds its first vote](../../docs/promises.md#when-a-first-vote-waits) while it is incomplete, its fill is advancing, fewer than f + 1 validators are complete, and the chain advances without it. The time for its votes counts from when that ends, and that for its answers is unchanged. *Progress.* *Given up then:* the blocks of Byzantine leaders, times when another node is away, and nodes with no complete disk in reach. | `duty` | F, O `backlog` |
 | P20 | No peer, client, input or damaged file makes a node or a command end, panic or hang, and a node that is told to stop ends with 0. | `no-crash`; SECURITY.md | O, O `damage_identity`, F, T |
 | P21 | From 18 s after the last fault (28 s among 100 or more), `quorum_margin` counts every validator that signs and none that is down, and a halt shows in `block_age_ms`. | `true-margin` | O, F |
 | P22 | In a set of over 20, a validator does not lead in its first minute while a third is older, nor while incomplete if 2f others are complete. | `settles` | F `elders`, F `filling-leaders` |
@@ -101,7 +103,7 @@ them.
 |---|---|---|---|
 | P31 | `kestrel send` succeeds only on a verified block with this very payment. With `--once` it pays once however often it is run or killed; two equal commands are two payments or one fails and says why; and after a kill the runbook's steps (`--resume ID`, or run it again if it printed no id) pay exactly once. | `--help`; runbook; exchange.md | O |
 | P32 | `kestrel watch`, `transfer` and `balance` print only what they verified, add, hide and repeat no payment, and get on while one of their nodes is honest and has the blocks. | runbook; SECURITY.md | O, T |
-| P33 | The TypeScript and Rust clients do the same, never go back to an older height, believe no set that they know is retired, and give one receipt for each payment; [the guide for an exchange](exchange.md) credits each deposit once. | Their READMEs | T |
+| P33 | The TypeScript and Rust clients do the same, never go back to an older height, believe no set that they know is retired, and give one receipt for each payment; [the guide for an exchange](../../docs/exchange.md) credits each deposit once. | Their READMEs | T |
 | P34 | `kestrel validator` says `final` only for a verified block and prints the height at which the change takes effect, refuses without `--force` a change that leaves no live quorum or under f + 1 complete validators, and the node takes its new role by itself; the mesh admits a key only from its addition to its last epoch. | runbook | O `set_change`, T |
 
 ## Operation
@@ -114,7 +116,7 @@ them.
 | P38 | Neighbouring releases work together one node at a time, a build can be rolled back until the switch, a switch needs a quorum's signed word, and a node that is too old says so and stops. | CHANGELOG; runbook | F `switch`, L `upgrade` |
 | P39 | A genesis or checkpoint older than the trusting period is refused, and a node's own recent state never is; a node that sees two contradicting certificates exits with 3. | runbook; network.md | T |
 | P40 | No log shows a secret, a key file that others can read is refused, and nobody on the network can forge or read the mesh's messages. | SECURITY.md | T |
-| P41 | Every queue, request and reply stays within the bounds of [SECURITY.md](../SECURITY.md), [api.md](api.md), [network.md](network.md) and [sync.md](sync.md), the state within `memory_mb`; and no stranger with few addresses and no f validators make an honest vote late or keep a node from being current. | Those pages | `kestrel-lab attack`, L `attacks/*` |
+| P41 | Every queue, request and reply stays within the bounds of [SECURITY.md](../../SECURITY.md), [api.md](../../docs/api.md), [network.md](../../docs/network.md) and [sync.md](../../docs/sync.md), the state within `memory_mb`; and no stranger with few addresses and no f validators make an honest vote late or keep a node from being current. | Those pages | `kestrel-lab attack`, L `attacks/*` |
 | P42 | A stranger with no funds cannot delay payments, junk takes at most one block of each leader, no peer keeps another's transfer out of an honest block, and a backlog is served fairly. | promises.md | L `attacks/junk-*`, L `backlog` |
 | P43 | After a short burst blocks grow no faster than the slowest validator can follow, a long backlog takes them beyond that only up to three times the usual load, and no liar or under four bad leaders in a row lower the load that is carried. | promises.md; consensus.md | L `halt-under-load`, O `backlog` |
 | P44 | A complete node that was stopped for a minute is on duty within 3 s and fetches only what changed; one with a slow disk stays on duty through peers; the time left is right within a fifth at the real size; and a node warns of a host that makes it late. | promises.md | L `outage`, L `slow-reads`, T |
@@ -125,8 +127,8 @@ them.
 ## Verdicts
 
 *Held* means that the named check found nothing, and not that nothing is there. *Broken* takes in every known bug, also
-if no run of that check met it. The open ones are [in the README](../README.md#known-issues), and the fixed ones [in the
-journal](../journal/README.md). *Not checked* means not by someone who wrote none of the
+if no run of that check met it. The open ones are [in the README](../../docs/known-issues.md#known-issues), and the fixed ones [in the
+journal](../README.md). *Not checked* means not by someone who wrote none of the
 node. A verdict stands until its check is repeated, even if the bugs behind it have been fixed.
 
 After a check, add it to [the runs](#the-runs), and change the second and third column of each promise that it covers.
@@ -183,7 +185,7 @@ After a check, add it to [the runs](#the-runs), and change the second and third 
 ## The runs
 
 The commits before `de616d2` in this table cannot be checked out, since [their history was
-lost](../journal/README.md). That commit holds all of their changes.
+lost](../README.md). That commit holds all of their changes.
 
 They ran on a few cores of a shared machine, often beside other runs. F with 50 drawn runs, and most of L, have not been
 repeated since the audit.
@@ -202,7 +204,7 @@ repeated since the audit.
 | `3eac12f` | O with four validators and liars, seed `20007f36`: 519 blocks, 201,921 transfers, 55,439 queries and 91 starts | 28 of 29 held. P24 broke in 1 of 193 trials |
 | `3eac12f` | F with 12 drawn runs, seed `fd7f3395`: 3,210 blocks, 3,372,820 transfers, 973,147 answers and 632 faults | 11 passed. **`random-0` broke `duty`** twice, with up to 18.6 s, while a node waited 4.4 s for a core. In eight, `duty` was not asked for a time in which the scenario has nobody serve the state |
 | `3eac12f` | F, timed, eight named scenarios | Seven passed. **`short-history` broke `keeps-state`**, with 21.6 MB against 21.0 |
-| `a78c02c` | L `join`, three times | All [met their limits](benchmarks.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
+| `a78c02c` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
 | `13e0537` | O, seed `e3492d8d`: 548 blocks, 213,472 transfers, 61,047 queries and 84 starts | All 29 held |
 | `13e0537` | O for 25 minutes, seed `ddbad79e`: 1,551 blocks, 540,121 transfers, 177,965 queries and 206 starts | All 29 held |
 | `13e0537` | O with four validators and liars, seed `cf9fb951`: 590 blocks, 201,826 transfers, 62,172 queries and 94 starts | All 29 held |
@@ -212,7 +214,7 @@ repeated since the audit.
 | `bea0cef` | F `short-history`, `peers-dropped` and `stranded-vote-filling`, short, with four seeds | All 12 passed |
 | `bea0cef` | X of the pooling of accounts, the trial of an anchor and the warning of slow syncs | **Three bugs**, of which one left accounts lost. 15 runs with rot in every log ended whole |
 | `e69ea2a` | X of the second fixes for disk errors, the commands and the mempool | **Seven bugs**, among them a fork on a model of a device with a write cache, and an old balance at a handover. None was in the mempool |
-| `bea0cef` | L `steady` for an hour, with four validators: 3,727 blocks and 11,171,886 transfers | It [met its limits](scaling.md#what-to-buy) |
+| `bea0cef` | L `steady` for an hour, with four validators: 3,727 blocks and 11,171,886 transfers | It [met its limits](sizing.md#what-to-buy) |
 | `bafd05f` | X of the third fixes for disk errors, the vote journals, the rewind and the clients | **Two bugs.** One fix lost the state, and was undone. A final change can still be reported as failed |
 | `bafd05f` | O, seed `6d5886f5`: 514 blocks, 185,576 transfers, 67,883 queries and 94 starts | All 29 held |
 | `bafd05f` | O with four validators and liars, seed `5a96b16a`: 498 blocks, 199,847 transfers, 54,589 queries and 90 starts | All 29 held |
@@ -227,17 +229,17 @@ repeated since the audit.
 | `f8f446e` | X of the second fixes for the votes, unreadable files and forged histories | **Eight bugs**, six of them new with those fixes. No fork or wrong balance was seen |
 | `56c2ebe` | O, seed `124aa82b`: 571 blocks, 186,865 transfers, 87,932 queries and 126 starts | All 29 held |
 | `56c2ebe` | O with four validators and liars, seed `f97fa14c`: 564 blocks, 199,423 transfers, 57,660 queries and 92 starts | All 29 held. A first start of it was stopped after 108 s to save memory |
-| `f82b641` | F, short, seed `ci` | **23 runs failed** with blocks "stamped in the future". The machine's clock had jumped ahead by 20 to 27 s three times, in all runs at the same moments, and the checker [did not allow for that](../journal/testing/bug-machine-clock-jumps.md) |
+| `f82b641` | F, short, seed `ci` | **23 runs failed** with blocks "stamped in the future". The machine's clock had jumped ahead by 20 to 27 s three times, in all runs at the same moments, and the checker [did not allow for that](../testing/bug-machine-clock-jumps.md) |
 | `de616d2` | O, seed `1d07c3d8`: 694 blocks, 174,117 transfers, 73,872 queries and 88 starts | All 29 held |
 | `de616d2` | O with four validators and liars, seed `e9c333e0`: 589 blocks, 162,121 transfers, 55,825 queries and 90 starts | All 29 held |
 | `de616d2` | O for 25 minutes, seed `e72cf670` | **The script itself failed** after 324 s, as it shrank a disk. Nothing had broken by then |
 | `de616d2` | The same with that step retried, seed `c4263322`: 1,342 blocks, 473,610 transfers, 133,659 queries and 194 starts | 28 of 29 held. **P35 broke once** |
 | `de616d2` | A join from outside, with 3,000 transfers a second, on an overloaded machine | **It failed**, with 2,608 final transfers a second of the 2,850 needed. At a lower load, a run that was to find the cause reached 2,948 |
 | `de616d2` | X of the core, the clients, the operator's tools and the promises | **14 new bugs**, among them three halts after a crash, a loss of the state, and two forks beyond A2. Their own random runs showed no wrong answer |
-| `de616d2` | L `join`, three times | All [met their limits](benchmarks.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
+| `de616d2` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
 | `ce78fb7` | X of the fixes for the votes, and for forged histories | **Two bugs**, both new with the first. One forked the chain |
 | `08149a3` | X of the fixes for rotten logs, rewinds and kept states | **Three bugs** that left accounts unavailable, one of them new with those fixes |
-| `08149a3` | F, short, seed `ci`, on an overloaded machine | 82 of 84 passed. **[`halted-after-a-crash`](../journal/testing/bug-one-peer-stopped-too-early.md) and [`silent-census`](../journal/testing/bug-scenario-ended-before-the-fill.md) failed**, each by a race in its scenario |
+| `08149a3` | F, short, seed `ci`, on an overloaded machine | 82 of 84 passed. **[`halted-after-a-crash`](../testing/bug-one-peer-stopped-too-early.md) and [`silent-census`](../testing/bug-scenario-ended-before-the-fill.md) failed**, each by a race in its scenario |
 | `d5b8ab2` | F, runs 37 to 41 of seed `9b224616`, on four cores beside compilers | Four passed. **`random-40` broke `duty`** six times, with up to 10.4 s, while a node's threads waited 12 s for cores in one second. Run 42 was stopped to free its cores, and the rest have not been run |
 | `d5b8ab2` | X of the fixes for the clients | **Three bugs**, one of them new with those fixes. No payment was made twice |
 | `5dba363` | X of the fixes for crashes that left disks blank | **One bug**, after a rollback. 54 new chains with kills and power cuts at their first block all went on |
@@ -245,19 +247,19 @@ repeated since the audit.
 | `1e087c9` | X of the second fixes for the clients and for forged handovers | **One bug**, a false receipt with retired keys, new with those fixes |
 | `2421a22` | O, seed `504efc5f`: 542 blocks, 190,120 transfers, 56,490 queries and 89 starts | All 29 held |
 | `2421a22` | O with four validators and liars, seed `7a9b70c8`: 533 blocks, 172,645 transfers, 56,592 queries and 88 starts | All 29 held |
-| `2421a22` | X of the second fixes for kept states and rotten logs | **It lost accounts** when a state that was put back had rotted, which is [fixed since](../journal/recovery/bug-put-back-state-passed-for-whole.md) |
-| `f233dd6` | X of that fix, and of the last for the clients | **Two bugs.** One [lost accounts after a rewind](../journal/recovery/bug-rewound-state-passed-for-whole.md), which is fixed since |
+| `2421a22` | X of the second fixes for kept states and rotten logs | **It lost accounts** when a state that was put back had rotted, which is [fixed since](../recovery/bug-put-back-state-passed-for-whole.md) |
+| `f233dd6` | X of that fix, and of the last for the clients | **Two bugs.** One [lost accounts after a rewind](../recovery/bug-rewound-state-passed-for-whole.md), which is fixed since |
 | `c9fa989` | O, seed `65505e41`: 535 blocks, 185,147 transfers, 56,216 queries and 100 starts | All 29 held |
 | `c9fa989` | O with four validators and liars, seed `08697bd1`: 609 blocks, 187,474 transfers, 61,378 queries and 87 starts | All 29 held |
 | `c9fa989` | O for 25 minutes, seed `6a193cb4`: 1,377 blocks, 463,086 transfers, 132,942 queries and 178 starts | 28 of 29 held. **P19 broke** at one block, with votes of up to 2.9 s. The check itself, and another network on the same cores, stalled in the same seconds |
 | `c9fa989` | X of the core, the clients, the operator's tools and the promises | **Nine new bugs**, among them a fork by a step of the runbook and three halts. Their own random runs showed no wrong answer |
-| `c9fa989` | F, runs 42 to 49 of seed `9b224616`, on six cores of a busy machine | Seven passed. **`random-44` broke `duty`** 12 times, with up to 48 s, while a node's threads waited 18 s for cores in one second. **It also broke `keeps-state`**: after five validators were wiped, one fetched 11.2 MB where 10.1 were enough. [A salvage beside the fill](../journal/recovery/bug-salvage-beside-the-fill.md) fits that, which we did not confirm |
+| `c9fa989` | F, runs 42 to 49 of seed `9b224616`, on six cores of a busy machine | Seven passed. **`random-44` broke `duty`** 12 times, with up to 48 s, while a node's threads waited 18 s for cores in one second. **It also broke `keeps-state`**: after five validators were wiped, one fetched 11.2 MB where 10.1 were enough. [A salvage beside the fill](../recovery/bug-salvage-beside-the-fill.md) fits that, which we did not confirm |
 | `c9fa989` | F `long-halt` and `silent-census`, timed, on two cores | The second passed. **The first broke `duty`**: one vote of the joiner was 1.5 s late, while a node's threads waited 8 s for cores in one second |
 | `c9fa989` | L, six attacks, on two cores | Five met their limits. **`cold-paths` did not**, with 0.80 blocks a second, while each of its four nodes used up to 0.45 s of CPU a block |
-| `5266189` | X of the fixes for kept states, for blank disks and for the clients | **Three bugs.** One fix cost accounts, and [was undone](../journal/recovery/bug-bad-inode-in-the-state.md) |
+| `5266189` | X of the fixes for kept states, for blank disks and for the clients | **Three bugs.** One fix cost accounts, and [was undone](../recovery/bug-bad-inode-in-the-state.md) |
 | `c599bf9` | X of the fixes for rotten logs and for the archive | **Two bugs**, and nothing was lost. One return to duty in a random run took 21 s, for no reason that we found |
-| `58598fc` | L `join`, three times | All [met their limits](benchmarks.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
-| `58598fc` | F, short, seed `ci`, on an overloaded machine | 82 of 84 passed. **`halted-one-peer` broke `keeps-state`**, since [a salvage ran beside the fill](../journal/recovery/bug-salvage-beside-the-fill.md). **In `stranded-vote-filling` a starved node did not end its fill in 70 s** |
+| `58598fc` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
+| `58598fc` | F, short, seed `ci`, on an overloaded machine | 82 of 84 passed. **`halted-one-peer` broke `keeps-state`**, since [a salvage ran beside the fill](../recovery/bug-salvage-beside-the-fill.md). **In `stranded-vote-filling` a starved node did not end its fill in 70 s** |
 | `edfa07b` | 68 of the planted bugs | 65 were caught. The other three now have tests |
 | `1da3104` | X of the fixes for holes in the state, and for the archive | **Two bugs**, and nothing was lost |
 | `3a19989` | X of the last of those fixes | **One bug**, which kept a validator off duty |
@@ -272,12 +274,12 @@ repeated since the audit.
 | `5a405c8` | T, whole, with the 84 short runs of F | It passed |
 | `5a405c8` | X of the fixes for the clients, the archive, consensus and kept states | **Three small bugs**, all new with those fixes and fixed since, and two more cases that a kept state does not mend. The fix for two jumps after rot could not be confirmed |
 | `5b51f56` | X of the second fixes for `send` and `status` | **Three small bugs**, one of them new with those fixes. No payment was made twice |
-| `4fe157e` | X of the third fixes for `send` | **Two bugs**, both new with those fixes, of which one paid twice. They [were undone](../journal/clients/bug-lost-payment-stayed-in-doubt.md#what-remains) |
+| `4fe157e` | X of the third fixes for `send` | **Two bugs**, both new with those fixes, of which one paid twice. They [were undone](../clients/bug-lost-payment-stayed-in-doubt.md#what-remains) |
 | `4fe157e` | F with 12 drawn runs, seed `b6401545`: 3,054 blocks, 2,988,355 transfers, 906,098 answers and 627 faults | All passed. In six, `duty` was not asked for a time in which nobody in reach had the state |
 | `5671afa` | O, seed `d474217c`: 536 blocks, 180,750 transfers, 57,498 queries and 97 starts | All 29 held |
 | `5671afa` | O with four validators and liars, seed `e9f6fb74`: 579 blocks, 195,289 transfers, 59,399 queries and 86 starts | All 29 held |
 | `5671afa` | A join from outside, with 3,000 transfers a second | It passed, and the joiner was on duty in 1.9 s |
-| `5671afa` | X of the second fix for empty slots | **One small bug**, which [is open](../journal/chain/bug-rot-in-an-empty-slot.md) |
+| `5671afa` | X of the second fix for empty slots | **One small bug**, which [is open](../chain/bug-rot-in-an-empty-slot.md) |
 | `5671afa` | O for 25 minutes, seed `8d0ff69e`: 1,362 blocks, 483,660 transfers, 158,162 queries and 218 starts | All 29 held |
 | `5671afa` | L, ten of the smaller attacks, seed `06519ad2` | All met their limits |
 | `5671afa` | The audit's burst of transfers, on two cores | **It failed** at 3,600 transfers a second, which those cores did not carry even before the burst. Its rate is meant to be fitted to the cores, and a second run, at 1,900, passed |
@@ -286,23 +288,23 @@ repeated since the audit.
 | `ae96608` | O, seed `2f96fa6e` | **The script itself failed** after 169 s, as it shrank a disk. With only that step retried, all 29 held over 641 blocks |
 | `ae96608` | X of the core, the clients, the operator's tools, the promises and the last fixes | **Eight new bugs.** Their own random runs showed no wrong answer |
 | `ae96608` | The large model check, and the demo in a fresh clone | Both passed |
-| `ae96608` | 76 of the planted bugs | 75 were caught. **`forged-handover-stays` survived**, since [a later fix covered for it](../journal/chain/bug-forged-handovers-with-the-fill-off.md) |
+| `ae96608` | 76 of the planted bugs | 75 were caught. **`forged-handover-stays` survived**, since [a later fix covered for it](../chain/bug-forged-handovers-with-the-fill-off.md) |
 | `76cbef9` | X of the fixes for the clients, the operator's tools and kept states | **Two bugs**, both new with those fixes and fixed since |
 | `76cbef9` | L `rough`, with 13 validators | Its results were lost unread |
-| `b36ccc5` | L `join`, three times | All [met their limits](benchmarks.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
+| `b36ccc5` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
 | `69bfe69` | O in its three forms, seeds `df339b21`, `b24126b9` and `4a50de78`: 499, 1,382 and 610 blocks | All 29 held in each. Three known issues were shown again beside them |
 | `69bfe69` | F, timed, six named scenarios and one drawn run | All passed |
 | `69bfe69` | X of the core, the clients, the operator's tools, the mending and the scrub | **Seven bugs.** One was new with the scrub's fix, and is fixed since. The others are fixed since, in part or whole |
 | `cf9b86c` | X of the five fixes since `69bfe69` | No bug |
-| `a284931` | T | **It failed.** Of the 84 short runs of F, **`only-complete-node-jumps` and `short-history` broke `keeps-state`**, with 209.7 MB against 201.0, and 23.4 against 21.0. [A salvage fetched each account up to four times](../journal/recovery/bug-salvage-fetched-accounts-many-times.md), which is fixed since |
-| `3c7d676` | F with 12 drawn runs, seed `3995da38`, beside other work | Ten passed. **`random-3` broke `duty`** twice, with up to 17.9 s. **`random-4` broke `keeps-state`**: a node went from 4.8% of the state to none. In the first, no honest node's present disk had ever held the whole state, so [the checker was wrong to ask for `duty`](../journal/testing/bug-rotten-disk-counted-as-whole.md), and the same record now passes. The second was [a jump over one block](../journal/joining/bug-jump-over-one-block.md), which lost nothing on the disk, and is fixed |
-| `3480557` | T | **It failed.** Of the 84 short runs of F, **`power-cut-and-rot` broke `true-complete`**, since [its audit came before a node had met its damage](../journal/testing/bug-audit-before-the-damage-was-met.md) |
+| `a284931` | T | **It failed.** Of the 84 short runs of F, **`only-complete-node-jumps` and `short-history` broke `keeps-state`**, with 209.7 MB against 201.0, and 23.4 against 21.0. [A salvage fetched each account up to four times](../recovery/bug-salvage-fetched-accounts-many-times.md), which is fixed since |
+| `3c7d676` | F with 12 drawn runs, seed `3995da38`, beside other work | Ten passed. **`random-3` broke `duty`** twice, with up to 17.9 s. **`random-4` broke `keeps-state`**: a node went from 4.8% of the state to none. In the first, no honest node's present disk had ever held the whole state, so [the checker was wrong to ask for `duty`](../testing/bug-rotten-disk-counted-as-whole.md), and the same record now passes. The second was [a jump over one block](../joining/bug-jump-over-one-block.md), which lost nothing on the disk, and is fixed |
+| `3480557` | T | **It failed.** Of the 84 short runs of F, **`power-cut-and-rot` broke `true-complete`**, since [its audit came before a node had met its damage](../testing/bug-audit-before-the-damage-was-met.md) |
 | `3c7d676`, `efaab81` | X of the fixes for the page cache, `send`, the operator's tools and rot after a jump | **Eight bugs.** One was new with the fix for the cache, and lost every account. They are fixed since, in part or whole |
 | `bfc7f81` | O in its three forms, seeds `0f890e0b`, `762108b5` and `a0335b66`: 569, 1,369 and 538 blocks | All 29 held in each. So they did in six more runs with power cuts, frozen disks, rot and a halt of 11 minutes, whose signatures were verified too |
 | `bfc7f81` | X of the core, the clients, the operator's tools and the promises | **Four new bugs**: three losses of accounts after rot in a log that was partly cached, and a halt after rotations of keys. **Five known ones showed again**, among them a wrong receipt and `short-history`'s surplus, which are both fixed since |
 | `d95ecf9` | X of the fixes for `send` | **Two bugs**, one of them new with those fixes. In each, following an error's advice paid twice. Both are fixed since |
 | `8c2b4f2` | X of the fixes for `send`, `db verify`, a jump over one block and the rotation of keys | **One bug**, a second case of that rotation, which is fixed since |
-| `e9088f0` | X of the fixes for the salvage and for a log that is partly cached | **One bug**, which [lost every account](../journal/recovery/bug-start-built-on-a-cached-end.md) after rot and a reboot, and is fixed since. 45 pairs of runs with damaged disks ended as they did before the salvage's fix |
+| `e9088f0` | X of the fixes for the salvage and for a log that is partly cached | **One bug**, which [lost every account](../recovery/bug-start-built-on-a-cached-end.md) after rot and a reboot, and is fixed since. 45 pairs of runs with damaged disks ended as they did before the salvage's fix |
 | `c1ba498` | The audit's burst of transfers, at 3,600 a second | It passed, with 1.14 times the load carried afterwards |
 | `e9088f0` | T, whole, with the 84 short runs of F | It passed |
 | `c1ba498` | L `rough`, with 13 validators, seeds `7108ff7a`, `ad1b300a`, `e02990e6`, `e8bd5085` and `d626e988` | All five met their limit, with duty within 2.9 s of a quorum |
@@ -310,16 +312,16 @@ repeated since the audit.
 | `0c8cf6a` | O with four validators and liars, seed `d12371a7`: 552 blocks, 209,394 transfers, 58,600 queries and 90 starts | All 29 held |
 | `0c8cf6a` | O for 25 minutes, seed `07958303` | **The script itself failed** after 725 s, as it shrank a disk. Nothing had broken in the 670 blocks by then |
 | `0c8cf6a` | F with 12 drawn runs, seed `b7e96c86` | All passed. In six, `duty` was not asked for a time in which nobody in reach had the state |
-| `0c8cf6a` | X of the last fixes for the log's end and for the rotation of keys | **Two bugs**, neither new with those fixes, of which one [lost accounts](../journal/recovery/bug-cached-frames-vouched-for-a-torn-one.md) after a kill and rot. Both are fixed since. In 1 of 718 random trials, with two damaged segments, an opening left fewer accounts than a reboot, and we did not find out why |
-| `0c8cf6a` | L `join`, three times | All [met their limits](benchmarks.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
+| `0c8cf6a` | X of the last fixes for the log's end and for the rotation of keys | **Two bugs**, neither new with those fixes, of which one [lost accounts](../recovery/bug-cached-frames-vouched-for-a-torn-one.md) after a kill and rot. Both are fixed since. In 1 of 718 random trials, with two damaged segments, an opening left fewer accounts than a reboot, and we did not find out why |
+| `0c8cf6a` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
 | `0c8cf6a` | 58 of the planted bugs, among them all that are new since `ae96608` | 57 were caught. **`start-skips-without-asking` survived**, since its scenario catches it only by chance. It now has a test of its own |
 | `5468028` | X of the last two fixes | **Two bugs**: a second case of that loss after a kill and rot, and a lesser one that was new with its fix. Both are fixed since |
 | `5468028` | O in its three forms, seeds `304c8e9b`, `51742985` and `f5bb07ea`: 568, 1,257 and 607 blocks | All 29 held in each |
-| `906ffbe`, `3cab3d7` | X of the fixes for those two bugs | **Three more cases**, which [are open](../journal/recovery/bug-cached-frames-vouched-for-a-torn-one.md#what-remains). In 15 of about 1,390 random trials of rot, an opening left fewer accounts than a reboot |
+| `906ffbe`, `3cab3d7` | X of the fixes for those two bugs | **Three more cases**, which [are open](../recovery/bug-cached-frames-vouched-for-a-torn-one.md#what-remains). In 15 of about 1,390 random trials of rot, an opening left fewer accounts than a reboot |
 
 **What `damage-0` of the seed `third` showed.** Four validators, with no liar among them, lost power, and then each lost
 4 to 12 KB of its cells and of its log at a place of its own. That cost one of them its only run. The second lacked 1%
 of the state at height 24. The other two had fallen back to height 20, and could not confirm eight of the 256 ranges of
 keys there. The chain halted for 62 s. Those two then jumped, and all four stayed at 99.98% until the run ended 85 s
 later. We infer that the missing cells had changed in blocks 21 to 24, so that the disks together could still have
-rebuilt them. [A node now does that](../journal/recovery/bug-changed-cells-lost-after-a-jump.md).
+rebuilt them. [A node now does that](../recovery/bug-changed-cells-lost-after-a-jump.md).
