@@ -3,7 +3,7 @@
 
 use std::{
     fs::File,
-    io::{BufRead, BufReader, Read},
+    io::{BufRead, BufReader},
     path::Path,
 };
 
@@ -11,29 +11,17 @@ use anyhow::{Context, Result, ensure};
 use kestrel_ledger::Address;
 
 use super::{RECORD, split};
+use crate::table;
 
 /// Calls `each` with every address and its balance. The file's name says which format it has.
-pub fn read(path: &Path, each: impl FnMut(Address, u64) -> Result<()>) -> Result<()> {
-    let file = BufReader::with_capacity(1 << 20, File::open(path)?);
+pub fn read(path: &Path, mut each: impl FnMut(Address, u64) -> Result<()>) -> Result<()> {
     if path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv")) {
-        read_csv(file, each)
+        table::read(path, ["address", "balance"], |_, [address, balance]| {
+            each(address.parse()?, table::number(balance)?)
+        })
     } else {
-        read_binary(file, each)
+        read_binary(BufReader::with_capacity(1 << 20, File::open(path)?), each)
     }
-}
-
-fn read_csv(file: impl Read, mut each: impl FnMut(Address, u64) -> Result<()>) -> Result<()> {
-    let mut lines = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(file);
-    let has_header = lines.headers()?.iter().eq(["address", "balance"]);
-    ensure!(has_header, "its first line must be `address,balance`");
-    for fields in lines.records() {
-        let fields = fields?;
-        let line = || format!("line {}", fields.position().map_or(0, csv::Position::line));
-        let balance = fields[1].parse().context("a balance is a whole number below 2^64");
-        each(fields[0].parse().with_context(line)?, balance.with_context(line)?)
-            .with_context(line)?;
-    }
-    Ok(())
 }
 
 fn read_binary(
