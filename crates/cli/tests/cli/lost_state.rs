@@ -349,9 +349,9 @@ fn the_state_of_another_chain_is_refused_and_never_answered_from() {
     shell.fails("run --home net/node0", "is not this chain's");
 }
 
-/// Its peers are set to keep only recent blocks, and a snapshot needs all since its height.
+/// All are set to keep only recent blocks, and a snapshot needs all since its height.
 #[test]
-fn a_node_gets_the_blocks_for_a_snapshot_although_nobody_supplies_the_state() {
+fn one_old_snapshot_makes_every_node_durable_however_short_their_history() {
     let shell = Shell::with_testnet("--followers 1 --copy-state");
     shell.ok("db snapshot --home net/node0 kept");
     let nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
@@ -360,6 +360,8 @@ fn a_node_gets_the_blocks_for_a_snapshot_although_nobody_supplies_the_state() {
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
     for node in 0..3 {
         shell.ok(&format!("db reset --force --home {}", home(node)));
+    }
+    for node in [0, 1, 2, 4] {
         let config = format!("{}/config.toml", home(node));
         let short = shell.read(&config).replace("#history_blocks = 604800", "history_blocks = 2");
         shell.write(&config, short);
@@ -372,10 +374,7 @@ fn a_node_gets_the_blocks_for_a_snapshot_although_nobody_supplies_the_state() {
     shell.ok("db reset --force --home net/node4");
     fs::rename(shell.path("kept"), shell.path("net/node4/data/state")).unwrap();
     let _follower = shell.start_node(&home(4), "");
-    // Either side may be first to bring the snapshot up to date. If the peers are, they then drop the
-    // old blocks as they are set to, so the follower need not end with all of the history.
-    shell.ok("wait --for complete --height 20 --timeout 2m --home net/node4");
-    for node in 0..3 {
+    for node in [4, 0, 1, 2] {
         shell.ok(&format!("wait --for durable --height 20 --timeout 2m --home {}", home(node)));
     }
     assert!(shell.ok(&format!("balance {friend} --home net/node4")).contains("balance  777\n"));
