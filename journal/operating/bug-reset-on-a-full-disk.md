@@ -16,3 +16,5 @@ state. The recipes use `cp -rT` and `mv -T`. It costs nothing.
 
 **The tests** are `a_reset_needs_no_room_for_a_file` and `no_command_that_looks_at_the_state_makes_its_folder` in `crates/cli`, and
 `old_blocks_are_deleted_before_the_folder_of_a_new_state_is_made` in `crates/node`.
+
+A start without a state [no longer deletes any block](../chain/bug-full-disk-kept-old-blocks.md#that-start-could-delete-what-another-node-needed), and that last test is gone.

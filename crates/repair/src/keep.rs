@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_store::Sealed;
+use kestrel_store::{Sealed, Store};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -42,24 +42,24 @@ impl Durability {
     }
 }
 
-/// The height above which blocks must stay.
+/// The height above which blocks must stay, on a node whose `fill` is on or off.
 ///
 /// A node that has no copy of some key cannot know how old the last one is. So it keeps every block.
-fn floor(Shared { store, config, .. }: &Shared) -> Option<u64> {
-    if store.is_opening() || config.fill && !store.is_complete() {
+pub fn needs_blocks_above(store: &Store, fill: bool) -> Option<u64> {
+    if store.is_opening() || fill && !store.is_complete() {
         return Some(0);
     }
     match store.sealed() {
         Sealed { whole_from: Some(_), oldest, .. } => oldest,
-        Sealed { share, .. } => (config.fill || share >= LEAST_COPY).then_some(0),
+        Sealed { share, .. } => (fill || share >= LEAST_COPY).then_some(0),
     }
 }
 
 pub(crate) async fn keep(shared: &Shared, wanted: &Wanted) -> Infallible {
-    let Shared { store, blocks, report, .. } = shared;
+    let Shared { store, blocks, report, config, .. } = shared;
     loop {
         store.set_synced_blocks(blocks.synced_height());
-        let floor = floor(shared);
+        let floor = needs_blocks_above(store, config.fill);
         blocks.keep_above(floor);
 
         let durability = Durability::of(shared).await;

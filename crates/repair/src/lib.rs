@@ -37,6 +37,7 @@ pub mod wire;
 pub use blocks::Blocks;
 pub use catch_up::{Gap, Step};
 pub use config::Config;
+pub use keep::needs_blocks_above;
 pub use repair::Repair;
 pub use report::{Missing, Report};
 pub use serve::Server;

@@ -114,11 +114,3 @@ fn the_state_from_before_a_jump_outlasts_a_file_that_cannot_be_read_for_a_while(
         assert_eq!(sealed_accounts(&disk, before_the_jump), ACCOUNTS, "{name}");
     }
 }
-
-/// A node whose disk is full deletes the older blocks at this point.
-#[test]
-fn an_opening_knows_the_height_from_before_a_jump_although_that_state_has_no_piece_yet() {
-    let (store, opening) = Store::begin_open(copy_of("jumped"), CONFIG).unwrap();
-    assert_eq!((store.sealed().oldest, store.head().unwrap().height()), (None, 12));
-    assert_eq!(opening.oldest_height(), Some(3));
-}
