@@ -42,9 +42,35 @@ The first sweep assumes that nobody paid, so a hole whose senders made no accoun
 looks up every recipient in those blocks. With 10 million accounts and one transfer in fifty making an account, the whole
 state took 79.4 s instead of 43.6 s: one run each, on three cores of a busy machine.
 
+## Empty accounts in genesis
+
+An account that genesis made with a balance of 0 looks, in a later copy, just like one that its first payment made.
+`kestrel genesis` and `kestrel testnet` refuse those together with an account fee, but older chains may have both. A roll
+across such a payment charged the payer a fee that it had not paid, and never got the hole's hash. The simulation showed it.
+
+So an answer from a later copy now stays *in doubt*. Nothing more happens unless the rounds end with a wrong hash. Then:
+
+1. **Older pieces are asked** about each doubt whose sender the head lacks, and about those on which such an answer rests.
+   No account is ever deleted, so a piece of any earlier height that has the recipient settles it, without any block.
+2. **The rest are guessed,** with the fewest corrections first. A guess changes only senders' balances, so it is tried on their
+   paths alone, with hashes for all else. That also works for a hole that is larger than a chunk. It ends after 2^24 nodes a hole.
+
+| Test in `crates/repair/tests/sim` | Without older pieces | Without guesses | With both |
+|---|---|---|---|
+| `a_roll_passes_the_first_payment_to_an_empty_account_on_a_chain_with_an_account_fee`, which failed before | passes | passes | passes |
+| `an_older_piece_says_which_recipients_were_empty_if_they_are_too_many_to_guess` | does not end in 20 s | not run | passes |
+| `a_roll_guesses_which_recipients_were_empty_if_no_piece_is_older_than_their_payment` | passes | fails | passes |
+
+Seeds 0 to 149 of the random storms also passed once, changed so that every chain has an account fee and empty accounts.
+Neither step has been timed on a large state.
+
+We first expected that the alternatives are always few. They are not: every account that really was new is in doubt too, and
+a hole has one hash, which says nothing about which guess is wrong. To ask older pieces about every doubt on the chain, and not
+only those that bear on a hole, lost on reasoning: it is one request for each new account.
+
 ## What remains
 
-An account that genesis made with a balance of 0 looks, before its first payment, just like none. `kestrel genesis` and
-`kestrel testnet` now refuse those together with an account fee. On an older chain that has both, a roll across such a
-first payment can fail. The node then names the payer's keys as missing, and deletes nothing. A replay from a whole state
-is not affected, and paying each such account once ends the risk.
+With 40 doubts in a hole of 300,000 accounts, the guesses reach about three empty accounts (reasoned). If there are more,
+and no disk has a piece of them from before their payments, the node names the payers' keys as missing, and deletes
+nothing. Any old snapshot settles all of them, and so does the state of genesis. A replay from a whole state is not affected.
+No test shows this case.

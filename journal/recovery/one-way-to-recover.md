@@ -83,6 +83,18 @@ The simulation missed the first two, since its blocks took no time to read.
 | A start on a low disk deleted blocks that such a state, or another node's piece, still needed | Only a full disk does, and never above any state of its own |
 | With a short history, nothing checked the blocks that were kept only for the state, so rot there left the node `durable` | The archive's scrub reads them too |
 
+## Fetching a gap from its top loses nothing
+
+`Chain::fetch` downloads the newest blocks of a gap first. So the only complete node can wait over 3 s for its next block, count
+as stuck, and jump where it could have replayed. We left that, by this reasoning:
+
+- It jumps only once its whole state is sealed, and a jump harms no piece.
+- From then on it lacks keys, so it keeps every block, as do all its peers that fill. A piece goes only for a newer one of the same keys.
+- The roll needs the blocks above those pieces. The node has them up to its old head, and the rest are those that the replay needed.
+
+So the jump costs the time of a roll. On a chain with [empty accounts](deriving-account-fees.md#empty-accounts-in-genesis), the
+sealed state is itself the older copy of each. Peers with the fill off can drop a gap's oldest blocks meanwhile, but they count as no copy.
+
 ## What a roll costs
 
 One run each of `time_a_roll`, with 10 million accounts and blocks of 15,000 transfers, on three cores of a busy machine.

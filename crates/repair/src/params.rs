@@ -43,6 +43,8 @@ pub const BUSY_REST: Duration = Duration::from_millis(200);
 pub const LIST_BACKUPS: Duration = Duration::from_secs(30);
 /// A little more than most accounts take on the disk.
 pub const LEAF_BYTES: usize = 48;
+/// Guesses at who has paid an account fee end once they have hashed so many nodes of one hole.
+pub const MOST_GUESSED_NODES: usize = 1 << 24;
 
 // Serving
 

@@ -2,13 +2,16 @@
 //!
 //! A hole that fits a chunk is rebuilt and stored. Of a larger one, a first sweep stores only the hashes of
 //! its chunks, which are then holes of their own. On a chain with an account fee, the sweeps go on until
-//! they agree on who has paid it.
+//! they agree on who has paid it. If a hash is still wrong, older pieces are asked about the answers that
+//! are in doubt, and the rest of those are guessed.
 
 mod attempt;
 mod chunk;
+mod doubts;
 mod holes;
 mod payees;
 mod sweep;
+mod top;
 
 use kestrel_store::Store;
 use kestrel_trie::Position;
@@ -26,7 +29,8 @@ pub(crate) async fn roll(shared: &Shared, tip: u64) -> Result<Vec<Missing>, Stop
     loop {
         let Swept { missing, has_mismatch, .. } = sweep_all(&mut roll).await?;
         let doubts_fees = has_mismatch && shared.config.fees.account > 0;
-        if !doubts_fees || !payees::learn_more(&mut roll).await? {
+        if !(doubts_fees && (payees::learn_more(&mut roll).await? || doubts::settle(&roll).await?))
+        {
             return Ok(missing);
         }
     }

@@ -2,23 +2,49 @@
 //!
 //! Only the first transfer to a key can have made its account. A copy of that key from before the transfer
 //! says whether it did. From a later copy, the transfers in between are taken off: the account was new
-//! if nothing is left. That is why a chain with this fee may have no empty account in its genesis.
+//! if nothing is left.
 //!
 //! Those transfers may have paid the fee themselves. Each answer depends only on later ones, so asking
 //! again until none changes ends at the truth. The hole's hash has the last word.
+//!
+//! Older chains may have empty accounts in their genesis, and of those nothing is left either. So an
+//! answer from a later copy stays in doubt if such an account would make it wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_ledger::Account;
+use kestrel_trie::Key;
 
 use super::sum::{Effect, Place};
 
 /// The transfers that are taken to have made accounts. At first there are none.
 #[derive(Default)]
 pub(crate) struct NewAccounts {
+    pub fee: u64,
     blocks: BTreeMap<u64, Bitmap>,
+    /// The transfers whose answers are in doubt.
+    pub doubted: BTreeMap<u64, Bitmap>,
+    /// Those of which a later copy is not believed, since an earlier one has the recipient.
+    refuted: BTreeSet<Place>,
+    /// In order. The doubts that no piece has settled, once the roll has looked for one.
+    pub open: Vec<Doubt>,
     /// Set whenever an answer changes.
     pub has_changed: bool,
+}
+
+/// A transfer that is taken to have paid the fee or not, perhaps wrongly.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Doubt {
+    pub sender: Key,
+    pub has_paid: bool,
+    pub place: Place,
+    pub recipient: Key,
+}
+
+impl AsRef<Key> for Doubt {
+    fn as_ref(&self) -> &Key {
+        &self.sender
+    }
 }
 
 /// A bit for each transfer of a block.
@@ -30,14 +56,22 @@ impl Bitmap {
         self.0.get(index as usize / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
 
-    fn flip(&mut self, index: u32) {
-        let at = index as usize / 8;
-        self.0.resize(self.0.len().max(at + 1), 0);
-        self.0[at] ^= 1 << (index % 8);
+    /// Returns whether that changed it.
+    fn set(&mut self, index: u32, bit: bool) -> bool {
+        let (at, changes) = (index as usize / 8, self.get(index) != bit);
+        if changes {
+            self.0.resize(self.0.len().max(at + 1), 0);
+            self.0[at] ^= 1 << (index % 8);
+        }
+        changes
     }
 }
 
 impl NewAccounts {
+    pub fn with_fee(fee: u64) -> Self {
+        Self { fee, ..Self::default() }
+    }
+
     pub fn in_block(&self, height: u64) -> Bitmap {
         self.blocks.get(&height).cloned().unwrap_or_default()
     }
@@ -45,20 +79,33 @@ impl NewAccounts {
     /// Learns from what a key held at `height`. Its `effects` are in order, and leave out no block between
     /// the first of them and that height.
     pub fn learn(&mut self, effects: &[Effect], height: u64, held: Option<Account>) {
-        let Place { height: first, index, is_recipient: true } = effects[0].first else { return };
-        let undone = &effects[..effects.partition_point(|effect| effect.first.height <= height)];
-        let is_new = held.is_none_or(|held| !undone.is_empty() && is_all_from(held, undone));
-        if is_new != self.blocks.get(&first).is_some_and(|bitmap| bitmap.get(index)) {
-            self.blocks.entry(first).or_default().flip(index);
-            self.has_changed = true;
+        let place = effects[0].first;
+        if !place.is_recipient || self.refuted.contains(&place) {
+            return;
         }
+        let undone = &effects[..effects.partition_point(|effect| effect.first.height <= height)];
+        let Some(held) = held else { return self.answer(place, true, false) };
+        if undone.is_empty() && held == Account::default() {
+            return self.refute(place);
+        }
+        let sent: u64 = undone.iter().map(|effect| effect.nonce).sum();
+        let left = i128::from(held.balance) - undone.iter().map(|it| it.balance).sum::<i128>();
+        let (may_be_new, fee) = (!undone.is_empty() && held.nonce == sent, i128::from(self.fee));
+        // Fees that it is not yet known to have paid may be lacking, or a line of accounts that each made
+        // the next would take a round for each.
+        let is_new = may_be_new && left <= 0;
+        let may_be_overcharged = may_be_new && left % fee == 0 && left / fee <= sent.into();
+        self.answer(place, is_new, is_new || may_be_overcharged);
     }
-}
 
-/// Whether `effects` make this account out of nothing. Fees that it is not yet known to have paid may be
-/// lacking, or a line of accounts that each made the next would take a round for each.
-fn is_all_from(account: Account, effects: &[Effect]) -> bool {
-    let sent: u64 = effects.iter().map(|effect| effect.nonce).sum();
-    let gained: i128 = effects.iter().map(|effect| effect.balance).sum();
-    account.nonce == sent && i128::from(account.balance) <= gained
+    /// Takes note that the recipient of this transfer had an account before it.
+    pub fn refute(&mut self, place: Place) {
+        self.refuted.insert(place);
+        self.answer(place, false, false);
+    }
+
+    fn answer(&mut self, Place { height, index, .. }: Place, is_new: bool, is_doubted: bool) {
+        self.has_changed |= self.blocks.entry(height).or_default().set(index, is_new);
+        self.doubted.entry(height).or_default().set(index, is_doubted);
+    }
 }

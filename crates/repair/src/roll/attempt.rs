@@ -47,7 +47,7 @@ impl<'a> Roll<'a> {
             (Sources::new(shared, tip), Instant::now(), shared.store.progress());
         Self {
             shared,
-            new_accounts: Arc::default(),
+            new_accounts: Arc::new(NewAccounts::with_fee(shared.config.fees.account).into()),
             oldest: None,
             sources,
             announced: Once::new(),

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use kestrel_store::{Error, Store};
-use kestrel_trie::{Fragment, Fringe, Leaf, NodeId};
+use kestrel_trie::{Fragment, NodeId};
 use parking_lot::Mutex;
 
+use super::top::Top;
 use crate::cover::{Cover, Patch};
 use crate::effects::fees::NewAccounts;
 use crate::effects::sum::{Effect, account, rolled, sort};
@@ -26,37 +27,8 @@ pub(super) enum Rebuilt {
         leaves: usize,
     },
     Mismatch,
-    /// The chunk is only a part of it, and has this top.
+    /// The chunk is only a part of it, or has balances that are in doubt. This is its top.
     Part(Top),
-}
-
-/// The tops of chunks. A lone leaf is kept as such, since it moves up if it has no neighbour.
-#[derive(Default)]
-pub(super) struct Top {
-    leaves: Vec<Leaf>,
-    stubs: Vec<NodeId>,
-}
-
-impl Top {
-    fn of(chunk: &Fragment) -> Self {
-        match chunk.leaves() {
-            leaves @ ([] | [_]) => Self { leaves: leaves.to_vec(), stubs: Vec::new() },
-            _ => Self { leaves: Vec::new(), stubs: vec![chunk.id()] },
-        }
-    }
-
-    /// They must come in key order.
-    pub fn append(&mut self, next: Self) {
-        self.leaves.extend(next.leaves);
-        self.stubs.extend(next.stubs);
-    }
-
-    /// Stores it if it is the top of `hole`, and says whether it is.
-    pub fn store(&self, store: &Store, hole: NodeId) -> Result<bool, Error> {
-        let fringe = Fringe { leaves: &self.leaves, stubs: &self.stubs };
-        let top = Fragment::from_fringe(hole.position, fringe).filter(|top| top.id() == hole);
-        top.map_or(Ok(false), |top| store.import(&[top]).map(|()| true))
-    }
 }
 
 impl Chunk {
@@ -66,16 +38,21 @@ impl Chunk {
         for hole in &self.holes {
             let position = hole.position.max(self.cover.position);
             let patches = self.cover.patches(position).expect("the holes are covered");
-            if let Some(known) = &self.new_accounts {
-                patches.iter().for_each(|patch| self.find_new_accounts(patch, &mut known.lock()));
+            let (mut doubts, mut fee) = (Vec::new(), 0);
+            for (patch, known) in patches.iter().zip(self.new_accounts.iter().cycle()) {
+                let mut known = known.lock();
+                self.find_new_accounts(patch, &mut known);
+                let open = patch.position.select(&known.open).iter();
+                doubts.extend(open.filter(|doubt| doubt.place.height > patch.height));
+                fee = known.fee;
             }
             let leaves = rolled(&patches, &self.effects);
             let subtree = Fragment::from_leaves(position, &leaves).expect("they were cut there");
-            let outcome = if position != hole.position {
-                Rebuilt::Part(Top::of(&subtree))
-            } else if subtree.id() == *hole {
+            let outcome = if subtree.id() == *hole {
                 matching.push(subtree);
                 Rebuilt::Stored { leaves: leaves.len() }
+            } else if position != hole.position || !doubts.is_empty() {
+                Rebuilt::Part(Top::of(&subtree, &doubts, fee))
             } else {
                 Rebuilt::Mismatch
             };

@@ -10,8 +10,9 @@ use kestrel_trie::{NodeId, Position};
 use tracing::info;
 
 use super::attempt::{Roll, Stop};
-use super::chunk::{Chunk, Rebuilt, Top};
+use super::chunk::{Chunk, Rebuilt};
 use super::holes::Holes;
+use super::top::Top;
 use crate::cover::Cover;
 use crate::effects::scan::{Scan, Unread};
 use crate::effects::sum::Effect;

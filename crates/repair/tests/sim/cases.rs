@@ -134,9 +134,7 @@ fn the_state_comes_back_when_every_segment_of_every_log_has_rotted() {
     });
 }
 
-/// A known issue: see `journal/recovery/deriving-account-fees.md`.
 #[test]
-#[should_panic(expected = "it does not settle")]
 fn a_roll_passes_the_first_payment_to_an_empty_account_on_a_chain_with_an_account_fee() {
     simulate(async {
         let mut run = Run::new(Setup { nodes: 2, accounts: 300, least_balance: 0, ..FOUR }, 2);
@@ -145,6 +143,50 @@ fn a_roll_passes_the_first_payment_to_an_empty_account_on_a_chain_with_an_accoun
         run.inflict_on(1..2, &[Fault::Damage(Damage::RotInEveryFile(".run")); 4]).await;
         assert!(run.settle().await);
     });
+}
+
+#[test]
+fn an_older_piece_says_which_recipients_were_empty_if_they_are_too_many_to_guess() {
+    simulate(async {
+        let setup = Setup { nodes: 1, least_balance: 0, roll_bytes: 512 << 20, ..FOUR };
+        let mut run = Run::new(setup, 1);
+        run.pay(20, 100, 0..1).await;
+        run.inflict(0, KILL).await;
+        let (head, quarter) = (run.world.tip(), Position::ROOT.children().0.children().0);
+        let state = run.world.ledger.lock().state(head);
+        let keys = state.leaves().iter().map(|leaf| leaf.key).filter(|key| !quarter.covers(key));
+        let disk = MemoryDisk::new();
+        let all_but_a_quarter = Store::open_on(disk.clone(), STORE).unwrap();
+        all_but_a_quarter.jump(head, state.hash()).unwrap();
+        let paths = state.prove(Position::ROOT, &Vec::from_iter(keys)).unwrap();
+        all_but_a_quarter.import(&[paths]).unwrap();
+        while all_but_a_quarter.maintain().unwrap() {}
+        run.world.machine(0).disk = disk.synced_copy();
+        run.world.machine(0).backup = run.backup(0, Position::ROOT);
+        assert!(run.settle().await);
+    });
+}
+
+/// A quarter of the keys are left only as in genesis, and the others only as at the tip.
+#[test]
+fn a_roll_guesses_which_recipients_were_empty_if_no_piece_is_older_than_their_payment() {
+    for seed in 0..8 {
+        simulate(async {
+            let roll_bytes = [1 << 20, 512 << 20][seed as usize % 2];
+            let setup = Setup { seed, nodes: 3, least_balance: 0, roll_bytes, ..FOUR };
+            let mut run = Run::new(setup, 3);
+            run.pay(4, 15, 0..3).await;
+            run.inflict_on(0..3, &[WIPE_STATE]).await;
+            let (left, right) = Position::ROOT.children();
+            let (tip, quarters) = (run.world.tip(), left.children());
+            for (node, (height, keys)) in
+                [(0, quarters.0), (tip, quarters.1), (tip, right)].into_iter().enumerate()
+            {
+                run.world.machine(node).backup = run.backup(height, keys);
+            }
+            assert!(run.settle().await, "seed {seed}");
+        });
+    }
 }
 
 #[test]
