@@ -11,9 +11,10 @@
 //! halved whenever connections fail the last test together, or a reply that was arriving is given up.
 //! Neither excuses the reply that caused it, so another peer gets to show that the link is faster.
 //!
-//! On a link that overflows, TCP shares too unevenly for the second test. Such a link is *jammed*: most
-//! pings wait in its queue, which no minority of peers can feign. The second test is then left out, and
-//! a connection that fails another has some grace, in proportion to that wait.
+//! On a link that overflows, TCP shares too unevenly for the second test. Such a link is *jammed*: it is
+//! busy, and most pings wait in its queue, which no minority of peers can feign. The second test is then
+//! left out, and a connection that fails another has some grace, in proportion to that wait. So have
+//! [short exchanges](Downlink::allow).
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -59,6 +60,8 @@ struct Link {
     active: Rate,
     fastest: Rate,
     capacity: f64,
+    /// The most that it has ever carried.
+    peak: f64,
     slow_connections: usize,
     /// How long each had waited, and when it came back. In order.
     pings: Vec<(Duration, Instant)>,
@@ -104,17 +107,26 @@ impl Rate {
 impl Default for Link {
     fn default() -> Self {
         let (total, active, fastest, pings) = Default::default();
-        Self { total, active, fastest, capacity: FIRST_CAPACITY, slow_connections: 0, pings }
+        let (capacity, peak) = (FIRST_CAPACITY, 0.0);
+        Self { total, active, fastest, capacity, peak, slow_connections: 0, pings }
     }
 }
 
 impl Link {
-    /// By how much most recent pings were slower than their connections' best.
+    /// By how much most recent pings were slower than their connections' best. An idle link has no
+    /// queue: those pings met one that has drained, or waited for a core.
     fn queue(&self, now: Instant) -> Duration {
+        if self.total.at(now) <= SHARE * self.capacity.min(self.peak) {
+            return Duration::ZERO;
+        }
         let recent = self.pings.iter().filter(|(_, at)| now < *at + PING_COUNTS);
         let median =
             (recent.clone().count() / 2).checked_sub(1).and_then(|n| recent.clone().nth(n));
         median.map_or(Duration::ZERO, |(waited, _)| *waited)
+    }
+
+    fn grace(&self, now: Instant) -> Duration {
+        LONGEST_GRACE.min(GRACE_IN_QUEUES * self.queue(now).saturating_sub(LONG_QUEUE / 2))
     }
 
     fn halve_capacity(&mut self) {
@@ -127,6 +139,11 @@ impl Downlink {
     pub fn flow(&self) -> Flow {
         Flow { link: self.clone(), own: Arc::default() }
     }
+
+    /// The `patience` for a dial or a ping, lengthened by the wait in this link's queue.
+    pub fn allow(&self, now: Instant, patience: Duration) -> Duration {
+        patience + self.0.lock().grace(now)
+    }
 }
 
 impl Flow {
@@ -136,7 +153,8 @@ impl Flow {
         own.bytes += bytes as u64;
         link.fastest.raise(now, own.rate.add(now, bytes));
         link.active.add(now, if own.arriving > 0 { bytes } else { 0 });
-        link.capacity = link.total.add(now, bytes).max(link.capacity);
+        let total = link.total.add(now, bytes);
+        (link.capacity, link.peak) = (total.max(link.capacity), total.max(link.peak));
     }
 
     /// The bytes a second that all connections on its link have lately received.
@@ -202,8 +220,7 @@ impl Flow {
             }
         }
         own.failed.take_if(|at| now >= *at + 2 * LONGEST_GRACE);
-        let grace = LONGEST_GRACE.min(GRACE_IN_QUEUES * queue.saturating_sub(LONG_QUEUE / 2));
-        now - *own.failed.get_or_insert(now) < grace
+        now - *own.failed.get_or_insert(now) < link.grace(now)
     }
 
     /// Says that a reply is being thrown away for its lateness. The next try then has a better chance.

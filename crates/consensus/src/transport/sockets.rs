@@ -40,7 +40,7 @@ impl runtime::Network for Context {
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
-        let socket = timeout(PEER_TIMEOUT, self.sockets.connect(address)).await;
+        let socket = timeout(self.sockets.allow(PEER_TIMEOUT), self.sockets.connect(address)).await;
         socket.or(Err(Error::Timeout))?.map(split).or(Err(Error::ConnectionFailed))
     }
 }

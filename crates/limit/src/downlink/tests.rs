@@ -93,17 +93,34 @@ async fn an_uneven_share_is_excused_only_while_most_pings_wait() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn on_a_jammed_link_a_reply_may_begin_as_much_later_as_the_queue_explains() {
+/// A link on which all pings have just waited 125 ms, and one of its connections.
+async fn after_slow_pings() -> (Downlink, Flow) {
     let link = Downlink::default();
     let flows = [(); 3].map(|()| link.flow());
+    download(&flows[1], 2_000_000).await;
     for millis in [50, 175] {
         sleep(5 * SECOND).await;
         flows
             .iter()
             .for_each(|flow| flow.pinged(Instant::now().into_std(), SECOND / 1000 * millis));
     }
-    let began = Instant::now();
-    flows[0].late(SECOND).await;
+    (link, flows[0].clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_jammed_link_a_reply_or_a_dial_may_be_as_much_later_as_the_queue_explains() {
+    let (link, flow) = after_slow_pings().await;
+    let (busy, began) = (link.flow(), Instant::now());
+    tokio::spawn(async move { download(&busy, 1_000_000).await });
+    flow.late(SECOND).await;
     assert_eq!(began.elapsed().as_millis(), 1800);
+    assert_eq!(link.allow(Instant::now().into_std(), SECOND).as_millis(), 1800);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_pings_excuse_nothing_on_a_link_that_is_idle() {
+    let ((link, flow), began) = (after_slow_pings().await, Instant::now());
+    flow.late(SECOND).await;
+    assert_eq!(began.elapsed(), SECOND);
+    assert_eq!(link.allow(Instant::now().into_std(), SECOND), SECOND);
 }
