@@ -27,5 +27,6 @@ pub fn believed(body: &Body, hole: &Hole, old: &[Leaf]) -> Vec<Fragment> {
     let found = [Some(64), None].map(|bits| check::paths(body.clone(), holes, bits));
     let pieces = found.into_iter().flatten().flat_map(|found| found.pieces);
     let old = check::Old { same: Vec::new(), leaves: old.to_vec() };
-    pieces.chain(check::subtree(body.clone(), hole.id, Some(old))).collect()
+    let subtree = check::subtree(body.clone(), hole.id, Some(old));
+    pieces.chain(subtree.ok().filter(|it| it.id() == hole.id)).collect()
 }

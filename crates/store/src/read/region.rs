@@ -4,7 +4,6 @@
 //! list them, the other can look up its own hashes at those positions, and neither reads a cell.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use kestrel_trie::{Hash, Leaf, NodeId, Position};
 
@@ -33,13 +32,12 @@ impl Region {
     }
 
     /// The share of it that is held, which is 1 only if all is. `None` if it has another hash or
-    /// nothing is held, or checksums cannot be relied on for its leaves.
+    /// nothing is held.
     pub fn held(&self, hash: Hash) -> Option<f64> {
         let id = NodeId { position: self.position, hash };
         let missing = &mut |cursor: Cursor<'_>| (cursor.id() == id).then(|| cursor.missing());
         let missing = self.snapshot.root().seek(self.position, Reach::Current, missing)??;
-        let is_trusted = *self.snapshot.sequence >= self.cells.trusted_from.load(Relaxed);
-        (is_trusted && missing != Share::ALL).then(|| missing.held())
+        (missing != Share::ALL).then(|| missing.held())
     }
 
     /// An estimate of the share of it that is stored, whether stale or not, from eight of its cells.

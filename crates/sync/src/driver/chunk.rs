@@ -4,13 +4,15 @@
 //! says which cells differ, going by fingerprints of their hashes. Then it sends those leaves of
 //! these cells that are not in a digest of the old ones. Neither side reads any other cell. The
 //! subtree is rebuilt from the old hashes, the old leaves and the new, and must have its trusted hash.
+//! If it has another, it is a *guess*: paths lead to what is wrong in it, and prove the rest.
 
 mod holes;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_store::{Limit, Region, Store};
-use kestrel_trie::{Hash, NodeId, Position};
+use kestrel_trie::{Fragment, Hash, NodeId, Position};
 use kestrel_work::{busy_time, cpu_time};
 use tokio::time::Instant;
 
@@ -32,6 +34,8 @@ struct Job<T: Transport> {
     salt: u64,
     /// As its latest reply said.
     peer_is_complete: bool,
+    /// What its changes rebuilt, if that has the wrong hash.
+    guess: Option<Arc<Fragment>>,
     /// How many requests have been answered, and the bytes of the longest message either way.
     round_trips: u32,
     longest: usize,
@@ -46,6 +50,7 @@ impl<T: Transport> Remote<T> {
             fetch,
             salt,
             peer_is_complete: true,
+            guess: None,
             round_trips: 0,
             longest: 0,
             link_rate: 0.0,
@@ -101,10 +106,13 @@ impl<T: Transport> Job<T> {
         let _ = self.remote.events.send(Event::Arrived(id.position, arrival));
 
         // The wait for the store's lock is no cost, and the disk's part is charged to whoever syncs.
-        self.on_worker(cpu_time, move |store| {
+        let keep = move |store: &Store| {
             // The stubs of a rebuilt subtree are the cells that did not change.
             let is_rebuilt = matches!(body, Body::Leaves(_));
-            let chunk = check::subtree(body, id, old)?;
+            let chunk = check::subtree(body, id, old).map_err(|failure| (failure, None))?;
+            if chunk.id() != id {
+                return Err((Failure::Mismatch, Some(Arc::new(chunk))));
+            }
             let mut rest = if is_rebuilt { Vec::new() } else { chunk.stubs() };
             if let Want::Levels(levels) = want {
                 rest.retain(|stub| stub.position.depth() < id.position.depth() + levels);
@@ -120,8 +128,11 @@ impl<T: Transport> Job<T> {
                 }
                 Ok(Stored { rest, leaves })
             }))
+        };
+        self.on_worker(cpu_time, keep).await.map_err(|(failure, guess)| {
+            self.guess = guess;
+            failure
         })
-        .await
     }
 
     /// What to ask for, and what the answer is to be laid over. `None` if too little is held.

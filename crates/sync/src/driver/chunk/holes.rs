@@ -8,6 +8,8 @@
 //! of the chunk, it first tries its largest holes, and then a sample. A peer that has something for half
 //! of either has much more than the store, and is asked for the whole chunk after all. While the
 //! fill is patient, only a peer that has the whole paths into those largest holes is asked for more.
+//!
+//! Most holes are closed by the guess, if there is one, as soon as their hashes are known.
 
 use std::collections::BTreeSet;
 
@@ -45,6 +47,9 @@ impl<T: Transport> Job<T> {
             self.on_worker(cpu_time, stored).await.is_some_and(|it| it < LITTLE_STORED);
         let waits = has_little && self.fetch.is_patient;
         let mut next = if has_little { Round::Largest } else { Round::Sample };
+        if let Err(error) = self.try_guess().await {
+            return Ok(Err(error));
+        }
         while Instant::now() < until || next != Round::All {
             let listed = self.on_worker(cpu_time, move |store| list(store, position)).await;
             let (target, mut ids) = match listed {
@@ -83,7 +88,11 @@ impl<T: Transport> Job<T> {
             if let Body::Refused(Refusal::NotHeld | Refusal::Pruned { .. }) = body
                 && !waits
             {
-                return self.attempt(Want::Leaves).await;
+                // The peer may only be a block behind, so a repair is not given up at once.
+                return match self.guess {
+                    Some(_) => Err(Failure::Mismatch),
+                    None => self.attempt(Want::Leaves).await,
+                };
             }
             let (bytes, latency) = (body.data().len(), sent.elapsed());
             let is_refusal = matches!(body, Body::Refused(_));
@@ -116,6 +125,9 @@ impl<T: Transport> Job<T> {
                 None if round == Round::Largest => {}
                 None => break,
             }
+            if let Err(error) = self.try_guess().await {
+                return Ok(Err(error));
+            }
             if waits {
                 break;
             }
@@ -126,6 +138,11 @@ impl<T: Transport> Job<T> {
             Ok(false) => Err(Failure::Refused(Refusal::NotHeld)),
             Err(error) => Ok(Err(error)),
         }
+    }
+
+    async fn try_guess(&self) -> Result<(), Error> {
+        let Some(guess) = self.guess.clone() else { return Ok(()) };
+        self.on_worker(cpu_time, move |store| store.import(&[guess])).await
     }
 }
 
