@@ -89,6 +89,7 @@ impl<T: Transport> Job<T> {
                 None => (Shape::Leaves, None),
             },
         };
+        let is_too_large = want == Want::Changes && matches!(shape, Shape::Levels(_));
         let (id, sent) = (self.fetch.id, Instant::now());
         let Reply { demand, body, complete, .. } = self.ask(shape).await?;
         self.peer_is_complete = complete;
@@ -117,7 +118,8 @@ impl<T: Transport> Job<T> {
             if let Want::Levels(levels) = want {
                 rest.retain(|stub| stub.position.depth() < id.position.depth() + levels);
             }
-            let leaves = chunk.leaves().len();
+            let is_divided = is_too_large && !chunk.root().is_stub();
+            let leaves = if is_divided { MAX_LEAVES } else { chunk.leaves().len() };
             Ok(store.import(&[chunk]).and_then(|()| {
                 // What an incomplete peer left out may be just what the store has.
                 if !rest.is_empty() && is_complete(store, id.position)? {
@@ -164,7 +166,10 @@ impl<T: Transport> Job<T> {
                     }
                 }
                 wanted.sort_unstable();
-                let leaves = region.for_repair().leaves(&wanted, MAX_LEAVES).ok().flatten()?;
+                let Some(leaves) = region.for_repair().leaves(&wanted, MAX_LEAVES).ok()? else {
+                    // Too many for one digest, so its quarters are repaired one by one.
+                    return Some((Shape::Levels(2), Old { same, leaves: Vec::new() }));
+                };
                 let shape = Shape::Changes(Parts(wanted), Digest::new(salt, &leaves));
                 let is_worth_it = !same.is_empty() || leaves.len() >= LEAST_FOR_A_DIGEST;
                 is_worth_it.then_some((shape, Old { same, leaves }))

@@ -26,7 +26,6 @@ fn bytes_to_mend(peer: impl FnOnce(MemoryDisk) -> Store) -> u64 {
         node.syncer.release_fill();
         sleep(60 * SECOND).await;
         let held = node.store.progress();
-        println!("HELD {held} {}", node.syncer.stats().fill.received);
         assert!(0.98 < held && held < 1.0, "{held} from the rotten peer");
         world.honest(millis(50));
         timeout(60 * SECOND, node.syncer.completed()).await.unwrap();
@@ -45,7 +44,6 @@ fn rotten(disk: MemoryDisk) -> Store {
 #[test]
 fn changes_that_lack_a_few_cells_are_not_fetched_again_as_paths() {
     let bytes = bytes_to_mend(rotten);
-    println!("BYTES {bytes}");
     assert!(bytes < MOST_BYTES, "{bytes} bytes");
 }
 
@@ -58,6 +56,5 @@ fn a_peer_that_searches_for_what_its_log_lost_sends_no_whole_chunks() {
         assert!(store.is_suspect());
         store
     });
-    println!("BYTES {bytes}");
     assert!(bytes < MOST_BYTES, "{bytes} bytes");
 }

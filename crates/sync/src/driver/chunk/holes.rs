@@ -41,7 +41,8 @@ impl<T: Transport> Job<T> {
         id: NodeId,
     ) -> Result<Result<Stored, Error>, Failure> {
         let (position, until) = (id.position, Instant::now() + HOLES_FOR);
-        let (mut asked, mut leaves, mut has_gained) = (BTreeSet::new(), 0, false);
+        let mut leaves = self.guess.as_ref().map_or(0, |guess| guess.leaves().len());
+        let (mut asked, mut has_gained) = (BTreeSet::new(), false);
         let stored = move |store: &Store| Some(store.head()?.region(position)?.stored());
         let has_little =
             self.on_worker(cpu_time, stored).await.is_some_and(|it| it < LITTLE_STORED);
