@@ -23,6 +23,7 @@
 - [A deleted segment of the log was not replaced](bug-deleted-segment.md). Replaced by seals.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
 - [Synced frames went into a segment that a copy had replaced](bug-frames-went-into-a-replaced-segment.md). Replaced by seals.
+- [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
 - [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
 - [Rot under the page cache](bug-rot-under-the-page-cache.md). Replaced by seals.
