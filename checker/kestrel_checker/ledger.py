@@ -9,8 +9,9 @@ from nacl.signing import VerifyKey
 from . import bls
 from .wire import Invalid, Reader, frame, listed, require, sha256, short, u64, varint
 
-ADD, REMOVE, MOVE, REPLACE, GOVERNORS, SWITCH = range(6)
-MAX_TRANSFERS = 40_000
+ADD, REMOVE, MOVE, REPLACE, GOVERNORS, SWITCH, BLOCK_LIMIT = range(7)
+#: That of a genesis that names none.
+FIRST_BLOCK_LIMIT = 40_000
 FIELD = 2**255 - 19
 ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
 
@@ -110,7 +111,7 @@ class Change:
         require(self.base == before.membership, "a change was approved for other validators")
         kind, parts = _read_action(Reader(self.action))
         members = {member.mesh_key: member for member in before.members}
-        governance, switch = before.governance, before.switch
+        governance, switch, limit = before.governance, before.switch, before.later_limit
         if kind in (REMOVE, MOVE, REPLACE):
             require(parts[0] in members, "a change names the wrong validator")
             old = members.pop(parts[0])
@@ -136,10 +137,13 @@ class Change:
                 switch = Switch(in_force, 0)
             else:
                 require(switch.protocol == in_force + 1, "a switch is not to the next protocol")
+        elif kind == BLOCK_LIMIT:
+            (limit,) = parts
+            require(limit > 0 and before.protocol_in(epoch) > 1, "an impossible limit on blocks")
         require(4 <= len(members) <= 1024, "a change leaves an impossible set")
         ordered = tuple(sorted(members.values()))
-        first = before.first_protocol
-        return ValidatorSet(epoch + 1, self.serial + 1, ordered, governance, switch, first)
+        amended = replace(before, governance=governance, switch=switch, later_limit=limit)
+        return replace(amended, first_epoch=epoch + 1, serial=self.serial + 1, members=ordered)
 
 
 def _read_action(reader: Reader) -> tuple[int, tuple]:
@@ -157,6 +161,7 @@ def _read_action(reader: Reader) -> tuple[int, tuple]:
         REPLACE: lambda: (reader.take(32), *candidate()),
         GOVERNORS: lambda: (governance(),),
         SWITCH: lambda: (Switch(reader.uint(4), reader.uint(8)),),
+        BLOCK_LIMIT: lambda: (reader.uint(2),),
     }
     kind = reader.uint(1)
     require(kind in readers, "an unknown action")
@@ -171,13 +176,16 @@ class ValidatorSet:
     #: None while they are those of genesis.
     governance: Governance | None = None
     switch: Switch | None = None
-    #: That of genesis. No digest covers it.
+    #: Those of genesis. No digest covers them.
     first_protocol: int = 1
+    first_limit: int = FIRST_BLOCK_LIMIT
+    later_limit: int | None = None
 
     @cached_property
     def _contents(self) -> bytes:
         amendments = enumerate([self.governance, self.switch], start=1)
         tagged = [bytes([tag]) + part.encode() for tag, part in amendments if part]
+        tagged += [b"\3" + self.later_limit.to_bytes(2)] if self.later_limit else []
         return listed([member.encode() for member in self.members]) + b"".join(tagged)
 
     @cached_property
@@ -190,6 +198,10 @@ class ValidatorSet:
 
     def protocol_in(self, epoch: int) -> int:
         return self.switch.protocol_in(epoch) if self.switch else self.first_protocol
+
+    @property
+    def block_limit(self) -> int:
+        return self.later_limit or self.first_limit
 
     @property
     def faulty(self) -> int:
@@ -288,7 +300,8 @@ class Genesis:
         self.validators = [Validator.from_json(each) for each in fields["validators"]]
         self.possessions = [bytes.fromhex(each["possession"]) for each in fields["validators"]]
         members = tuple(sorted(self.validators))
-        self.set = ValidatorSet(0, 0, members, first_protocol=fields.get("protocol", 1))
+        protocol, limit = fields.get("protocol", 1), fields.get("block_limit", FIRST_BLOCK_LIMIT)
+        self.set = ValidatorSet(0, 0, members, first_protocol=protocol, first_limit=limit)
         self.fees = Fees(**{name: int(fee) for name, fee in fields.get("fees", {}).items()})
         trusting = fields.get("trusting")
         candidates = [v.encode() + proof for v, proof in zip(self.validators, self.possessions)]

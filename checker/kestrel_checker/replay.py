@@ -8,7 +8,7 @@ from math import inf
 
 from . import trie
 from .chain import Chain
-from .ledger import MAX_TRANSFERS, body_digest
+from .ledger import body_digest
 from .parallel import spread
 from .population import Payment, Population
 from .record import Record
@@ -67,6 +67,8 @@ class Replay:
         self._past: dict[int, list[tuple[int, Account]]] = {}
         try:
             for line in lines:
+                limit = chain.set_after(self.height).block_limit
+                require(len(line["transfers"]) <= limit, "holds too many transfers")
                 self._execute(line["transfers"])
         except Invalid as why:
             verdict.breaks("valid-blocks", f"block {len(self.blocks)} {why}")
@@ -119,7 +121,6 @@ class Replay:
                 return past[-1][1]
             return untouched if number < founders else None
 
-        require(len(serials) <= MAX_TRANSFERS, "holds too many transfers")
         require(_were_sent(serials), "holds a transfer that nobody sent, or holds it again")
         require("signature" not in map(self.flaws.get, serials), "holds a forged transfer")
         payments = [self.sent[serial] for serial in serials]

@@ -9,7 +9,7 @@ import { encodeTransfer, readTransfer, TRANSFER_BYTES, type Transfer } from "./t
 import { lookUp } from "./trie.js";
 import type { Trust } from "./trust.js";
 
-const MAX_TRANSFERS = 40_000;
+const MAX_TRANSFERS = 65_535;
 
 /** The JSON of `GET /v1/accounts/ADDRESS?proof=true`. */
 export interface AccountAnswer {

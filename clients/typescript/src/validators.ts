@@ -18,6 +18,8 @@ export interface ValidatorSet {
   governance?: Governance;
   /** The latest switch of protocol, if there was any. */
   switch?: Switch;
+  /** The most transfers in a block, only once the governors have changed it. */
+  block_limit?: number;
 }
 
 export interface Governance {
@@ -37,7 +39,8 @@ export type Action =
   | { move: Omit<Validator, "vote_key"> }
   | { replace: { old: Hex; new: Validator } }
   | { governors: Governance }
-  | { switch: Switch };
+  | { switch: Switch }
+  | { block_limit: number };
 
 export function quorum(set: ValidatorSet): number {
   const size = set.validators.length;
@@ -49,6 +52,7 @@ export function setDigest(set: ValidatorSet): Hex {
   parts.push(list(set.validators.map(encodeValidator)));
   if (set.governance) parts.push(uint(1, 1), encodeGovernance(set.governance));
   if (set.switch) parts.push(uint(1, 2), uint(4, set.switch.protocol), uint(8, set.switch.epoch));
+  if (set.block_limit) parts.push(uint(1, 3), uint(2, set.block_limit));
   return hash(text("kestrel/set/v1"), ...parts);
 }
 
@@ -86,6 +90,8 @@ export function nextSet(set: ValidatorSet, actions: Action[], firstEpoch: number
       members.set(action.replace.new.mesh_key, action.replace.new);
     } else if ("governors" in action) {
       next.governance = action.governors;
+    } else if ("block_limit" in action) {
+      next.block_limit = action.block_limit;
     } else if ("switch" in action) {
       // Naming the protocol in force calls off the switch that was to come.
       const { protocol, epoch } = next.switch ?? { protocol: 1, epoch: 0 };
@@ -135,6 +141,8 @@ function readAction(reader: Reader): Action {
       };
     case 5:
       return { switch: { protocol: reader.uint(4), epoch: reader.uint(8) } };
+    case 6:
+      return { block_limit: reader.uint(2) };
     default:
       throw new VerificationError("a change is of no known kind");
   }

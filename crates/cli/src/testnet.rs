@@ -8,12 +8,12 @@ mod layout;
 
 use std::{
     fs, io,
-    num::{NonZeroU32, NonZeroU64, NonZeroUsize},
+    num::{NonZeroU16, NonZeroU32, NonZeroU64},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_ledger::{Epochs, Genesis, Governance, Population};
+use kestrel_ledger::{BLOCK_LIMIT, Epochs, Genesis, Governance, Population};
 use kestrel_node::{
     config::{Chain, State},
     home::{self, Home, HomeError, Secret},
@@ -23,6 +23,7 @@ use rayon::prelude::*;
 
 use self::layout::Layout;
 pub use self::layout::{NODES_FILE, Node};
+use crate::params::parse_block_limit;
 use crate::{
     accounts::Accounts,
     setup::{FeeArgs, TrustingArgs, parse_epochs},
@@ -79,9 +80,9 @@ pub struct Shape {
     /// How many of the newest final blocks each node keeps [default: all]
     #[arg(long, value_name = "B")]
     history_blocks: Option<NonZeroU64>,
-    /// The transfers a second that every validator is meant to carry
-    #[arg(long, value_name = "N", default_value_t = Chain::default().assured_load)]
-    assured_load: NonZeroUsize,
+    /// The most transfers in a block, up to 65535. The default suits 4 cores and 1 Gbit/s
+    #[arg(long, value_name = "N", default_value_t = BLOCK_LIMIT, value_parser = parse_block_limit)]
+    block_limit: NonZeroU16,
     // With it, damage to one node's files does not reach the others. The gain was not measured. It
     // is off because each copy takes the room of a whole state. Turn it on for a test that damages
     // files. See journal/state/store-cells.md.
@@ -206,6 +207,7 @@ impl Args {
         let governance = Governance { threshold: THRESHOLD, keys };
         let genesis =
             Genesis::new(root, validators.collect(), governance, self.shape.epoch_blocks)?;
+        let genesis = genesis.with_block_limit(self.shape.block_limit);
         Ok(genesis.with_fees(self.shape.fees.into()).with_trusting(self.shape.trusting.or(0)?)?)
     }
 

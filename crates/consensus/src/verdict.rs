@@ -23,6 +23,8 @@ pub enum Invalid {
     View,
     #[error("it does not follow the parent that consensus chose")]
     Parent,
+    #[error("it holds more transfers than the chain's limit")]
+    Size,
     #[error(transparent)]
     Header(HeaderError),
     #[error("a transfer is badly signed")]

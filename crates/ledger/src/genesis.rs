@@ -1,8 +1,12 @@
 //! Where a chain begins: a state root, validators, governors, fees and the length of an epoch. It
 //! holds no accounts. The chain id is the hash of all that a client needs to check an answer. The first
-//! protocol concerns only those who vote, and [they meet](Genesis::mesh_namespace) only if they agree on it.
+//! protocol and the limit on blocks concern only those who vote, and [they meet](Genesis::mesh_namespace)
+//! only if they agree on both.
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::{
+    num::{NonZeroU16, NonZeroU32},
+    sync::Arc,
+};
 
 use commonware_codec::Write;
 use commonware_consensus::types::View;
@@ -10,9 +14,10 @@ use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header, PROTOCOL,
-    Trusting, ValidatorSet,
+    BLOCK_LIMIT, Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header,
+    PROTOCOL, Trusting, ValidatorSet,
     engine::{self, Context},
+    params::FIRST_BLOCK_LIMIT,
     validators::Amendments,
     wire::{tagged_hash, write_list},
 };
@@ -45,6 +50,8 @@ struct File {
     /// Chains that began with protocol 1 do not say so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     protocol: Option<NonZeroU32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    block_limit: Option<NonZeroU16>,
 }
 
 /// Why something is not a genesis.
@@ -78,13 +85,21 @@ impl Genesis {
             fees: Fees::ZERO,
             trusting: None,
             protocol: NonZeroU32::new(PROTOCOL),
+            block_limit: Some(BLOCK_LIMIT),
         })
     }
 
     /// The same genesis for a chain that began with protocol 1.
     #[cfg(feature = "testing")]
     pub(crate) fn in_first_protocol(self) -> Self {
-        Self::build(File { protocol: None, ..self.into() }).expect("all else was checked before")
+        let file = File { protocol: None, block_limit: None, ..self.into() };
+        Self::build(file).expect("all else was checked before")
+    }
+
+    /// The same genesis with this limit on the transfers in a block.
+    pub fn with_block_limit(self, limit: NonZeroU16) -> Self {
+        let file = File { block_limit: Some(limit), ..self.into() };
+        Self::build(file).expect("all else was checked before")
     }
 
     /// The same genesis with these fees, and so with another chain id.
@@ -167,11 +182,17 @@ impl Genesis {
         self.0.file.protocol.map_or(1, NonZeroU32::get)
     }
 
-    /// What validators must agree on to open a connection for votes: the chain, its first protocol, and
-    /// the kind of messages that came with protocol 2.
+    /// The most transfers in a block, until the governors [change that](ValidatorSet::block_limit).
+    pub(crate) fn block_limit(&self) -> NonZeroU16 {
+        self.0.file.block_limit.unwrap_or(FIRST_BLOCK_LIMIT)
+    }
+
+    /// What validators must agree on to open a connection for votes: the chain, its first protocol and
+    /// limit, and the kind of messages that came with protocol 2.
     pub fn mesh_namespace(&self) -> Vec<u8> {
-        [&engine::namespace(self.chain_id())[..], b"_MESH_2", &self.protocol().to_be_bytes()]
-            .concat()
+        let mut bytes = [&engine::namespace(self.chain_id())[..], b"_MESH_2"].concat();
+        (self.protocol(), self.block_limit().get()).write(&mut bytes);
+        bytes
     }
 
     /// How heights fall into epochs.

@@ -1,6 +1,6 @@
 //! The bounds of the protocol. All nodes and clients must agree on them, and `docs/protocol.md` lists the sizes.
 
-use std::time::Duration;
+use std::{num::NonZeroU16, time::Duration};
 
 /// The newest protocol, with which new chains begin.
 pub const PROTOCOL: u32 = 2;
@@ -8,8 +8,12 @@ pub const PROTOCOL: u32 = 2;
 pub const BLOCK_TIME: Duration = Duration::from_secs(1);
 /// The longest round trip between nodes for which timeouts are made. A longer one costs retries.
 pub const ROUND_TRIP: Duration = Duration::from_millis(150);
-/// The most transfers in a block.
-pub const MAX_TRANSFERS: usize = 40_000;
+/// The most transfers in a block, whatever a chain's own limit.
+pub const MAX_TRANSFERS: usize = u16::MAX as usize;
+/// A new chain's limit, unless its genesis sets another. It suits four cores and 1 Gbit/s.
+pub const BLOCK_LIMIT: NonZeroU16 = NonZeroU16::new(32_000).unwrap();
+/// The limit of every chain that began with protocol 1, until its governors change it.
+pub(crate) const FIRST_BLOCK_LIMIT: NonZeroU16 = NonZeroU16::new(40_000).unwrap();
 /// The fewest validators in a set. Fewer would tolerate no fault.
 pub const MIN_VALIDATORS: usize = 4;
 /// The most validators in a set.

@@ -99,11 +99,7 @@ impl<'a> Layout<'a> {
             listen: Listen { api, mesh, state },
             network: Network { peers, advertise: Some(self.state(index)) },
             state: self.args.shape.state(),
-            chain: Chain {
-                history_blocks: self.args.shape.history_blocks,
-                assured_load: self.args.shape.assured_load,
-                ..Chain::default()
-            },
+            chain: Chain { history_blocks: self.args.shape.history_blocks, ..Chain::default() },
             ..Config::default()
         }
     }

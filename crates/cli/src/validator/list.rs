@@ -105,11 +105,11 @@ impl Args {
             );
         }
         say!("membership {} after {} changes", next.membership(), next.serial());
-        if let Some(Governance { threshold, keys }) =
-            self.remote.genesis().ok().as_ref().map(|it| next.governance(it))
-        {
+        if let Ok(genesis) = self.remote.genesis() {
+            let Governance { threshold, keys } = next.governance(&genesis);
             let keys: Vec<_> = keys.iter().map(ToString::to_string).collect();
             say!("governors: any {threshold} of {}", keys.join(" "));
+            say!("block limit: {} transfers", next.block_limit(&genesis));
         }
         say!("protocol: {}", status::protocol(&status));
         say!("margin: {}", status::margin(&status));

@@ -148,6 +148,19 @@ fn a_leader_marks_the_last_block_of_its_set_as_undecided() {
 }
 
 #[test]
+fn the_governors_change_the_limit_on_blocks() {
+    let (shell, _machines) = network(4, 0);
+    let list = || shell.ok("validator list --home net/node0");
+    assert!(list().contains("block limit: 32000 transfers"));
+    shell.fails(&format!("validator block-limit 65536 {GOVERNORS}"), "from 1 to 65535");
+    shell.ok(&format!("validator block-limit 1 {GOVERNORS}"));
+    eventually(|| shell.validators(0)["current"]["block_limit"] == 1);
+    assert!(list().contains("block limit: 1 transfers"));
+    let friend = shell.ok("keygen friend.key");
+    shell.ok(&format!("send --home net/node3 --key net/spenders/0.key --to {friend} --amount 5"));
+}
+
+#[test]
 fn a_key_is_rotated_as_the_runbook_says() {
     let (mut shell, mut machines) = network(4, 0);
     let old = mesh_key(&shell, 3);

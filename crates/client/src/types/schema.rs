@@ -84,6 +84,9 @@ pub struct ValidatorSet {
     /// The latest switch of protocol, if there was any. It may be still to come.
     #[schema(nullable = false)]
     pub switch: Option<Switch>,
+    /// The most transfers in a block, only once the governors have changed it.
+    #[schema(nullable = false, minimum = 1, maximum = 65535)]
+    pub block_limit: Option<u16>,
 }
 
 /// The governors, and how many of them must approve a change.
@@ -138,6 +141,7 @@ pub enum Action {
     Replace { old: Hex32, new: Candidate },
     Governors(Governance),
     Switch(Switch),
+    BlockLimit(u16),
 }
 
 /// One governor's signature of a change.

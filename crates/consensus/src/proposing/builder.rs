@@ -102,7 +102,7 @@ impl Builder {
         let (builder, expected) = (self.clone(), context.clone());
         let work = tokio::spawn(async move {
             let parent = review.placed_block().await?;
-            let is_last = builder.reviews.epochs.is_last(parent.inner().height());
+            let is_last = builder.reviews.genesis.epochs().is_last(parent.inner().height());
             if is_last { None } else { builder.build(context, parent).await }
         });
         early.work = Some((expected, AbortOnDropHandle::new(work)));

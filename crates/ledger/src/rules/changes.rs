@@ -42,6 +42,24 @@ impl ValidatorSet {
         self.switch().map_or(genesis.protocol(), |switch| switch.protocol_in(epoch))
     }
 
+    /// The most transfers in a block that this set signs.
+    pub fn block_limit(&self, genesis: &Genesis) -> usize {
+        self.later_block_limit().unwrap_or(genesis.block_limit()).get().into()
+    }
+
+    /// Refuses an action that the protocol in force in `epoch` does not have.
+    pub fn check_known(
+        &self,
+        action: &Action,
+        epoch: u64,
+        genesis: &Genesis,
+    ) -> Result<(), ChangeError> {
+        match (action, self.protocol_in(epoch, genesis)) {
+            (Action::BlockLimit(_), 1) => Err(ChangeError::FixedBlockLimit),
+            _ => Ok(()),
+        }
+    }
+
     /// Refuses a chain's first switch unless it is to the protocol after that of genesis.
     pub fn check_first_switch(
         &self,
@@ -66,6 +84,7 @@ impl ValidatorSet {
         genesis: &Genesis,
     ) -> Result<(), ChangeError> {
         self.check_serial(accepted.len(), change)?;
+        self.check_known(&change.action, epoch, genesis)?;
         let before = self.apply(accepted, epoch + 1)?;
         change.authorize(&before, genesis)?;
         before.apply(slice::from_ref(change), epoch + 1)?;

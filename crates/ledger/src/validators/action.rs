@@ -1,6 +1,6 @@
 //! What the governors can decide.
 
-use std::fmt;
+use std::{fmt, num::NonZeroU16};
 
 use bytes::BufMut;
 use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
@@ -36,6 +36,8 @@ pub enum Action {
     Governors(Governance),
     /// Moves the chain to the next protocol.
     Switch(Switch),
+    /// Sets the most transfers in a block. It came with protocol 2.
+    BlockLimit(NonZeroU16),
 }
 
 impl Action {
@@ -79,6 +81,7 @@ impl fmt::Display for Action {
             Self::Switch(Switch { protocol, epoch }) => {
                 write!(f, "run protocol {protocol} from epoch {epoch}")
             }
+            Self::BlockLimit(limit) => write!(f, "limit a block to {limit} transfers"),
         }
     }
 }
@@ -94,6 +97,7 @@ impl Write for Action {
             Self::Replace { old, new } => (3u8, *old, new.clone()).write(buf),
             Self::Governors(governance) => (4u8, governance.clone()).write(buf),
             Self::Switch(switch) => (5u8, *switch).write(buf),
+            Self::BlockLimit(limit) => (6u8, *limit).write(buf),
         }
     }
 }
@@ -121,6 +125,7 @@ impl Read for Action {
             3 => Ok(Self::Replace { old: MeshKey::read(buf)?, new: Candidate::read(buf)? }),
             4 => Governance::read(buf).map(Self::Governors),
             5 => Switch::read(buf).map(Self::Switch),
+            6 => NonZeroU16::read(buf).map(Self::BlockLimit),
             other => Err(DecodeError::InvalidEnum(other)),
         }
     }

@@ -43,6 +43,10 @@ pub enum ChangeError {
     AnyonesKey(Address),
     #[error("the chain runs protocol {in_force}, and cannot switch from that to protocol {asked}")]
     NotNextProtocol { asked: u32, in_force: u32 },
+    #[error(
+        "the chain runs protocol 1, whose limit on blocks is fixed; switch to protocol 2 first"
+    )]
+    FixedBlockLimit,
     #[error("epoch {0} has begun already; choose a later one")]
     SwitchTooLate(u64),
     #[error("epoch {0} will never come; choose an earlier one")]

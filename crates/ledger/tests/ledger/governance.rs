@@ -1,7 +1,7 @@
 //! Replacing a validator's key or the governors, and switching to the next protocol.
 
 use kestrel_ledger::{
-    Change, ChangeError, Checkpoint, Readiness, Trust,
+    Action, Change, ChangeError, Checkpoint, Readiness, Trust,
     testing::{Committee, candidate, governor_key, node_key, readiness},
 };
 
@@ -21,6 +21,31 @@ fn a_validator_of_the_smallest_set_is_replaced_in_one_step() {
     enact(&mut chain, replace(0, 4));
     let set = finish_epoch(&mut chain).next_set;
     assert_eq!([0, 4].map(|node| set.index_of(&name(node)).is_some()), [false, true]);
+}
+
+#[test]
+fn the_limit_on_blocks_is_fixed_in_protocol_1_and_governed_from_protocol_2_on() {
+    let mut chain = committee();
+    let (genesis, lower) = (chain.genesis().clone(), Action::BlockLimit(500.try_into().unwrap()));
+    enact(&mut chain, switch(2, 1));
+    assert_eq!(check(&chain, &chain.change(lower.clone())), Err(ChangeError::FixedBlockLimit));
+    finish_epoch(&mut chain);
+
+    enact(&mut chain, lower);
+    assert_eq!(chain.set().block_limit(&genesis), 40_000);
+    let set = finish_epoch(&mut chain).next_set;
+    let json = serde_json::json!({"chain_id": genesis.chain_id(), "set": set});
+    let pinned = Trust::pinned(&genesis, &serde_json::from_value(json).unwrap()).unwrap();
+    assert_eq!(pinned.latest().block_limit(&genesis), 500);
+    assert!(pinned.verify(&chain.step().certified()).is_ok());
+}
+
+#[test]
+fn validators_whose_genesis_files_differ_in_the_limit_on_blocks_do_not_meet() {
+    let one = committee().genesis().clone();
+    let other = one.clone().with_block_limit(500.try_into().unwrap());
+    assert_eq!(one.chain_id(), other.chain_id());
+    assert_ne!(one.mesh_namespace(), other.mesh_namespace());
 }
 
 #[test]
