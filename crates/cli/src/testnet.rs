@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{BLOCK_LIMIT, Epochs, Genesis, Governance, Population};
 use kestrel_node::{
-    config::{Chain, State},
+    config::State,
     home::{self, Home, HomeError, Secret},
 };
 use kestrel_trie::Hash;

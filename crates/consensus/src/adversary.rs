@@ -70,14 +70,13 @@ fn take_over(
         turn: Mutex::default(),
         twins: Mutex::default(),
     });
-    let channels: [(_, Tamper); 8] = [
+    let channels: [(_, Tamper); 7] = [
         (&mut mesh.votes.0, messages::vote),
         (&mut mesh.certificates.0, messages::certificate),
         (&mut mesh.certificate_requests.0, messages::repair),
         (&mut mesh.pieces.0, messages::piece),
         (&mut mesh.block_requests.0, messages::repair),
         (&mut mesh.probes.0, messages::probe),
-        (&mut mesh.windows.0, messages::window),
         (&mut mesh.hints.0, |_, _, _| Some(())),
     ];
     for (outlet, tamper) in channels {

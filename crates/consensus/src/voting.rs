@@ -9,4 +9,3 @@ pub(crate) mod outbox;
 pub(crate) mod review;
 mod sent;
 pub(crate) mod waking;
-pub(crate) mod windows;

@@ -167,7 +167,7 @@ impl Reporter for Adapter {
                 let entry = AnyCertificate::Nullification(nullification.clone());
                 if let Some(took) = progress.pass(roster, &entry) {
                     self.reviews.block_size.lock().view_failed(took);
-                    self.reviews.windows.advertise();
+                    self.reviews.publish_block_limit(roster);
                 }
             }
             Activity::Finalization(finalization) => {

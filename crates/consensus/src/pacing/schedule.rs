@@ -20,8 +20,6 @@ const AFTER_UNSEEN: f64 = 0.45;
 pub(crate) struct Schedule {
     block_time: Duration,
     newest: Option<Sighting>,
-    /// The last two intervals between blocks, in block times, from [`MIN_GAP`] to one.
-    intervals: [f64; 2],
     /// How long this validator took to execute the last three blocks.
     executions: [Duration; 3],
     /// The mean time to code and sync a block of its own, in which the last counts for half.
@@ -39,13 +37,7 @@ struct Sighting {
 impl Schedule {
     pub fn new(block_time: Duration) -> Self {
         let sealing = block_time.mul_f64(FIRST_SEALING);
-        Self {
-            block_time,
-            newest: None,
-            intervals: [1.0; 2],
-            executions: Default::default(),
-            sealing,
-        }
+        Self { block_time, newest: None, executions: Default::default(), sealing }
     }
 
     /// Records when a proposal at `height` was first seen.
@@ -55,18 +47,11 @@ impl Schedule {
             Some(last) => {
                 let heights = u32::try_from(height - last.height).unwrap_or(u32::MAX);
                 let taken = last.late + at.saturating_duration_since(last.at);
-                let interval = (taken - last.late).div_duration_f64(self.block_time);
-                self.intervals = [interval.clamp(MIN_GAP, 1.0), self.intervals[0]];
                 taken.saturating_sub(self.block_time.saturating_mul(heights))
             }
             None => Duration::ZERO,
         };
         self.newest = Some(Sighting { height, at, late: late.min(self.block_time * MAX_DEBT) });
-    }
-
-    /// How many block times apart blocks are coming. It is under one while time is made up.
-    pub fn spacing(&self) -> f64 {
-        self.intervals.iter().sum::<f64>() / 2.0
     }
 
     /// When the child of the block at `parent` should be proposed.
