@@ -1,5 +1,7 @@
 # One rule for a block's size
 
+> **Replaced.** See [block-limit](block-limit.md).
+
 - **Decision.** Each of the last four proposals suggests a size: its own size, scaled by how soon it arrived, was
   executed and was notarized. The next block may hold the largest of those suggestions, up to 40,000 transfers. A leader
   that stalls on purpose therefore cannot shrink the others' blocks.

@@ -1,5 +1,7 @@
 # Flow control for blocks
 
+> **Replaced.** See [block-limit](block-limit.md).
+
 - **Decision.** Each validator tells the coming leaders how many transfers it can vote on in half a second, and they
   keep to the least. No validator can push a block below a floor, which is 1.2 times the usual block and rises with the
   backlog.

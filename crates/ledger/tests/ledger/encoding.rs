@@ -66,7 +66,7 @@ fn the_largest_block_is_as_large_as_promised_and_nothing_larger_decodes() {
     assert_eq!(Block::from_bytes(&bytes).unwrap(), block);
 
     bytes.extend(transfer(&chain).to_bytes());
-    bytes[Header::MAX_SIZE..][..2].copy_from_slice(&(MAX_TRANSFERS as u16 + 1).to_be_bytes());
+    assert_eq!(bytes[Header::MAX_SIZE..][..2], [0xff; 2], "no count is higher");
     assert!(Block::from_bytes(&bytes).is_err());
     header.changes.push(header.changes[0].clone());
     assert!(Header::from_bytes(&header.to_bytes()).is_err());
