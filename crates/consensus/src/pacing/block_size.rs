@@ -50,8 +50,9 @@ impl BlockSize {
         }
     }
 
-    /// Learns from a proposal for which a quorum `took` so long to vote, or had not by then.
-    pub fn record(&mut self, round: Round, transfers: usize, took: Duration) {
+    /// Learns from a proposal for which a quorum `took` so long to vote. One that failed counts as twice too late.
+    pub fn record(&mut self, round: Round, transfers: usize, took: Option<Duration>) {
+        let took = took.unwrap_or(2 * self.timing.certification());
         let fitting = transfers as f64 * self.timing.block.div_duration_f64(took);
         let size = (fitting as usize).max(SMALL.min((2.0 * fitting) as usize));
         let was_too_large = transfers > size.max(LEAST);
@@ -102,8 +103,9 @@ mod tests {
         fn propose(&mut self, transfers: usize, seconds: u64) -> bool {
             let needed = Duration::from_secs(seconds) + self.latency + self.cost * transfers as u32;
             self.view += 1;
-            self.size.record(round(0, self.view), transfers, needed.min(TIMING.certification()));
-            needed <= TIMING.certification()
+            let took = Some(needed).filter(|it| *it <= TIMING.certification());
+            self.size.record(round(0, self.view), transfers, took);
+            took.is_some()
         }
 
         /// So many views behind a backlog. Returns how many failed.
@@ -164,7 +166,7 @@ mod tests {
     fn a_chain_too_slow_for_full_blocks_settles_at_a_size_that_does_not_fail() {
         for cost in [100, 300, 1000, 5000] {
             let mut chain = Chain::costing(cost);
-            chain.drain(24);
+            chain.drain(16);
             assert_eq!(chain.drain(100), 0);
             assert!(chain.limit() * cost as usize > 700_000, "and it keeps the machines busy");
         }
