@@ -5,12 +5,11 @@
 ## Entries
 
 - [A quorum that has forgotten is no evidence](blank-disks.md). A validator that has lost its disk says so when it reports the newest block.
-- [One rule for a block's size](block-size-rule.md). Each of the last four proposals suggests a size: its own size, scaled by how soon it arrived, was executed and was notarized.
+- [One limit on blocks, set by the governors](block-limit.md). A block ends when its time is up, or at a limit that genesis sets and the governors change.
 - [Votes to collectors, blocks through relays](collectors.md). In a set of over 20 validators, each vote goes to three collectors, who send the certificate to everyone.
 - [Consensus, laid out by job](consensus-layout.md). `consensus` has one folder for each job, and each imports only those below it.
 - [Never signing twice after an empty or an old disk](double-signing.md). Every start of a validator assumes that an earlier process cast votes of which the disk knows nothing.
 - [Epochs, and following the tip](epochs.md). Consensus watches one input, the node's tip, which is the newest final block that it has verified.
-- [Flow control for blocks](flow-control.md). Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least.
 - [A model check of the signing rule](model-check.md). The rules for when a restarted node may sign and answer are one crate without I/O, `crates/safety`.
 - [Telling a newcomer from a wiped validator](newcomers.md). A validator that knows that it has lost no vote is not blank.
 - [One key in two processes, and failover](one-key-twice.md). A process signs only while it holds so many of its key's connections that no other can have a quorum.
@@ -64,6 +63,7 @@
 
 ## Replaced
 
+- [One rule for a block's size](block-size-rule.md). Each of the last four proposals suggests a size: its own size, scaled by how soon it arrived, was executed and was notarized.
 - [How large a block to propose](block-size.md). A leader limits its block to what it can execute in good time, leaves out the parent block's transfers, and halves the limit whenever the chain stalls.
 - [A restored backup lost its mark of a blank disk if its state went back to genesis](bug-backup-lost-its-mark-at-genesis.md). Replaced by restored-data.
 - [One bad inode among the files of consensus ended every start](bug-bad-inode-in-the-votes.md). Replaced by vote-log.
@@ -78,3 +78,4 @@
 - [Wrong bytes in a journal cost a validator its votes, and two forked the chain](bug-wrong-bytes-in-the-votes.md). Replaced by vote-log.
 - [A start believed the wrong one of a view's two files of votes](bug-wrong-file-of-votes-believed.md). Replaced by vote-log.
 - [A header that names an earlier root](earlier-root.md). A block's header names the state root after its own transfers.
+- [Flow control for blocks](flow-control.md). Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least.
