@@ -39,9 +39,12 @@ in point 4 is deleted.
 |---|---|--:|
 | Before | 0.2, 0.3, 0.3, 0.4, 0.4, 0.5, 0.5, 0.5, 0.6, 0.6, 0.6, 0.7, 0.7, 0.7, 0.7, 1.0 | not run |
 | With all but the fix for point 2 | six of 0.2, then 0.3 and 0.9. The last had one step of 600 KB | 959 KB |
-| With all | not yet measured | 390 KB |
+| With all | 0.2, 0.2 and 0.3. The figure of a fourth run, which passed, was not noted | 390 KB |
 
 The simulated test allows 440 KB. The changed leaves alone take about 310.
+
+Beside those last runs, at a load average of 264 on 32 cores, `rotten-logs` and `two-rotten-backups` passed. `rotten-runs` and
+`power-cut-and-rot` did not become complete in their 40 s, and were still gaining. No earlier build was run at that load.
 
 ## Wrong guesses
 
