@@ -86,7 +86,11 @@ _NOTHING, _LEAF, _STUB, _BRANCH = range(4)
 
 
 def look_up(proof: bytes, root: bytes, key: bytes) -> bytes | None:
-    """Verifies a fragment that hangs from `root`, and returns the key's value if it has one."""
+    return look_up_all(proof, root, [key])[0]
+
+
+def look_up_all(proof: bytes, root: bytes, keys: list[bytes]) -> list[bytes | None]:
+    """Verifies a fragment that hangs from `root`, and returns each key's value if it has one."""
     reader, shape, open_nodes = Reader(proof), [], 1
     while open_nodes:
         byte = reader.uint(1)
@@ -95,7 +99,7 @@ def look_up(proof: bytes, root: bytes, key: bytes) -> bytes | None:
             if open_nodes:
                 shape.append(kind)
                 open_nodes += 1 if kind == _BRANCH else -1
-    kinds, values = iter(shape), {}
+    kinds, values, wanted = iter(shape), {}, sorted(map(int.from_bytes, keys))
 
     def read(position: int, depth: int) -> Node:
         def covers(key: bytes) -> bool:
@@ -105,7 +109,8 @@ def look_up(proof: bytes, root: bytes, key: bytes) -> bytes | None:
         if kind == _NOTHING:
             return EMPTY
         if kind == _STUB:
-            require(not covers(key), "the proof ends in a stub")
+            first, end = (bisect_left(wanted, it << 256 - depth) for it in (position, position + 1))
+            require(first == end, "the proof ends in a stub")
             stub = reader.take(32)
             require(stub != EMPTY[0], "a stub stands for nothing")
             return stub, True
@@ -121,4 +126,4 @@ def look_up(proof: bytes, root: bytes, key: bytes) -> bytes | None:
 
     require(read(0, 0)[0] == root, "the proof is of another root")
     reader.end()
-    return values.get(key)
+    return [values.get(key) for key in keys]

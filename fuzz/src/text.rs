@@ -1,6 +1,6 @@
 //! JSON and TOML: an operator's files, a client's requests and a node's answers.
 
-use kestrel_client::{AccountAnswer, AccountProof, BlockAnswer, Handovers};
+use kestrel_client::{AccountAnswer, AccountProof, AccountsAnswer, AccountsQuery, BlockAnswer, Handovers};
 use kestrel_ledger::{Change, Checkpoint, FinalProof, Genesis, Transfer, Trust};
 use kestrel_node::config::Config;
 use serde::{Serialize, de::DeserializeOwned};
@@ -14,12 +14,16 @@ pub fn targets() -> Vec<Target> {
     let tip = &CHAIN.tips[0];
     let finality = FinalProof::from(tip.certified());
     let proof = Some(AccountProof::new(&fixture::proof(), Some(finality.clone())));
+    let account = AccountAnswer { proof, ..AccountAnswer::new(1, STATE.hash(), None) };
     let answers = vec![
-        json(&AccountAnswer { proof, ..AccountAnswer::new(1, STATE.hash(), None) }),
+        json(&account),
+        json(&AccountsAnswer::from(account)),
         json(&BlockAnswer::new(&tip.block, finality)),
         json(&Handovers { handovers: CHAIN.tips[1].handover().into_iter().collect() }),
     ];
-    let bodies = CHAIN.changes.iter().map(json).chain([json(&CHAIN.transfers[0])]).collect();
+    let transfer = &CHAIN.transfers[0];
+    let query = AccountsQuery { addresses: vec![transfer.to], height: Some(1), proof: true };
+    let bodies = CHAIN.changes.iter().map(json).chain([json(transfer), json(&query)]).collect();
     let checkpoint = Trust::new(&CHAIN.genesis).checkpoint();
     let configs = [
         "[listen]\napi = \"[::1]:80\"\n[network]\npeers = [\"a.org:1\"]\nadvertise = \"10.0.0.1:2\"",
@@ -30,10 +34,10 @@ pub fn targets() -> Vec<Target> {
         Target::stable("json_genesis", vec![json(&CHAIN.genesis)], recode::<Genesis>),
         Target::stable("json_checkpoint", vec![json(&checkpoint)], recode::<Checkpoint>),
         Target::stable("json_request", bodies, |bytes| {
-            recode::<Transfer>(bytes).or(recode::<Change>(bytes))
+            recode::<Transfer>(bytes).or(recode::<Change>(bytes)).or(recode::<AccountsQuery>(bytes))
         }),
         Target::stable("json_answer", answers, |bytes| {
-            let account = recode::<AccountAnswer>(bytes);
+            let account = recode::<AccountAnswer>(bytes).or(recode::<AccountsAnswer>(bytes));
             account.or(recode::<BlockAnswer>(bytes)).or(recode::<Handovers>(bytes))
         }),
         Target::new("toml_config", configs.map(Vec::from).into(), config).with_slack(1 << 20),

@@ -7,8 +7,10 @@
 - [Attacking the fixes to payments, searches and serving](attacking-the-mends.md). A `kestrel send` that is resumed or retried must name its payment, by its id or by a file of its own.
 - [Clients that get past bad nodes](client-failover.md). Both client libraries rank their nodes by one number, the time at which each node's penalty ends.
 - [Successors that are derived from the lost payment](derived-successors.md). When a payment of `--once` loses its nonce, its successor is signed with the next nonce and a signature derived from the lost one, so copies of the file pay once wherever they run.
+- [Many balances at one height](many-balances.md). `POST /v1/accounts` reads up to 10,000 accounts through the same function as one, and a joiner with no state proves 1,000 cold ones of 20 million in 66 to 190 ms.
 - [A payment that reports success is paid, once](paid-once.md). Each payment gets a randomized signature, and a client gives a receipt only if a final block holds those very bytes.
 - [Streams of payments](payment-streams.md). The API streams one event for every final block, and ends the stream where the node lacks a block.
+- [Paying in bulk from TypeScript](typescript-in-bulk.md). The client follows only a sender's lowest open nonce, and each block settles all that it holds, so 10,000 payments are signed, final and verified in about 11 s.
 
 ## Bugs
 
@@ -25,7 +27,6 @@
 - [One reply froze the TypeScript client](bug-frozen-client.md). A false path of 1.5 MB held the client's thread for 9 to 12 s.
 - [A gap in one node's history blocked a key](bug-gap-blocked-a-key.md). If one of its nodes lacked some old blocks for good, every later `kestrel send` of a key could fail.
 - [A client left its only healthy node unasked for 70 s](bug-healthy-node-left-unasked.md). A node that had once timed out stayed behind the others for 80 s, even when those were down.
-- [Three hung nodes kept a block unread](bug-hung-nodes-kept-a-block-unread.md). The TypeScript client's `block` and `sync` now wait 10 s for all the nodes that hang, and not 10 s for each.
 - [A key file was taken for a list of addresses](bug-key-file-as-addresses.md). `kestrel watch --addresses-file` now refuses a key file, and no error advises correcting one.
 - [One large block stopped `kestrel watch` on a slow link](bug-large-block-on-a-slow-link.md). Every attempt to download a block had 10 s, and began from nothing.
 - [A payment that had lost its nonce stayed "may or may not be paid"](bug-lost-payment-stayed-in-doubt.md). On nodes that drop old blocks, `send --once FILE` could fail for good after a copy of the key took its nonce.
@@ -52,3 +53,7 @@
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.
 - [With a wrong clock and hung nodes, a payment was never sent](bug-wrong-clock-kept-a-payment-unsent.md). The TypeScript client's `send` spent all of its time in search of a newer account.
+
+## Replaced
+
+- [Three hung nodes kept a block unread](bug-hung-nodes-kept-a-block-unread.md). The TypeScript client's `block` and `sync` now wait 10 s for all the nodes that hang, and not 10 s for each.

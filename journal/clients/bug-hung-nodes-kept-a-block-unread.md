@@ -1,5 +1,7 @@
 # Three hung nodes kept a block unread
 
+> **Replaced.** See [paying in bulk](typescript-in-bulk.md#nodes-that-withhold-a-block).
+
 **The TypeScript client's `block` and `sync` now wait 10 s for all the nodes that hang, and not 10 s for each.** Before, three of them at the head
 of the list used up a call's 30 s.
 

@@ -1,12 +1,14 @@
 // An address's two forms in text. People get Bech32m behind the prefix `kes`, whose checksum catches
 // typing mistakes. The API answers in bare hex.
 
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { bech32m } from "@scure/base";
 import { fromHex, type Hex, toHex } from "./bytes.js";
 import { InputError } from "./errors.js";
 
 const PREFIX = "kes";
+const SMALL_ORDER = new Set(ED25519_TORSION_SUBGROUP.map(yOf));
 
 /** An address with a checksum, or in bare hex. */
 export type Address = string;
@@ -34,12 +36,12 @@ export function addressToHex(address: Address): Hex {
 
 /** Whether it is a point of small order, as that of all zeros is. Anyone can spend from those. */
 export function isAnyones(address: Address): boolean {
-  const bytes = fromHex(addressToHex(address));
-  try {
-    return ed25519.Point.fromBytes(bytes, true).isSmallOrder();
-  } catch {
-    return false; // no point at all, so nobody can
-  }
+  return SMALL_ORDER.has(yOf(addressToHex(address)));
+}
+
+/** Of an encoded point, which need not be in its shortest form. It decides the point's order. */
+function yOf(point: Hex): bigint {
+  return ed25519.Point.Fp.create(BigInt.asUintN(255, bytesToNumberLE(fromHex(point))));
 }
 
 /** Throws an `InputError` unless the address is one that may be paid. */

@@ -6,18 +6,19 @@ import { decode, fromHex, hash, type Hex, type Reader, text, toHex } from "./byt
 import { check } from "./errors.js";
 import { type Header, readCertificate, readHeader } from "./header.js";
 import { encodeTransfer, readTransfer, TRANSFER_BYTES, type Transfer } from "./transfer.js";
-import { lookUp } from "./trie.js";
+import { lookUpAll } from "./trie.js";
 import type { Trust } from "./trust.js";
 
 const MAX_TRANSFERS = 65_535;
 
 /** The JSON of `GET /v1/accounts/ADDRESS?proof=true`. */
-export interface AccountAnswer {
+export type AccountAnswer = Omit<AccountsAnswer, "accounts"> & AccountsAnswer["accounts"][number];
+
+/** The JSON of `POST /v1/accounts`, with a proof. */
+export interface AccountsAnswer {
   height: number;
   state_root: Hex;
-  exists: boolean;
-  balance: string;
-  nonce: string;
+  accounts: { exists: boolean; balance: string; nonce: string }[];
   proof: { path: Hex; headers: Hex[]; certificate: Hex | null };
 }
 
@@ -33,6 +34,15 @@ export interface Account {
 
 /** Throws unless the answer is what its proof shows. Whether it is recent is for the caller. */
 export function verifyAccount(trust: Trust, address: Address, answer: AccountAnswer): Account {
+  return verifyAccounts(trust, [address], { ...answer, accounts: [answer] })[0]!;
+}
+
+/** The same for an answer about many. The results are in the order of `addresses`. */
+export function verifyAccounts(
+  trust: Trust,
+  addresses: Address[],
+  answer: AccountsAnswer,
+): Account[] {
   // An answer for height 0 has no certificate, whose check would do this.
   trust.checkAge();
   check(answer?.proof, "the answer has no proof");
@@ -45,16 +55,19 @@ export function verifyAccount(trust: Trust, address: Address, answer: AccountAns
     "the proof is of another block",
   );
 
-  const value = lookUp(stateRoot, fromHex(path), hash(fromHex(addressToHex(address))));
-  const { balance, nonce } = value
-    ? decode(value, (reader) => ({ balance: reader.varint(), nonce: reader.varint() }))
-    : { balance: 0n, nonce: 0n };
-  const exists = value !== null;
-  check(
-    answer.exists === exists && answer.balance === `${balance}` && answer.nonce === `${nonce}`,
-    "the answer differs from its proof",
-  );
-  return { height, timestamp, exists, balance, nonce };
+  check(answer.accounts?.length === addresses.length, "the answer differs from its proof");
+  const keys = addresses.map((address) => hash(fromHex(addressToHex(address))));
+  return lookUpAll(stateRoot, fromHex(path), keys).map((value, at) => {
+    const { balance, nonce } = value
+      ? decode(value, (reader) => ({ balance: reader.varint(), nonce: reader.varint() }))
+      : { balance: 0n, nonce: 0n };
+    const [said, exists] = [answer.accounts[at], value !== null];
+    check(
+      said?.exists === exists && said.balance === `${balance}` && said.nonce === `${nonce}`,
+      "the answer differs from its proof",
+    );
+    return { height, timestamp, exists, balance, nonce };
+  });
 }
 
 /** The part of the JSON of `GET /v1/blocks/HEIGHT` from which the rest follows. */

@@ -2,40 +2,25 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressToHex, checkRecipient } from "./address.js";
-import { Ancestors, type Named, PAGE, UNLINKED } from "./ancestors.js";
-import type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
-import { verifyAccount, verifyBlock, verifyRawBlock } from "./answers.js";
-import { type Hex, toHex } from "./bytes.js";
-import { ApiError, check, ConflictError, given, givenHeight, InputError } from "./errors.js";
-import { UnknownSetError, VerificationError } from "./errors.js";
+import type { Account, Block } from "./answers.js";
+import { toHex } from "./bytes.js";
+import { ApiError, given, givenHeight, InputError, leavingOpen } from "./errors.js";
 import { type Fees, feesOf, type Genesis } from "./genesis.js";
-import { decodeHeader } from "./header.js";
 import { type Http, sleep } from "./http.js";
 import { type Fault, Nodes } from "./nodes.js";
 import { type Poll, pollHeight, verifyPoll } from "./poll.js";
-import {
-  type AccountKey,
-  checkAmount,
-  checkTransfer,
-  encodeTransfer,
-  isSigned,
-  type Payment,
-  type Transfer,
-  transferId,
-} from "./transfer.js";
-import { type Checkpoint, type Handover, Trust } from "./trust.js";
+import { Queue } from "./queue.js";
+import { bySender, type Outcome, type Receipt, Settlement } from "./settle.js";
+import { type AccountKey, checkAmount, flawsOf, type Payment, type Transfer } from "./transfer.js";
+import { type Checkpoint, Trust } from "./trust.js";
+import { MAX_ADDRESSES, type Signed, Verifier } from "./verifier.js";
 import { Watch } from "./watch.js";
 
-const POLL_MS = 200;
 /** If an answer's block is so old, the other nodes are asked for a newer one. */
 const OLD_MS = 30_000;
-/** How long a node has to get a transfer final before the next one is tried. */
-const TURN_MS = 3000;
-/**
- * If the first blocks after a payment are gone, so many of the newest are searched for its nonce. To
- * read all that are kept could take hours, most often in vain.
- */
-const NEWEST_BLOCKS = 256;
+/** After so many signatures, the program's other work gets a turn. */
+const SIGNED_AT_ONCE = 256;
+const NOT_SENT = "This call has sent nothing";
 
 export interface ClientOptions {
   /** The API of one node, or of several to turn to when one lies, refuses or is down. */
@@ -53,7 +38,10 @@ export interface ClientOptions {
   // checkpoint can be had. See journal/chain/trusting-period.md.
   /** Believe the genesis or the checkpoint although the chain's trusting period has run out. */
   acceptExpired?: boolean;
-  /** How long a call keeps trying if it is given no signal. 30 s by default. */
+  /**
+   * How long a call keeps trying if it is given no signal. 30 s by default. That is from its turn, if
+   * it waits behind hundreds of others, and for a list it is the time for each step.
+   */
   timeoutMs?: number;
   /** Told whenever a node lies or fails, even if another then answers. */
   onFault?: (url: string, fault: Fault) => void;
@@ -65,29 +53,28 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-/** Proven: the transfer is in the final block at this height. */
-export interface Receipt {
-  id: Hex;
-  height: number;
+/** A payment to be made. */
+export interface Order {
+  to: Address;
+  amount: bigint;
 }
 
-/** An account, and the first height of the set that signed it. */
-interface Signed {
-  account: Account;
-  set: number;
-}
+/** A call of `send`, and how to end it. */
+type Sending = {
+  transfer: Transfer;
+  resolve: (receipt: Receipt) => void;
+  reject: (error: unknown) => void;
+};
 
 export class Client {
   readonly #trust: Trust;
   readonly #nodes: Nodes;
   readonly #timeoutMs: number;
-  /**
-   * The newest height that is proven final, and the first height of the set that was then the
-   * newest. No later answer may be older, until that set is known to have retired: its heights are
-   * then either below the next set's or false.
-   */
-  #proven = { height: 0, set: 0 };
-  #linked = new Ancestors(0);
+  readonly #verifier: Verifier;
+  readonly #reading = new Queue();
+  readonly #paying = new Queue();
+  /** The calls of `send` that have just been made, by their signals. */
+  readonly #together = new Map<AbortSignal | undefined, Sending[]>();
 
   constructor(options: ClientOptions) {
     this.#trust = given(
@@ -98,6 +85,7 @@ export class Client {
     const send = options.fetch ?? fetch;
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);
+    this.#verifier = new Verifier(this.#trust);
     this.#timeoutMs = options.timeoutMs ?? 30_000;
   }
 
@@ -113,11 +101,27 @@ export class Client {
 
   /** The most that a payment takes from its sender. It is less if another makes the account first. */
   async cost(to: Address, amount: bigint, options: CallOptions = {}): Promise<bigint> {
-    checkAmount(amount);
-    checkRecipient(to);
+    return this.#cost([{ to, amount }], options);
+  }
+
+  async #cost(orders: Order[], options: CallOptions): Promise<bigint> {
     const { transfer, account } = this.fees;
-    const makesAccount = account > 0n && !(await this.account(to, options)).exists;
-    return amount + transfer + (makesAccount ? account : 0n);
+    let cost = 0n;
+    orders.forEach((order, at) => {
+      try {
+        checkAmount(order?.amount);
+        checkRecipient(order.to);
+      } catch (error) {
+        throw about(error, at, orders.length);
+      }
+      cost += order.amount + transfer;
+    });
+    if (account === 0n) return cost;
+    const recipients = await this.accounts(
+      new Set(orders.map((it) => addressToHex(it.to))),
+      options,
+    );
+    return cost + account * BigInt(recipients.filter((it) => !it.exists).length);
   }
 
   /**
@@ -128,13 +132,12 @@ export class Client {
     address: Address,
     options: CallOptions & { minHeight?: number } = {},
   ): Promise<Account> {
-    const signal = this.#signal(options);
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
     let newest: Signed | undefined;
     // Its signers may since have retired. Its height does not tell, because they chose it.
     const kept = () => (newest?.set === this.#trust.firstHeight ? newest.account : undefined);
     const question = async (node: Http, signal: AbortSignal) => {
-      const { account, set } = await this.#account(node, hex, minHeight, signal);
+      const { account, set } = await this.#verifier.account(node, hex, minHeight, signal);
       // An old truth verifies too. It may also be that the chain has halted or this clock is wrong,
       // so the answer stands if no other node has a newer one.
       // A time in the future is a faulty leader's, and does not show that the answer is recent.
@@ -142,7 +145,7 @@ export class Client {
       if (account.height > (kept()?.height ?? -1)) newest = { account, set };
       throw new ApiError("old", `block ${account.height} is old by this clock`, false);
     };
-    return this.#askAny(signal, question, () => kept() !== undefined).catch((error) => {
+    return this.#read(options, question, () => kept() !== undefined).catch((error) => {
       const answer = kept();
       if (!answer || error instanceof InputError) throw error;
       return answer;
@@ -158,26 +161,49 @@ export class Client {
     address: Address,
     options: CallOptions & { minHeight?: number } = {},
   ): Promise<Account> {
-    const signal = this.#signal(options);
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
     // A node that is behind would never reach the height of a poll that was taken anew each time.
     const [nonce, polls] = [toHex(randomBytes(32)), new Map<Http, Poll>()];
-    return this.#askAny(signal, async (node, signal) => {
+    return this.#read(options, async (node, signal) => {
       const poll = polls.get(node) ?? (await node.json<Poll>(`/v1/poll?nonce=${nonce}`, signal));
       const floor = Math.max(minHeight, pollHeight(poll));
       polls.set(node, poll);
-      const { account } = await this.#account(node, hex, floor, signal, true);
+      const { account } = await this.#verifier.account(node, hex, floor, signal, true);
       polls.delete(node);
       verifyPoll(this.#trust, poll, nonce, account.height);
       return account;
     });
   }
 
+  /**
+   * Any number of accounts, in order and all at one height, so that their sum reconciles. That is
+   * the height which `account` gives the first, unless one is named: that of a `recentAccount`, say.
+   * Nodes keep the state of their newest heights only, by default 120, and refuse others as `gone`.
+   */
+  async accounts(
+    addresses: Iterable<Address>,
+    options: CallOptions & { height?: number } = {},
+  ): Promise<Account[]> {
+    const hexes = Array.from(addresses, addressToHex);
+    if (hexes.length === 0) return [];
+    const all = options.height === undefined ? [await this.account(hexes[0]!, options)] : [];
+    const height = givenHeight(options.height ?? all[0]!.height);
+    if (height > 0 || this.#trust.firstHeight > 0) this.#verifier.checkVerifiable(height);
+    while (all.length < hexes.length) {
+      const some = hexes.slice(all.length, all.length + MAX_ADDRESSES);
+      const ask = (node: Http, signal: AbortSignal) =>
+        this.#verifier.accountsAt(node, some, height, signal);
+      all.push(...(await this.#read(options, ask)));
+    }
+    return all;
+  }
+
   /** A final block. Waits for it if there is none at that height yet. */
   async block(height: number, options: CallOptions = {}): Promise<Block> {
     const signal = this.#signal(options);
-    this.#checkVerifiable(height);
-    return this.#nodes.askPastHung(signal, (node) => this.#block(node, height, signal));
+    this.#verifier.checkVerifiable(height);
+    const block = this.#nodes.ask(signal, (node) => this.#verifier.block(node, height, signal));
+    return structuredClone(await block);
   }
 
   /**
@@ -190,11 +216,11 @@ export class Client {
   watch(addresses: Iterable<Address>, fromHeight: number, options: CallOptions = {}): Watch {
     const { signal = new AbortController().signal } = options;
     const first = Math.max(givenHeight(fromHeight), 1);
-    this.#checkVerifiable(first);
+    this.#verifier.checkVerifiable(first);
     const watch = new Watch(this.#trust, first, (height) => {
-      this.#checkVerifiable(height);
+      this.#verifier.checkVerifiable(height);
       return this.#nodes.ask(signal, async (node) =>
-        this.#ifLinked(node, await this.#rawBlock(node, height, signal), signal),
+        this.#verifier.ifLinked(node, await this.#verifier.rawBlock(node, height, signal), signal),
       );
     });
     for (const address of addresses) watch.add(address);
@@ -211,7 +237,19 @@ export class Client {
     amount: bigint,
     options: CallOptions = {},
   ): Promise<Payment> {
-    const cost = await this.cost(addressToHex(to), amount, options);
+    return (await this.prepareAll(key, [{ to, amount }], options))[0]!;
+  }
+
+  /**
+   * Checks all the orders and that the account can pay them, and signs them with its next nonces.
+   * Nothing is sent. Save them all before any is, and use the key for nothing else meanwhile.
+   */
+  async prepareAll(
+    key: AccountKey,
+    orders: Order[],
+    options: CallOptions = {},
+  ): Promise<Payment[]> {
+    const cost = await this.#cost(orders, options);
     let sender = await this.account(key.address, options);
     // An old nonce ends in a conflict, which only nodes that still have its block can prove.
     if (!isOfAboutNow(sender)) sender = await this.recentAccount(key.address, options);
@@ -222,346 +260,104 @@ export class Client {
         "insufficient_funds",
       );
     }
-    const transfer = key.signUnique(this.#trust.genesis.chain_id, { to, amount, nonce });
-    return { ...transfer, unusedAt: height };
+    const payments: Payment[] = [];
+    for (const { to, amount } of orders) {
+      const terms = { to, amount, nonce: nonce + BigInt(payments.length) };
+      payments.push({ ...key.signUnique(this.#trust.genesis.chain_id, terms), unusedAt: height });
+      if (payments.length % SIGNED_AT_ONCE === 0) await sleep(0);
+    }
+    return payments;
   }
 
   /**
    * Sends a transfer, again if a node forgets it, and waits until a final block holds its very bytes.
    *
-   * Only a `ConflictError` proves that it failed. After any other error it may be final or may yet
-   * become so: send the same transfer again, and never a new one for the same payment.
+   * It throws a `SendError`. If that says `mayBePaid`, the transfer may be final or may yet become
+   * so: send the same one again, and never a new one for the same payment.
    */
-  async send(transfer: Transfer | Payment, options: CallOptions = {}): Promise<Receipt> {
-    const signal = this.#signal(options);
-    checkTransfer(this.#trust.genesis.chain_id, transfer);
-    // An old answer is true too. To ask every node for a newer one, as `account` does, could use up
-    // the call's time, and would at each call if this clock is wrong.
-    const { account: before, set } = await this.#askAny(signal, (node, signal) =>
-      this.#account(node, addressToHex(transfer.from), 0, signal),
-    );
-    const saved = "unusedAt" in transfer ? transfer.unusedAt : undefined;
-    // To lower the saved height would let a retired set sign a receipt at one of its own heights.
-    // The new one counts only up to its signers' handover, which may be learnt at any time.
-    const unusedAt = () =>
-      before.nonce > transfer.nonce
-        ? saved
-        : Math.max(Math.min(before.height, this.#trust.lastHeightOf(set)), saved ?? 0);
-    const settled = await this.#orAnyNode(
-      signal,
-      (signal) => this.#follow(transfer, unusedAt, signal),
-      // A node can accept a transfer and drop it unnoticed, so each that lacks it gets it.
-      async (node, signal) => {
-        const fate = await this.#fate(node, transfer, unusedAt() ?? 0, signal).catch((error) => {
-          if (error instanceof ConflictError) throw error;
-          this.#nodes.blame(node, error, signal);
-        });
-        if (typeof fate === "object") return fate;
-        if (fate !== "held" && !signal.aborted) await submit(node, transfer, signal);
-      },
-    );
-    if (typeof settled === "object") return settled;
-    return this.#search(transfer, unusedAt()!, settled, options);
+  send(transfer: Transfer | Payment, options: CallOptions = {}): Promise<Receipt> {
+    // Calls that are made at once share their requests, as in `sendAll`.
+    return new Promise((resolve, reject) => {
+      const call = { transfer, resolve, reject };
+      if (this.#together.get(options.signal)?.push(call)) return;
+      const calls = [call];
+      this.#together.set(options.signal, calls);
+      queueMicrotask(() => {
+        this.#together.delete(options.signal);
+        void this.#sendTogether(calls, options);
+      });
+    });
   }
 
-  /** Like `Nodes.ask`, for a question that is small enough to put to all nodes at once. */
-  #askAny<T>(
-    signal: AbortSignal,
-    question: (node: Http, signal: AbortSignal) => Promise<T>,
-    isLastRound?: () => boolean,
-  ): Promise<T> {
-    const inTurn = (signal: AbortSignal) =>
-      this.#nodes.ask(signal, (node) => question(node, signal), isLastRound);
-    return this.#orAnyNode(signal, inTurn, question);
+  async #sendTogether(calls: Sending[], options: CallOptions): Promise<void> {
+    const flaws = await flawsOf(
+      this.#trust.genesis.chain_id,
+      calls.map((it) => it.transfer),
+    );
+    flaws.forEach((flaw, at) => flaw && calls[at]!.reject(leavingOpen(flaw, NOT_SENT)));
+    const sound = calls.filter((_, at) => !flaws[at]);
+    await this.#settle(
+      sound.map((it) => it.transfer),
+      options,
+      (at, outcome) => {
+        if (outcome.status === "paid")
+          sound[at]!.resolve({ id: outcome.id, height: outcome.height });
+        else sound[at]!.reject(outcome.error);
+      },
+    );
   }
 
   /**
-   * The outcome of `main`, which asks one node at a time and so can be held up by those that hang.
-   * From one turn on, each node is also asked on its own, once a turn. A result or a conflict from
-   * any of them ends the wait too, so `ofNode` must give only what is proven.
+   * `send` for any number of transfers, of any senders. It gives each one's outcome, in order, and
+   * throws only if one is malformed, before any is sent. To go on after a crash or with those that
+   * are `open`, send the same ones again: each is paid at most once.
    */
-  async #orAnyNode<T>(
-    signal: AbortSignal,
-    main: (signal: AbortSignal) => Promise<T>,
-    ofNode: (node: Http, signal: AbortSignal) => Promise<T | undefined>,
-  ): Promise<T> {
-    // Each node has its own, because Node.js warns of a signal with over ten listeners.
-    const [over, nodes] = [new AbortController(), this.#nodes.all()];
-    const overs = nodes.map(() => new AbortController());
-    const end = () => [over, ...overs].forEach((it) => it.abort(signal.reason));
-    if (signal.aborted) end();
-    signal.addEventListener("abort", end);
-    return new Promise<T>((resolve, reject) => {
-      main(over.signal).then(resolve, reject);
-      const askInTurns = async (node: Http, at: number) => {
-        const { signal } = overs[at]!;
-        for (; !signal.aborted; await sleep(TURN_MS, signal)) {
-          await ofNode(node, signal).then(
-            (result) => result !== undefined && resolve(result),
-            (error) => {
-              if (error instanceof ConflictError) reject(error);
-              else this.#nodes.blame(node, error, signal);
-            },
-          );
-        }
-      };
-      sleep(TURN_MS, over.signal)
-        .then(() => Promise.all(nodes.map(askInTurns)))
-        .catch(reject);
-    }).finally(() => {
-      signal.removeEventListener("abort", end);
-      end();
-      if (!signal.aborted) this.#nodes.overtake(over.signal);
-    });
+  async sendAll(transfers: (Transfer | Payment)[], options: CallOptions = {}): Promise<Outcome[]> {
+    const flaws = await flawsOf(this.#trust.genesis.chain_id, transfers);
+    const bad = flaws.findIndex(Boolean);
+    if (bad >= 0) throw leavingOpen(about(flaws[bad], bad, transfers.length), NOT_SENT);
+    const outcomes = new Array<Outcome>(transfers.length);
+    await this.#settle(transfers, options, (at, outcome) => (outcomes[at] = outcome));
+    return outcomes;
   }
 
-  /** Submits a transfer, and waits for its receipt or for a height at which its nonce is used. */
-  async #follow(transfer: Transfer, unusedAt: () => number | undefined, signal: AbortSignal) {
-    const ask = <T>(question: (node: Http) => Promise<T>) => this.#nodes.ask(signal, question);
-    const sender = (node: Http) => this.#account(node, addressToHex(transfer.from), 0, signal);
-    let [turnBegan, hasAskedAll] = [performance.now(), false];
-    for (let known = false; ; await sleep(POLL_MS, signal)) {
-      if (performance.now() - turnBegan > TURN_MS) {
-        [turnBegan, hasAskedAll] = [performance.now(), false];
-        this.#nodes.passOver();
-      }
-      if (!known) await ask((node) => submit(node, transfer, signal));
-      const fate = await ask(async (node) => {
-        const fate = await this.#fate(node, transfer, unusedAt() ?? 0, signal);
-        // With no height to search from, only a node can find it. Another may, if this one cannot.
-        if (fate !== "unknown" || unusedAt() !== undefined) return fate;
-        throw new ApiError("stale_nonce", "its nonce was used earlier, perhaps by itself", false);
-      });
-      if (typeof fate === "object") return fate;
-      known = fate === "held";
-      if (known) continue;
-
-      // The node has forgotten or dropped it. Only the chain can tell whether that is the end.
-      const { account: now } = await ask(sender);
-      if (now.nonce > transfer.nonce) return now.height;
-      // That node may be stuck in the past, and the quickest. Once another has proven a newer
-      // height, no older answer is taken. They are not waited for, since they may hang.
-      if (!hasAskedAll) for (const node of this.#nodes.all()) sender(node).catch(() => {});
-      hasAskedAll = true;
-    }
-  }
-
-  /** Finds which block after `unusedAt`, up to `usedAt`, used the transfer's nonce. */
-  async #search(transfer: Transfer, unusedAt: number, usedAt: number, options: CallOptions) {
-    // Each block has a timeout of its own, or a long search would never end.
-    const read = async (height: number) =>
-      find(this.#trust, transfer, await this.block(height, options));
-    const askAll = () => this.#named(transfer, unusedAt, this.#signal(options));
-    const [set, named] = [this.#trust.firstHeight, askAll()];
-    // A node that hangs holds up the search for one turn at most.
-    const waited = new AbortController();
-    const early = await Promise.race([named, sleep(TURN_MS, waited.signal)]).finally(() =>
-      waited.abort(),
+  /** Tells each outcome as soon as it is known, with its transfer's index. */
+  async #settle(
+    transfers: Transfer[],
+    options: CallOptions,
+    tell: (index: number, outcome: Outcome) => void,
+  ): Promise<void> {
+    const signal = () => this.#signal(options);
+    const settle = async (places: number[]) => {
+      const own = places.map((at) => transfers[at]!);
+      let at = 0;
+      for await (const some of new Settlement(
+        this.#trust,
+        this.#nodes,
+        this.#verifier,
+        signal,
+        own,
+      ).run())
+        for (const outcome of some) tell(places[at++]!, outcome);
+    };
+    await Promise.all(
+      bySender(transfers).map((it) => this.#paying.run(options.signal, () => settle(it))),
     );
-    if (early) return early;
-    for (let height = unusedAt + 1; height <= usedAt; height++) {
-      try {
-        const receipt = await read(height);
-        if (receipt) return receipt;
-      } catch (error) {
-        if (error instanceof ConflictError) throw error;
-        // The payment may have waited for a block that is kept. What was proven before the search
-        // learnt of a handover may be the word of retired keys.
-        let receipt = await (set === this.#trust.firstHeight ? named : askAll());
-        const floor =
-          error instanceof InputError ? usedAt : Math.max(height, usedAt - NEWEST_BLOCKS);
-        for (let newest = usedAt; !receipt && newest > floor; newest--)
-          receipt = await read(newest);
-        if (receipt) return receipt;
-        throw error;
-      }
-    }
-    throw new InputError("the payment's nonce was used at or before its `unusedAt`");
-  }
-
-  /** Asks all nodes at once, and takes the first receipt or conflict that one of them proves. */
-  #named(transfer: Transfer, unusedAt: number, signal: AbortSignal) {
-    return new Promise<Receipt | undefined>((resolve, reject) => {
-      const asked = this.#nodes.all().map((node) =>
-        this.#fate(node, transfer, unusedAt, signal).then(
-          (fate) => typeof fate === "object" && resolve(fate),
-          (error) => error instanceof ConflictError && reject(error),
-        ),
-      );
-      void Promise.all(asked).then(() => resolve(undefined));
-    });
   }
 
   /** Takes all the changes of the validator set that a node has. Answers do so when needed. */
   async sync(options: CallOptions = {}): Promise<void> {
-    const signal = this.#signal(options);
-    await this.#nodes.askPastHung(signal, (node) => this.#sync(node, signal));
+    await this.#read(options, (node, signal) => this.#verifier.sync(node, signal).then(() => true));
   }
 
-  async #sync(node: Http, signal: AbortSignal): Promise<void> {
-    for (;;) {
-      const from = this.checkpoint.set.first_epoch;
-      const path = `/v1/handovers?from_epoch=${from}`;
-      const { handovers } = await node.json<{ handovers: Handover[] }>(path, signal);
-      check(Array.isArray(handovers), "not a list of handovers");
-      if (handovers.length === 0) return;
-      for (const handover of handovers) {
-        // Another call may have taken it meanwhile.
-        if (decodeHeader(handover?.header).height < this.#trust.firstHeight) continue;
-        this.#trust.advance(handover);
-      }
-      check(this.checkpoint.set.first_epoch > from, "the handovers lead nowhere");
-    }
-  }
-
-  /** Verifies a node's answer, first taking its handovers if that is signed by a set not yet known. */
-  async #verify<T>(node: Http, signal: AbortSignal, verify: () => T): Promise<T> {
-    try {
-      try {
-        return verify();
-      } catch (error) {
-        if (!(error instanceof UnknownSetError)) throw error;
-        await this.#sync(node, signal);
-        return verify();
-      }
-    } catch (error) {
-      if (!(error instanceof VerificationError)) throw error;
-      // With the wrong genesis or the wrong URL, every honest answer would look like a lie.
-      const status = await node.json<{ chain_id?: Hex }>("/v1/status", signal).catch(() => null);
-      const chain = status?.chain_id;
-      if (!chain || chain === this.#trust.genesis.chain_id) throw error;
-      throw new ApiError(
-        "other_chain",
-        `the node is on chain ${chain}: check its URL and the genesis`,
-        false,
-      );
-    }
-  }
-
-  /** The same for a block. That takes the word of its own set, retired or not. */
-  #verifyAt<T extends { header: Named }>(node: Http, signal: AbortSignal, verify: () => T) {
-    return this.#verify(node, signal, () => {
-      const block = verify();
-      this.#raiseFloor(block.header.height);
-      this.#ancestors.startAt(block.header);
-      return block;
-    });
-  }
-
-  /** The blocks that are linked to the newest set. */
-  get #ancestors(): Ancestors {
-    const { firstHeight } = this.#trust;
-    if (this.#linked.set !== firstHeight) this.#linked = new Ancestors(firstHeight);
-    return this.#linked;
-  }
-
-  /** Throws if a block's set has retired, and no headers link it to the newest set. */
-  async #ifLinked<T extends { header: Named }>(node: Http, block: T, signal: AbortSignal) {
-    const { height, digest } = block.header;
-    if (height >= this.#trust.firstHeight) return block;
-    await this.#findStart(node, signal);
-    for (;;) {
-      const ancestors = this.#ancestors;
-      const top = ancestors.nearest(height);
-      if (!top)
-        throw new ApiError("not_yet_available", "the validator set has changed since", true);
-      if (top.height === height) {
-        check(top.digest === digest, UNLINKED);
-        return block;
-      }
-      const path = `/v1/headers/${top.height}?down_to=${height}`;
-      ancestors.descend(top, height, (await node.json<{ headers: Hex[] }>(path, signal)).headers);
-    }
-  }
-
-  /** Verifies a block of the newest set, unless one near its first is known. */
-  async #findStart(node: Http, signal: AbortSignal): Promise<void> {
-    const { set, start } = this.#ancestors;
-    if (start && start.height - set < PAGE) return;
-    await this.#rawBlock(node, set, signal).catch(async (error) => {
-      if (start) return;
-      const { height } = await node.json<{ height: number }>("/v1/status", signal);
-      if (!(Number.isSafeInteger(height) && height > set)) throw error;
-      await this.#rawBlock(node, height, signal);
-    });
-  }
-
-  #raiseFloor(height: number): void {
-    this.#proven = { height: Math.max(this.#floor, height), set: this.#trust.firstHeight };
-  }
-
-  /** The least height of an account's answer. A retired set could sign any of its own heights. */
-  get #floor(): number {
-    const { firstHeight } = this.#trust;
-    return Math.max(firstHeight, this.#proven.set === firstHeight ? this.#proven.height : 0);
-  }
-
-  async #account(
-    node: Http,
-    hex: Hex,
-    minHeight: number,
-    signal: AbortSignal,
-    skipsHandover = false,
-  ): Promise<Signed> {
-    const floor = Math.max(minHeight, this.#floor);
-    const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
-    const answer = await node.json<AccountAnswer>(path, signal);
-    const { account, set } = await this.#verify(node, signal, () => ({
-      account: verifyAccount(this.#trust, hex, answer),
-      set: this.#trust.firstHeight,
-    }));
-    check(account.height >= floor, "the answer is older than was asked for");
-    // Another request may have learnt meanwhile that its signers have retired.
-    if (account.height < set || set !== this.#trust.firstHeight)
-      throw new ApiError("not_yet_available", "the validator set has changed since", true);
-    this.#raiseFloor(account.height);
-    if (account.height > 0) this.#ancestors.startAt(decodeHeader(answer.proof.headers[0]!));
-    // A set need not vote on the block after its last, so its word that there is none shows nothing.
-    const isLast = (account.height + 1) % this.#trust.genesis.epoch_blocks === 0;
-    if (skipsHandover && isLast && decodeHeader(answer.proof.headers[0]!).changes.length > 0) {
-      return this.#account(node, hex, account.height + 1, signal, true);
-    }
-    return { account, set };
-  }
-
-  async #block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
-    const answer = await node.json<BlockAnswer>(`/v1/blocks/${height}`, signal);
-    const verify = () => verifyBlock(this.#trust, height, answer);
-    return this.#ifLinked(node, await this.#verifyAt(node, signal, verify), signal);
-  }
-
-  async #rawBlock(node: Http, height: number, signal: AbortSignal) {
-    const answer = await node.bytes(`/v1/blocks/${height}/raw?proof=true`, signal);
-    return this.#verifyAt(node, signal, () => verifyRawBlock(this.#trust, height, answer));
-  }
-
-  /** A receipt if the node can prove one. Otherwise whether it says that it holds the transfer. */
-  async #fate(node: Http, transfer: Transfer, unusedAt: number, signal: AbortSignal) {
-    type Fate = { status: "pending" | "parked" | "dropped" } | { status: "final"; height: number };
-    const path = `/v1/transfers/${transferId(transfer)}`;
-    const fate = await node.json<Fate>(path, signal).catch((error): Fate => {
-      // A search that names its heights is an answer, however few they are.
-      const isUnknown = error instanceof ApiError && (error.code === "not_found" || error.searched);
-      if (isUnknown) return { status: "dropped" };
-      throw error;
-    });
-    if (fate.status === "pending" || fate.status === "parked") return "held";
-    if (fate.status !== "final") return "unknown";
-    check(Number.isSafeInteger(fate.height), "not a height");
-    // A retired set could still sign a false block for one of its own heights.
-    const isPossible = fate.height > unusedAt;
-    if (isPossible && !this.#trust.canVerify(fate.height)) return "unknown";
-    const receipt =
-      isPossible && find(this.#trust, transfer, await this.#block(node, fate.height, signal));
-    check(receipt, "the transfer is not in the block that the node named");
-    return receipt;
-  }
-
-  #checkVerifiable(height: number): void {
-    if (givenHeight(height) === 0) throw new InputError("height 0 is the genesis file");
-    if (this.#trust.canVerify(height)) return;
-    this.#trust.checkAge(height);
-    throw new InputError(`block ${height} is older than the checkpoint`, "before_checkpoint");
+  /** Puts a small question to the nodes, in its turn. */
+  #read<T>(
+    options: CallOptions,
+    question: (node: Http, signal: AbortSignal) => Promise<T>,
+    isLastRound?: () => boolean,
+  ): Promise<T> {
+    const ask = () => this.#nodes.askAny(this.#signal(options), question, isLastRound);
+    return this.#reading.run(options.signal, ask);
   }
 
   #signal({ signal }: CallOptions): AbortSignal {
@@ -573,23 +369,9 @@ function isOfAboutNow({ timestamp }: Account): boolean {
   return Math.abs(Date.now() - timestamp) < OLD_MS;
 }
 
-async function submit(node: Http, transfer: Transfer, signal: AbortSignal): Promise<void> {
-  type Submitted = { rejected?: { code: string }[] };
-  const answer = await node.json<Submitted>("/v1/transfers", signal, encodeTransfer(transfer));
-  const code = answer.rejected?.[0]?.code;
-  check(!code || code === "stale_nonce", `a valid transfer was rejected as ${code}`);
-}
-
-/** Looks in one block for the transfer, or for another that took its nonce. */
-function find(trust: Trust, transfer: Transfer, { header, transfers }: Block): Receipt | undefined {
-  const from = transfer.from.toLowerCase();
-  const found = transfers.find((it) => it.from === from && it.nonce === transfer.nonce);
-  if (!found) return undefined;
-  // An equal id is not enough: another payment of the same amount to the same address has it too.
-  const isOwn = toHex(encodeTransfer(found)) === toHex(encodeTransfer(transfer));
-  if (isOwn) return { id: transferId(found), height: header.height };
-  // A conflict has the caller pay again, so it rests on no validator's word alone.
-  const isRival = isSigned(trust.genesis.chain_id, found);
-  check(isRival, "the block holds a transfer that its sender has not signed");
-  throw new ConflictError(header.height);
+/** Has the error for one of many say which it is. */
+function about(error: unknown, index: number, count: number): unknown {
+  if (count > 1)
+    (error as Error).message = `the payment at index ${index}: ${(error as Error).message}`;
+  return error;
 }

@@ -45,10 +45,26 @@ export class ApiError extends Error {
 /** Proven: another transfer with the same nonce is final, so this one never will be. */
 export class ConflictError extends Error {
   override name = "ConflictError";
+  readonly mayBePaid = false;
 
   constructor(readonly height: number) {
-    super(`another transfer with this nonce is final at height ${height}`);
+    super(
+      `another transfer with this nonce is final at height ${height}, so this one never will be`,
+    );
   }
+}
+
+/** What a call that sends can fail with. */
+export type SendError = (InputError | VerificationError | ApiError | ConflictError) & {
+  /** False only for a `ConflictError`. While it is true, a new payment in its place could pay twice. */
+  readonly mayBePaid: boolean;
+};
+
+/** Has an error say that it leaves a payment's fate open. */
+export function leavingOpen(error: unknown, advice: string): SendError {
+  const { message, mayBePaid } = error as SendError;
+  const more = mayBePaid ? {} : { message: `${message}. ${advice}`, mayBePaid: true };
+  return Object.assign(error as SendError, more);
 }
 
 /** What may hold a node's words, as one short line of plain characters that cannot pass for the caller's own. */

@@ -6,6 +6,13 @@ import { ApiError, check, given, InputError, printable, VerificationError } from
 /** Above a full block in JSON, which is the largest honest answer. */
 const MAX_ANSWER_BYTES = 32 << 20;
 const ATTEMPT_MS = 10_000;
+/** Once no byte of a block has come in such a part of an attempt, the next node is asked beside it. */
+const QUIET_MS = 2000;
+/**
+ * One URL may be several nodes, so a `gone` is believed only when it has come so often in a row. If
+ * a balancer draws from three nodes of which one has the block, two blocks in a million are missed.
+ */
+const GONE_TRIES = 32;
 /** A block's download may go on for so long, while the other nodes are asked beside it. */
 const MAX_DOWNLOAD_MS = 300_000;
 /** It is given up once nobody has asked any node for it for so long. */
@@ -16,6 +23,9 @@ const UNWANTED_MS = 30_000;
  * attempt, but they go on, since the slow link may be the client's own.
  */
 export type Downloads = Map<string, Download>;
+
+/** Bytes, or JSON as a string. */
+type Body = Uint8Array | string;
 
 export class Http {
   /** Without a user or a password, so that it can be shown. */
@@ -37,13 +47,11 @@ export class Http {
   }
 
   /** With a body, this is a POST. */
-  async json<T>(path: string, signal: AbortSignal, body?: Uint8Array): Promise<T> {
-    const answer = parse(await this.bytes(path, signal, body));
-    check(answer, "the answer is not JSON");
-    return answer;
+  async json<T>(path: string, signal: AbortSignal, body?: Body): Promise<T> {
+    return readJson(await this.bytes(path, signal, body));
   }
 
-  async bytes(path: string, signal: AbortSignal, body?: Uint8Array): Promise<Uint8Array> {
+  async bytes(path: string, signal: AbortSignal, body?: Body): Promise<Uint8Array> {
     for (const [url, it] of this.#blocks) {
       if (it.isUnwanted()) this.#blocks.delete(url);
       else if (url.endsWith(path)) it.want();
@@ -53,7 +61,7 @@ export class Http {
     const isBlock = path.startsWith("/v1/blocks/");
     if (isBlock) this.#blocks.set(url, download);
     try {
-      return await download.attempt(signal);
+      return await download.attempt(signal, isBlock ? QUIET_MS : ATTEMPT_MS);
     } finally {
       if (!isBlock) download.abort();
       if (download.hasEnded && this.#blocks.get(url) === download) this.#blocks.delete(url);
@@ -77,9 +85,10 @@ class Download {
   readonly #answer: Promise<Uint8Array>;
   readonly #began = performance.now();
   #wanted = this.#began;
+  #chunks = 0;
   #pause?: ReturnType<typeof setTimeout>;
 
-  constructor(send: typeof fetch, url: string, body?: Uint8Array) {
+  constructor(send: typeof fetch, url: string, body?: Body) {
     this.#answer = this.#run(send, url, body).finally(() => {
       this.hasEnded = true;
       clearTimeout(this.#pause);
@@ -98,30 +107,49 @@ class Download {
     return performance.now() - this.#wanted > ATTEMPT_MS + UNWANTED_MS;
   }
 
-  /** Waits for the answer, until the attempt's time is up or the signal ends it. */
-  async attempt(signal: AbortSignal): Promise<Uint8Array> {
+  /** Waits for the answer, until the attempt's time is up, no byte comes in `quietMs`, or the signal ends it. */
+  async attempt(signal: AbortSignal, quietMs: number): Promise<Uint8Array> {
     const over = new AbortController();
-    // What has already arrived is still taken.
-    const cutOff = sleep(ATTEMPT_MS, signal, over.signal).then(() => sleep(0, over.signal));
-    const answer = await Promise.race([this.#answer, cutOff]).finally(() => over.abort());
+    const cutOff = async () => {
+      for (
+        let [left, heard] = [ATTEMPT_MS, -1];
+        left > 0 && heard < this.#chunks;
+        left -= quietMs
+      ) {
+        heard = this.#chunks;
+        await sleep(quietMs, signal, over.signal);
+        if (over.signal.aborted) return;
+      }
+      // What has already arrived is still taken.
+      await sleep(0, over.signal);
+    };
+    const answer = await Promise.race([this.#answer, cutOff()]).finally(() => over.abort());
     if (answer) return answer;
     throw new ApiError("unreachable", "no answer from the node in time", true);
   }
 
-  async #run(send: typeof fetch, url: string, body?: Uint8Array): Promise<Uint8Array> {
+  async #run(send: typeof fetch, url: string, body?: Body): Promise<Uint8Array> {
     const { signal } = this.#controller;
     const onProgress = () => {
+      this.#chunks++;
       clearTimeout(this.#pause);
       this.#pause = setTimeout(this.abort, ATTEMPT_MS);
       if (this.isUnwanted() || performance.now() - this.#began > MAX_DOWNLOAD_MS) this.abort();
     };
     try {
       onProgress();
-      const headers = { "content-type": "application/octet-stream" };
-      const post = body && { method: "POST", headers, body: body.slice() };
+      const headers = {
+        "content-type": `application/${typeof body === "string" ? "json" : "octet-stream"}`,
+      };
+      const post = body ? { method: "POST", headers, body: body.slice() } : {};
       // A node must not be able to send its client to another host, or off HTTPS.
-      const response = await send(url, { signal, redirect: "error", ...post });
-      const answer = await read(response, signal, onProgress);
+      const request = async () => {
+        const response = await send(url, { signal, redirect: "error", ...post });
+        return [response, await read(response, signal, onProgress)] as const;
+      };
+      let [response, answer] = await request();
+      for (let tries = 1; response.status === 410 && !body && tries < GONE_TRIES; tries++)
+        [response, answer] = await request();
       if (response.ok) return answer;
       // A proxy's errors are not in the API's shape.
       const { status } = response;
@@ -154,8 +182,15 @@ async function read(
     bytes.set(chunk, size);
     onChunk();
   }
+  signal.removeEventListener("abort", cancel);
   signal.throwIfAborted();
   return bytes.subarray(0, size);
+}
+
+export function readJson<T>(bytes: Uint8Array): T {
+  const answer = parse(bytes);
+  check(answer, "the answer is not JSON");
+  return answer;
 }
 
 function parse(bytes: Uint8Array) {

@@ -1,19 +1,21 @@
 // The package's public names. Most callers need only `Client` and `AccountKey`.
 
 export { type Address, addressToHex, formatAddress, isAnyones, parseAddress } from "./address.js";
-export { verifyAccount, verifyBlock } from "./answers.js";
-export type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
+export { verifyAccount, verifyAccounts, verifyBlock } from "./answers.js";
+export type { Account, AccountAnswer, AccountsAnswer, Block, BlockAnswer } from "./answers.js";
 export type { Hex } from "./bytes.js";
-export { type CallOptions, Client, type ClientOptions, type Receipt } from "./client.js";
+export { type CallOptions, Client, type ClientOptions, type Order } from "./client.js";
 export {
   ApiError,
   ConflictError,
   InputError,
+  type SendError,
   UnknownSetError,
   VerificationError,
 } from "./errors.js";
 export type { Fees, Genesis } from "./genesis.js";
 export type { Header } from "./header.js";
+export type { Outcome, Receipt } from "./settle.js";
 export { AccountKey, encodeTransfer, loadPayment, savePayment, transferId } from "./transfer.js";
 export type { Payment, Transfer } from "./transfer.js";
 export { type Checkpoint, type Handover, Trust } from "./trust.js";

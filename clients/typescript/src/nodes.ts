@@ -1,7 +1,7 @@
 // Several nodes, and which of them to ask next. A client stays with one until that fails, lies or is
 // slow. The node then goes behind the others, for longer the more time it has wasted.
 
-import { ApiError, ConflictError, InputError, VerificationError } from "./errors.js";
+import { ApiError, InputError, VerificationError } from "./errors.js";
 import { type Downloads, Http, sleep } from "./http.js";
 
 /** With slower answers, a client that is behind would not get through four blocks a second. */
@@ -16,8 +16,8 @@ const SHORT_PENALTY_MS = 10_000;
 const PATIENCE_MS = 5000;
 /** A node that has not answered for so long, when another does, has failed. */
 const HUNG_MS = 2000;
-/** Once a node has taken so long over a large question, all nodes are asked for a sign of life. */
-const PROBE_MS = 3000;
+/** How long a node has to answer, or to get a transfer final, before the others are asked too. */
+export const TURN_MS = 3000;
 
 export type Fault = ApiError | VerificationError;
 
@@ -38,13 +38,11 @@ export class Nodes {
   /**
    * Puts a question to one node after another, until one answers it, none can, or the signal ends
    * it. Every route of the API is safe to repeat. While `isLastRound`, no node is asked again.
-   * The nodes in `silent` are left out while there is any other to ask.
    */
   async ask<T>(
     signal: AbortSignal,
     question: (node: Http) => Promise<T>,
     isLastRound = () => false,
-    silent = new Set<Http>(),
   ): Promise<T> {
     const [out, justAsked] = [new Map<Http, Fault>(), new Set<Http>()];
     let [pause, last]: [number, unknown] = [50, undefined];
@@ -56,9 +54,7 @@ export class Nodes {
       }
       // A question may last for hours, so even a node that has lied is asked again after a while.
       const now = performance.now();
-      const left = this.#ranked().filter((it) => !out.has(it.http) || it.penalty < now);
-      const alive = left.filter((it) => !silent.has(it.http));
-      const able = alive.length > 0 ? alive : left;
+      const able = this.#ranked().filter((it) => !out.has(it.http) || it.penalty < now);
       const isDue = ({ http, penalty }: (typeof able)[number]) =>
         penalty < now + SHORT_PENALTY_MS || now - (lastEnded.get(http) ?? callBegan) > PATIENCE_MS;
       const node = able.find((it) => !justAsked.has(it.http) && isDue(it)) ?? able[0]!;
@@ -80,7 +76,6 @@ export class Nodes {
         else node.penalty = Math.min(node.penalty, began);
         return answer;
       } catch (error) {
-        if (error instanceof ConflictError) throw error;
         if (error instanceof InputError && error.code === "expired") throw error;
         const fault = asFault(error);
         const isOut = isLastRound() || !(fault instanceof ApiError && fault.retryable);
@@ -99,32 +94,52 @@ export class Nodes {
     throw new ApiError("timeout", `gave up: ${last ?? signal.reason}`, true);
   }
 
+  /** Like `ask`, for a question that is small enough to put to all nodes at once. */
+  askAny<T>(
+    signal: AbortSignal,
+    question: (node: Http, signal: AbortSignal) => Promise<T>,
+    isLastRound?: () => boolean,
+  ): Promise<T> {
+    const inTurn = (signal: AbortSignal) =>
+      this.ask(signal, (node) => question(node, signal), isLastRound);
+    return this.orAnyNode(signal, inTurn, question);
+  }
+
   /**
-   * Like `ask`, for a question that is too large to put to all nodes at once. The first time that it
-   * is slow, each node is asked for its status, and is left out until that request has ended. So
-   * nodes that hang together cost one attempt, and none is left out for longer than one.
+   * The outcome of `main`, which asks one node at a time and so can be held up by those that hang.
+   * From one turn on, each node is also asked on its own, once a turn. A result from
+   * any of them ends the wait too, so `ofNode` must give only what is proven.
    */
-  async askPastHung<T>(signal: AbortSignal, question: (node: Http) => Promise<T>): Promise<T> {
-    const [silent, probes] = [new Set<Http>(), new Array<AbortController>()];
-    const probe = async (node: Http) => {
-      const over = new AbortController();
-      probes.push(over);
-      silent.add(node);
-      await node.bytes("/v1/status", over.signal).catch(() => {});
-      silent.delete(node);
-    };
-    const timed = async (node: Http) => {
-      const ended = new AbortController();
-      void sleep(PROBE_MS, ended.signal).then(() => {
-        if (!ended.signal.aborted && probes.length === 0) this.all().forEach(probe);
-      });
-      return question(node).finally(() => ended.abort());
-    };
-    try {
-      return await this.ask(signal, timed, undefined, silent);
-    } finally {
-      probes.forEach((it) => it.abort());
-    }
+  async orAnyNode<T>(
+    signal: AbortSignal,
+    main: (signal: AbortSignal) => Promise<T>,
+    ofNode: (node: Http, signal: AbortSignal) => Promise<T | undefined>,
+  ): Promise<T> {
+    // Each node has its own, because Node.js warns of a signal with over ten listeners.
+    const [over, nodes] = [new AbortController(), this.all()];
+    const overs = nodes.map(() => new AbortController());
+    const end = () => [over, ...overs].forEach((it) => it.abort(signal.reason));
+    if (signal.aborted) end();
+    signal.addEventListener("abort", end);
+    return new Promise<T>((resolve, reject) => {
+      main(over.signal).then(resolve, reject);
+      const askInTurns = async (node: Http, at: number) => {
+        const { signal } = overs[at]!;
+        for (; !signal.aborted; await sleep(TURN_MS, signal)) {
+          await ofNode(node, signal).then(
+            (result) => result !== undefined && resolve(result),
+            (error) => this.blame(node, error, signal),
+          );
+        }
+      };
+      sleep(TURN_MS, over.signal)
+        .then(() => Promise.all(nodes.map(askInTurns)))
+        .catch(reject);
+    }).finally(() => {
+      signal.removeEventListener("abort", end);
+      end();
+      if (!signal.aborted) this.#overtake(over.signal);
+    });
   }
 
   /** Takes note of what went wrong with a question that was put to a node outside `ask`. */
@@ -139,7 +154,7 @@ export class Nodes {
   }
 
   /** Another request has the answer for which `ask` is waiting under this signal. */
-  overtake(signal: AbortSignal): void {
+  #overtake(signal: AbortSignal): void {
     const awaited = this.#awaited.get(signal);
     if (!awaited || performance.now() - awaited.began < HUNG_MS) return;
     this.#tell(awaited.http, new ApiError("unreachable", "no answer from the node in time", true));

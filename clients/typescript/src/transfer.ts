@@ -10,6 +10,9 @@ import { check, given, givenHeight, InputError } from "./errors.js";
 
 export const PAYLOAD_BYTES = 80;
 export const TRANSFER_BYTES = 144;
+/** From so many transfers on, it pays to have the platform check their signatures, so many at a time. */
+const MANY = 16;
+const CHECKS_AT_ONCE = 256;
 
 export interface Transfer {
   from: Hex;
@@ -25,6 +28,7 @@ export interface Payment extends Transfer {
   unusedAt: number;
 }
 
+type Expanded = ReturnType<typeof ed25519.utils.getExtendedPublicKey>;
 type Terms = { to: Address; amount: bigint; nonce: bigint };
 
 /** An account's secret. It is a private field, so that no log or JSON shows it. */
@@ -32,13 +36,15 @@ export class AccountKey {
   /** With a checksum. */
   readonly address: Address;
   readonly #secret: Uint8Array;
+  readonly #expanded: Expanded;
 
   /** From the 32 bytes of a key file. */
   constructor(secret: Uint8Array | Hex) {
     this.#secret = given("a key", () =>
       fromHex(typeof secret === "string" ? secret.trim() : toHex(secret), 32),
     );
-    this.address = formatAddress(toHex(ed25519.getPublicKey(this.#secret)));
+    this.#expanded = ed25519.utils.getExtendedPublicKey(this.#secret);
+    this.address = formatAddress(toHex(this.#expanded.pointBytes));
   }
 
   /** A new key from the system's randomness. Save its secret before anyone is told its address. */
@@ -53,19 +59,28 @@ export class AccountKey {
 
   /** The same terms give the same bytes, and so one payment. */
   sign(chainId: Hex, terms: Terms): Transfer {
-    return this.#sign(chainId, terms, ed25519.sign);
+    return this.#sign(chainId, terms, (message) => ed25519.sign(message, this.#secret));
   }
 
   /** With a signature that no other call gives, so that a block shows which call was paid. */
   signUnique(chainId: Hex, terms: Terms): Transfer {
-    return this.#sign(chainId, terms, signHedged);
+    return this.#sign(chainId, terms, (message) => signHedged(message, this.#expanded));
   }
 
-  #sign(chainId: Hex, { to, amount, nonce }: Terms, sign: typeof signHedged): Transfer {
+  #sign(
+    chainId: Hex,
+    { to, amount, nonce }: Terms,
+    sign: (message: Uint8Array) => Uint8Array,
+  ): Transfer {
     checkAmount(amount);
     checkRecipient(to);
-    const unsigned = { from: addressToHex(this.address), to: addressToHex(to), amount, nonce };
-    return { ...unsigned, signature: toHex(sign(signed(chainId, unsigned), this.#secret)) };
+    const unsigned = {
+      from: toHex(this.#expanded.pointBytes),
+      to: addressToHex(to),
+      amount,
+      nonce,
+    };
+    return { ...unsigned, signature: toHex(sign(signed(chainId, unsigned))) };
   }
 }
 
@@ -74,9 +89,34 @@ export function checkAmount(amount: bigint): void {
     throw new InputError("an amount is a bigint of at least 1");
 }
 
-/** Throws an `InputError` unless every node of the chain must accept the transfer's form. */
-export function checkTransfer(chainId: Hex, transfer: Transfer): void {
-  checkAmount(transfer?.amount);
+/** For each transfer, an error unless every node of the chain must accept its form. */
+export async function flawsOf(chainId: Hex, transfers: Transfer[]): Promise<unknown[]> {
+  const keys = new Map<Hex, Promise<CryptoKey>>();
+  // It is ten times as quick, but stricter than the chain and not on every platform. So only its yes counts.
+  const holdsNatively = async (transfer: Transfer) => {
+    const { from, signature } = transfer;
+    if (!keys.has(from))
+      keys.set(
+        from,
+        crypto.subtle.importKey("raw", fromHex(from, 32).slice(), "Ed25519", false, ["verify"]),
+      );
+    const [key, message] = [await keys.get(from)!, signed(chainId, transfer).slice()];
+    return crypto.subtle.verify("Ed25519", key, fromHex(signature, 64).slice(), message);
+  };
+  const checkOne = async (transfer: Transfer) => {
+    checkAmount(transfer?.amount);
+    const holds = transfers.length >= MANY && (await holdsNatively(transfer).catch(() => false));
+    if (!holds) checkSignature(chainId, transfer);
+  };
+  const flaws = [];
+  for (let at = 0; at < transfers.length; at += CHECKS_AT_ONCE) {
+    const some = transfers.slice(at, at + CHECKS_AT_ONCE);
+    flaws.push(...(await Promise.all(some.map((it) => checkOne(it).catch((error) => error)))));
+  }
+  return flaws;
+}
+
+function checkSignature(chainId: Hex, transfer: Transfer): void {
   const holds = given("a transfer", () => isSigned(chainId, transfer));
   if (!holds) throw new InputError("the transfer is not signed for this chain", "bad_signature");
 }
@@ -98,9 +138,8 @@ function signed(chainId: Hex, transfer: Omit<Transfer, "signature">): Uint8Array
  * RFC 8032's signature, with random bytes added to the secret prefix and the message from which it
  * derives its nonce. Verifiers see no difference, and weak randomness cannot reveal the key.
  */
-function signHedged(message: Uint8Array, secret: Uint8Array): Uint8Array {
+function signHedged(message: Uint8Array, { prefix, scalar, pointBytes }: Expanded): Uint8Array {
   const { BASE, Fn } = ed25519.Point;
-  const { prefix, scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(secret);
   const toScalar = (...parts: Uint8Array[]) => Fn.create(bytesToNumberLE(sha512(join(...parts))));
   const hedged = fromHex(hash(text("kestrel/hedge/v1"), prefix, randomBytes(32)));
   const r = toScalar(hedged, message);

@@ -316,7 +316,8 @@ async function pastHungNodes<T>(
   t.mock.method(performance, "now", () => now);
   const fetch = async (url: unknown) => {
     if (!`${url}`.startsWith("http://a") && hangsOn(`${url}`)) await new Promise(() => {});
-    return Response.json(reply(`${url}`));
+    const answer = reply(`${url}`);
+    return answer instanceof Response ? answer : Response.json(answer);
   };
   const client = new Client({ url: [..."bcda"].map((it) => `http://${it}`), genesis, fetch });
   const outcome = call(client, timeout);
@@ -390,15 +391,44 @@ test("and the changes of the set", async (t) => {
   await pastHungNodes(t, reply, (client, timeout) => client.sync(timeout));
 });
 
-// This is a known issue. Once it is fixed, the call answers and this test fails.
-test("expected to fail: a new client reads a block though its first three nodes withhold it", async (t) => {
+test("a new client reads a block though its first three nodes withhold it", async (t) => {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
   const reply = () => forgeBlock(genesis, transfer, { ...signed, height: 2 });
-  const call = async (client: Client, timeout: AbortController) => {
-    await assert.rejects(client.block(2, timeout), { code: "timeout" });
-    assert.equal((await client.block(2)).header.height, 2);
-  };
-  await pastHungNodes(t, reply, call, (url) => url.includes("/blocks/"));
+  const call = (client: Client, timeout: AbortController) => client.block(2, timeout);
+  const block = await pastHungNodes(t, reply, call, (url) => url.includes("/blocks/"));
+  assert.equal(block.header.height, 2);
+});
+
+test("and the changes of the set though they withhold those", async (t) => {
+  const call = (client: Client, timeout: AbortController) => client.sync(timeout);
+  await pastHungNodes(
+    t,
+    () => ({ handovers: [] }),
+    call,
+    (url) => url.includes("/handovers"),
+  );
+});
+
+test("and a block that is not final at first, though they hang", async (t) => {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const early = () =>
+    Response.json({ code: "not_yet_available", retryable: true }, { status: 503 });
+  const reply = () =>
+    performance.now() < 15_000 ? early() : forgeBlock(genesis, transfer, { ...signed, height: 2 });
+  const read = pastHungNodes(t, reply, (client, timeout) => client.block(2, timeout));
+  assert.equal((await read).header.height, 2);
+});
+
+test("a pruned node behind a URL does not rule out the others behind it", async () => {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  let asked = 0;
+  const fetch = async (url: unknown) =>
+    `${url}`.endsWith("/2") && asked++ === 20
+      ? Response.json(forgeBlock(genesis, transfer, { ...signed, height: 2 }))
+      : Response.json({ code: "gone", retryable: false }, { status: 410 });
+  const client = new Client({ url: "http://a", genesis, fetch });
+  assert.equal((await client.block(2, { signal: never })).header.height, 2);
+  await assert.rejects(client.block(1, { signal: never }), { code: "gone" });
 });
 
 test("a node that hangs only on its status is still asked for a block", async (t) => {

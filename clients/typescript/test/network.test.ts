@@ -106,6 +106,85 @@ describe("a real network", () => {
     assert.equal((await client.account(stranger(6))).balance, 1n);
   });
 
+  test("a payroll gives each row's outcome, through a node with little room and again from its file", async () => {
+    const orders = Array.from({ length: 300 }, (_, at) => ({
+      to: stranger(100 + at),
+      amount: BigInt(at + 1),
+    }));
+    const cramped: typeof fetch = async (url, init) =>
+      init?.body instanceof Uint8Array && init.body.length > 100 * 144
+        ? Response.json({ code: "mempool_full", retryable: true }, { status: 429 })
+        : fetch(url, init);
+    const client = network.client({ fetch: cramped });
+    const payments = await client.prepareAll(spender(10), orders);
+    const spoiled = payments.map((it, at) => (at === 200 ? { ...it, amount: 9n } : it));
+    await assert.rejects(client.sendAll(spoiled), { code: "bad_signature", message: /index 200/ });
+    await assert.rejects(
+      client.prepareAll(spender(10), [...orders, { to: address, amount: 999_999_999n }]),
+      { code: "insufficient_funds" },
+    );
+    await client.send(await client.prepare(spender(10), address, 1n));
+
+    const outcomes = await client.sendAll(payments);
+    const statuses = outcomes.map((it) => it.status);
+    assert.deepEqual(statuses, ["never", ...Array(299).fill("paid")]);
+    const forgetful = network.client({
+      fetch: lying("/transfers/", () => ({ status: "dropped" })),
+    });
+    const again = await forgetful.sendAll(payments.map(savePayment).map(loadPayment).reverse());
+    assert.deepEqual(again.reverse(), outcomes);
+
+    const accounts = await client.accounts(orders.map((it) => it.to));
+    assert.deepEqual(
+      accounts.map((it) => it.balance),
+      orders.map((it, at) => (at ? it.amount : 0n)),
+    );
+    const before = await client.accounts(
+      orders.map((it) => it.to),
+      { height: payments[0]!.unusedAt },
+    );
+    assert.ok(before.every((it) => !it.exists && it.height === payments[0]!.unusedAt));
+  });
+
+  test("hundreds of calls at once share their requests, and an error says if a payment can still happen", async () => {
+    let posts = 0;
+    const client = network.client({
+      fetch: (url, init) => (init?.body && posts++, fetch(url, init)),
+    });
+    const pay = (nonce: number) =>
+      spender(11).signUnique(network.genesis.chain_id, {
+        to: address,
+        amount: 1n,
+        nonce: BigInt(nonce),
+      });
+    const receipts = await Promise.all(
+      Array.from({ length: 400 }, (_, at) => client.send(pay(399 - at))),
+    );
+    assert.equal(new Set(receipts.map((it) => it.id)).size, 400);
+    assert.ok(posts < 400, `${posts} requests`);
+    const read = await Promise.all(receipts.map(() => client.account(spender(11).address)));
+    assert.ok(read.every((it) => it.nonce === 400n));
+
+    const gap = client.send(pay(401), { signal: AbortSignal.timeout(300) });
+    await assert.rejects(gap, { code: "timeout", mayBePaid: true, message: /same one again/ });
+  });
+
+  test("it rejects a list of accounts that is changed, short, or of another height", async () => {
+    const { height } = await network.client().account(address, { minHeight: 2 });
+    const addresses = [address, stranger(99)];
+    const ask = (fetch: typeof globalThis.fetch) =>
+      network.client({ fetch }).accounts(addresses, { height });
+    for (const change of [(it: unknown[]) => it.reverse(), (it: unknown[]) => it.slice(0, 1)]) {
+      const liar = lying("/accounts", (it) => ({ ...it, accounts: change(it.accounts) }));
+      await assert.rejects(ask(liar), /differs from its proof/);
+    }
+    const body = JSON.stringify({ addresses, height: height - 1, proof: true });
+    await assert.rejects(
+      ask((url, init) => fetch(url, { ...init, body })),
+      /another height/,
+    );
+  });
+
   test("it believes neither a false loss nor a false finality", async () => {
     const lost = lying("/transfers/", () => ({ status: "dropped", reason: "conflict" }));
     const transfer = await network.client().prepare(spender(3), address, 1n);

@@ -1,12 +1,17 @@
 //! `kestrel watch`.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
+use encoding_rs_io::DecodeReaderBytes;
 use kestrel_ledger::Address;
 use kestrel_node::home::Secret;
 
-use crate::{params::RETRY_TIMEOUT, remote::Remote};
+use crate::{params::RETRY_TIMEOUT, remote::Remote, table};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("who").required(true).multiple(true)))]
@@ -14,7 +19,7 @@ pub struct Args {
     /// Addresses that start with kes1, or bare hex
     #[arg(group = "who", value_name = "ADDRESS")]
     addresses: Vec<Address>,
-    /// More addresses, one a line. There may be millions
+    /// More addresses: one a line, or the column `address` of a *.csv file. There may be millions
     #[arg(long, group = "who", value_name = "FILE")]
     addresses_file: Option<PathBuf>,
     /// The first block. To resume, give one more than the last height that you have dealt with
@@ -30,19 +35,7 @@ pub struct Args {
 impl Args {
     pub async fn run(mut self) -> Result<()> {
         if let Some(file) = &self.addresses_file {
-            let name = file.display();
-            let text = fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
-            // Only its mode tells a key from one address in hex. A pipe has that mode too.
-            ensure!(
-                !(file.is_file() && Secret::read(file).is_ok()),
-                "{name} looks like a key file: `kestrel address {name}` prints its address. If it \
-                 holds an address, give that as an argument"
-            );
-            for (line, address) in (1..).zip(text.lines()).filter(|(_, it)| !it.trim().is_empty()) {
-                let address = address.trim().parse();
-                self.addresses.push(address.with_context(|| format!("{name}, line {line}"))?);
-            }
-            ensure!(!self.addresses.is_empty(), "{name} holds no address");
+            self.addresses.extend(read_addresses(file)?);
         }
         let (first, last) = (self.from_height.max(1), self.to_height.unwrap_or(u64::MAX));
         ensure!(first <= last, "--to-height is below the first block");
@@ -64,4 +57,31 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// The addresses in a file: one a line, or a table's column `address`. There is at least one.
+pub fn read_addresses(file: &Path) -> Result<Vec<Address>> {
+    let name = file.display();
+    let text = File::open(file).and_then(|it| io::read_to_string(DecodeReaderBytes::new(it)));
+    let text = text.with_context(|| format!("cannot read {name}"))?;
+    // Only its mode tells a key from one address in hex. A pipe has that mode too.
+    ensure!(
+        !(file.is_file() && Secret::read(file).is_ok()),
+        "{name} looks like a key file: `kestrel address {name}` prints its address. If it \
+         holds an address, give that as an argument"
+    );
+    let mut addresses = Vec::new();
+    let mut add = |address: &str| address.trim().parse().map(|it: Address| addresses.push(it));
+    let has_header =
+        text.split_whitespace().next().is_some_and(|it| it.parse::<Address>().is_err());
+    if has_header && file.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv")) {
+        table::read(file, ["address"], |_, [address]| Ok(add(address)?))
+            .context(name.to_string())?;
+    } else {
+        for (line, address) in (1..).zip(text.lines()).filter(|(_, it)| !it.trim().is_empty()) {
+            add(address).with_context(|| format!("{name}, line {line}"))?;
+        }
+    }
+    ensure!(!addresses.is_empty(), "{name} holds no address");
+    Ok(addresses)
 }

@@ -1,4 +1,4 @@
-//! One method for each route. Each makes one request and believes the answer.
+//! One method for each route. Each believes the answer.
 
 use std::{error::Error as _, fmt, time::Duration};
 
@@ -10,9 +10,10 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    AccountAnswer, AccountQuery, ApiError, BlockAnswer, BlockPayments, ChangeAccepted, Error,
-    ErrorCode, Events, Handovers, Overview, Status, Submitted, TransferFate, Validators,
-    params::{MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF},
+    AccountAnswer, AccountQuery, AccountsAnswer, AccountsQuery, ApiError, BlockAnswer,
+    BlockPayments, ChangeAccepted, Error, ErrorCode, Events, Handovers, Overview, Status,
+    Submitted, TransferFate, Validators,
+    params::{GONE_TRIES, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF},
 };
 
 /// A connection to one node's API. Clones share their sockets.
@@ -126,6 +127,11 @@ impl Client {
         self.json(self.queries.get(url).query(&query)).await
     }
 
+    /// Up to [`crate::MAX_ADDRESSES`] accounts at one final height.
+    pub async fn accounts(&self, query: &AccountsQuery) -> Result<AccountsAnswer, Error> {
+        self.json(self.post("/v1/accounts").json(query)).await
+    }
+
     /// Sends up to [`crate::MAX_BATCH`] transfers. Sending them again is harmless.
     pub async fn submit(&self, transfers: &[Transfer]) -> Result<Submitted, Error> {
         let body: Vec<u8> = transfers.iter().flat_map(Wire::to_bytes).collect();
@@ -151,14 +157,16 @@ impl Client {
 
     /// The same with the proof that it is final.
     pub async fn proven_block(&self, height: u64) -> Result<ProvenBlock, Error> {
-        let bytes = self.bytes(self.get(&format!("/v1/blocks/{height}/raw?proof=true"))).await?;
+        let path = format!("/v1/blocks/{height}/raw?proof=true");
+        let bytes = self.past_pruned(|| self.bytes(self.get(&path))).await?;
         ProvenBlock::from_bytes(&bytes).map_err(Error::malformed)
     }
 
     /// The same for as long as bytes keep coming. The timeout is only that of a pause.
     pub(crate) async fn download(&self, height: u64) -> Result<ProvenBlock, Error> {
-        let request = self.get(&format!("/v1/blocks/{height}/raw?proof=true"));
-        let begin = async { succeeded(request.timeout(MAX_DOWNLOAD).send().await?).await };
+        let path = format!("/v1/blocks/{height}/raw?proof=true");
+        let send = || self.get(&path).timeout(MAX_DOWNLOAD).send();
+        let begin = self.past_pruned(|| async { succeeded(send().await?).await });
         let mut response = timeout(self.timeout, begin).await.map_err(Error::too_slow)??;
         let mut body = Vec::new();
         while let Some(chunk) =
@@ -175,8 +183,24 @@ impl Client {
         top: u64,
         bottom: u64,
     ) -> Result<Vec<kestrel_ledger::Header>, Error> {
-        let request = self.get(&format!("/v1/headers/{top}?down_to={bottom}"));
-        self.json(request).await.map(|crate::Headers { headers }| headers)
+        let path = format!("/v1/headers/{top}?down_to={bottom}");
+        let crate::Headers { headers } = self.past_pruned(|| self.json(self.get(&path))).await?;
+        Ok(headers)
+    }
+
+    /// Repeats a request for history that is refused as gone, in case another node is behind the URL.
+    async fn past_pruned<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let (deadline, mut tries) = (Instant::now() + self.timeout / 2, 1..GONE_TRIES);
+        loop {
+            let result = request().await;
+            let is_gone = result.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::Gone));
+            if !is_gone || tries.next().is_none() || Instant::now() > deadline {
+                return result;
+            }
+        }
     }
 
     /// Opens the stream of what the node says was paid to or from up to [`crate::MAX_WATCHED`]

@@ -59,12 +59,12 @@ mod tests {
     };
 
     use super::*;
-    use crate::{Nodes, VerifyingClient};
+    use crate::{ApiError, ErrorCode, Nodes, VerifyingClient};
 
     const TIMEOUT: Duration = Duration::from_secs(5);
 
     /// Gives each of `replies` in turn, and then the last again. Each is a body, and how many of its
-    /// last bytes come a second apart. An empty one is a refusal that may pass.
+    /// last bytes come a second apart. An empty one is a refusal that may pass, and JSON another.
     async fn node(replies: Vec<(Vec<u8>, usize)>) -> Client {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -73,7 +73,8 @@ mod tests {
             for (body, slow) in replies.into_iter().chain(again) {
                 let (mut stream, _) = listener.accept().await.unwrap();
                 tokio::spawn(async move {
-                    let (status, length) = (if body.is_empty() { 503 } else { 200 }, body.len());
+                    let is_refusal = body.is_empty() || body.starts_with(b"{\"code\"");
+                    let (status, length) = (if is_refusal { 503 } else { 200 }, body.len());
                     let head = format!(
                         "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {length}\r\n\r\n"
                     );
@@ -106,6 +107,19 @@ mod tests {
         let mut client =
             VerifyingClient::new(nodes, chain.genesis()).with_retry_timeout(TIMEOUT / 2);
         client.block(1).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_pruned_node_behind_a_url_does_not_rule_out_the_others_behind_it() {
+        let (chain, block) = chain_and_first_block();
+        let gone = (serde_json::to_vec(&ApiError::new(ErrorCode::Gone, "dropped")).unwrap(), 0);
+        let client = async |replies| {
+            VerifyingClient::new(node(replies).await.with_timeout(100 * TIMEOUT), chain.genesis())
+        };
+        let mixed = [vec![gone.clone(); 20], vec![(block, 0)]].concat();
+        client(mixed).await.block(1).await.unwrap();
+        let refusal = client(vec![gone]).await.block(1).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(ErrorCode::Gone));
     }
 
     /// The liar's download would last until the client cuts it off, and the call would then fail.

@@ -41,6 +41,6 @@ pub use kestrel_ledger::{AccountKey, Address, Checkpoint, Fees, Genesis};
 pub use nodes::Nodes;
 pub use payment::{Payment, Receipt};
 pub use types::*;
-pub use verify::{Verified, VerifyError, verify_account, verify_block};
+pub use verify::{Verified, VerifyError, verify_account, verify_accounts, verify_block};
 pub use verifying::VerifyingClient;
 pub use watch::Watch;

@@ -12,7 +12,10 @@ mod status;
 mod transfer;
 mod validators;
 
-pub use account::{AccountAnswer, AccountProof, AccountQuery};
+pub use account::{
+    AccountAnswer, AccountProof, AccountQuery, AccountsAnswer, AccountsQuery, Holding,
+    MAX_ADDRESSES,
+};
 pub use block::{BlockAnswer, BlockCertificate, Headers};
 pub use error::{ApiError, ErrorCode};
 pub use event::{Event, Step};

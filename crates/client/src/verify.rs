@@ -9,7 +9,7 @@ use kestrel_ledger::{
 };
 use kestrel_trie::{Fragment, Hash, Lookup, NodeId};
 
-use crate::{AccountAnswer, AccountProof, BlockAnswer};
+use crate::{AccountAnswer, AccountProof, AccountsAnswer, BlockAnswer, Holding};
 
 /// An account, or its absence, that a quorum of validators vouches for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,25 +71,40 @@ pub fn verify_account(
     address: &Address,
     answer: &AccountAnswer,
 ) -> Result<Verified, VerifyError> {
+    Ok(verify_accounts(trust, &[*address], &answer.clone().into())?[0])
+}
+
+/// The same for an answer about many. The results are in the order of `addresses`.
+pub fn verify_accounts(
+    trust: &Trust,
+    addresses: &[Address],
+    answer: &AccountsAnswer,
+) -> Result<Vec<Verified>, VerifyError> {
     let AccountProof { path, headers, certificate } =
-        answer.proof.clone().ok_or(VerifyError::NoProof)?;
-    let finality = certificate.map(|certificate| FinalProof { headers, certificate });
+        answer.proof.as_ref().ok_or(VerifyError::NoProof)?;
+    let finality =
+        certificate.clone().map(|certificate| FinalProof { headers: headers.clone(), certificate });
     let header = match &finality {
         Some(finality) => trust.verify_final(finality)?,
         None => trust.genesis().block().header(),
     };
     let (height, timestamp, state_root) = (header.height, header.timestamp, header.state_root);
-    let account = match Fragment::verify(&path, NodeId::root(state_root))?.get(&address.key()) {
-        Lookup::Present(value) => Some(Account::from_value(&value)?),
-        Lookup::Absent => None,
-        Lookup::Missing => return Err(VerifyError::OtherAccount),
-    };
-    let claimed = AccountAnswer { proof: None, ..*answer };
-    if claimed != AccountAnswer::new(height, state_root, account) {
+    let state = Fragment::verify(path, NodeId::root(state_root))?;
+    let claimed = (answer.height, answer.state_root, answer.accounts.len());
+    if claimed != (height, state_root, addresses.len()) {
         return Err(VerifyError::Contradiction);
     }
     let is_handover = trust.genesis().epochs().is_last(height) && !header.changes.is_empty();
-    Ok(Verified { height, timestamp, state_root, account, is_handover })
+    let verify = |(address, claimed): (&Address, &Holding)| {
+        let account = match state.get(&address.key()) {
+            Lookup::Present(value) => Some(Account::from_value(&value)?),
+            Lookup::Absent => None,
+            Lookup::Missing => return Err(VerifyError::OtherAccount),
+        };
+        let verified = Verified { height, timestamp, state_root, account, is_handover };
+        (*claimed == account.into()).then_some(verified).ok_or(VerifyError::Contradiction)
+    };
+    addresses.iter().zip(&answer.accounts).map(verify).collect()
 }
 
 /// Checks that this is the final block at `height`.

@@ -4,6 +4,7 @@
 //! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
 //! answers never go back, unless a handover shows that their signers had already retired.
 
+mod many;
 mod retired;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -289,13 +290,10 @@ impl VerifyingClient {
     /// to the newest set are fetched too. It fails with [`Error::Expired`] if that was longer ago than the
     /// trusting period.
     pub async fn block(&mut self, height: u64) -> Result<Block, Error> {
-        let genesis = self.trust.genesis();
         if height == 0 {
-            return Ok(Block::clone(genesis.block()));
+            return Ok(Block::clone(self.trust.genesis().block()));
         }
-        if self.trust.set_for(genesis.epochs().of(height)).is_none() {
-            return Err(Error::BeforeCheckpoint(height));
-        }
+        self.check_verifiable(height)?;
         let (mut call, began) = (self.nodes.call(self.retry_timeout), Instant::now());
         let mut downloads = Downloads::of(height);
         loop {
@@ -305,7 +303,7 @@ impl VerifyingClient {
             let (source, proven) = downloads.next(&node).await;
             let result = async {
                 let block = self.accept(&source, height, proven?).await?;
-                self.ensure_linked(&source, &block).await.map(|()| block)
+                self.ensure_linked(&source, block.header()).await.map(|()| block)
             };
             let result = result.await;
             if downloads.is_under_way() && began.elapsed() < MAX_DOWNLOAD {
@@ -320,6 +318,11 @@ impl VerifyingClient {
                 return result;
             }
         }
+    }
+
+    fn check_verifiable(&self, height: u64) -> Result<(), Error> {
+        let set = self.trust.set_for(self.trust.genesis().epochs().of(height));
+        set.map(drop).ok_or(Error::BeforeCheckpoint(height))
     }
 
     /// On the word of the block's own set, retired or not.

@@ -6,7 +6,7 @@
 mod file;
 
 use kestrel_client::{
-    AccountAnswer, ApiError, BlockPayments, Event, Status, Submitted, TransferFate,
+    AccountAnswer, AccountsAnswer, ApiError, BlockPayments, Event, Status, Submitted, TransferFate,
 };
 use kestrel_ledger::{Digest, Population, Transfer};
 use kestrel_trie::Hash;
@@ -79,6 +79,14 @@ pub enum Entry {
         hash: Digest,
     },
     Query(Query),
+    /// A query for many accounts, with a proof, at `height` or else at the newest.
+    BulkQuery {
+        node: Node,
+        asked: Time,
+        accounts: Vec<Number>,
+        height: Option<u64>,
+        reply: Reply<Box<AccountsAnswer>>,
+    },
     /// What a node said had become of a transfer that is in a final block.
     Fate {
         node: Node,

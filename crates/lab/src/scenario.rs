@@ -235,6 +235,10 @@ pub struct Watch {
     pub http2: bool,
     /// Questions a second, to each node, about what became of a transfer that is final.
     pub fates: f64,
+    /// Queries a second, to each node, for many accounts at one height.
+    pub bulk_queries: f64,
+    /// How many accounts each of those names.
+    pub bulk_accounts: usize,
     /// How many accounts, the first ones, have their payments streamed from each node.
     pub payments: u64,
     /// Probes a second to each other node.
@@ -258,6 +262,8 @@ impl Default for Watch {
             cold_queries: 0.0,
             http2: false,
             fates: 0.0,
+            bulk_queries: 0.0,
+            bulk_accounts: 16,
             payments: 0,
             background_probes: 2.0,
             status_ms: 200,

@@ -30,6 +30,7 @@ pub fn start(lab: &Arc<Lab>) -> JoinSet<()> {
     for node in 0..lab.nodes.len() {
         tokio::spawn(listen(lab.clone(), node));
         probes.spawn(queries::probe(lab.clone(), node));
+        probes.spawn(queries::ask_in_bulk(lab.clone(), node));
         probes.spawn(queries::ask_fates(lab.clone(), node));
         probes.spawn(payments::follow(lab.clone(), node));
     }

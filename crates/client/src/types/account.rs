@@ -1,11 +1,14 @@
-//! Asking for an account.
+//! Asking for one account or many.
 
-use kestrel_ledger::{Account, Certificate, FinalProof, Header, decimal};
+use kestrel_ledger::{Account, Address, Certificate, FinalProof, Header, decimal};
 use kestrel_trie::{Fragment, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::schema::{Decimal, Hex, Hex32, Number};
+use super::schema::{self, Decimal, Hex, Hex32, Number};
+
+/// The most addresses in one request.
+pub const MAX_ADDRESSES: usize = 10_000;
 
 /// The query string of `GET /v1/accounts/ADDRESS`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -53,8 +56,8 @@ pub struct AccountAnswer {
 impl AccountAnswer {
     /// An answer without a proof. `None` is an absence.
     pub fn new(height: u64, state_root: Hash, account: Option<Account>) -> Self {
-        let Account { balance, nonce } = account.unwrap_or_default();
-        Self { height, state_root, exists: account.is_some(), balance, nonce, proof: None }
+        let Holding { exists, balance, nonce } = account.into();
+        Self { height, state_root, exists, balance, nonce, proof: None }
     }
 
     /// The account, if it exists.
@@ -63,10 +66,70 @@ impl AccountAnswer {
     }
 }
 
-/// Leads from a quorum's signature to one account, or to its absence.
+/// The body of `POST /v1/accounts`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountsQuery {
+    /// Up to 10,000. One may be repeated.
+    #[schema(value_type = Vec<schema::Address>, max_items = 10_000)]
+    pub addresses: Vec<Address>,
+    /// Answer at just this height, and not at the newest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Number>)]
+    pub height: Option<u64>,
+    /// Add one proof for all of them.
+    #[serde(default)]
+    pub proof: bool,
+}
+
+/// Accounts at one final height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountsAnswer {
+    /// The final height for which all of them are right.
+    pub height: u64,
+    /// The state root at that height.
+    #[schema(value_type = Hex32)]
+    pub state_root: Hash,
+    /// In the order in which they were asked for.
+    pub accounts: Vec<Holding>,
+    /// Only if it was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proof: Option<AccountProof>,
+}
+
+impl From<AccountAnswer> for AccountsAnswer {
+    fn from(answer: AccountAnswer) -> Self {
+        let AccountAnswer { height, state_root, exists, balance, nonce, proof } = answer;
+        Self { height, state_root, accounts: vec![Holding { exists, balance, nonce }], proof }
+    }
+}
+
+/// What one of many addresses holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Holding {
+    /// False for a proven absence, and then the numbers are zero.
+    pub exists: bool,
+    /// What it holds.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Decimal)]
+    pub balance: u64,
+    /// The nonce of its next transfer.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Decimal)]
+    pub nonce: u64,
+}
+
+impl From<Option<Account>> for Holding {
+    fn from(account: Option<Account>) -> Self {
+        let Account { balance, nonce } = account.unwrap_or_default();
+        Self { exists: account.is_some(), balance, nonce }
+    }
+}
+
+/// Leads from a quorum's signature to the accounts that were asked for, or to their absence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountProof {
-    /// The fragment of the trie from the state root to where the account is or would be.
+    /// The fragment of the trie from the state root to where each account is or would be.
     #[serde(with = "hex")]
     #[schema(value_type = Hex)]
     pub path: Vec<u8>,

@@ -49,7 +49,7 @@ pub enum ErrorCode {
     MethodNotAllowed,
     /// 408: the body came too slowly.
     Timeout,
-    /// 410: the operator had this block dropped.
+    /// 410: the node no longer keeps this block, or the state at this height.
     Gone,
     /// 413: the body is too long.
     TooLarge,

@@ -1,19 +1,19 @@
 //! Believes a block of a retired set only if headers link it to one of the newest set. The retired set's
 //! own certificate shows nothing, since its keys may have leaked.
 
-use kestrel_ledger::Block;
+use kestrel_ledger::Header;
 
 use super::VerifyingClient;
 use crate::{ApiError, Client, Error, Headers, VerifyError};
 
 impl VerifyingClient {
-    /// Fails if `block` is of a retired set, and `node` does not give the headers that lead to it.
+    /// Fails if `header` is of a retired set, and `node` does not give the headers that lead to it.
     pub(super) async fn ensure_linked(
         &mut self,
         node: &Client,
-        block: &Block,
+        header: &Header,
     ) -> Result<(), Error> {
-        let height = block.height();
+        let height = header.height;
         if height >= self.set_begins() {
             return Ok(());
         }
@@ -24,7 +24,9 @@ impl VerifyingClient {
             let top =
                 nearest.ok_or_else(|| ApiError::not_yet("the validator set has changed since"))?;
             if top.0 == height {
-                return (top.1 == block.digest()).then_some(()).ok_or(VerifyError::Unlinked.into());
+                return (top.1 == header.digest())
+                    .then_some(())
+                    .ok_or(VerifyError::Unlinked.into());
             }
             let headers = node.headers(top.0, height).await?;
             self.ancestors.lock().descend(top, height, &headers)?;

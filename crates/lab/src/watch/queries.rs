@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use kestrel_client::{AccountQuery, Client};
+use kestrel_client::{AccountQuery, AccountsQuery, Client};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, Interval, interval_at, sleep};
@@ -22,6 +22,8 @@ use crate::{
 
 const PROBES: [Purpose; 5] =
     [Purpose::Cold, Purpose::Cold, Purpose::Cold, Purpose::Absent, Purpose::Changed];
+/// How far back a query for many accounts may go: a little beyond what the fault scenarios retain.
+const BULK_BLOCKS_BACK: u64 = 24;
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const AUDIT_TRIES: usize = 3;
 const AUDIT_AT_ONCE: usize = 8;
@@ -85,6 +87,32 @@ pub async fn probe(lab: Arc<Lab>, node: Node) {
                 });
             }
         }
+    }
+}
+
+/// Asks for many accounts of all kinds at once, half of the time at an earlier height.
+pub async fn ask_in_bulk(lab: Arc<Lab>, node: Node) {
+    let (watch, mut picker) = (&lab.scenario.watch, Picker::new(&lab, lab.rng("bulk", node)));
+    let mut questions = schedule(watch.bulk_queries);
+    loop {
+        tick(&mut questions).await;
+        if !lab.nodes[node].up.load(Relaxed) {
+            continue;
+        }
+        let accounts =
+            Vec::from_iter((0..watch.bulk_accounts).map(|_| picker.pick(Purpose::Audit)));
+        let back =
+            picker.rng.random_bool(0.5).then(|| picker.rng.random_range(0..BULK_BLOCKS_BACK));
+        let height = back.map(|back| lab.head.load(Relaxed).saturating_sub(back));
+        let addresses = accounts.iter().map(|it| lab.accounts.population.address(*it)).collect();
+        let lab = lab.clone();
+        tokio::spawn(async move {
+            let (query, asked) = (AccountsQuery { addresses, height, proof: true }, lab.now());
+            let answer = lab.nodes[node].client.accounts(&query).await;
+            answer.iter().for_each(|answer| lab.reached(node, answer.height));
+            let reply = Reply::from(answer.map(Box::new));
+            lab.recorder.note(Entry::BulkQuery { node, asked, accounts, height, reply });
+        });
     }
 }
 

@@ -3,24 +3,37 @@
 //! The answer is read here from the very fragment whose hash it names as the state root, so the
 //! two cannot disagree, and an account behind a stub can only be refused.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Json,
+    body::Body,
     extract::{self, State},
-    http::{HeaderValue, Method, Request, header},
+    http::{HeaderMap, HeaderValue, Method, Request, header},
     response::{IntoResponse, Response},
 };
-use kestrel_client::{AccountAnswer, AccountProof, AccountQuery, ApiError, ErrorCode, schema};
-use kestrel_ledger::{Account, Address};
-use kestrel_trie::{Lookup, Position};
+use kestrel_client::{
+    AccountAnswer, AccountProof, AccountQuery, AccountsAnswer, AccountsQuery, ApiError, ErrorCode,
+    Holding, MAX_ADDRESSES, schema,
+};
+use kestrel_ledger::{Account, Address, FinalProof};
+use kestrel_trie::{Fragment, Key, Lookup, Position};
+use kestrel_work::blocking;
 use tokio::time::timeout;
 
 use super::{
-    Api,
-    reply::{Path, Query, Refusal, Reply},
+    Api, Wanted,
+    reply::{JSON, Path, Query, Refusal, Reply, read_json},
     sender::{A_QUERY, Sender},
 };
+
+/// The proofs of so many addresses take about 100 MB among billions of accounts.
+pub(super) const ADDRESSES_AT_ONCE: usize = 4 * MAX_ADDRESSES;
+/// An address in JSON, with room for a line of its own.
+const ADDRESS_BYTES: usize = 100;
 
 /// The backend has its own, shorter deadline. This one frees the connection if that fails.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -66,29 +79,100 @@ pub(super) async fn account(
     Path(address): Path<Address>,
     Query(query): Query<AccountQuery>,
 ) -> Reply<Json<AccountAnswer>> {
-    let node = api.node()?;
-    sender.charge(A_QUERY);
-    let not_held = || Refusal::not_yet("the account has not arrived yet");
-    let found = timeout(TIMEOUT, node.backend.account(address, query)).await;
-    let (height, state) = found.map_err(|_| not_held())??;
-    if query.min_height.is_some_and(|least| height < least) {
+    let least = query.min_height.unwrap_or(0);
+    let wanted = if query.stale { Wanted::Held(least) } else { Wanted::Current(least) };
+    let keys = [address.key()];
+    let AccountsAnswer { height, state_root, accounts, proof } =
+        find(&api, &sender, &keys, wanted, query.proof).await?.answer(&keys)?;
+    if height < least {
         return Err(Refusal::not_yet(format!("the node is at height {height}")));
     }
-    let key = address.key();
-    let account = match state.get(&key) {
-        Lookup::Present(value) => Some(Account::from_value(&value)),
-        Lookup::Absent => None,
-        Lookup::Missing => return Err(not_held()),
-    };
-    let account = account.transpose().map_err(|error| Refusal::new(ErrorCode::Internal, error))?;
-    let mut answer = AccountAnswer::new(height, state.id().hash, account);
-    if query.proof {
-        let path = state.prove(Position::ROOT, &[key]).ok_or_else(not_held)?;
-        let finality = match height {
-            0 => None,
-            _ => Some(node.chain.proof(height).await.map_err(Refusal::not_yet)?),
-        };
-        answer.proof = Some(AccountProof::new(&path, finality));
+    let Holding { exists, balance, nonce } = accounts[0];
+    Ok(Json(AccountAnswer { height, state_root, exists, balance, nonce, proof }))
+}
+
+/// Up to 10,000 accounts at one final height: the newest, or one whose state the node still keeps.
+#[utoipa::path(post, path = "/v1/accounts", request_body = AccountsQuery, responses(
+    (status = 200, description = "Right for the height that it names", body = AccountsAnswer),
+    (status = 400, description = "Malformed", body = ApiError),
+    (status = 408, description = "The body came too slowly", body = ApiError),
+    (status = 410, description = "The state at that height is not kept", body = ApiError),
+    (status = 413, description = "Too many addresses", body = ApiError),
+    (status = 415, description = "Not JSON", body = ApiError),
+    (status = 503, description = "No right answer can be given now", body = ApiError),
+))]
+pub(super) async fn accounts(
+    State(api): State<Api>,
+    sender: Sender,
+    headers: HeaderMap,
+    body: Body,
+) -> Reply<Response> {
+    let (AccountsQuery { addresses, height, proof }, _charge) =
+        read_json(&api, &sender, &headers, body, MAX_ADDRESSES * ADDRESS_BYTES).await?;
+    if addresses.len() > MAX_ADDRESSES {
+        let why = format!("ask for at most {MAX_ADDRESSES} at a time, and name the same `height`");
+        return Err(Refusal::new(ErrorCode::TooLarge, why));
     }
-    Ok(Json(answer))
+    let _room = api.0.addresses.acquire_many(addresses.len() as u32).await;
+    let keys: Vec<_> = addresses.iter().map(Address::key).collect();
+    let wanted = height.map_or(Wanted::Current(0), Wanted::Exactly);
+    let found = find(&api, &sender, &keys, wanted, proof).await?;
+    let write = move || {
+        let mut json = serde_json::to_vec(&found.answer(&keys)?).expect("plain data");
+        json.shrink_to_fit();
+        Reply::Ok(json)
+    };
+    let reply = api.0.blocks.reply(&sender, blocking(write).await?)?;
+    Ok(([(header::CONTENT_TYPE, JSON)], reply).into_response())
+}
+
+/// What an answer is read from.
+struct Found {
+    height: u64,
+    state: Arc<Fragment>,
+    with_proof: bool,
+    /// If a proof is wanted, and the height is not that of genesis.
+    finality: Option<FinalProof>,
+}
+
+async fn find(
+    api: &Api,
+    sender: &Sender,
+    keys: &[Key],
+    wanted: Wanted,
+    with_proof: bool,
+) -> Reply<Found> {
+    let node = api.node()?;
+    sender.charge(A_QUERY * keys.len() as u32);
+    let found = timeout(TIMEOUT, node.backend.accounts(keys, wanted)).await;
+    let (height, state) = found.map_err(|_| not_held())??;
+    let finality = match with_proof && height > 0 {
+        true => Some(node.chain.proof(height).await.map_err(|absent| match wanted {
+            Wanted::Exactly(_) => absent.into(),
+            _ => Refusal::not_yet(absent),
+        })?),
+        false => None,
+    };
+    Ok(Found { height, state, with_proof, finality })
+}
+
+impl Found {
+    fn answer(self, keys: &[Key]) -> Reply<AccountsAnswer> {
+        let Self { height, state, with_proof, finality } = self;
+        let read = |key| match state.get(key) {
+            Lookup::Present(value) => Account::from_value(&value)
+                .map(|account| Some(account).into())
+                .map_err(|error| Refusal::new(ErrorCode::Internal, error)),
+            Lookup::Absent => Ok(None.into()),
+            Lookup::Missing => Err(not_held()),
+        };
+        let accounts = keys.iter().map(read).collect::<Reply<_>>()?;
+        let path = with_proof.then(|| state.prove(Position::ROOT, keys).ok_or_else(not_held));
+        let proof = path.transpose()?.map(|path| AccountProof::new(&path, finality));
+        Ok(AccountsAnswer { height, state_root: state.id().hash, accounts, proof })
+    }
+}
+
+fn not_held() -> Refusal {
+    Refusal::not_yet("the account has not arrived yet")
 }

@@ -40,6 +40,14 @@ impl Budget {
     pub fn new(bytes: usize) -> Self {
         Self { writers: Arc::new(Semaphore::new(WRITERS)), downloads: Downloads::new(bytes) }
     }
+
+    /// A large reply, which counts against the budget until the socket has taken it.
+    pub fn reply(&self, sender: &Sender, bytes: Vec<u8>) -> Reply<Response> {
+        let length = [(CONTENT_LENGTH, bytes.len())];
+        let busy = || Refusal::new(ErrorCode::Busy, "too many large replies are being sent");
+        let body = self.downloads.begin(sender.address, bytes).ok_or_else(busy)?;
+        Ok((length, body).into_response())
+    }
 }
 
 /// A final block with its certificate.
@@ -157,12 +165,7 @@ async fn send<T: Send + 'static>(
         let _writer = writer;
         encode(contents)
     };
-    let reply = blocking(write).await;
-    let length = [(CONTENT_LENGTH, reply.len())];
-    let body = budget.downloads.begin(sender.address, reply);
-    let body =
-        body.ok_or_else(|| Refusal::new(ErrorCode::Busy, "too many blocks are being sent"))?;
-    Ok((length, body).into_response())
+    budget.reply(sender, blocking(write).await)
 }
 
 impl From<Absent> for Refusal {

@@ -21,7 +21,7 @@ use super::{Api, sender::Sender};
 pub(super) const JSON: &str = "application/json";
 pub(super) const BINARY: &str = "application/octet-stream";
 
-const MAX_JSON_BYTES: usize = 16 << 10;
+pub(super) const MAX_JSON_BYTES: usize = 16 << 10;
 pub(super) const MAX_BATCH_BYTES: usize = MAX_BATCH * Transfer::SIZE;
 
 pub(super) type Reply<T> = Result<T, Refusal>;
@@ -60,6 +60,10 @@ impl IntoResponse for Refusal {
         let mut response = (status, Json(&self.0)).into_response();
         if self.0.retryable {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+        }
+        // A balancer of connections then sends the next try to another node, which may have it.
+        if self.0.code == ErrorCode::Gone {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         response
     }
@@ -149,18 +153,19 @@ pub(super) async fn read_body(
     Ok((bytes, (permit, in_flight)))
 }
 
-/// Reads a small body that must be JSON.
+/// Reads a body that must be JSON.
 pub(super) async fn read_json<T: DeserializeOwned>(
     api: &Api,
     sender: &Sender,
     headers: &HeaderMap,
     body: Body,
+    limit: usize,
 ) -> Reply<(T, Charge)> {
     if !has_type(headers, JSON) {
         let why = format!("set Content-Type to {JSON}, or for a batch of transfers to {BINARY}");
         return Err(Refusal::new(ErrorCode::UnsupportedMediaType, why));
     }
-    let (bytes, charge) = read_body(api, sender, body, MAX_JSON_BYTES).await?;
+    let (bytes, charge) = read_body(api, sender, body, limit).await?;
     // Serde would also take a struct's fields as an array.
     if !bytes.trim_ascii_start().starts_with(b"{") {
         return Err(Refusal::malformed("expected a JSON object"));

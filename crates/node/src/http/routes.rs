@@ -30,6 +30,7 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(status::status))
         .routes(routes!(status::overview))
         .routes(routes!(accounts::account))
+        .routes(routes!(accounts::accounts))
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::fate))
         .routes(routes!(blocks::block))

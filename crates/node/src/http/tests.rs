@@ -1,6 +1,7 @@
 //! The API over real sockets, in front of a real chain and mempool, with the state in memory.
 
 mod answers;
+mod bulk;
 mod clients;
 mod operators;
 mod payments;
@@ -8,9 +9,9 @@ mod payments;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kestrel_client::{Client, DiskSpace, ErrorCode, HostWarning, Traffic};
+use kestrel_client::{AccountQuery, Client, DiskSpace, ErrorCode, HostWarning, Traffic};
 use kestrel_ledger::{
-    Account, Change, Transfer, execute,
+    Account, Address, Change, Transfer, execute,
     testing::{Committee, account_key, node_key},
 };
 use kestrel_trie::{Leaf, Position};
@@ -59,11 +60,11 @@ impl Backend for State {
         vec![1.0; 4]
     }
 
-    fn account(
-        &self,
-        _: Address,
-        _: AccountQuery,
-    ) -> BoxFuture<'_, Result<(u64, Arc<Fragment>), ApiError>> {
+    fn accounts<'a>(
+        &'a self,
+        _: &'a [Key],
+        _: Wanted,
+    ) -> BoxFuture<'a, Result<(u64, Arc<Fragment>), ApiError>> {
         let (height, state) = self.0.lock().clone();
         std::future::ready(Ok((height, Arc::new(state)))).boxed()
     }

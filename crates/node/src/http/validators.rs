@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::{
     Api,
-    reply::{Query, Refusal, Reply, read_json},
+    reply::{MAX_JSON_BYTES, Query, Refusal, Reply, read_json},
     sender::Sender,
 };
 
@@ -64,7 +64,8 @@ pub(super) async fn change(
     headers: HeaderMap,
     body: Body,
 ) -> Reply<(StatusCode, Json<ChangeAccepted>)> {
-    let (change, _charge) = read_json::<Change>(&api, &sender, &headers, body).await?;
+    let (change, _charge) =
+        read_json::<Change>(&api, &sender, &headers, body, MAX_JSON_BYTES).await?;
     current_chain(&api)?;
     let serial = change.serial;
     match api.0.mempool.submit_change(change).await {

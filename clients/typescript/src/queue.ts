@@ -1,0 +1,37 @@
+// A bound on the calls that are under way, so that a client does not time itself out with its own work.
+
+import { sleep } from "./http.js";
+
+const PLACES = 256;
+/** A call keeps its place no longer than this, since it may be waiting for one that is behind it. */
+const HOLD_MS = 5000;
+
+export class Queue {
+  #free = PLACES;
+  /** In the order in which they came. */
+  readonly #waiting = new Set<() => void>();
+
+  /** Runs a call in its turn, or as soon as its signal has ended it. */
+  async run<T>(signal: AbortSignal | undefined, call: () => Promise<T>): Promise<T> {
+    if (this.#free <= 0 && !signal?.aborted) await this.#turn(signal);
+    else this.#free--;
+    const over = new AbortController();
+    void sleep(HOLD_MS, over.signal).then(() => {
+      if (++this.#free > 0) this.#waiting.values().next().value?.();
+    });
+    return call().finally(() => over.abort());
+  }
+
+  #turn(signal?: AbortSignal): Promise<void> {
+    return new Promise((resolve) => {
+      const begin = () => {
+        this.#free--;
+        this.#waiting.delete(begin);
+        signal?.removeEventListener("abort", begin);
+        resolve();
+      };
+      this.#waiting.add(begin);
+      signal?.addEventListener("abort", begin);
+    });
+  }
+}

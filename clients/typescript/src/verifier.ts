@@ -1,0 +1,208 @@
+// One question to one node, with its answer proven. What is proven holds later answers to account.
+
+import { Ancestors, type Named, PAGE, UNLINKED } from "./ancestors.js";
+import type { Account, AccountAnswer, AccountsAnswer, Block } from "./answers.js";
+import { verifyAccount, verifyAccounts, verifyBlock, verifyRawBlock } from "./answers.js";
+import type { Hex } from "./bytes.js";
+import { ApiError, check, givenHeight, InputError } from "./errors.js";
+import { UnknownSetError, VerificationError } from "./errors.js";
+import { decodeHeader } from "./header.js";
+import { type Http, readJson } from "./http.js";
+import type { Handover, Trust } from "./trust.js";
+
+/** The most addresses in one request. */
+export const MAX_ADDRESSES = 10_000;
+/** So many blocks are kept, since the payments of many senders end in the same ones. */
+const KEPT_BLOCKS = 4;
+
+/** An account, and the first height of the set that signed it. */
+export interface Signed {
+  account: Account;
+  set: number;
+}
+
+export class Verifier {
+  readonly #trust: Trust;
+  readonly #blocks = new Map<string, Block>();
+  /**
+   * The newest height that is proven final, and the first height of the set that was then the
+   * newest. No later answer may be older, until that set is known to have retired: its heights are
+   * then either below the next set's or false.
+   */
+  #proven = { height: 0, set: 0 };
+  #linked = new Ancestors(0);
+
+  constructor(trust: Trust) {
+    this.#trust = trust;
+  }
+
+  async sync(node: Http, signal: AbortSignal): Promise<void> {
+    for (;;) {
+      const from = this.#trust.checkpoint.set.first_epoch;
+      const path = `/v1/handovers?from_epoch=${from}`;
+      const { handovers } = await node.json<{ handovers: Handover[] }>(path, signal);
+      check(Array.isArray(handovers), "not a list of handovers");
+      if (handovers.length === 0) return;
+      for (const handover of handovers) {
+        // Another call may have taken it meanwhile.
+        if (decodeHeader(handover?.header).height < this.#trust.firstHeight) continue;
+        this.#trust.advance(handover);
+      }
+      check(this.#trust.checkpoint.set.first_epoch > from, "the handovers lead nowhere");
+    }
+  }
+
+  /** Verifies a node's answer, first taking its handovers if that is signed by a set not yet known. */
+  async #verify<T>(node: Http, signal: AbortSignal, verify: () => T): Promise<T> {
+    try {
+      try {
+        return verify();
+      } catch (error) {
+        if (!(error instanceof UnknownSetError)) throw error;
+        await this.sync(node, signal);
+        return verify();
+      }
+    } catch (error) {
+      if (!(error instanceof VerificationError)) throw error;
+      // With the wrong genesis or the wrong URL, every honest answer would look like a lie.
+      const status = await node.json<{ chain_id?: Hex }>("/v1/status", signal).catch(() => null);
+      const chain = status?.chain_id;
+      if (!chain || chain === this.#trust.genesis.chain_id) throw error;
+      throw new ApiError(
+        "other_chain",
+        `the node is on chain ${chain}: check its URL and the genesis`,
+        false,
+      );
+    }
+  }
+
+  /** The same for a block. That takes the word of its own set, retired or not. */
+  #verifyAt<T extends { header: Named }>(node: Http, signal: AbortSignal, verify: () => T) {
+    return this.#verify(node, signal, () => {
+      const block = verify();
+      this.#raiseFloor(block.header.height);
+      this.#ancestors.startAt(block.header);
+      return block;
+    });
+  }
+
+  /** The blocks that are linked to the newest set. */
+  get #ancestors(): Ancestors {
+    const { firstHeight } = this.#trust;
+    if (this.#linked.set !== firstHeight) this.#linked = new Ancestors(firstHeight);
+    return this.#linked;
+  }
+
+  /** Throws if a block's set has retired, and no headers link it to the newest set. */
+  async ifLinked<T extends { header: Named }>(node: Http, block: T, signal: AbortSignal) {
+    const { height, digest } = block.header;
+    if (height >= this.#trust.firstHeight) return block;
+    await this.#findStart(node, signal);
+    for (;;) {
+      const ancestors = this.#ancestors;
+      const top = ancestors.nearest(height);
+      if (!top)
+        throw new ApiError("not_yet_available", "the validator set has changed since", true);
+      if (top.height === height) {
+        check(top.digest === digest, UNLINKED);
+        return block;
+      }
+      const path = `/v1/headers/${top.height}?down_to=${height}`;
+      ancestors.descend(top, height, (await node.json<{ headers: Hex[] }>(path, signal)).headers);
+    }
+  }
+
+  /** Verifies a block of the newest set, unless one near its first is known. */
+  async #findStart(node: Http, signal: AbortSignal): Promise<void> {
+    const { set, start } = this.#ancestors;
+    if (start && start.height - set < PAGE) return;
+    await this.rawBlock(node, set, signal).catch(async (error) => {
+      if (start) return;
+      const { height } = await node.json<{ height: number }>("/v1/status", signal);
+      if (!(Number.isSafeInteger(height) && height > set)) throw error;
+      await this.rawBlock(node, height, signal);
+    });
+  }
+
+  #raiseFloor(height: number): void {
+    this.#proven = { height: Math.max(this.#floor, height), set: this.#trust.firstHeight };
+  }
+
+  /** The least height of an account's answer. A retired set could sign any of its own heights. */
+  get #floor(): number {
+    const { firstHeight } = this.#trust;
+    return Math.max(firstHeight, this.#proven.set === firstHeight ? this.#proven.height : 0);
+  }
+
+  async account(
+    node: Http,
+    hex: Hex,
+    minHeight: number,
+    signal: AbortSignal,
+    skipsHandover = false,
+  ): Promise<Signed> {
+    const floor = Math.max(minHeight, this.#floor);
+    const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
+    const answer = await node.json<AccountAnswer>(path, signal);
+    const { account, set } = await this.#verify(node, signal, () => ({
+      account: verifyAccount(this.#trust, hex, answer),
+      set: this.#trust.firstHeight,
+    }));
+    check(account.height >= floor, "the answer is older than was asked for");
+    // Another request may have learnt meanwhile that its signers have retired.
+    if (account.height < set || set !== this.#trust.firstHeight)
+      throw new ApiError("not_yet_available", "the validator set has changed since", true);
+    this.#raiseFloor(account.height);
+    if (account.height > 0) this.#ancestors.startAt(decodeHeader(answer.proof.headers[0]!));
+    // A set need not vote on the block after its last, so its word that there is none shows nothing.
+    const isLast = (account.height + 1) % this.#trust.genesis.epoch_blocks === 0;
+    if (skipsHandover && isLast && decodeHeader(answer.proof.headers[0]!).changes.length > 0) {
+      return this.account(node, hex, account.height + 1, signal, true);
+    }
+    return { account, set };
+  }
+
+  /** Up to `MAX_ADDRESSES` accounts at just this height. */
+  async accountsAt(node: Http, addresses: Hex[], height: number, signal: AbortSignal) {
+    const query = JSON.stringify({ addresses, height, proof: true });
+    const answer = await node.json<AccountsAnswer>("/v1/accounts", signal, query);
+    const accounts = await this.#verify(node, signal, () =>
+      verifyAccounts(this.#trust, addresses, answer),
+    );
+    check(answer.height === height, "the answer is of another height");
+    if (height > 0) {
+      const certified = () => ({
+        header: this.#trust.verifyFinal(answer.proof.headers, answer.proof.certificate!),
+      });
+      await this.ifLinked(node, await this.#verifyAt(node, signal, certified), signal);
+    }
+    return accounts;
+  }
+
+  /** Callers may share the block, so they must not change it. */
+  async block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
+    const name = () => `${height} from ${node.url} under ${this.#trust.firstHeight}`;
+    const known = () => (this.#trust.canVerify(height) ? this.#blocks.get(name()) : undefined);
+    const answer = known() ?? (await node.bytes(`/v1/blocks/${height}`, signal));
+    const verify = () => {
+      if (!(answer instanceof Uint8Array)) return answer;
+      const block = known() ?? verifyBlock(this.#trust, height, readJson(answer));
+      if (this.#blocks.set(name(), block).size > KEPT_BLOCKS)
+        this.#blocks.delete(this.#blocks.keys().next().value!);
+      return block;
+    };
+    return this.ifLinked(node, await this.#verifyAt(node, signal, verify), signal);
+  }
+
+  async rawBlock(node: Http, height: number, signal: AbortSignal) {
+    const answer = await node.bytes(`/v1/blocks/${height}/raw?proof=true`, signal);
+    return this.#verifyAt(node, signal, () => verifyRawBlock(this.#trust, height, answer));
+  }
+
+  checkVerifiable(height: number): void {
+    if (givenHeight(height) === 0) throw new InputError("height 0 is the genesis file");
+    if (this.#trust.canVerify(height)) return;
+    this.#trust.checkAge(height);
+    throw new InputError(`block ${height} is older than the checkpoint`, "before_checkpoint");
+  }
+}

@@ -1,0 +1,51 @@
+//! Many balances at one height, from a node that holds no state.
+
+use kestrel_ledger::Population;
+use kestrel_node::home::read_json;
+use serde_json::Value;
+
+use crate::shell::Shell;
+
+#[test]
+fn a_joiner_proves_many_balances_at_the_newest_height_or_one_that_is_kept() {
+    let shell = Shell::with_testnet("--followers 1 --retain-blocks 600");
+    let start = |node: u16, flags| shell.start_node(&format!("net/node{node}"), flags);
+    let _validators = [0, 1, 2, 3].map(|node| start(node, ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(1));
+    let _joiner = start(4, "--fill off");
+    shell.await_status("net/node4", |status| status["ready"] == true);
+    let people: Population = read_json(&shell.path("net/accounts.json")).unwrap();
+    let addresses = (0..100).chain([1 << 40, 0]).map(|index| people.address(index));
+    shell.write("list", addresses.map(|it| format!("{it}\r\n")).collect::<String>());
+
+    let ask = |flags: &str| {
+        let line = format!("balance --addresses-file list --json {flags}");
+        serde_json::from_str::<Value>(&shell.ok(&line)).unwrap()
+    };
+    let newest = ask("--home net/node4");
+    assert_eq!(newest["total"], "100000000000");
+    assert_eq!(newest["accounts"].as_array().unwrap().len(), 102);
+    assert_eq!(newest["accounts"][100]["exists"], false);
+
+    let height = newest["height"].as_u64().unwrap();
+    shell.await_status("net/node4", |status| status["height"].as_u64() > Some(height));
+    // A node that falls behind on a busy machine may jump, and then keeps no earlier state.
+    let urls = [4, 0, 1, 2, 3].map(|node| shell.api(node)).join(",");
+    let any = format!("--genesis net/genesis.json --api {urls}");
+    assert_eq!(ask(&format!("{any} --height {height}")), newest);
+    assert_eq!(ask("--home net/node0 --no-verify")["accounts"], newest["accounts"]);
+    shell.write("sheet.csv", format!("\u{feff}Name;Address\r\nAnn;{}\r\n", people.address(0)));
+    let table = shell.ok(&format!("balance --addresses-file sheet.csv {any} --height 0"));
+    let first = format!("address,balance,nonce,exists\n{},1000000000,0,true", people.address(0));
+    assert_eq!(table, first);
+}
+
+#[test]
+fn a_height_whose_state_is_no_longer_kept_is_refused_for_good() {
+    let shell = Shell::with_testnet("--retain-blocks 2");
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let is_past = |status: &Value| status["height"].as_u64() > Some(4);
+    shell.await_status("net/node0", |status| is_past(status) && status["unwritten_blocks"] == 0);
+    let line = format!("balance {} --home net/node0 --height 1", "ab".repeat(32));
+    shell.fails(&line, "does not keep the state at height 1");
+}
