@@ -7,15 +7,18 @@ mod facts;
 mod gates;
 mod join;
 mod limits;
+mod modelled;
 mod promises;
 mod replay;
 mod report;
 mod series;
+mod sightings;
 mod stats;
 mod summary;
 #[cfg(test)]
 mod tests;
 mod uptime;
+mod views;
 mod votes;
 mod window;
 
@@ -24,4 +27,5 @@ pub use self::{
     facts::Facts,
     report::Report,
     uptime::{Uptime, uptimes},
+    views::Table,
 };

@@ -33,6 +33,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run a scenario on a network of real nodes. Exits with 0 only if its limits hold.
     Run(Box<run::Args>),
+    /// Run a scenario on hollow nodes in slowed time, so that hundreds fit this machine.
+    #[cfg(feature = "hollow")]
+    Model(Box<run::Args>),
     /// Run every scenario that fits this machine. Exits with 0 only if all of those pass.
     Suite(run::suite::Args),
     /// Print what a run with this seed does to its nodes, for whoever runs them on other machines.
@@ -57,6 +60,8 @@ enum Command {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(args) => args.run(),
+        #[cfg(feature = "hollow")]
+        Command::Model(args) => args.model(),
         Command::Suite(args) => args.run(),
         Command::Plan(args) => args.print().map(|()| true),
         Command::Judge { folder } => run::judge_again(&folder),

@@ -118,6 +118,17 @@ pub enum Entry {
     /// Measuring is over. The closing audits follow.
     Finish,
     Lateness(crate::links::Lateness),
+    /// In a modelled run, a leader has reached this stage of its turn.
+    Turn {
+        node: Node,
+        stage: String,
+    },
+    /// In a modelled run, the copies of transfers that a node has sent to leaders since its start.
+    Forwarded {
+        node: Node,
+        transfers: u64,
+    },
+    Host(Host),
     End,
 }
 
@@ -183,6 +194,17 @@ pub struct Usage {
     pub heap_bytes: u64,
     pub state_bytes: u64,
     pub data_bytes: u64,
+}
+
+/// How the machine copes with a modelled run. The times are those of all nodes' virtual cores so far.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Host {
+    /// Work that was really done, and work that only took its time.
+    pub done_ms: u64,
+    pub charged_ms: u64,
+    /// By how much that work ended later than it should have, for lack of a real core.
+    pub added_ms: u64,
+    pub free_bytes: u64,
 }
 
 /// Transfers that all fell due at the entry's time, with serials from `first` on.

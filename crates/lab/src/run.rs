@@ -17,7 +17,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_ledger::Population;
 use kestrel_node::home::{GENESIS_FILE, read_json};
 use parking_lot::RwLock;
@@ -139,14 +139,35 @@ impl Changes {
 impl Args {
     /// Returns whether the run passed.
     pub fn run(self) -> Result<bool> {
+        let scenario = self.changes.apply(&self.scenario)?;
+        ensure!(
+            scenario.model.is_none(),
+            "this scenario is for `kestrel-lab model`, in a build with the feature `hollow`. To run it on real nodes, add `--set model=none`"
+        );
+        self.play(scenario)
+    }
+
+    /// The same on hollow nodes.
+    #[cfg(feature = "hollow")]
+    pub fn model(self) -> Result<bool> {
+        ensure!(self.attach.is_none(), "a model runs on this machine alone");
         let mut scenario = self.changes.apply(&self.scenario)?;
+        self.make_out()?;
+        local::model::enter(&mut scenario, &self.out)?;
+        self.play(scenario)
+    }
+
+    fn make_out(&self) -> Result<()> {
+        fs::create_dir_all(&self.out).with_context(|| format!("cannot make {}", self.out.display()))
+    }
+
+    fn play(self, mut scenario: Scenario) -> Result<bool> {
         if let Some(folder) = &self.attach {
             take_size(&mut scenario, folder)?;
         }
         let seed = self.seed.clone().unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
         let times = self.plan(&mut scenario, &seed)?;
-        fs::create_dir_all(&self.out)
-            .with_context(|| format!("cannot make {}", self.out.display()))?;
+        self.make_out()?;
         // Probes to nodes that do not answer hold many sockets.
         open_files::raise_limit()?;
 
@@ -186,10 +207,8 @@ impl Args {
             .enable_all()
             .build()?;
         let directed = runtime.block_on(Director::new(lab.clone(), &stage).run());
-        if let Stage::Local(local) = &stage
-            && let Some(lateness) = local.lateness()
-        {
-            lab.recorder.note(Entry::Lateness(lateness));
+        if let Stage::Local(local) = &stage {
+            local.conclude(&lab);
         }
         lab.recorder.note(Entry::End);
         drop((runtime, stage));

@@ -5,6 +5,7 @@
 
 mod attack;
 mod file;
+mod model;
 mod span;
 mod step;
 mod target;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     attack::AttackKind,
     file::{Override, read},
+    model::Model,
     span::Span,
     step::{
         Action, Disk, Ending, Junk, JunkKind, Launch, Milestone, Outage, Outages, Port, Step, Wait,
@@ -38,6 +40,9 @@ pub struct Scenario {
     pub load: Load,
     pub watch: Watch,
     pub limits: Limits,
+    /// With this the nodes are hollow, and every figure is modelled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub model: Option<Model>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -319,6 +324,13 @@ pub struct Limits {
     pub untouched_answers_good: Option<f64>,
     /// Transfers finalized, as a share of those due.
     pub finalized: Option<f64>,
+    /// How soon the backlog with which a window begins is gone, and the transfers a second until then.
+    pub drain_s: Option<f64>,
+    pub drain_per_s: Option<f64>,
+    /// In a modelled run: copies forwarded for each final transfer, and the share that a busy host
+    /// added to the nodes' work.
+    pub copies: Option<f64>,
+    pub host_added: Option<f64>,
     /// The share of queries that honest nodes refuse or leave unanswered.
     pub refused: Option<f64>,
     pub cpu_ms_per_block: Option<f64>,

@@ -9,10 +9,10 @@ use kestrel_ledger::Digest;
 use kestrel_trie::Hash;
 use serde::Deserialize;
 
-use super::replay::Replay;
+use super::{replay::Replay, sightings::Sightings};
 use crate::{
     links::Lateness,
-    record::{Audit, Done, Entry, Line, Query, Reply, Run, Serials, Time, Usage},
+    record::{Audit, Done, Entry, Host, Line, Query, Reply, Run, Serials, Time, Usage},
     scenario::{Action, Node},
 };
 
@@ -37,6 +37,9 @@ pub struct Facts {
     /// The promises that were seen broken on the way in.
     pub broken: Vec<String>,
     pub lateness: Option<Lateness>,
+    /// These two are empty unless the run is modelled.
+    pub sightings: Sightings,
+    pub host: Vec<(Time, Host)>,
     latest: Time,
 }
 
@@ -63,6 +66,8 @@ pub struct NodeFacts {
     pub statuses: Vec<(Time, Said)>,
     pub usage: Vec<(Time, Usage)>,
     pub audits: Vec<Audit>,
+    pub turns: Vec<(Time, String)>,
+    pub forwarded: Vec<(Time, u64)>,
 }
 
 /// The parts of a status that are judged.
@@ -85,7 +90,12 @@ impl Facts {
         let node = |_| NodeFacts { honest: true, ..NodeFacts::default() };
         Self {
             nodes: run.nodes.iter().map(node).collect(),
-            replay: Replay::new(run.accounts.clone(), fees, genesis_root),
+            replay: Replay::new(
+                run.accounts.clone(),
+                fees,
+                genesis_root,
+                run.scenario.model.is_some(),
+            ),
             run,
             steps: Vec::new(),
             proposed: HashMap::new(),
@@ -94,6 +104,8 @@ impl Facts {
             failures: Vec::new(),
             finish: None,
             lateness: None,
+            sightings: Sightings::default(),
+            host: Vec::new(),
             latest: 0.0,
             broken: Vec::new(),
         }
@@ -162,12 +174,18 @@ impl Facts {
             }
             Entry::Failure { why } => self.failures.push(why),
             Entry::Lateness(lateness) => self.lateness = Some(lateness),
+            Entry::Turn { node, stage } => self.nodes[node].turns.push((t, stage)),
+            Entry::Forwarded { node, transfers } => self.nodes[node].forwarded.push((t, transfers)),
+            Entry::Host(host) => self.host.push((t, host)),
             Entry::Finish => self.finish = Some(t),
             _ => {}
         }
     }
 
     fn event(&mut self, t: Time, node: Node, event: Event) {
+        if self.run.scenario.model.is_some() {
+            self.sightings.see(t, node, &event);
+        }
         match event {
             Event::Proposal { block, .. } => {
                 self.proposed.entry(block).or_insert(t);

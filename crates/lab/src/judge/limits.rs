@@ -103,6 +103,10 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         untouched_votes_on_time AtLeast windows(|window| window.untouched_votes_on_time);
         untouched_answers_good AtLeast windows(|window| window.untouched_answers_good);
         finalized AtLeast windows(|window| window.finalized);
+        drain_s AtMost windows(|window| window.drain?.seconds);
+        drain_per_s AtLeast windows(|window| Some(window.drain?.transfers_per_s));
+        copies AtMost windows(|window| window.copies);
+        host_added AtMost windows(|window| Some(window.work?.host_added));
         refused AtMost windows(|window| window.refused);
         cpu_ms_per_block AtMost windows(|window| window.worst(|cost| cost.cpu_ms_per_block));
         heap_mb AtMost windows(|window| window.worst(|cost| cost.peak_heap_mb));

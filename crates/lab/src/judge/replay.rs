@@ -20,6 +20,8 @@ pub struct Replay {
     /// Each changed account's states, by the height from which they hold.
     history: HashMap<Number, Vec<(u64, Account)>>,
     trie: Option<Fragment>,
+    /// Hollow nodes keep the first state, and answer from it.
+    is_hollow: bool,
     /// From height 1 on.
     blocks: Vec<Applied>,
     genesis_root: Option<Hash>,
@@ -47,13 +49,18 @@ impl Sent {
 }
 
 impl Replay {
-    pub fn new(population: Population, fees: Fees, genesis_root: Option<Hash>) -> Self {
-        let trie = (population.accounts <= MAX_ACCOUNTS_IN_TRIE).then(|| {
+    pub fn new(
+        population: Population,
+        fees: Fees,
+        genesis_root: Option<Hash>,
+        is_hollow: bool,
+    ) -> Self {
+        let trie = (!is_hollow && population.accounts <= MAX_ACCOUNTS_IN_TRIE).then(|| {
             let leaves: Vec<_> = (0..population.accounts).map(|n| population.leaf(n)).collect();
             Fragment::from_leaves(Position::ROOT, &leaves).expect("the root covers every key")
         });
         let (history, blocks, batches) = Default::default();
-        Self { population, fees, history, trie, blocks, genesis_root, batches }
+        Self { population, fees, history, trie, is_hollow, blocks, genesis_root, batches }
     }
 
     pub fn height(&self) -> u64 {
@@ -80,7 +87,8 @@ impl Replay {
     /// Whether the answer is right for the height that it names, which must have been replayed.
     pub fn agrees(&self, number: Number, answer: &AccountAnswer) -> bool {
         let height = answer.height;
-        let right = |root| AccountAnswer::new(height, root, self.account(number, height));
+        let account = self.account(number, if self.is_hollow { 0 } else { height });
+        let right = |root| AccountAnswer::new(height, root, account);
         // Proofs are left to the checker.
         let said = AccountAnswer { proof: None, ..answer.clone() };
         self.root(height).is_some_and(|root| said == right(root))

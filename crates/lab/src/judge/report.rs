@@ -8,6 +8,7 @@ use super::{
     gates::failed_gates,
     join::{Join, joins},
     limits::{self, Check, Measured},
+    modelled::Modelled,
     promises::broken_promises,
     series::{Row, series},
     stats::max,
@@ -28,6 +29,9 @@ const WARM_UP_S: Time = 5.0;
 pub struct Report {
     pub scenario: String,
     pub seed: String,
+    /// If this is there, every figure of the report is modelled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub modelled: Option<Modelled>,
     pub passed: bool,
     /// Why not: what went wrong with the run, broken promises and limits that did not hold.
     pub failures: Vec<String>,
@@ -110,6 +114,7 @@ impl Report {
         Self {
             scenario: facts.run.name.clone(),
             seed: facts.run.seed.clone(),
+            modelled: Modelled::of(facts),
             passed: failures.is_empty(),
             failures,
             conditions: Conditions::of(facts, &joins),

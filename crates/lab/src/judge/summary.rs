@@ -5,9 +5,11 @@ use std::fmt::{self, Display, Formatter};
 use super::{
     Report,
     join::Join,
+    modelled::Work,
     stats::Spread,
+    views::Table,
     votes::Votes,
-    window::{Upload, Window},
+    window::{Drain, Upload, Window},
 };
 
 /// Of a herd, only the slowest are shown.
@@ -45,6 +47,7 @@ impl Display for Report {
             "{}: {} validators, {} accounts, {} transfers a second{remarks}, seed {}",
             self.scenario, conditions.validators, conditions.accounts, conditions.rate, self.seed
         )?;
+        self.modelled.iter().try_for_each(|modelled| modelled.fmt(f))?;
         if let Some(late) = conditions.emulator_lateness {
             let (p50, p99, max) = (late.p50_ms, late.p99_ms, late.max_ms);
             writeln!(f, "the emulator itself was late by p50 {p50}, p99 {p99}, at most {max} ms")?;
@@ -59,8 +62,14 @@ impl Display for Report {
             writeln!(f, "the slowest {MAX_JOINS} of {} joins:", joins.len())?;
         }
         joins.iter().take(MAX_JOINS).try_for_each(|join| join.fmt(f))?;
-        let mut windows = self.before_join.iter().chain(&self.during_join).chain(&self.windows);
-        windows.try_for_each(|window| window.fmt(f))?;
+        for window in self.before_join.iter().chain(&self.during_join).chain(&self.windows) {
+            window.fmt(f)?;
+            if let Some(modelled) = &self.modelled {
+                let views =
+                    modelled.views.iter().filter(|it| (window.from..window.until).contains(&it.t));
+                Table { views: views.collect(), has_rows: false }.fmt(f)?;
+            }
+        }
         if let Some(Upload { mean, busiest, worst }) = self.upload {
             writeln!(
                 f,
@@ -170,6 +179,19 @@ impl Display for Window {
             show(self.worst(|cost| cost.peak_state_mb), 0),
             show(self.worst(|cost| Some(cost.sent_mb)), 0),
         )?;
+        if let Some(Drain { backlog, seconds, transfers_per_s }) = self.drain {
+            let end = seconds.map_or("not gone".to_owned(), |it| format!("gone after {it:.1} s"));
+            writeln!(f, "    a backlog of {backlog}: {transfers_per_s:.0} a second, {end}")?;
+        }
+        if let Some(Work { done_cores, charged_cores, host_added }) = self.work {
+            writeln!(
+                f,
+                "    {} copies forwarded a transfer; {done_cores:.1} cores of real work and {charged_cores:.1} of \
+                 hollow, to which the host added {}",
+                show(self.copies, 2),
+                percent(Some(host_added))
+            )?;
+        }
         self.votes.iter().try_for_each(|votes| votes.fmt(f))
     }
 }

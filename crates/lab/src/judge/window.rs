@@ -8,7 +8,9 @@ use super::{
     Facts,
     duty::{ballot, judge_query},
     facts::NodeFacts,
+    modelled::Work,
     stats::{NEVER_MS, Spread, between, growth, max, mean, ratio},
+    views::forwarded,
     votes::Votes,
 };
 use crate::{
@@ -18,6 +20,8 @@ use crate::{
 
 /// How long a node that was started or resumed may refuse. The limit on duty covers that time.
 const WAKING_S: Time = 5.0;
+/// There is a backlog while a final block leaves more than so many seconds of the load waiting.
+const USUAL_WAIT_S: Time = 1.5;
 
 #[derive(Debug, Serialize)]
 pub struct Window {
@@ -41,8 +45,24 @@ pub struct Window {
     pub untouched_answers_good: Option<f64>,
     /// The most that a node other than a joiner sent, over their mean.
     pub busiest_server: Option<f64>,
+    /// If it begins with a backlog.
+    pub drain: Option<Drain>,
+    /// In a modelled run, the copies that were sent to leaders for each final transfer.
+    pub copies: Option<f64>,
+    pub work: Option<Work>,
     pub votes: Vec<Votes>,
     pub nodes: Vec<Cost>,
+}
+
+/// What became of a backlog.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Drain {
+    /// The transfers that were waiting after the window's first block.
+    pub backlog: usize,
+    /// From the window's start. `None` if the backlog outlasts it.
+    pub seconds: Option<f64>,
+    /// In the blocks that left a backlog, after the first.
+    pub transfers_per_s: f64,
 }
 
 /// What one node used. CPU, heap and disk are known only for processes that the lab started.
@@ -121,6 +141,14 @@ impl Window {
             untouched_votes_on_time: mean(ballots.map(|ballot| ballot.on_time().into())),
             untouched_answers_good: mean(answers.map(|answer| answer.good.into())),
             busiest_server: max(served()).zip(mean(served())).and_then(|(a, b)| ratio(a, b)),
+            drain: Drain::of(facts, from, until),
+            copies: facts
+                .run
+                .scenario
+                .model
+                .as_ref()
+                .and_then(|_| ratio(forwarded(facts, from, until), transfers)),
+            work: Work::of(facts, from, until),
             votes: Votes::of(facts, from, until),
             nodes,
         })
@@ -150,6 +178,28 @@ impl Window {
             block_rate: 1.0 - ratio(self.blocks_per_s, before.blocks_per_s)?,
             finality_p50: ratio(new.p50, old.p50)? - 1.0,
             finality_p99: ratio(new.p99, old.p99)? - 1.0,
+        })
+    }
+}
+
+impl Drain {
+    fn of(facts: &Facts, from: Time, until: Time) -> Option<Self> {
+        let usual = USUAL_WAIT_S * facts.run.scenario.load.rate.high();
+        let waiting = |(time, head): &(Time, u64)| {
+            let waits = |(due, height): &(Time, Option<u64>)| {
+                due <= time && height.is_none_or(|it| it > *head)
+            };
+            facts.replay.transfers().filter(waits).count()
+        };
+        let heads = between(&facts.heads, from, until);
+        let behind = heads.iter().take_while(|head| waiting(head) as f64 > usual).count();
+        let [first, .., last] = heads[..behind] else { return None };
+        let blocks = (first.1 + 1..=last.1).filter_map(|height| facts.replay.block(height));
+        let transfers = blocks.map(|block| block.transfers).sum::<usize>() as f64;
+        Some(Self {
+            backlog: waiting(&first),
+            seconds: heads.get(behind).map(|(time, _)| time - from),
+            transfers_per_s: ratio(transfers, last.0 - first.0)?,
         })
     }
 }

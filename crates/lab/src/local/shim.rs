@@ -22,6 +22,16 @@ const UNREADABLE_AT: u64 = PREFIX_AT + 4096;
 const SIZE: u64 = UNREADABLE_AT + 4096;
 const FOREVER: i64 = -1;
 
+/// Makes a library of `code` in `folder`, with the C compiler that Rust links with.
+pub fn compile(folder: &Path, name: &str, code: &str) -> Result<PathBuf> {
+    let [source, library] = ["c", "so"].map(|ending| folder.join(name).with_extension(ending));
+    fs::write(&source, code)?;
+    let mut cc = Command::new("cc");
+    cc.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).args(["-ldl", "-lm"]);
+    operator::output(&mut cc).context("faults and models of disks and clocks need a C compiler")?;
+    Ok(library)
+}
+
 pub struct Shim {
     library: PathBuf,
     faults: Vec<(PathBuf, File)>,
@@ -30,13 +40,8 @@ pub struct Shim {
 }
 
 impl Shim {
-    /// Compiles the library into `folder`, with the C compiler that Rust links with.
     pub fn build(folder: &Path, nodes: usize, logs_syncs: bool) -> Result<Self> {
-        let (source, library) = (folder.join("shim.c"), folder.join("shim.so"));
-        fs::write(&source, include_str!("shim.c"))?;
-        let mut cc = Command::new("cc");
-        cc.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
-        operator::output(&mut cc).context("faults of disks and clocks need a C compiler")?;
+        let library = compile(folder, "shim", include_str!("shim.c"))?;
         let create = |node| -> Result<_> {
             let path = folder.join(format!("faults{node}"));
             let file = File::create(&path)?;
@@ -47,7 +52,10 @@ impl Shim {
     }
 
     pub fn preload(&self, node: Node, command: &mut Command) {
-        command.env("LD_PRELOAD", &self.library).env("KESTREL_LAB_FAULTS", &self.faults[node].0);
+        // In a modelled run it lies on top of the library that slows time.
+        let mut libraries = self.library.clone().into_os_string();
+        libraries.extend([":".into(), std::env::var_os("LD_PRELOAD").unwrap_or_default()]);
+        command.env("LD_PRELOAD", libraries).env("KESTREL_LAB_FAULTS", &self.faults[node].0);
         command.envs(self.synced(node).map(|synced| ("KESTREL_LAB_SYNCED", synced.0)));
     }
 

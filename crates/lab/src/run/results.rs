@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use serde_json::Value;
 
 use crate::{
-    judge::{Facts, Report},
+    judge::{Facts, Report, Table},
     record::{self, Entry},
 };
 
@@ -31,10 +31,21 @@ pub fn publish(report: &Report, folder: &Path) -> Result<bool> {
         (serde_json::to_value(report)?, serde_json::to_value(&report.series)?);
     round(&mut figures);
     round(&mut series);
-    fs::write(folder.join("report.json"), format!("{figures:#}\n"))?;
-    fs::write(folder.join("series.json"), format!("{series}\n"))?;
-    fs::write(folder.join("summary.txt"), format!("{report}\n"))?;
-    println!("{report}");
+    // No file and no line of a modelled run may pass for a measurement.
+    let (prefix, label) =
+        if report.modelled.is_some() { ("modelled-", "modelled: ") } else { ("", "") };
+    let write = |name: &str, text: &str| fs::write(folder.join(format!("{prefix}{name}")), text);
+    let labelled =
+        |text: String| String::from_iter(text.lines().map(|it| format!("{label}{it}\n")));
+    write("report.json", &format!("{figures:#}\n"))?;
+    write("series.json", &format!("{series}\n"))?;
+    if let Some(modelled) = &report.modelled {
+        let table = Table { views: modelled.views.iter().collect(), has_rows: true };
+        write("views.txt", &labelled(table.to_string()))?;
+    }
+    let summary = labelled(report.to_string());
+    write("summary.txt", &summary)?;
+    print!("{summary}");
     Ok(report.passed)
 }
 

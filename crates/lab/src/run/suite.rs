@@ -149,7 +149,9 @@ impl Args {
             let is_among = |names: &[String]| names.iter().any(|it| name.starts_with(it));
             // Files named `base` only hold what others extend.
             let is_base = name.rsplit('/').next().is_some_and(|stem| stem.starts_with("base"));
+            // Those in `model/` have a command of their own.
             if !is_base
+                && !name.starts_with("model/")
                 && (self.names.is_empty() || is_among(&self.names))
                 && !is_among(&self.except)
             {

@@ -318,6 +318,10 @@ impl<'a> Director<'a> {
 
     async fn close(&mut self) -> Result<()> {
         let lab = self.lab.clone();
+        // A model's seconds are dear, and its state has nothing to audit. What still waits is never final.
+        if lab.scenario.model.is_some() {
+            return self.fetch_named_blocks(CLOSING_PATIENCE).await;
+        }
         let unsaved = || lab.pending.lock().values().filter(|sent| sent.valid).count();
         let (saved, ()) =
             tokio::join!(eventually(CLOSING_PATIENCE, || unsaved() == 0), sleep(LAST_PROBES));
