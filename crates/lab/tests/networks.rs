@@ -207,3 +207,28 @@ fn a_killed_lab_leaves_no_process_and_no_data() {
     assert!(eventually(&|| nodes() == 0), "the node outlived the lab");
     assert!(eventually(&|| scratch.path().read_dir().unwrap().count() == 0), "its data is left");
 }
+
+#[cfg(feature = "hollow")]
+#[test]
+fn a_model_gives_each_view_a_timeline_and_labels_every_line() {
+    LazyLock::force(&NODE_BUILT);
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/model/tiny.toml");
+    let (out, _turn) = (Path::new(env!("CARGO_TARGET_TMPDIR")).join("model"), wait_for_cores());
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_kestrel-lab"));
+    let output = lab.args(["model", scenario, "--out"]).arg(&out).output().unwrap();
+    let summary = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{}{summary}", String::from_utf8_lossy(&output.stderr));
+    assert!(summary.lines().all(|line| line.starts_with("modelled: ")), "{summary}");
+
+    let report: Value =
+        serde_json::from_slice(&fs::read(out.join("modelled-report.json")).unwrap()).unwrap();
+    let is_whole = |view: &Value| {
+        let stages = view["stages_ms"].as_object().unwrap();
+        stages.len() > 2 && view["figures"]["final"].is_number()
+    };
+    assert!(report["modelled"]["views"].as_array().unwrap().iter().any(is_whole), "{summary}");
+    let window = &report["windows"][0];
+    assert!(window["copies"].as_f64().unwrap() > 0.0, "{summary}");
+    assert!(window["work"]["charged_cores"].as_f64().unwrap() > 0.0, "{summary}");
+    assert!(report["joins"].as_array().unwrap().iter().all(|it| it["first_vote_s"].is_number()));
+}
