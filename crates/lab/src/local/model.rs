@@ -28,6 +28,14 @@ use crate::{
 
 const SLOWDOWN: &str = "KESTREL_LAB_SLOWDOWN";
 const LOG_FILTER: &str = "error,kestrel=info,turn=debug,hollow=debug";
+/// No huge pages, and none of a node's 70 threads holds on to what has been freed.
+const FRUGAL_ALLOCATOR: [(&str, &str); 5] = [
+    ("MIMALLOC_ALLOW_THP", "0"),
+    ("MIMALLOC_ARENA_PURGE_MULT", "1"),
+    ("MIMALLOC_GENERIC_COLLECT", "20"),
+    ("MIMALLOC_PAGE_FULL_RETAIN", "0"),
+    ("MIMALLOC_PAGE_RECLAIM_ON_FREE", "1"),
+];
 /// Three counters, as in `struct meter`.
 const METER_BYTES: usize = 24;
 /// What a hollow node really uses of a core when idle, and for each transfer a second.
@@ -101,8 +109,7 @@ impl Machines {
             env::var("RUST_LOG").map_or(LOG_FILTER.into(), |it| format!("{LOG_FILTER},{it}"));
         command.env("KESTREL_LAB_CORES", cores).env("RUST_LOG", filter);
         command.env(hollow::VARIABLE, serde_json::to_string(&settings)?);
-        // Huge pages would be mostly empty.
-        command.env("MIMALLOC_ALLOW_THP", "0");
+        command.envs(FRUGAL_ALLOCATOR);
         Ok(())
     }
 
