@@ -10,6 +10,7 @@
 - [Faults that meet partial state](faults-on-partial-state.md). In a random fault run, half of the validators and all followers hold only part of the state for most of the time.
 - [Faults on real processes](faults.md). The lab injects faults into real processes, and records everything that clients send and receive.
 - [Measuring from outside](lab.md). The lab runs real nodes, and measures them only from outside, as a client would.
+- [A model of a large set](large-set-model.md). Hundreds of validators run on one machine as hollow nodes in slowed time, with the hollowness hung on the node's edges and not inside the state layer.
 - [The gate runs its stages side by side, and goes on after a failure](overlapping-the-gate.md). `cargo xtask test` builds once, runs what only computes, then the simulator, then the tests with sockets, and last the fault runs.
 - [Planted bugs](planted-bugs.md). For every promise we keep at least one planted bug, a small edit that breaks it.
 - [Simulating the kernel, so that the node needs no seams](simulator.md). The simulator runs the unchanged `kestrel` program and answers its system calls, in place of replacing clocks, threads, sockets and files in the source.

@@ -23,7 +23,7 @@ use super::shim;
 use crate::{
     lab::Lab,
     record::{Entry, Host},
-    scenario::{Model, Node, Scenario, Senders, SendersKind},
+    scenario::{Action, Model, Node, Scenario, Senders, SendersKind},
 };
 
 const SLOWDOWN: &str = "KESTREL_LAB_SLOWDOWN";
@@ -57,7 +57,9 @@ pub fn enter(scenario: &mut Scenario, out: &Path) -> Result<()> {
     );
     let node = CORES_AT_REST + CORES_A_TRANSFER * load.rate.mean();
     let cores = std::thread::available_parallelism()?.get() as f64;
-    let fitting = (network.nodes() + LAB_AS_NODES) as f64 * node / cores / MOST_BUSY;
+    let starts = scenario.timeline.iter().filter(|step| matches!(step.action, Action::Start(_)));
+    let absent = if starts.count() > 1 { 0 } else { network.blank };
+    let fitting = (network.nodes() - absent + LAB_AS_NODES) as f64 * node / cores / MOST_BUSY;
     let model = scenario.model.get_or_insert_default();
     let slowdown = *model.slowdown.get_or_insert(fitting.ceil());
     ensure!(slowdown >= 1.0, "`model.slowdown` is at least 1");

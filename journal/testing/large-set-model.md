@@ -1,0 +1,43 @@
+# A model of a large set
+
+Hundreds of validators run on one machine as hollow nodes in slowed time, with the hollowness hung on the node's edges and not inside the state layer.
+
+## The problem
+
+The target of 300 validators could be tried only on over a thousand borrowed cores. A real validator at 15,000 transfers a second needs 1.3 cores and
+2.4 GB. A spike at `385e602` slowed all clocks, gave each node virtual cores, and replaced signatures and the state by their time. It ran 201 nodes in
+80 GB and reproduced the backlog. But it patched 20 files, most of them in code that was about to be rewritten, and it dropped the archive.
+
+## What was chosen
+
+| Question | Options | Choice |
+|---|---|---|
+| Where paths become hollow | Inside `Syncer::load`, as in the spike: nine places in four files. Or a wrapper of the syncer's public methods, in the node | The wrapper. The store, the trie and the sync have no seam. The price is that it imitates which keys are in memory, and must follow the real rules by hand |
+| Spent nonces | The spike trusted the mempool's memory of final transfers | A Bloom filter of 8 MB, so the judge can still demand that no transfer is final twice |
+| The archive | None, as in the spike, so that only 12 blocks can be read. Or 300 real ones, which a minute of load would make 40 GB | A `Disk` that keeps the bulk of each block once for all nodes. The archive, its scrub and the index run unchanged |
+| Charging work | A function found with `dlsym`, which takes unsafe code | An empty read of `/dev/null`, whose offset the preloaded library takes for nanoseconds |
+| The lab's library for faults | Merge both, or stack them | Stack them, so that neither knows of the other |
+| The timeline | Twelve new log lines at every node | The API's events, and a leader's log lines with the target `turn`, each of which becomes a column |
+
+**Real joiners.** A whole real node cannot join, since it would compute a root that no hollow block names. `real_joiners` goes as far as is possible:
+such a node really fetches, verifies and stores the paths of each block under the unchanged root, over its real link and from real servers. Only its
+signatures and its hashing are hollow. Its servers read from their stores what real ones would have in memory, and the state is small.
+
+## Memory
+
+Seven nodes took a burst, once for each row. In so small a set every node holds the backlog, which few of 300 do.
+
+| Allocator | Peak heap, median, MB | Most CPU a block, ms |
+|---|--:|--:|
+| No huge pages, freed memory returned after 0.4 s | 485 | 541 |
+| Also after 0.1 s, with threads that collect often and keep no pages (chosen) | 368 | 445 |
+| Also with large objects mapped one by one | 335 | 603 |
+
+The last row was rejected, since its page faults would count as the node's work. The last two ran side by side on the same three cores.
+
+## What it does not show
+
+- Disks, the fill, and the links and servers of hollow joiners.
+- The kernel's timers, such as those of BBR and of delayed acknowledgements, keep real time. Only TCP's least timeout and a socket's own are scaled.
+- `host_added` counts work that ended late. It misses the time for which a woken thread waited for a real core before it began.
+- A server's budget reads the real clock, so a server of real joiners takes itself for slower than it is.
