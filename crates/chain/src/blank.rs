@@ -24,7 +24,8 @@ use crate::durable;
 
 const MARK: &str = "blank";
 const NO_BLOCK_YET: &str = "no-block-yet";
-const NEWCOMER: &str = "newcomer";
+/// The file that [`mark_newcomer`] makes.
+pub const NEWCOMER: &str = "newcomer";
 /// Stays when a node stops being blank while it is a validator, since it may have voted in that set.
 const WIPED: &str = "wiped";
 

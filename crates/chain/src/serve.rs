@@ -101,8 +101,10 @@ fn read_headers(shared: &Shared, span: Span) -> Vec<Bytes> {
 /// The highest runs of blocks in `span` that this node serves. `None` until it knows.
 fn held(shared: &Shared, span: Span) -> Option<Bytes> {
     let kept = span.bottom.max(shared.lowest_kept())..=span.top.min(shared.height());
+    let mut runs = shared.backups.held(span.bottom..=*kept.end());
     let inventory = shared.archive.blocks.inventory();
-    let runs = inventory.held(kept.clone()).into_iter().rev().take(MAX_RUNS);
+    runs.extend(inventory.held(kept.clone()));
+    let runs = Vec::from_iter(runs).into_iter().rev().take(MAX_RUNS);
     let is_listed = inventory.unlisted(kept).next().is_none();
     is_listed.then(|| encode_list(runs.map(|run| Span::from(run).encode())))
 }

@@ -32,7 +32,7 @@ use kestrel_work::blocking;
 use parking_lot::Mutex;
 
 use self::log::{Log, side_by_side};
-pub use self::marks::{MARKS_FOLDER, mark_damaged, mark_restored};
+pub use self::marks::{MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored};
 pub(crate) use self::{marks::Marks, pages::PAGE};
 use crate::error::Error;
 

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::thread::available_parallelism;
 
 use kestrel_ledger::Fees;
-use kestrel_store::Disk;
+use kestrel_store::Piece;
 use kestrel_sync::Threads;
 use kestrel_work::{Background, Job};
 
 use crate::params::WIDTH;
 use crate::wire::MAX_LEAVES;
+
+/// Lists the pieces in some folders. It blocks.
+pub type Backups = Arc<dyn Fn() -> Vec<Piece> + Send + Sync>;
 
 /// How a [`Repair`](crate::Repair) works.
 #[derive(Clone)]
@@ -26,8 +29,8 @@ pub struct Config {
     pub threads: Threads,
     /// What that work gives way to.
     pub background: Background,
-    /// Further folders with pieces of this chain's state. Peers are given those too.
-    pub backups: Vec<Arc<dyn Disk>>,
+    /// Further pieces of this chain's state. Peers are given those too.
+    pub backups: Backups,
 }
 
 impl Default for Config {
@@ -39,7 +42,7 @@ impl Default for Config {
             memory_bytes: 512 << 20,
             threads: Threads::default(),
             background: Background::default(),
-            backups: Vec::new(),
+            backups: Arc::new(Vec::new),
         }
     }
 }

@@ -15,7 +15,7 @@
 //! 1. `params`, `config`, `report`, `blocks` and `wire` say what goes in and out.
 //! 2. `cover` picks the newest copy of each key, `shelves` does so on one machine and `sources` on all.
 //! 3. `effects` turns blocks into changes of accounts, and `roll` adds those to a cover.
-//! 4. `keep`, `standstill` and `catch_up` decide when, and `repair` runs them.
+//! 4. `keep`, `standstill` and `catch_up` decide when, and `repair` runs them. `offline` rolls without a node.
 
 mod blocks;
 mod catch_up;
@@ -23,6 +23,7 @@ mod config;
 mod cover;
 mod effects;
 mod keep;
+mod offline;
 mod params;
 mod repair;
 mod report;
@@ -36,8 +37,9 @@ pub mod wire;
 
 pub use blocks::Blocks;
 pub use catch_up::{Gap, Step};
-pub use config::Config;
+pub use config::{Backups, Config};
 pub use keep::needs_blocks_above;
+pub use offline::roll_alone;
 pub use repair::Repair;
 pub use report::{Missing, Report};
 pub use serve::Server;

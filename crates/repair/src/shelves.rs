@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::mem::take;
 use std::sync::Arc;
 
-use kestrel_store::{Disk, Piece, Store, pieces_in};
+use kestrel_store::{Piece, Store};
 use kestrel_trie::{Builder, Fragment, Node, Position, View};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::config::Config;
+use crate::config::{Backups, Config};
 use crate::cover::{Cover, overlap};
 use crate::params::{LEAF_BYTES, LIST_BACKUPS};
 use crate::wire::{MAX_PIECES, Pieces};
@@ -19,7 +19,7 @@ pub(crate) type Found = Vec<(u64, Fragment)>;
 
 pub(crate) struct Shelves {
     pub store: Store,
-    backups: Vec<Arc<dyn Disk>>,
+    backups: Backups,
     listed: Mutex<Option<(Instant, Vec<Piece>)>>,
 }
 
@@ -33,7 +33,7 @@ impl Shelves {
         let (mut pieces, mut listed) = (self.store.pieces(within), self.listed.lock());
         listed.take_if(|(at, _)| at.elapsed() > LIST_BACKUPS);
         let (_, backed_up) = listed.get_or_insert_with(|| {
-            let all = self.backups.iter().flat_map(|it| pieces_in(it.clone())).flatten().collect();
+            let all = (self.backups)();
             (Instant::now(), all)
         });
         pieces.extend(

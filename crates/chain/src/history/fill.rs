@@ -30,6 +30,7 @@ pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> 
     if let Err(error) = mode.run(shared, move |it| it.archive.blocks.recover(bottom..=top)).await {
         tracing::warn!(%error, "cannot write damaged blocks again");
     }
+    fill_from_backups(shared, bottom..=top, mode).await;
     let (mut wanted, mut offers) = (set_of(bottom..=top), None::<Offers>);
     while let Some(run) = wanted.last().cloned() {
         let Some(gap) = shared.newest_gap(run.clone()).await else {
@@ -58,6 +59,24 @@ pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> 
     }
     link_down_to(shared, bottom, mode).await;
     Ok(())
+}
+
+/// Whatever fails here is left to the peers.
+async fn fill_from_backups(shared: &Arc<Shared>, heights: Heights, mode: Mode) {
+    for held in shared.backups.held(heights).into_iter().rev() {
+        let gaps = mode.run(shared, |it| it.archive.blocks.gaps(held)).await;
+        if let Some(lowest) = gaps.first() {
+            link_down_to(shared, *lowest.start(), mode).await;
+        }
+        for height in gaps.into_iter().flatten().rev() {
+            let read = move |it: &Shared| {
+                it.take_ancestors(&[it.read_backed_up(height)?], it.digest_at(height)?).ok()
+            };
+            if let Some(records) = mode.run(shared, read).await {
+                let _ = keep(shared, records).await;
+            }
+        }
+    }
 }
 
 /// Fetches the blocks of a gap from the top. The error is the height at which that failed.

@@ -30,8 +30,7 @@ impl Home {
         let (chain, votes) = (self.chain_dir(), self.consensus_dir());
         let declaration = self.data.join(RESTORED_FILE);
         // A move keeps birth times, but the data that was used meanwhile may still be in the home.
-        let newest = entries(&self.path).map(|data| number(&data.join("chain"))).max().unwrap_or(0);
-        let was_swapped = chain.exists() && number(&chain) < newest;
+        let was_swapped = chain.exists() && number(&chain) < self.newest_stamp();
         if was_swapped || is_copy(&chain) || is_copy(&votes) || declaration.exists() {
             tracing::warn!(
                 "this data was copied or restored, so a validator counts as having lost its disk \
@@ -42,11 +41,20 @@ impl Home {
             durable::sync_folder(&self.data).map_err(HomeError::io(&self.data))?;
             let _ = fs::remove_file(declaration);
         }
-        for folder in [chain, votes] {
-            // A node must be able to start on a full disk. The old stamp then stays.
-            let _ = stamp(&folder, newest + 1);
-        }
+        self.stamp_anew();
         Ok(())
+    }
+
+    pub(super) fn stamp_anew(&self) {
+        let number = self.newest_stamp() + 1;
+        for folder in [self.chain_dir(), self.consensus_dir()] {
+            // A node must be able to start on a full disk. The old stamp then stays.
+            let _ = stamp(&folder, number);
+        }
+    }
+
+    fn newest_stamp(&self) -> u64 {
+        entries(&self.path).map(|data| number(&data.join("chain"))).max().unwrap_or(0)
     }
 }
 

@@ -61,12 +61,15 @@ async fn run(world: &Arc<World>, index: usize) -> Result<Infallible, Error> {
     let config = kestrel_sync::Config { seed, threads, ..Default::default() };
     let syncer = Syncer::spawn(store.clone(), link(Service::State), config)?;
     syncer.release_fill();
+    let backup = backup.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
     let config = kestrel_repair::Config {
         fees: setup.fees,
         retain: setup.store.retain as u64,
         memory_bytes: setup.roll_bytes,
         threads,
-        backups: Vec::from_iter(backup.map(|disk| Arc::new(disk) as Arc<dyn Disk>)),
+        backups: Arc::new(move || {
+            backup.iter().flat_map(|it| kestrel_store::pieces_in(it.clone())).flatten().collect()
+        }),
         ..Default::default()
     };
     let piece_server = kestrel_repair::Server::new(store.clone(), &config);

@@ -1,0 +1,122 @@
+//! The folder of a backup:
+//!
+//! ```text
+//! backup-v1         empty; locked by the one backup that may write here
+//! readers           empty; a restore's shared lock on it keeps pieces from being deleted
+//! genesis.json      checkpoint.json      what a new home needs beside its key
+//! height-N          empty; the state and the blocks up to N were verified and are synced
+//! blocks/           an archive, with headers and handovers
+//! pieces/RUN/       the files of the pieces that one run has copied
+//! ```
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_chain::durable::sync_folder;
+use kestrel_ledger::{Checkpoint, Genesis};
+use kestrel_node::home::{GENESIS_FILE, read_json, write_json};
+use kestrel_store::Disk;
+
+const FORMAT_FILE: &str = "backup-v1";
+const READERS_FILE: &str = "readers";
+const HEIGHT_PREFIX: &str = "height-";
+const PROGRESS_EVERY: Duration = Duration::from_secs(3);
+
+pub struct Folder {
+    pub path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    /// Makes it if it is missing or empty.
+    pub fn to_write(path: &Path, genesis: &Genesis) -> Result<Self> {
+        fs::create_dir_all(path)?;
+        let names = names(path)?;
+        ensure!(
+            names.iter().any(|it| it == FORMAT_FILE) || names.iter().all(|it| it == "lost+found"),
+            "it has other files, and no backup that this release knows: name a new or empty folder"
+        );
+        let lock = File::create(path.join(FORMAT_FILE))?;
+        lock.try_lock()
+            .ok()
+            .context("another backup is writing to it: wait for that, or stop it")?;
+        if !path.join(GENESIS_FILE).try_exists()? {
+            let draft = path.join("genesis.new");
+            File::create(path.join(READERS_FILE))?;
+            write_json(&draft, genesis)?;
+            File::open(&draft)?.sync_all()?;
+            fs::rename(draft, path.join(GENESIS_FILE))?;
+            sync_folder(path).and_then(|()| sync_folder(&path.join("..")))?;
+        }
+        Self::of_chain(path, genesis, lock)
+    }
+
+    /// A backup may go on writing to it.
+    pub fn to_read(path: &Path, genesis: &Genesis) -> Result<Self> {
+        ensure!(
+            names(path)?.iter().any(|it| it == FORMAT_FILE),
+            "it has no backup that this release knows: name a folder that `kestrel db backup` has written"
+        );
+        let lock = File::open(path.join(READERS_FILE))?;
+        lock.lock_shared()?;
+        Self::of_chain(path, genesis, lock)
+    }
+
+    fn of_chain(path: &Path, genesis: &Genesis, _lock: File) -> Result<Self> {
+        let found = *read_json::<Genesis>(&path.join(GENESIS_FILE))?.chain_id();
+        ensure!(found == *genesis.chain_id(), "it has the backup of another chain, {found}");
+        Ok(Self { path: std::path::absolute(path)?, _lock })
+    }
+
+    /// The height that it can restore, once a backup has finished.
+    pub fn height(&self) -> Result<Option<u64>> {
+        let parse = |name: &String| name.strip_prefix(HEIGHT_PREFIX)?.parse().ok();
+        Ok(names(&self.path)?.iter().filter_map(parse).max())
+    }
+
+    /// Durable on return.
+    pub fn set_height(&self, height: u64) -> Result<()> {
+        let file = |height| self.path.join(format!("{HEIGHT_PREFIX}{height}"));
+        match self.height()? {
+            Some(old) if old == height => return Ok(()),
+            Some(old) => fs::rename(file(old), file(height))?,
+            None => drop(File::create(file(height))?),
+        }
+        Ok(sync_folder(&self.path)?)
+    }
+
+    /// A lock that keeps restores out, unless one is under way.
+    pub fn without_readers(&self) -> Result<Option<File>> {
+        let lock = File::create(self.path.join(READERS_FILE))?;
+        Ok(lock.try_lock().is_ok().then_some(lock))
+    }
+}
+
+fn names(path: &Path) -> Result<Vec<String>> {
+    Ok(kestrel_store::Folder::unlocked(path)?.list()?)
+}
+
+/// Whether the set of `checkpoint` was in office by the block at `height`.
+pub fn is_reached(checkpoint: &Checkpoint, height: u64, genesis: &Genesis) -> bool {
+    checkpoint.set.first_epoch() <= genesis.epochs().of(height)
+}
+
+/// Tells of work that takes long, every few seconds.
+pub struct Progress(Instant);
+
+impl Progress {
+    pub fn new() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn tell(&mut self, what: std::fmt::Arguments) {
+        if self.0.elapsed() >= PROGRESS_EVERY {
+            eprintln!("{what}");
+            self.0 = Instant::now();
+        }
+    }
+}

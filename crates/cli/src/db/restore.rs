@@ -1,0 +1,194 @@
+//! `kestrel db restore`: makes a node's data from a backup, and believes nothing that is in it.
+//!
+//! The blocks must lead by hash to one that a quorum has certified. The pieces are rolled forward to that
+//! block, into a new store, which takes only what hashes to its root.
+
+use std::{
+    fs,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use async_trait::async_trait;
+use kestrel_chain::{BlockFolder, save_own_checkpoint};
+use kestrel_ledger::{Block, Checkpoint, Genesis, unix_ms};
+use kestrel_node::home::{
+    BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, TRUST_DIR, checkpoints,
+};
+use kestrel_repair::roll_alone;
+use kestrel_store::{Backup, Piece};
+use kestrel_trie::Hash;
+use kestrel_work::blocking;
+
+use super::folder::{Folder, Progress, is_reached};
+
+const UPKEEP_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's home, without any data. The node must be stopped
+    #[arg(long, env = "KESTREL_HOME", value_name = "DIR")]
+    pub home: PathBuf,
+    /// The folder that `kestrel db backup` has written
+    folder: PathBuf,
+    // It lets a chain go on after every validator has lost its data. It is off because it takes back
+    // payments that were final. Turn it on only then. See journal/operating/backups.md.
+    /// FORK the chain: have it go on from this height, although later blocks may have been final. Only
+    /// if every validator has lost its data, and with the same height on all
+    #[arg(long, value_name = "HEIGHT")]
+    abandon_above: Option<u64>,
+    // It gets the state out of a backup whose history has rotted. It is off because another copy may have
+    // those blocks. Turn it on if none has. See journal/operating/backups.md.
+    /// Leave out damaged blocks that the state does not need
+    #[arg(long)]
+    force: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let data = self.home.join(DATA_DIR);
+        let had_data = data.symlink_metadata().is_ok();
+        let home = Home::open(&self.home)?;
+        let restored = self.restore(&home);
+        if restored.is_err() && !had_data {
+            let _ = fs::remove_dir_all(data);
+        }
+        let (height, blocks) =
+            restored.with_context(|| format!("cannot restore {}", self.folder.display()))?;
+        say!("restored and verified the state at height {height}, and {blocks}");
+        match self.abandon_above {
+            Some(_) => {
+                say!("the chain goes on from there once a quorum is restored so and started")
+            }
+            None => say!("start the node; a validator counts as blank until it has voted again"),
+        }
+        Ok(())
+    }
+
+    /// Returns the height, and what it has of the blocks.
+    fn restore(&self, home: &Home) -> Result<(u64, String)> {
+        let folder = Folder::to_read(&self.folder, &home.genesis)?;
+        let newest = folder.height()?.context("no backup to it has finished: run one again")?;
+        let top = self.abandon_above.unwrap_or(newest);
+        ensure!(top <= newest, "it ends at height {newest}: give --abandon-above no more");
+        let is_abandoned = |it: &Checkpoint| !is_reached(it, top, &home.genesis);
+        ensure!(
+            self.abandon_above.is_none() || !home.checkpoint.as_ref().is_some_and(is_abandoned),
+            "the home's checkpoint is from above that height: comment out `checkpoint` in config.toml"
+        );
+        home.begin_restore()?;
+        let filled = self.fill(home, &folder.path, top);
+        Ok((top, filled.inspect_err(|_| drop(home.cancel_restore()))?))
+    }
+
+    fn fill(&self, home: &Home, from: &Path, top: u64) -> Result<String> {
+        let (genesis, mut progress) = (&home.genesis, Progress::new());
+        let mut pieces = Backup::open(&from.join(BACKED_UP_PIECES))?.pieces();
+        pieces.retain(|piece| piece.height() <= top);
+        let oldest = pieces.iter().map(Piece::height).min();
+        let oldest =
+            oldest.with_context(|| format!("it has no state from height {top} or below"))?;
+
+        let kept = home.config.chain.history_blocks.map_or(0, |it| top.saturating_sub(it.get()));
+        let checkpoint = checkpoints(home.path(), genesis)?;
+        let checkpoint = checkpoint.iter().find(|it| is_reached(it, top, genesis));
+        let blocks = Arc::new(BlockFolder::open(&home.chain_dir())?);
+        let (trust, damaged) = blocks.take(
+            &BlockFolder::open(&from.join(BACKED_UP_BLOCKS))?,
+            kept.min(oldest) + 1..=top,
+            (genesis, checkpoint),
+            |left| progress.tell(format_args!("verifying blocks, {left} left")),
+        )?;
+        if let Some(run) = damaged.last().filter(|_| !self.force) {
+            bail!("block {} is damaged: use another copy, or --force to leave it out", run.end());
+        }
+        let chain = Restored { blocks: blocks.clone(), genesis: genesis.clone(), top };
+        tokio::runtime::Runtime::new()?.block_on(roll(home, chain, pieces, &mut progress))?;
+
+        if self.abandon_above.is_none() {
+            home.end_restore()?;
+        } else {
+            // The old one may have expired, or name a set that is being abandoned.
+            let own = Checkpoint { in_office_ms: unix_ms(), ..trust.checkpoint_at(top) };
+            save_own_checkpoint(&home.path().join(TRUST_DIR), &own)?;
+            home.end_restore_as_whole_chain(blocks.certificate(top).as_ref())?;
+        }
+        Ok(super::describe_blocks(&blocks, top))
+    }
+}
+
+/// Makes the state after the last block. It is sealed and synced on return.
+async fn roll(
+    home: &Home,
+    chain: Restored,
+    pieces: Vec<Piece>,
+    progress: &mut Progress,
+) -> Result<()> {
+    let (store, top) = (super::open(home)?, chain.top);
+    store.set_synced_blocks(top);
+    let root = super::root_at(&chain.blocks, &chain.genesis, top);
+    store.jump(top, root.context("the last block does not read back: check the disk")?)?;
+    let config = kestrel_repair::Config {
+        fees: home.genesis.fees(),
+        backups: Arc::new(move || pieces.clone()),
+        ..Default::default()
+    };
+    let upkeep = async {
+        loop {
+            let (share, store) = (store.progress(), store.clone());
+            match share {
+                0.0 => progress.tell(format_args!("computing the state's root")),
+                _ => progress.tell(format_args!("writing the state, {:.0}% done", 100.0 * share)),
+            }
+            if !blocking(move || store.maintain()).await? {
+                tokio::time::sleep(UPKEEP_EVERY).await;
+            }
+        }
+    };
+    let missing = tokio::select! {
+        missing = roll_alone(store.clone(), chain, config) => missing?,
+        failed = upkeep => return failed,
+    };
+    if let Some(missing) = missing.first() {
+        bail!("it has no sound copy of {missing}: use another backup");
+    }
+    while store.maintain()? {}
+    store.flush()?;
+    let is_whole = store.is_complete() && store.sealed().whole_from.is_some();
+    ensure!(is_whole, "the state does not read back as it was written: check the disk");
+    Ok(())
+}
+
+/// The verified blocks in the home.
+struct Restored {
+    blocks: Arc<BlockFolder>,
+    genesis: Genesis,
+    top: u64,
+}
+
+#[async_trait]
+impl kestrel_repair::Blocks for Restored {
+    fn synced_height(&self) -> u64 {
+        self.top
+    }
+
+    async fn root(&self, height: u64) -> Option<Hash> {
+        super::root_at(&self.blocks, &self.genesis, height)
+    }
+
+    async fn block(&self, height: u64) -> Option<Arc<Block>> {
+        let blocks = self.blocks.clone();
+        blocking(move || blocks.block(height)).await
+    }
+
+    async fn highest_lacking(&self, heights: RangeInclusive<u64>) -> Option<u64> {
+        self.blocks.gaps(heights).last().map(|gap| *gap.end())
+    }
+
+    async fn fetch(&self, _: RangeInclusive<u64>) {}
+
+    fn keep_above(&self, _: Option<u64>) {}
+}

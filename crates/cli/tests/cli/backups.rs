@@ -1,0 +1,220 @@
+//! `kestrel db backup`, `kestrel db restore`, and a node that is given such a folder.
+
+use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, path::PathBuf};
+
+use kestrel_ledger::Population;
+use kestrel_node::home::{read_config, read_json};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    load::Load,
+    runbook::await_refusal_of_the_last_three,
+    shell::{Running, Shell, eventually},
+};
+
+fn home(node: u16) -> String {
+    format!("net/node{node}")
+}
+
+fn start_validators(shell: &Shell) -> [Running; 4] {
+    let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    (0..4).for_each(|node| shell.await_status(&home(node), |it| it["ready"] == true));
+    nodes
+}
+
+fn height(shell: &Shell) -> u64 {
+    shell.get(0, "/v1/status").1["height"].as_u64().unwrap()
+}
+
+fn await_height(shell: &Shell, node: u16, height: u64) {
+    shell.await_status(&home(node), |it| it["height"].as_u64() >= Some(height));
+}
+
+fn height_of(shell: &Shell, backup: &str) -> Option<u64> {
+    let names = fs::read_dir(shell.path(backup)).ok()?.flatten().map(|it| it.file_name());
+    names.filter_map(|it| it.to_str()?.strip_prefix("height-")?.parse().ok()).max()
+}
+
+/// Without its certificate, whose signers differ from node to node.
+fn block(shell: &Shell, node: u16, height: u64) -> Value {
+    let mut reply = (0, Value::Null);
+    eventually(|| {
+        reply = shell.get(node, &format!("/v1/blocks/{height}"));
+        reply.0 == 200
+    });
+    reply.1["certificate"].take();
+    reply.1
+}
+
+/// Returns the new account.
+fn pay_a_friend(shell: &Shell, name: &str) -> String {
+    let friend = shell.ok(&format!("keygen {name}.key"));
+    let key = format!("--key net/spenders/0.key --record {name}.json");
+    shell.ok(&format!("send --home net/node0 {key} --to {friend} --amount 777"));
+    friend
+}
+
+fn balance(shell: &Shell, node: u16, address: &str) -> String {
+    let answer = shell.ok(&format!("balance {address} --json --home {}", home(node)));
+    serde_json::from_str::<Value>(&answer).unwrap()["balance"].as_str().unwrap().into()
+}
+
+fn files(folder: PathBuf) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let contents = |path: PathBuf| match fs::read(&path) {
+        Ok(bytes) => BTreeMap::from([(path, bytes)]),
+        Err(_) => files(path),
+    };
+    paths.flat_map(contents).collect()
+}
+
+/// On a busy machine, lines of progress may come before the error.
+#[track_caller]
+fn fails(shell: &Shell, line: &str, advice: &str) {
+    let output = shell.output(line);
+    let said = String::from_utf8(output.stderr).unwrap();
+    let is_advice = |it: &str| it.starts_with("error: ") && it.contains(advice);
+    assert!(
+        output.status.code() == Some(1) && said.lines().last().is_some_and(is_advice),
+        "{said}"
+    );
+}
+
+#[test]
+fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_fork() {
+    let shell = Shell::with_testnet("--epoch-blocks 4 --transfer-fee 1 --account-fee 100");
+    let (nodes, load) = (start_validators(&shell), Load::start(&shell, 1, 10));
+    shell.ok("db backup --home net/node0 kept");
+    let following = shell.start("db backup --home net/node1 kept --follow", "backup.log");
+    eventually(|| shell.read("backup.log").contains("every block"));
+    fails(&shell, "db backup --home net/node0 kept", "another backup is writing");
+    let saved = pay_a_friend(&shell, "saved");
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!(
+        "validator governors --home net/node0 --governor {saved} --threshold 1 {keys}"
+    ));
+    let in_the_new_set = height(&shell) + 5;
+    eventually(|| height_of(&shell, "kept") > Some(in_the_new_set));
+    assert!(following.stop(Signal::TERM).success());
+
+    let top = height_of(&shell, "kept").unwrap();
+    await_height(&shell, 0, top + 1);
+    let abandoned = pay_a_friend(&shell, "abandoned");
+    shell.ok("db backup --home net/node0 later");
+    let blocks = Vec::from_iter((1..=top).map(|height| block(&shell, 0, height)));
+    drop(load);
+    nodes.into_iter().for_each(|node| _ = node.stop(Signal::KILL));
+    (0..4).for_each(|node| fs::remove_dir_all(shell.path(&home(node)).join("data")).unwrap());
+
+    // Restored validators are blank, and do not by themselves take the chain back.
+    (1..4).for_each(|node| _ = shell.ok(&format!("db restore --home {} kept", home(node))));
+    let verified = shell.ok("db verify --home net/node1");
+    assert!(verified.contains(blocks[top as usize - 1]["state_root"].as_str().unwrap()));
+    assert!(verified.contains("holes     0\n") && verified.contains("missing   0 blocks"));
+    let blank = [1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    (1..4).for_each(|node| await_height(&shell, node, top));
+    await_refusal_of_the_last_three(&shell);
+    drop(blank);
+
+    // One operator has a newer backup than the height that all have agreed on.
+    for (node, folder) in (0..).zip(["kept", "kept", "later", "kept"]) {
+        let data = shell.path(&home(node)).join("data");
+        let _ = fs::rename(&data, data.with_extension("old"));
+        let fork = format!("db restore --home {} --abandon-above {top}", home(node));
+        let output = shell.output(&format!("{fork} {folder}"));
+        // On a slow machine, the state of `later` has by then been sealed above that height.
+        if !output.status.success() {
+            assert!(String::from_utf8(output.stderr).unwrap().contains("no state from height"));
+            shell.ok(&format!("{fork} kept"));
+        }
+    }
+    let _nodes = start_validators(&shell);
+    let new = pay_a_friend(&shell, "new");
+    assert_eq!([&saved, &abandoned, &new].map(|it| balance(&shell, 0, it)), ["777", "0", "777"]);
+    let people: Population = read_json(&shell.path("net/accounts.json")).unwrap();
+    for node in 0..4 {
+        assert!((1..=top).map(|height| block(&shell, node, height)).eq(blocks.iter().cloned()));
+    }
+    for address in (0..people.accounts).map(|index| people.address(index)) {
+        let path = format!("/v1/accounts/{}", hex::encode(address.0));
+        eventually(|| shell.get(3, &path).1["exists"] == true);
+    }
+    fails(&shell, "db backup --home net/node0 later", "different blocks");
+    assert!(shell.ok("db backup --home net/node0 kept").contains("every block"));
+}
+
+#[test]
+fn bad_input_changes_nothing_and_a_second_backup_mends_the_first() {
+    let (shell, other) =
+        (Shell::with_testnet("--followers 1"), Shell::with_testnet("--seed other"));
+    let nodes = start_validators(&shell);
+    await_height(&shell, 0, 3);
+    drop(nodes);
+    let (back_up, restore) =
+        ("db backup --home net/node0 kept", "db restore --home net/node4 kept");
+    let homes = files(shell.path("net"));
+    fails(&shell, restore, "No such file");
+    fails(&shell, "db restore --home net/node4 net", "no backup");
+    fails(&shell, "db backup --home net/node0 net", "has other files");
+    fails(&shell, "db backup --home net/node4 kept", "has no state");
+    shell.ok(back_up);
+    let kept = shell.path("kept");
+    fails(&other, &format!("db backup --home net/node0 {}", kept.display()), "another chain");
+    fails(&other, &format!("db restore --home net/node0 {}", kept.display()), "another chain");
+    fails(&shell, "db restore --home net/node1 kept", "was left as it is");
+    fails(&shell, &format!("{restore} --abandon-above 100000"), "it ends at height");
+
+    for (extension, offset, advice) in
+        [("run", 100, "no sound copy of"), ("blocks-v1", 16 + 15, "block 1 is damaged")]
+    {
+        let is_hit = |(path, _): &(PathBuf, _)| path.extension().is_some_and(|it| it == extension);
+        let (path, mut bytes) = files(kept.clone()).into_iter().find(is_hit).unwrap();
+        match extension {
+            "run" => bytes[offset..].fill(0),
+            _ => bytes[offset] ^= 1,
+        }
+        fs::write(path, bytes).unwrap();
+        fails(&shell, restore, advice);
+        assert!(files(shell.path("net")) == homes, "{extension}");
+        shell.ok(back_up);
+    }
+    assert_eq!(fs::read_dir(kept.join("pieces")).unwrap().count(), 1);
+
+    // As after a restore that was killed.
+    fs::create_dir_all(shell.path("net/node4/data/state")).unwrap();
+    shell.write("net/node4/data/restoring", "");
+    shell.write("net/node4/data/state/00000001.heap", "half");
+    fails(&shell, "run --home net/node4", "was cut short");
+    assert!(shell.ok(restore).contains("every block"));
+    assert!(shell.ok("db verify --home net/node4").contains("accounts  300"));
+}
+
+#[test]
+fn a_follower_with_the_folder_serves_the_state_and_the_blocks_that_every_node_has_lost() {
+    let shell = Shell::with_testnet("--followers 1 --copy-state");
+    let nodes = start_validators(&shell);
+    let friend = pay_a_friend(&shell, "friend");
+    let paid = height(&shell);
+    (0..4).for_each(|node| await_height(&shell, node, paid + 5));
+    shell.ok("db backup --home net/node0 kept");
+    let blocks = Vec::from_iter((1..=paid).map(|height| block(&shell, 0, height)));
+    drop(nodes);
+    for data in (0..4).map(|node| shell.path(&home(node)).join("data")) {
+        fs::remove_dir_all(data.join("state")).unwrap();
+        let archive = fs::File::options().write(true).open(data.join("chain/0000000000.blocks-v1"));
+        archive.unwrap().write_all_at(&vec![0; 16 * paid as usize], 16).unwrap();
+    }
+
+    let mut config = read_config(&shell.path("net/node4")).unwrap();
+    (config.chain.backups, config.chain.history_blocks) =
+        (vec!["../../kept".into()], 1.try_into().ok());
+    shell.write("net/node4/config.toml", config.to_toml());
+    let _follower = shell.start_node("net/node4", "");
+    let _nodes = start_validators(&shell);
+    assert_eq!(balance(&shell, 2, &friend), "777");
+    for node in [4, 2] {
+        shell.await_status(&home(node), |it| it["durable"] == true);
+        assert!((1..=paid).map(|height| block(&shell, node, height)).eq(blocks.iter().cloned()));
+    }
+}
