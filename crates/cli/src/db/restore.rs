@@ -50,11 +50,12 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let data = self.home.join(DATA_DIR);
-        let had_data = data.symlink_metadata().is_ok();
+        let mut made = vec![data.join("identity.json"), data.join("lock"), data];
+        made.retain(|path| path.symlink_metadata().is_err());
         let home = Home::open(&self.home)?;
         let restored = self.restore(&home);
-        if restored.is_err() && !had_data {
-            let _ = fs::remove_dir_all(data);
+        for path in made.iter().filter(|_| restored.is_err()) {
+            let _ = fs::remove_file(path).or_else(|_| fs::remove_dir(path));
         }
         let (height, blocks) =
             restored.with_context(|| format!("cannot restore {}", self.folder.display()))?;

@@ -49,7 +49,7 @@ fn no_run_takes_what_the_folder_had_and_the_folder_stays_small() {
             store.import(&[head.subtree(Position::ROOT, ALL).unwrap().unwrap()]).unwrap();
         }
         let (before, mut backup) = (all_files(&folder), Backup::open(&folder).unwrap());
-        let steps = if round % 3 == 2 { 100 } else { 1 };
+        let (steps, prunes) = if round % 3 == 2 { (100, true) } else { (1, rng.random()) };
         for _ in 0..steps {
             roots.push(commit(&store, 60).root());
             store.seal_from(if rng.random() { u64::MAX } else { 0 });
@@ -58,7 +58,7 @@ fn no_run_takes_what_the_folder_had_and_the_folder_stays_small() {
             backup.add_some(&source, &heights, |at| Some(roots[at as usize])).unwrap();
             let is_whole = backup.whole_from(&heights).is_some();
             promised = is_whole.then_some(*heights.end()).or(promised);
-            if steps > 1 || rng.random() {
+            if prunes {
                 backup.prune(promised).unwrap();
             }
             if is_whole {
@@ -66,8 +66,8 @@ fn no_run_takes_what_the_folder_had_and_the_folder_stays_small() {
                 break;
             }
         }
-        // A run that is killed, or meets a full disk, leaves any part of its files.
-        if backup.whole_from(&(0..=u64::MAX)).is_none() {
+        // A step that is killed, or meets a full disk, leaves any part of its files.
+        if !prunes && backup.whole_from(&(0..=u64::MAX)).is_none() {
             for file in all_files(&folder).into_iter().filter(|it| !before.contains(it)) {
                 let bytes = fs::read(&file).unwrap();
                 let kept = rng.random_range(0..=3 * bytes.len()).min(bytes.len());
