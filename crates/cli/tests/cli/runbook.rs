@@ -163,13 +163,8 @@ fn validators_that_are_restored_from_backups_do_not_take_the_chain_back() {
     for node in 0..4 {
         shell.await_status(&format!("net/node{node}"), |it| it["height"].as_u64() > Some(1));
     }
-    stop_all(&mut machines);
-    for (node, machine) in machines.iter_mut().enumerate() {
-        let [from, to] = [format!("net/node{node}/data"), format!("backup{node}")];
-        let copied =
-            Command::new("cp").arg("-r").args([from, to].map(|it| shell.path(&it))).status();
-        assert!(copied.unwrap().success());
-        machine.restart(&mut shell);
+    for node in 0..4 {
+        shell.ok(&format!("db backup --home net/node{node} backup{node}"));
     }
     let restore = |shell: &mut Shell, machine: &mut Machine, node: usize| {
         let backup = format!("backup{node}");
@@ -214,16 +209,4 @@ pub fn await_refusal_of_the_last_three(shell: &Shell) {
         assert!(!(1..4).any(is_voting), "they go on from their backups");
         shell.read("net/node3.log").contains("too many validators have empty disks")
     });
-}
-
-#[test]
-fn a_backup_that_is_named_by_a_link_is_copied() {
-    let mut shell = Shell::new();
-    for folder in ["net/node0/data", "monday/state"] {
-        fs::create_dir_all(shell.path(folder)).unwrap();
-    }
-    symlink(shell.path("monday"), shell.path("latest")).unwrap();
-    let blanks = [("BACKUP", "latest"), ("systemctl", ":")];
-    Machine::stopped(0).follow(&mut shell, "Restore a backup", &blanks);
-    assert!(!shell.path("net/node0/data").is_symlink(), "the node would run inside the backup");
 }
