@@ -6,4 +6,4 @@
 
 **The cost.** None.
 
-**The test** is `a_backup_that_is_named_by_a_link_is_copied`, which failed without the fix.
+**The test** is `a_backup_that_is_named_by_a_link_is_copied`, which failed without the fix. It went with that recipe, when [`db restore`](backups.md) came.

@@ -1,0 +1,48 @@
+# Backups of a running node
+
+**A backup is a second process that copies sealed pieces and final blocks, and a restore rolls those into a new store and compares the root.**
+
+## The problem
+
+An operator who tried `385e602` could not back up without stopping the node, and restored in nine commands. One of them was
+`touch …/marks/626c616e6b`, and leaving it out risked a fork. The history, 190 GB a day at full load, had to be on the node's own file system or be deleted.
+
+## Options
+
+None of the rejected ones was built, so they have no figures.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who reads | A second process, with no word to the node. Pieces never change, and one that vanishes has a newer one | The node, on request: a new route that writes files, and its work inside the process that votes. Hard links to pin files: they need the node's file system and its user |
+| What is copied | Seals and the files that they name | The log too. It is a cache, and a consistent copy of it needs a pause |
+| Where | One folder for each run | One flat folder. After a wipe, or from another node, a different file has the same name, and a seal's checksums cover its name. The price is that a range which was only sealed again is copied again |
+| What the folder promises | An empty file `height-N`, renamed after all is verified and synced | Working the height out at the restore. A rotten block would then silently give a lower one |
+| What a later run trusts | Nothing that a restore needs: it hashes the pieces that it keeps, and reads the blocks above them | A mark beside each verified piece. A run would then report success on a folder that had rotted |
+| Restore | The repair's own roll, with no peers, into a new store | Copying the files and leaving the roll to the node. It is as quick as `cp`, but cannot say that the backup is good before the node starts, and cannot mix runs |
+| Existing data | Refused, with the `mv` to type | Moving it aside. Folders of `data/` may be mounts or links, and a failure would have to move them back |
+| A restore that is killed | `data/restoring`, on which no node starts. It is renamed to `restored` at the end | Building beside `data/`, which fails for the same mounts |
+
+## The rules
+
+- **Deleting.** A piece goes only once newer ones were hashed from the device in the same run. A piece above `height-N` never replaces
+  one at or below it, since the blocks between may yet be lacking. Among themselves the higher ones do replace each other, so runs that keep failing
+  do not fill the disk. A restore holds a shared lock that puts deletions off.
+- **Blocks.** One function serves both ways: from a certified block down by the parents' hashes, with each certificate checked. A backup first compares
+  the two histories at the lower of their tips, so that a folder never mixes the sides of a fork.
+- **Trust.** A restore begins at the home's genesis or checkpoint, never at the folder's. It does not renew the trusting period, but for `--abandon-above`, which is the operator's word.
+- **`--abandon-above`** writes a mark of a vote at the last certificate's round, and no mark of a blank disk. Removing marks is not enough, since a folder of votes without a round counts as blank.
+  It also stamps the data, or `data.old` beside it would make it look swapped.
+- **As a source,** a folder is trusted no more than a peer. A block must have the node's own proven header.
+
+`db snapshot` stays, since the runbook of `385e602` has it.
+
+## Mistakes on the way
+
+- A failed restore left `data/lock` and `data/identity.json` in a home that had only its newcomer's mark. The test that compares every file found it.
+- The store's first test cut files short that a finished step had synced and relied on, which no kill or full disk can do. It now cuts only those of a step that has deleted nothing.
+- The first draft believed a piece from a killed run once it read back. A direct read writes the bytes, but not the name, so each piece that is relied on is now synced.
+
+## What stays open
+
+- A later run does not read old history again. Rot there shows only in a restore, or when a node serves the block. Delete that file of blocks, and the next run takes it again if the node has it.
+- Nodes that share one folder each count as a copy of its blocks.
