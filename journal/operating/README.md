@@ -4,6 +4,7 @@
 
 ## Entries
 
+- [Backups of a running node](backups.md). A backup is a second process that copies sealed pieces and final blocks, and a restore rolls those into a new store and compares the root.
 - [Every change and fix from 0.1.0 to `07caa5fc`](changes-until-07caa5fc.md). The long form of the changelog, with the steps that only users of the unreleased builds before `385e602` needed.
 - [Warnings about the host](host-warnings.md). A node reports seven kinds of problem with its machine in its status, and logs each once.
 - [Refusing mistakes that cannot be undone](irreversible-mistakes.md). Input that a person types is refused unless it is clearly what was meant.
