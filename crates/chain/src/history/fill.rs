@@ -70,7 +70,8 @@ async fn fill_from_backups(shared: &Arc<Shared>, heights: Heights, mode: Mode) {
         }
         for height in gaps.into_iter().flatten().rev() {
             let read = move |it: &Shared| {
-                it.take_ancestors(&[it.read_backed_up(height)?], it.digest_at(height)?).ok()
+                let record = it.backups.read(height, || it.proven_header(height))?;
+                it.take_ancestors(&[record], it.digest_at(height)?).ok()
             };
             if let Some(records) = mode.run(shared, read).await {
                 let _ = keep(shared, records).await;

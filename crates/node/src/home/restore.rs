@@ -24,7 +24,7 @@ impl Home {
     /// Has `chain` read the blocks of the configured backups, and gives what lists their pieces.
     pub(crate) fn open_backups(&self, chain: &kestrel_chain::Chain) -> kestrel_repair::Backups {
         let dirs = Vec::from_iter(self.config.chain.backups.iter().map(|it| self.path.join(it)));
-        chain.read_backups(dirs.iter().map(|it| it.join(BACKED_UP_BLOCKS)));
+        dirs.iter().for_each(|it| chain.read_backup(it.join(BACKED_UP_BLOCKS)));
         // A disk that is away must hold up no start.
         let expected = dirs.clone();
         tokio::task::spawn_blocking(move || {
