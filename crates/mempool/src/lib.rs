@@ -15,6 +15,7 @@
 mod changes;
 mod config;
 mod counters;
+mod draft;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod mempool;
@@ -33,6 +34,7 @@ mod wire;
 
 pub use config::Config;
 pub use counters::{Counts, Forwarding};
+pub use draft::Draft;
 pub use mempool::{Host, Mempool};
 pub use outcome::{Admission, Dropped, Fate, Full, Rejection};
 pub use route::Round;

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use kestrel_ledger::{Account, Address, Fees, MAX_TRANSFERS, Touched, Transfer};
-use kestrel_trie::{Fragment, Lookup};
+use kestrel_trie::{Fragment, Key, Lookup};
 
 /// Some senders' accounts at a final height.
 #[derive(Default)]
@@ -32,21 +32,43 @@ impl Accounts {
 /// The parent need not be final: what it already holds has a used nonce there, and is passed over.
 /// So is a transfer with an account that `parent` does not reveal. The result always executes.
 pub fn select(candidates: &[Transfer], parent: &Fragment, fees: Fees) -> Vec<Transfer> {
-    // One walk in the order of the keys. A large witness is too big for the processor's cache, and
-    // a walk for each key would miss it at every level.
-    let Touched { keys, places } = Touched::by(candidates);
-    #[cfg(feature = "hollow")]
-    if let Some(hollow) = kestrel_ledger::hollow::get() {
-        return hollow.select(candidates, |it| (it.from.0, it.nonce)).take(MAX_TRANSFERS).collect();
+    let mut chosen = Selection::new(fees).select(candidates, parent);
+    chosen.truncate(MAX_TRANSFERS);
+    chosen
+}
+
+/// What the transfers that were chosen so far have made of their accounts.
+pub(crate) struct Selection {
+    fees: Fees,
+    changed: foldhash::HashMap<Key, Account>,
+}
+
+impl Selection {
+    pub fn new(fees: Fees) -> Self {
+        Self { fees, changed: Default::default() }
     }
-    let found = parent.get_many(&keys).into_iter().map(read);
-    let (is_known, mut accounts): (Vec<_>, Vec<_>) =
-        found.map(|account| (account.is_some(), account.flatten())).unzip();
-    let apply = |(transfer, [from, to]): (&Transfer, [usize; 2])| {
-        let is_known = is_known[from] && is_known[to];
-        (is_known && fees.apply(transfer, &mut accounts, [from, to]).is_ok()).then_some(*transfer)
-    };
-    candidates.iter().zip(places).filter_map(apply).take(MAX_TRANSFERS).collect()
+
+    pub fn select(&mut self, candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
+        let Touched { keys, places } = Touched::by(candidates);
+        #[cfg(feature = "hollow")]
+        if let Some(hollow) = kestrel_ledger::hollow::get() {
+            return hollow.select(candidates, |it| (it.from.0, it.nonce)).collect();
+        }
+        let found = keys.iter().zip(parent.get_many(&keys));
+        let found =
+            found.map(|(key, it)| self.changed.get(key).map_or(read(it), |it| Some(Some(*it))));
+        let (is_known, mut accounts): (Vec<_>, Vec<_>) =
+            found.map(|account| (account.is_some(), account.flatten())).unzip();
+        let apply = |(transfer, [from, to]): (&Transfer, [usize; 2])| {
+            let is_known = is_known[from] && is_known[to];
+            (is_known && self.fees.apply(transfer, &mut accounts, [from, to]).is_ok())
+                .then_some(*transfer)
+        };
+        let chosen = candidates.iter().zip(places).filter_map(apply).collect();
+        self.changed
+            .extend(keys.into_iter().zip(accounts).filter_map(|(key, it)| Some((key, it?))));
+        chosen
+    }
 }
 
 /// An account as transfers see it, if `state` reveals it.
