@@ -27,7 +27,10 @@ Every answer was verified. The API's times include the proof. Each figure is one
 
 The reply is 1.0 MB for 1,000 addresses and 8.0 MB for 10,000. The command's times include a poll. TypeScript spends 0.1 ms of CPU on an address, mostly
 to hash the proof. A joiner admits 4,000 cold keys a second, which explains its 23 s. While 100 of 1,000 accounts paid the others, the joiner gave the same sum
-at ten heights. No validator logged an abstention, but the chain had little other load.
+at ten heights.
+
+Sixteen connections then asked one validator, which was held to one core, for 10,000 absent addresses each, as fast as it answered. It gave 92 answers in 15 s.
+The stages of its votes added up to 15 ms at most, against 4 ms before, and it never abstained. The blocks were empty, so a flood beside full blocks is not measured.
 
 **Limits that remain.**
 

@@ -1,6 +1,6 @@
 # Paying in bulk from TypeScript
 
-The client follows only a sender's lowest open nonce, and each block settles all that it holds, so 10,000 payments are signed, final and verified in about 11 s.
+The client follows only a sender's lowest open nonce, and each block settles all that it holds, so 10,000 payments are signed, final and verified in 11 to 12 s.
 
 **The problem.** Of 1,000 calls of `send` at once, all timed out, and 219 were paid later without the caller knowing. Each answer's certificate was checked anew, at 35 ms, and
 each call fetched and hashed the same block for itself.
@@ -23,15 +23,19 @@ Neither was a limit on requests in place of one on calls. Time spent in such a q
 
 The platform cannot do the signing, because its signatures are deterministic, and a receipt rests on a signature that no other call has made. So signing is half of the time.
 
-**Figures.** Four validators with 20 million accounts, the debug build, loopback, on ten cores of a machine with a load average of 55. Every recipient's balance was then proven.
+**Figures.** Four validators with 20 million accounts, the debug build, loopback, on ten cores of a machine with a load average of 55 to 85. Every recipient's balance was then proven.
 
 | Payments | `prepareAll` | `sendAll` | Peak memory |
 |---|---|---|---|
 | 10 | 0.5 s | 1.0 s | 100 MB |
 | 1,000 | 0.8 s | 1.0 s | 106 MB |
-| 10,000 | 5.1 s | 5.5 s | 123 MB |
+| 10,000, three runs | 5.1 to 6.9 s | 5.2 to 5.9 s | 129 MB |
+| 100,000 | 38 s | 18 s | 277 MB |
 
 1,000 calls of `send` at once took 1.2 s. One payment from each of 1,000 senders took 7.4 s, since each sender is followed by itself.
+
+A saved list of 10,000 was sent by a process that was killed 20 times at random, and each row was paid once. The list was final after the eighth kill,
+so the later ones hit only its proving. With the first of the client's three nodes killed 2 s into the call, `sendAll` took 5.5 s, and all were paid.
 
 ## Nodes that withhold a block
 
