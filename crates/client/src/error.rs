@@ -86,6 +86,8 @@ pub enum Error {
 pub enum InvalidPayment {
     #[error("it moves nothing, or is not signed for this chain")]
     Transfer,
+    #[error("payments that are sent together must have one sender, and rising nonces")]
+    Order,
     #[error("its nonce was used at or before the height `unused_at`")]
     UnusedAt,
     #[error("anyone can spend from its recipient, without a key")]

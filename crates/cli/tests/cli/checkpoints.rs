@@ -53,9 +53,8 @@ fn a_payment_from_before_a_change_of_the_set_is_settled_and_never_blocks_its_key
     eventually(|| shell.ok(&balance).starts_with("balance  11\n"));
     // The file of `--once`, as a command leaves it that is killed while it waits.
     shell.write("killed", shell.json("record")["payment"].to_string());
-    shell.write("killed.kestrel-notes", shell.json("record")["notes"].to_string());
     copy("record", "expired");
-    edit(&shell, "expired", |it| it["notes"]["checkpoint"]["in_office_ms"] = 1.into());
+    edit(&shell, "expired", |it| it["payment"]["checkpoint"]["in_office_ms"] = 1.into());
     copy("expired", "named");
     edit(&shell, "named", |it| it["stage"] = "named".into());
 
@@ -252,7 +251,7 @@ fn copies_of_a_lost_payments_file_pay_once_whatever_their_keys_and_records() {
     assert_eq!([once(2), once(2)], receipts);
 
     // An earlier release kept its successor, whose signature is random, beside the record.
-    let (old, paid) = (lose(1), shell.json("invoice2.kestrel-notes"));
+    let (old, paid) = (lose(1), shell.json("invoice2"));
     shell.write("invoice3", json!(old).to_string());
     let name = format!("record.instead-of-{}", hex::encode(&old.transfer.signature.0[..16]));
     shell.write(&name, paid.to_string());

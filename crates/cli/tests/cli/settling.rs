@@ -132,7 +132,7 @@ fn send(flags: &str) -> String {
 /// Runs a command that prints its payment and then fails.
 #[track_caller]
 fn is_refused(shell: &Shell, flags: &str, advice: &str) {
-    let files = || (shell.read("invoice"), std::fs::read(shell.path("invoice.kestrel-notes")).ok());
+    let files = || shell.read("invoice");
     let before = files();
     let output = shell.output(&send(flags));
     assert_eq!(files(), before, "the file has another payment or outcome");
@@ -372,8 +372,7 @@ fn a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_its_block_is_
     scene.reply("/v1/blocks/1/", ApiError::not_yet("the block is not here yet"));
     let _gap = scene.serve();
     assert!(scene.shell.ok(&send("--record record --no-wait")).contains("nonce    1"));
-    assert_eq!(scene.shell.read("invoice"), invoice);
-    assert!(!scene.shell.path("invoice.kestrel-notes").exists(), "an outcome was noted");
+    assert_eq!(scene.shell.read("invoice"), invoice, "an outcome was noted");
 
     scene.replies = whole;
     let _whole = scene.serve();
@@ -405,9 +404,7 @@ fn a_payment_whose_nonce_is_used_only_after_a_refusal_is_not_passed_over() {
     assert_eq!(scene.shell.read("record"), record);
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "the block is not here yet")]
 fn a_payment_without_a_file_holds_up_its_key_only_once_while_its_block_is_in_a_gap() {
     let mut scene = Scene::new();
     scene.reply("/v1/blocks/1/", ApiError::not_yet("the block is not here yet"));
@@ -433,18 +430,17 @@ fn a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_a_node_gives_
     for is_a_block in [false, true] {
         let mut scene = Scene::new();
         leave_unsettled(&scene.shell);
+        let invoice = scene.shell.read("invoice");
         let other_block = scene.replies["/v1/blocks/2/"].clone();
         let junk = if is_a_block { other_block } else { b"<html>hello</html>".into() };
         let _nodes = serve_junk_beside_a_pruned_node(&mut scene, junk);
         assert!(scene.shell.ok(&send("--record record --no-wait")).contains("nonce    1"));
-        assert!(!scene.shell.path("invoice.kestrel-notes").exists(), "an outcome was noted");
+        assert_eq!(scene.shell.read("invoice"), invoice, "an outcome was noted");
         is_refused(&scene.shell, "--once invoice --record other", "may or may not be paid");
     }
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "the node's reply cannot be read")]
 fn a_payment_without_a_file_holds_up_its_key_only_once_while_a_node_gives_junk_for_its_block() {
     let mut scene = Scene::new();
     let _nodes = serve_junk_beside_a_pruned_node(&mut scene, b"<html>hello</html>".into());
@@ -569,16 +565,22 @@ fn a_payment_whose_file_is_gone_is_not_passed_over_in_silence() {
     let mut scene = Scene::new();
     leave_unsettled(&scene.shell);
     std::fs::remove_file(scene.shell.path("invoice")).unwrap();
-    let (record, next) = (scene.shell.read("record"), send("--record record --no-wait"));
-    scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::NotFound, "no such route"));
-    let _refusing = scene.serve();
-    scene.shell.fails(&next, "--resume");
-    assert_eq!(scene.shell.read("record"), record);
+    let (whole, record) = (scene.replies.clone(), scene.shell.read("record"));
+    let next = send("--record record --no-wait");
+    for code in [ErrorCode::NotFound, ErrorCode::Gone] {
+        scene.shell.write("record", &record);
+        scene.reply("/v1/blocks/1/", ApiError::new(code, "no such block"));
+        let _refusing = scene.serve();
+        scene.shell.fails(&next, "record.nonce-0; run this again only to make another payment");
+        assert!(scene.shell.ok(&next).contains("nonce    1"));
 
-    scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
-    let _pruned = scene.serve();
-    scene.shell.fails(&next, "run this again only to make another payment");
-    assert!(scene.shell.ok(&next).contains("nonce    1"));
+        scene.replies = whole.clone();
+        let _whole = scene.serve();
+        let id = scene.transfer.id();
+        let resume = format!("send --key my.key --record record.nonce-0 --resume {id}");
+        assert!(scene.shell.ok(&resume).contains("final at 1"));
+        std::fs::remove_file(scene.shell.path("record.nonce-0")).unwrap();
+    }
 }
 
 #[test]
@@ -605,4 +607,40 @@ fn an_equal_payment_does_not_displace_one_whose_outcome_is_unproven() {
     assert!(scene.shell.ok(&send("--record record --once invoice")).contains("final at 1"));
     let resume = format!("send --key my.key --record record --resume {}", transfer.id());
     scene.shell.fails(&resume, "not paid by this command");
+}
+
+#[test]
+fn a_payment_is_signed_anew_though_another_process_keeps_its_folder_locked() {
+    let mut scene = Scene::new();
+    leave_unsettled(&scene.shell);
+    scene.begin_with(scene.rival());
+    let _node = scene.serve();
+    let folder = std::fs::File::open(scene.shell.path("")).unwrap();
+    folder.lock().unwrap();
+    scene.shell.fails(&send("--record record --nonce 7"), "the sender's next nonce is 1");
+    signs_anew(&scene.shell);
+}
+
+/// It kept a bare payment in both files, and its set and its outcome apart from that.
+#[test]
+fn the_files_of_385e602_are_read_with_their_notes() {
+    let mut scene = Scene::new();
+    let (bare, notes) =
+        (json!(Payment { transfer: scene.transfer, unused_at: 0 }), scene.shell.json("invoice"));
+    scene.shell.write("invoice", bare.to_string());
+    scene.shell.write("invoice.kestrel-notes", notes.to_string());
+    let record = json!({"payment": bare, "stage": "accepted", "notes": notes});
+    scene.shell.write("record", record.to_string());
+    let _node = scene.serve();
+    let resume = format!("send --key my.key --record record --resume {}", scene.transfer.id());
+    for line in [resume, send("--once invoice")] {
+        assert!(scene.shell.ok(&line).contains("final at 1"));
+    }
+
+    scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
+    let (_pruned, mut paid) = (scene.serve(), bare.clone());
+    paid["paid_at"] = 1.into();
+    scene.shell.write("invoice", bare.to_string());
+    scene.shell.write("invoice.kestrel-notes", paid.to_string());
+    assert!(scene.shell.ok(&send("--once invoice --record new")).contains("final at 1"));
 }

@@ -1,0 +1,120 @@
+//! One command's payments, as the key's record and the file of `--once` hold them.
+//!
+//! If a payment in such a file loses its nonce, a *successor* is derived from it. Successors take the
+//! nonces after the file's highest, in the order of the losses, even if those are used: a copy of the
+//! file may have paid the same bytes with them. So all copies try the same bytes in the same order.
+
+use std::{collections::VecDeque, iter::once, path::PathBuf};
+
+use kestrel_client::{Payment, Settlement};
+use kestrel_ledger::{AccountKey, ChainId, Checkpoint, Transfer};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    pub transfer: Transfer,
+    pub unused_at: u64,
+    /// The block that is proven to hold it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    paid_at: Option<u64>,
+    /// How it is proven to have lost its nonce.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lost: Option<Settlement>,
+}
+
+impl Row {
+    pub fn new(Payment { transfer, unused_at }: Payment) -> Self {
+        Self { transfer, unused_at, paid_at: None, lost: None }
+    }
+
+    pub fn payment(&self) -> Payment {
+        Payment { transfer: self.transfer, unused_at: self.unused_at }
+    }
+
+    pub fn outcome(&self) -> Option<Settlement> {
+        self.paid_at
+            .map(|height| Settlement { paid: true, height, has_same_id: true })
+            .or(self.lost)
+    }
+
+    pub fn is_paid(&self) -> bool {
+        self.paid_at.is_some()
+    }
+
+    pub fn settle(&mut self, outcome: Settlement) {
+        self.paid_at = outcome.paid.then_some(outcome.height);
+        self.lost = (!outcome.paid).then_some(outcome);
+    }
+
+    /// Becomes its successor, with a nonce that no block below `height` has used.
+    pub fn sign_anew(&mut self, key: &AccountKey, chain: &ChainId, nonce: u64, height: u64) {
+        let transfer = key.successor(chain, &self.transfer, nonce);
+        *self = Self::new(Payment { transfer, unused_at: height.saturating_sub(1) });
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    #[serde(flatten)]
+    pub first: Row,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub more: Vec<Row>,
+    /// The set in office when they were signed. A later one cannot verify the blocks that hold them.
+    pub checkpoint: Option<Checkpoint>,
+    /// No nonce from this one up to theirs went to a successor, as the key's earlier commands saw.
+    pub no_successor_from: Option<u64>,
+    /// Their file of `--once`, if that is still there.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
+}
+
+impl Saved {
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        once(&self.first).chain(&self.more)
+    }
+
+    pub fn rows_mut(&mut self) -> impl Iterator<Item = &mut Row> {
+        once(&mut self.first).chain(&mut self.more)
+    }
+
+    /// The rows that are not paid, in the order of their nonces.
+    pub fn unpaid(&mut self) -> VecDeque<&mut Row> {
+        let mut rows = Vec::from_iter(self.rows_mut().filter(|it| !it.is_paid()));
+        rows.sort_by_key(|it| it.transfer.nonce);
+        rows.into()
+    }
+
+    pub fn last_nonce(&self) -> u64 {
+        self.rows().map(|it| it.transfer.nonce).fold(0, u64::max)
+    }
+
+    /// Once all rows are settled: whether all are paid, and the last of their blocks.
+    pub fn outcome(&self) -> Option<Settlement> {
+        self.more.iter().try_fold(self.first.outcome()?, |all, row| {
+            let Settlement { paid, height, .. } = row.outcome()?;
+            Some(Settlement { paid: all.paid && paid, height: all.height.max(height), ..all })
+        })
+    }
+
+    pub fn describe(&self) -> String {
+        let Transfer { amount, to, .. } = self.first.transfer;
+        match self.more.len() {
+            0 => format!("the payment of {amount} to {to}"),
+            more => format!("a run of {} payments", more + 1),
+        }
+    }
+
+    /// The command that finds out what became of them. Equal payments with one nonce share an id, so
+    /// it is not advised where a file can tell them apart.
+    pub fn follow_up(&self) -> String {
+        match self.file.is_some() {
+            true => "its own `kestrel send --once` command".into(),
+            false => format!("`kestrel send --resume {}`", self.first.transfer.id()),
+        }
+    }
+
+    pub fn doubt(&self) -> String {
+        let (payment, command) = (self.describe(), self.follow_up());
+        format!("{payment} may or may not be paid, and {command} finds out safely")
+    }
+}

@@ -1,0 +1,176 @@
+//! Sending one sender's payments until the chain has settled each.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use kestrel_ledger::{Transfer, all_signed};
+use tokio::{task::JoinSet, time::Instant};
+
+use super::{Payment, Receipt, Sent, Settlement};
+use crate::{
+    AccountQuery, ApiError, Client, Error, InvalidPayment, MAX_BATCH, RejectCode, VerifyError,
+    VerifyingClient, params::PAYMENTS_IN_FLIGHT,
+};
+
+impl VerifyingClient {
+    /// Hands a payment to a node, which proves nothing. Only [`Self::send`] tells if it is paid.
+    pub async fn submit(&self, payment: &Payment) -> Result<(), Error> {
+        self.check(&[*payment])?;
+        self.hand_over(&[payment.transfer], || Err(Error::Rejected(RejectCode::StaleNonce))).await
+    }
+
+    /// Sends a payment, again with each block, until the chain has settled it.
+    ///
+    /// Only [`Error::Conflict`] proves that it is not paid and never will be. After any other error,
+    /// send the same payment again, and never prepare a new one in its place.
+    pub async fn send(&mut self, payment: &Payment) -> Result<Receipt, Error> {
+        let (settlements, sent) = self.settle(&[*payment]).await;
+        sent?;
+        match settlements[0] {
+            Settlement { paid: true, height, .. } => {
+                Ok(Receipt { id: payment.transfer.id(), height })
+            }
+            Settlement { height, has_same_id, .. } => Err(Error::Conflict { height, has_same_id }),
+        }
+    }
+
+    /// Sends any number of payments of one sender, whose nonces rise, and gives the outcome of each in
+    /// that order. It fails only for an [invalid payment](InvalidPayment), before it has sent any.
+    /// The retry timeout counts from the last payment that was settled.
+    pub async fn send_all(&mut self, payments: &[Payment]) -> Result<Vec<Sent>, Error> {
+        let (settlements, sent) = self.settle(payments).await;
+        let outcome =
+            |(Settlement { paid, height, has_same_id }, payment): (_, &Payment)| match paid {
+                true => Sent::Paid(Receipt { id: payment.transfer.id(), height }),
+                false => Sent::Never { height, has_same_id },
+            };
+        let mut outcomes = Vec::from_iter(settlements.into_iter().zip(payments).map(outcome));
+        match sent {
+            Err(
+                error @ Error::InvalidPayment(InvalidPayment::Transfer | InvalidPayment::Order),
+            ) => {
+                return Err(error);
+            }
+            Err(error) => outcomes.resize(payments.len(), Sent::Open(Arc::new(error))),
+            Ok(()) => {}
+        }
+        Ok(outcomes)
+    }
+
+    async fn settle(&mut self, payments: &[Payment]) -> (Vec<Settlement>, Result<(), Error>) {
+        let mut settlements = Vec::new();
+        let keep = |settlement| {
+            settlements.push(settlement);
+            None
+        };
+        let sent = self.send_each(payments, keep).await;
+        (settlements, sent)
+    }
+
+    /// Like [`Self::send_all`], but tells `settled` of each payment in order, as soon as it is proven.
+    /// That may return one more payment, whose nonce is above all so far. After an error, those of which
+    /// it was not told may be paid, now or later.
+    pub async fn send_each(
+        &mut self,
+        payments: &[Payment],
+        mut settled: impl FnMut(Settlement) -> Option<Payment>,
+    ) -> Result<(), Error> {
+        self.check(payments)?;
+        let mut open = VecDeque::from_iter(payments.iter().copied());
+        // A later height at which their nonces were unused, and the first epoch of the set that said so.
+        let mut seen = None;
+        let mut deadline = Instant::now() + self.retry_timeout;
+        // The highest nonce that a node has been given, and should still hold.
+        let (mut given, mut round, mut offers) = (None, 0, JoinSet::new());
+        while let Some(&first) = open.front() {
+            let window = open.iter().take(PAYMENTS_IN_FLIGHT).map(|it| it.transfer);
+            let new = Vec::from_iter(window.filter(|it| Some(it.nonce) > given));
+            for batch in new.chunks(MAX_BATCH) {
+                self.hand_over(batch, || Ok(())).await?;
+            }
+            given = new.last().map(|it| it.nonce).or(given);
+
+            let min_height = Some(self.unused_at(&first, seen).saturating_add(1));
+            let query = AccountQuery { min_height, ..AccountQuery::default() };
+            let sender = self.account_with(&first.transfer.from, query).await?;
+            let signers = self.trust().latest().first_epoch();
+            let next = sender.account.unwrap_or_default().nonce;
+            if next > first.transfer.nonce {
+                let mut unused_at = self.unused_at(&first, seen);
+                while let Some(used) = open.front().filter(|it| it.transfer.nonce < next) {
+                    let heights = unused_at.max(used.unused_at).saturating_add(1)..=sender.height;
+                    let block = self.search(used.transfer, heights).await?;
+                    for found in
+                        block.transfers().iter().filter(|it| it.from == first.transfer.from)
+                    {
+                        if let Some(own) = open.pop_front_if(|it| it.transfer.nonce == found.nonce)
+                        {
+                            open.extend(settled(self.compare(
+                                &own.transfer,
+                                found,
+                                block.height(),
+                            )?));
+                        }
+                    }
+                    unused_at = block.height();
+                }
+                deadline = Instant::now() + self.retry_timeout;
+            } else if Instant::now() > deadline {
+                return Err(ApiError::not_yet("the payment is not final yet").into());
+            } else {
+                // A node can accept a transfer and drop it unnoticed, so each gets the first in turn.
+                (given, round) = (None, round + 1);
+                let node = self.nodes.nth(round);
+                let batch = Vec::from_iter(open.iter().take(MAX_BATCH).map(|it| it.transfer));
+                offers.spawn(async move { node.submit(&batch).await });
+            }
+            seen = Some((sender.height, signers));
+        }
+        Ok(())
+    }
+
+    fn check(&self, payments: &[Payment]) -> Result<(), Error> {
+        let transfers = Vec::from_iter(payments.iter().map(|it| it.transfer));
+        if !transfers.is_sorted_by(|one, next| one.from == next.from && one.nonce < next.nonce) {
+            return Err(Error::InvalidPayment(InvalidPayment::Order));
+        }
+        let chain = self.trust().genesis().chain_id();
+        let are_signed = transfers.chunks(MAX_BATCH).all(|batch| all_signed(chain, batch));
+        if !are_signed || transfers.iter().any(|it| it.amount == 0) {
+            return Err(Error::InvalidPayment(InvalidPayment::Transfer));
+        }
+        Ok(())
+    }
+
+    /// `if_used` is the result if a node says that a nonce is used.
+    async fn hand_over(
+        &self,
+        batch: &[Transfer],
+        if_used: fn() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let submit = |node: Client| async move {
+            node.submit(batch).await?.rejected.iter().try_for_each(|it| match it.code {
+                RejectCode::StaleNonce => if_used(),
+                _ => Err(VerifyError::FalseRejection.into()),
+            })
+        };
+        self.nodes.ask(self.retry_timeout, submit).await
+    }
+
+    /// The height in `seen`, unless a handover has since shown that its signers had retired by then.
+    fn unused_at(&mut self, payment: &Payment, seen: Option<(u64, u64)>) -> u64 {
+        self.share_trust();
+        let set_of = |height| self.trust().checkpoint_at(height).set.first_epoch();
+        let seen = seen.filter(|&(height, signers)| set_of(height) == signers);
+        seen.map_or(payment.unused_at, |(height, _)| height)
+    }
+
+    /// What became of `own`, given the transfer that used its nonce in the block at `height`.
+    fn compare(&self, own: &Transfer, found: &Transfer, height: u64) -> Result<Settlement, Error> {
+        let paid = found == own;
+        // A conflict has the caller pay again, so it rests on no validator's word alone.
+        if !paid && !found.is_signed(self.trust().genesis().chain_id()) {
+            return Err(VerifyError::UnsignedRival.into());
+        }
+        Ok(Settlement { paid, height, has_same_id: paid || found.id() == own.id() })
+    }
+}
