@@ -19,7 +19,7 @@ The other rule could not shrink a block below about 2,000 transfers by what it m
 | The limit and the leader's clock, and nothing else | By reasoning, it halts. A view fails after 3 s, and the next leader sends as much again. A leader's clock does not see the others' links or cores |
 | Longer timeouts after a failed view | The engine's timeouts are fixed for an epoch |
 | Halve after a failed view, and double after a good one | By reasoning, every other view fails while the limit is too high, so the chain carries a third of what it could |
-| Flow control with a fixed term, under the limit | Built as `RIVAL`, and removed by the next commit. [The comparison](#the-comparison) is below |
+| Flow control with a fixed term, under the limit | Built as `7b202091`, and removed by the next commit. [The comparison](#the-comparison) is below |
 | **The limit, and no more than the quorum lately voted for in a block time** | Chosen |
 
 The measure is the time from a proposal's first sight to its notarization. Scaling a block by that underestimates what fits, since part of the time is fixed, so every
