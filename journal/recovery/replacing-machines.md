@@ -96,3 +96,14 @@ In every run all five validators were replaced, ended complete and served every 
   the wait after 11 s. A longer limit would make that rarer, but one liar could then halt the chain for as long.
 - Copies are what peers say. f liars can make f + 2 copies out of two, and followers can claim blocks that they lack.
 - The probe goes by news that is a few seconds old. It does not protect against two operators who each replace a machine at the same moment.
+
+## A second look at the 8 s
+
+We looked for a sign that tells a slow chain from one that needs the waiting vote, and found none. With three of four signing, a view fails if one of the three is
+late, and a fourth vote in time would have saved it. So the chain does need the vote then, whether the third is slow or lies. To lend the vote and hold it again afterwards would not help either,
+since whoever goes by votes has seen one by then.
+
+What can be removed is a reason for failed views: on 3 Mbit/s the old rule for a block's size could not go below about 2,000 transfers. With [the new one](../consensus/block-limit.md), the seed
+`4dab3e063511d831` passed in one run on two shared cores, and its third validator held its vote for 80 s. One run does not show that this was the cause of the failure above.
+
+The rule stands: a vote is no sign that the next machine may go. A replacement that goes by votes alone wipes the last copy, which is beyond the fault model. `/health/ready`, `kestrel wait` and `kestrel db reset` all refuse at that point.
