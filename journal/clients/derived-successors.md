@@ -16,7 +16,7 @@ second one. [The earlier entry](bug-paid-twice-through-a-link.md) held that the 
 the block that used n + 1 holds either these very bytes or another transfer. So every copy tries the same bytes in the same order, goes on only after a proven loss, and stops at the one that is paid.
 The message is still hashed into the signature's secret, so no two messages share that.
 
-**The cost.** A run must read the blocks in which the key has paid since the loss. If every node has dropped them, it says that the payment may or may not be paid, which is true.
+**The cost.** A run must read the blocks in which the key has paid since the loss, [except through its own record](payroll.md#what-went-with-it). If every node has dropped them, it says that the payment may or may not be paid, which is true.
 
 **What no rule can cover.** A successor that an earlier release signed is random. It is still taken from beside the record that it was made with, and cannot be recognized from any other.
 

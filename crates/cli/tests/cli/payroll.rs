@@ -3,7 +3,7 @@
 use std::{fs, thread, time::Duration};
 
 use kestrel_client::{
-    AccountKey, Address, Client, Error, Genesis, InvalidPayment, Sent, VerifyingClient,
+    AccountKey, Address, Client, Error, Genesis, InvalidPayment, Payment, Sent, VerifyingClient,
 };
 use kestrel_ledger::{Transfer, testing::account_key};
 use kestrel_node::home::{Secret, read_json};
@@ -131,6 +131,27 @@ fn copies_of_a_payroll_that_lost_some_nonces_pay_each_row_once() {
     assert_eq!(shell.ok(&pay("key1", "run1")), results);
     office.has_paid_each_row_once(&results, 9);
     assert_eq!(office.shell.ok(&pay("key2", "run2")), results);
+}
+
+#[test]
+fn a_row_whose_block_no_node_gives_stays_open_and_holds_up_no_other() {
+    let mut office = Office::open();
+    let (shell, node) = (&office.shell, office.swallowing_node());
+    let line = format!("{} --record record", pay(KEY, "run"));
+    let running = shell.start(&format!("{line} --api {}", node.url), "log");
+    eventually(|| shell.path("record").exists());
+    running.stop(Signal::KILL);
+    let transfer = serde_json::from_value(shell.json("run")["transfer"].take()).unwrap();
+    let first = office.runtime.block_on(office.client.send(&Payment { transfer, unused_at: 0 }));
+    let route = format!("/v1/blocks/{}/", first.unwrap().height).leak();
+
+    let node = Proxy::lying(&shell.api(0), route, |_| Vec::new());
+    let output = shell.output(&format!("{line} --api {}", node.url));
+    let results = String::from_utf8_lossy(&output.stdout);
+    let counts = [",open,", ",paid,"].map(|result| results.matches(result).count() as u64);
+    assert!(!output.status.success() && counts == [1, ROWS - 1], "{output:?}");
+    let results = shell.ok(&line);
+    office.has_paid_each_row_once(&results, 0);
 }
 
 #[test]
