@@ -25,7 +25,7 @@ signatures and its hashing are hollow. Its servers read from their stores what r
 
 ## Memory
 
-Seven nodes took a burst, once for each row. In so small a set every node holds the backlog, which few of 300 do.
+Seven nodes took a burst, once for each row.
 
 | Allocator | Peak heap, median, MB | Most CPU a block, ms |
 |---|--:|--:|
@@ -41,3 +41,35 @@ The last row was rejected, since its page faults would count as the node's work.
 - The kernel's timers, such as those of BBR and of delayed acknowledgements, keep real time. Only TCP's least timeout and a socket's own are scaled.
 - `host_added` counts work that ended late. It misses the time for which a woken thread waited for a real core before it began.
 - A server's budget reads the real clock, so a server of real joiners takes itself for slower than it is.
+
+## Results
+
+One run each, on a quiet machine of 32 cores and 128 GiB unless it says otherwise.
+
+**Against real nodes** (`scenarios/model/check.toml`, 15 s). Four validators of four cores carry 8,000 a second. The costs were fitted at 15,000.
+
+| | Real | Modelled | Off by |
+|---|--:|--:|--:|
+| Vote, p50; p99, ms | 231; 376 | 177; 212 | **−23%; −44%** |
+| Send to final, p50; p99, ms | 1,025; 1,633 | 911; 1,484 | −11%; −9% |
+| Of the vote at p50: pieces; gathering; hashing, ms | 109; 22; 31 | 63; 22; 23 | |
+
+So finality is within the aim of 20%, and the vote is not. Of the 54 ms, 46 are in waiting for pieces, which no hollow cost enters. Untested guesses: the
+kernel's TCP timers run too fast for slowed time, or the two seeds gave 15 turns to leaders at different sites. The model's tails are too short.
+
+**A burst among 201 of 300, all modelled,** with time slowed 5 times, before and after the chain's limit replaced flow control.
+
+| | Flow control, 15 s | The limit, 22 s |
+|---|--:|--:|
+| Transfers a second behind the backlog | 18,366, and it stayed | 20,900, gone after 19.9 s |
+| Copies forwarded a transfer | 7.1 | 6.3 |
+| Vote, p50; p99, ms | 398; 504 | 434; 813 |
+| The host added | 7.6% | 13.6% |
+| Memory; a node's peak heap at the median | 73.5 GB; 345 MB | 82.2 GB; 391 MB |
+
+**300 do not fit in 110 GB.** With 99 joiners behind the burst, three of them with real paths, and time slowed 7 times, the run had taken 132 GB after
+6 s and ended itself. The median heap was 288 MB and the largest 1,199. The host added 61%, so its times say nothing. The guess that few of 300 nodes
+hold a backlog, and that the allocator's settings would therefore do, was wrong. Where the rest of the memory went is not known.
+
+**The crash among 31** took seven minutes on three shared cores, under flow control, with time slowed 8 times, and in 16 GB. Ten joiners, two with real
+paths, were on duty within 3.0 s. The longest gap was 4.4 s, and the backlog outlasted the run. The host added 1 to 5% in the scenario's windows.
