@@ -69,7 +69,8 @@ kernel's TCP timers run too fast for slowed time, or the two seeds gave 15 turns
 
 **300 do not fit in 110 GB.** With 99 joiners behind the burst, three of them with real paths, and time slowed 7 times, the run had taken 132 GB after
 6 s and ended itself. The median heap was 288 MB and the largest 1,199. The host added 61%, so its times say nothing. The guess that few of 300 nodes
-hold a backlog, and that the allocator's settings would therefore do, was wrong. Where the rest of the memory went is not known.
+hold a backlog, and that the allocator's settings would therefore do, was wrong. Where the rest of the memory went is known only in part:
+among 31, a hollow joiner's heap peaked at about 620 MB, against 380 for a full node. One untested suspect is the trie's reserve, which a jump fills.
 
 **The crash among 31** took seven minutes on three shared cores, under flow control, with time slowed 8 times, and in 16 GB. Ten joiners, two with real
 paths, were on duty within 3.0 s. The longest gap was 4.4 s, and the backlog outlasted the run. The host added 1 to 5% in the scenario's windows.

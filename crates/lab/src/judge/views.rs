@@ -27,6 +27,8 @@ pub struct View {
     pub figures: BTreeMap<&'static str, f64>,
 }
 
+/// A leader's last stage may seem to come just after its proposal, which the lab times by its own clock.
+const CLOCKS_APART_S: Time = 0.005;
 const FIGURES: [&str; 10] = [
     "skipped",
     "transfers",
@@ -52,7 +54,7 @@ pub fn views(facts: &Facts) -> Vec<View> {
         let [(last_round, last, (before, ..)), (round, this, (t, leader, height))] = *pair else {
             return None;
         };
-        let turn = between(&facts.nodes[leader].turns, before, t).iter();
+        let turn = between(&facts.nodes[leader].turns, before, t + CLOCKS_APART_S).iter();
         let mut stages = BTreeMap::from_iter(turn.map(|(at, stage)| (stage.clone(), *at)));
         let parent_vote = last.votes.get(&Step::Notarize).and_then(|it| it.get(&leader));
         stages.extend(parent_vote.map(|at| ("parent".to_owned(), *at)));
