@@ -36,10 +36,28 @@ None of the rejected ones was built, so they have no figures.
 
 `db snapshot` stays, since the runbook of `385e602` has it.
 
+## Figures
+
+[The benchmarks](../../docs/benchmarks.md#backups) have the times. At 100 million accounts, with a load average of about 40 on 32 cores:
+
+| | CPU | Where it goes |
+|---|--:|---|
+| The first backup | 28 s | One hashing of every cell. The second took 25 s, so not trusting the folder is nearly all that a run costs |
+| The restore | 298 s | 39 times as long as a copy. At 1 million accounts, hashing was about half of it, and decoding a seal's table anew for each chunk an eighth |
+
+A restore reads and rebuilds everything twice, because the store takes a chunk only under a hash that it has, and those come from a first sweep.
+By arithmetic, one sweep into a bulk load would halve it, and a cached table would save another eighth. Neither was built: both change the store or the roll for a command
+that is seldom run. At this rate 1.5 billion accounts take 75 minutes of CPU, on at most eight threads.
+
+On four validators with 2 million accounts and 3,000 transfers a second, 70 backups went to one folder, each from a random node and with a random time limit.
+35 were killed. Each of seven restores in between verified. The pieces took 85 to 88 MB at those moments, in up to 7 folders. In an earlier run, killed runs once left 173 MB, which is the second state.
+A folder on a disk of 125 MB failed six times with `No space left`, restored its last height, and went on once the disk was enlarged. A restore that was killed kept the node from starting, and worked when run again.
+
 ## Mistakes on the way
 
 - A failed restore left `data/lock` and `data/identity.json` in a home that had only its newcomer's mark. The test that compares every file found it.
 - The store's first test cut files short that a finished step had synced and relied on, which no kill or full disk can do. It now cuts only those of a step that has deleted nothing.
+- `--follow` printed a line of progress every three seconds for good, and the first sweep of a restore showed none. Only runs by hand showed either.
 - The first draft believed a piece from a killed run once it read back. A direct read writes the bytes, but not the name, so each piece that is relied on is now synced.
 
 ## What stays open

@@ -32,6 +32,8 @@ pub(crate) struct Shared {
     pub report: Mutex<Report>,
     /// What has become of [`LOOK_FOR_NEWER`] since the store was last complete.
     pub look_for_newer: Mutex<Duration>,
+    /// The first byte of the keys that a roll has last come to.
+    pub sweep_at: Mutex<u8>,
 }
 
 impl Shared {
@@ -49,7 +51,19 @@ impl Shared {
         let (worker, report) = (config.worker(), Mutex::default());
         let shelves = Shelves::new(store.clone(), &config);
         let (blocks, look_for_newer) = (Box::new(blocks), LOOK_FOR_NEWER.into());
-        Self { config, store, syncer, shelves, blocks, peers, worker, report, look_for_newer }
+        let sweep_at = Mutex::default();
+        Self {
+            config,
+            store,
+            syncer,
+            shelves,
+            blocks,
+            peers,
+            worker,
+            report,
+            look_for_newer,
+            sweep_at,
+        }
     }
 
     /// Does blocking `work` on the store, in its turn.

@@ -78,7 +78,7 @@ impl BlockFolder {
     /// Each must be the ancestor by hash of the last block, which a quorum must have certified.
     ///
     /// It is durable on return, and gives whom that block has shown to be the validators, and the blocks
-    /// that are damaged in `from`. `progress` is told how many heights are left.
+    /// that are damaged in `from`. `progress` is told how many heights are left, while those are many.
     pub fn take(
         &self,
         from: &Self,
@@ -115,10 +115,12 @@ impl BlockFolder {
                 false => self.header(high + 1).map(|above| above.parent),
             };
             while let Some(digest) = expected.filter(|_| high >= bottom) {
+                if left > BATCH {
+                    progress(left);
+                }
                 let batch = high.saturating_sub(BATCH - 1).max(bottom)..=high;
                 (high, left) = (batch.start() - 1, left - length(&batch));
                 expected = self.take_batch(from, batch, digest, &offered, trust)?;
-                progress(left);
             }
         }
         Ok((trust.clone(), offered.into_iter().flat_map(|run| self.gaps(run)).collect()))

@@ -139,18 +139,18 @@ async fn roll(
     };
     let upkeep = async {
         loop {
-            let (share, store) = (store.progress(), store.clone());
-            match share {
-                0.0 => progress.tell(format_args!("computing the state's root")),
-                _ => progress.tell(format_args!("writing the state, {:.0}% done", 100.0 * share)),
-            }
+            let store = store.clone();
             if !blocking(move || store.maintain()).await? {
                 tokio::time::sleep(UPKEEP_EVERY).await;
             }
         }
     };
+    let tell = |share: f64| {
+        let work = if store.progress() > 0.0 { "writing" } else { "verifying" };
+        progress.tell(format_args!("{work} the state, {:.0}% done", 100.0 * share));
+    };
     let missing = tokio::select! {
-        missing = roll_alone(store.clone(), chain, config) => missing?,
+        missing = roll_alone(store.clone(), chain, config, tell) => missing?,
         failed = upkeep => return failed,
     };
     if let Some(missing) = missing.first() {

@@ -112,6 +112,7 @@ impl<'a, 'b> Sweep<'a, 'b> {
 
     async fn take(&mut self, cover: Cover) -> Result<(), Stop> {
         let (position, effects) = (cover.position, self.effects(&cover).await);
+        *self.roll.shared.sweep_at.lock() = position.first_key().0[0];
         let holes = self.holes.at(position).map(|index| self.holes.id(index)).collect();
         match effects {
             Ok(effects) => {
