@@ -98,6 +98,12 @@ impl Builder {
     }
 
     #[inline]
+    pub(crate) fn push_leaf(&mut self, leaf: Leaf, hash: Hash) {
+        self.slots.push(Slot { hash, nodes: 1, leaves: 1, stubs: 0 });
+        self.leaves.push(leaf);
+    }
+
+    #[inline]
     pub(crate) fn push_branch(&mut self, hash: Hash) {
         let (left, right) = self.top_two();
         let branch = Slot {

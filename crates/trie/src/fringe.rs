@@ -2,8 +2,7 @@
 //!
 //! The branches follow from those, so this is the least that a store has to keep.
 
-use crate::waves::{Wave, Waves};
-use crate::{Fragment, Hash, Leaf, NodeId, Position, Side};
+use crate::{Hash, Leaf, NodeId, Position, Side};
 
 /// The leaves and stubs below some position, each sorted.
 ///
@@ -51,33 +50,5 @@ impl Fringe<'_> {
             && self.leaves.is_sorted_by(|a, b| a.key < b.key)
             && self.stubs.iter().all(is_stub)
             && self.stubs.is_sorted_by(|a, b| a.position < b.position)
-    }
-}
-
-impl Fragment {
-    /// The subtree at `position` that has this fringe. `None` unless it is valid there.
-    pub fn from_fringe(position: Position, fringe: Fringe<'_>) -> Option<Self> {
-        fringe.is_valid_at(position).then(|| {
-            let nodes = 3 * (fringe.leaves.len() + fringe.stubs.len()) + 1;
-            let mut waves = Waves::new(position, nodes, fringe.leaves.len());
-            waves.push_fringe(fringe, position);
-            waves.finish().finish()
-        })
-    }
-}
-
-impl Waves {
-    /// The fringe must be valid at `position`.
-    pub(crate) fn push_fringe(&mut self, fringe: Fringe<'_>, position: Position) -> Wave {
-        match fringe.uncover(position) {
-            (Some(hash), _) => self.push_hash(hash),
-            (None, Fringe { leaves, stubs: [] }) => self.push_leaves(leaves, position.depth()),
-            (None, _) => {
-                let ([left, right], children) = (fringe.split(position), position.children());
-                let left = self.push_fringe(left, children.0);
-                let right = self.push_fringe(right, children.1);
-                self.join(left, right)
-            }
-        }
     }
 }

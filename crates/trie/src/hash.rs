@@ -9,6 +9,9 @@ use sha2::block_api::compress256;
 
 use crate::Leaf;
 
+/// So many nodes are hashed at once.
+pub(crate) const LANES: usize = 16;
+
 const LEAF_DOMAIN: u8 = 0;
 const BRANCH_DOMAIN: u8 = 1;
 
@@ -30,90 +33,94 @@ impl Hash {
 
     /// SHA-256 of `0x00`, the key and the value.
     pub fn of_leaf(leaf: &Leaf) -> Self {
-        sha256(LEAF_DOMAIN, &leaf.key.0, leaf.value.as_bytes())
+        Preimage::of_leaf(leaf).hash()
     }
 
     /// SHA-256 of `0x01` and the two children's hashes.
     pub fn of_branch(left: &Self, right: &Self) -> Self {
-        sha256(BRANCH_DOMAIN, &left.0, &right.0)
+        Preimage::of_branch(left, right).hash()
     }
 
-    /// [`Hash::of_branch`] for each pair, in under half the time if there are dozens.
+    /// [`Hash::of_branch`] for each pair, in a third of the time if there are dozens.
     pub fn of_branches<'a>(pairs: impl Iterator<Item = [&'a Self; 2]>) -> Vec<Self> {
-        let preimages = pairs.map(|[left, right]| Preimage::of_branch(left, right));
-        Preimage::hash_all(&preimages.collect::<Vec<_>>())
+        let (pairs, mut hashes) = (Vec::from_iter(pairs), Vec::new());
+        for group in pairs.chunks(LANES) {
+            let preimage = |[left, right]: &[&'a Self; 2]| Preimage::of_branch(left, right);
+            hashes.extend_from_slice(&side_by_side(group, preimage)[..group.len()]);
+        }
+        hashes
     }
 }
 
-/// What a node's hash is taken of.
+/// What a node's hash is taken of: the domain, all of `first`, and so many bytes of `second`.
 #[derive(Clone, Copy)]
-pub(crate) struct Preimage {
-    /// The message, then [`END_MARK`], then zeros.
-    bytes: [u8; 66],
-    length: u8,
+pub(crate) struct Preimage<'a> {
+    domain: u8,
+    first: &'a [u8; 32],
+    /// Zero beyond the bytes that are used.
+    second: &'a [u8; 32],
+    used: u8,
 }
 
-impl Preimage {
+impl<'a> Preimage<'a> {
     #[inline]
-    pub fn of_leaf(leaf: &Leaf) -> Self {
-        Self::new(LEAF_DOMAIN, &leaf.key.0, leaf.value.padded(), leaf.value.as_bytes().len())
-    }
-
-    #[inline]
-    pub fn of_branch(left: &Hash, right: &Hash) -> Self {
-        Self::new(BRANCH_DOMAIN, &left.0, &right.0, 32)
+    pub fn of_leaf(Leaf { key, value }: &'a Leaf) -> Self {
+        let (second, used) = value.padded();
+        Self { domain: LEAF_DOMAIN, first: &key.0, second, used }
     }
 
     #[inline]
-    fn new(domain: u8, first: &[u8; 32], second: &[u8; 32], used: usize) -> Self {
-        let mut bytes = [0; 66];
-        bytes[0] = domain;
-        bytes[1..33].copy_from_slice(first);
-        bytes[33..65].copy_from_slice(second);
-        bytes[33 + used] = END_MARK;
-        Self { bytes, length: 33 + used as u8 }
+    pub fn of_branch(left: &'a Hash, right: &'a Hash) -> Self {
+        Self { domain: BRANCH_DOMAIN, first: &left.0, second: &right.0, used: 32 }
     }
 
-    /// Sixteen at a time, where the processor can.
-    pub fn hash_all(preimages: &[Self]) -> Vec<Hash> {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(kernel) = avx512::Avx512::detect() {
-            let mut hashes = Vec::with_capacity(preimages.len());
-            for group in preimages.chunks(avx512::LANES) {
-                if group.len() >= crate::params::MIN_HASHES_AT_ONCE {
-                    hashes.extend_from_slice(&kernel.hash(group)[..group.len()]);
-                } else {
-                    hashes.extend(Self::hash_in_turn(group));
-                }
-            }
-            return hashes;
-        }
-        Self::hash_in_turn(preimages)
+    fn hash(self) -> Hash {
+        let mut blocks = [[0; 64]; 2];
+        let used = self.write(&mut blocks);
+        compress(&blocks[..used])
     }
 
-    /// Pads all before hashing any. Reading a block right after writing it stalls the processor,
-    /// which can otherwise start each hash before the last has ended.
-    fn hash_in_turn(preimages: &[Self]) -> Vec<Hash> {
-        let mut padded = vec![([[0; 64]; 2], 0); preimages.len()];
-        for (Self { bytes, length }, (blocks, used)) in preimages.iter().zip(&mut padded) {
-            blocks.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
-            *used = pad(blocks, usize::from(*length));
-        }
-        padded.iter().map(|(blocks, used)| compress(&blocks[..*used])).collect()
+    /// Pads by hand, because for inputs this short the streaming hasher's buffering is a large share.
+    #[inline(always)]
+    fn write(self, blocks: &mut [[u8; 64]; 2]) -> usize {
+        let bytes = blocks.as_flattened_mut();
+        bytes[0] = self.domain;
+        bytes[1..33].copy_from_slice(self.first);
+        bytes[33..65].copy_from_slice(self.second);
+        pad(blocks, 33 + usize::from(self.used))
     }
 }
 
-/// Pads by hand, because for inputs this short the streaming hasher's buffering is a large share.
-#[inline(always)]
-fn sha256(domain: u8, first: &[u8; 32], second: &[u8]) -> Hash {
-    let length = 33 + second.len();
-    let mut blocks = [[0; 64]; 2];
-    let bytes = blocks.as_flattened_mut();
-    bytes[0] = domain;
-    bytes[1..33].copy_from_slice(first);
-    bytes[33..length].copy_from_slice(second);
-    let used = pad(&mut blocks, length);
-    compress(&blocks[..used])
+/// The hashes of a `group` of 1 to [`LANES`] nodes, at the start of the result.
+#[inline]
+pub(crate) fn side_by_side<'g, 'a, T>(
+    group: &'g [T],
+    preimage: impl Fn(&'g T) -> Preimage<'a>,
+) -> [Hash; LANES] {
+    #[cfg(target_arch = "x86_64")]
+    if group.len() >= crate::params::MIN_HASHES_AT_ONCE
+        && let Some(kernel) = avx512::Avx512::detect()
+    {
+        return kernel.hash(|lane| preimage(&group[lane.min(group.len() - 1)]));
+    }
+    in_turn(group, preimage)
+}
+
+/// Pads a few before hashing any. Reading a block right after writing it stalls the processor,
+/// which can otherwise start each hash before the last has ended.
+fn in_turn<'g, 'a, T>(group: &'g [T], preimage: impl Fn(&'g T) -> Preimage<'a>) -> [Hash; LANES] {
+    const FEW: usize = 4;
+    let mut hashes = [Hash::EMPTY; LANES];
+    for (few, hashes) in group.chunks(FEW).zip(hashes.chunks_mut(FEW)) {
+        let mut padded = [([[0; 64]; 2], 0); FEW];
+        for (node, (blocks, used)) in few.iter().zip(&mut padded) {
+            *used = preimage(node).write(blocks);
+        }
+        for (hash, (blocks, used)) in hashes.iter_mut().zip(&padded[..few.len()]) {
+            *hash = compress(&blocks[..*used]);
+        }
+    }
+    hashes
 }
 
 /// Returns how many of the blocks, which are zero after so many bytes, are used.
@@ -166,10 +173,11 @@ mod tests {
             let expected: Vec<_> = leaves.iter().map(library).collect();
             let leaf = |(key, value): &(_, Vec<u8>)| Leaf { key: Key(*key), value: Value::new(value).unwrap() };
             let leaves: Vec<_> = leaves.iter().map(leaf).collect();
-            let preimages: Vec<_> = leaves.iter().map(Preimage::of_leaf).collect();
             prop_assert_eq!(&Vec::from_iter(leaves.iter().map(Hash::of_leaf)), &expected);
-            prop_assert_eq!(&Preimage::hash_in_turn(&preimages), &expected);
-            prop_assert_eq!(&Preimage::hash_all(&preimages), &expected);
+            for (group, expected) in leaves.chunks(LANES).zip(expected.chunks(LANES)) {
+                prop_assert_eq!(&in_turn(group, Preimage::of_leaf)[..group.len()], expected);
+                prop_assert_eq!(&side_by_side(group, Preimage::of_leaf)[..group.len()], expected);
+            }
         }
     }
 }

@@ -31,6 +31,15 @@ impl Key {
         if self.0[depth / 8] & (0x80 >> (depth % 8)) == 0 { Side::Left } else { Side::Right }
     }
 
+    /// For how many steps its path is that of `other`.
+    #[inline]
+    pub fn shared_bits(&self, other: &Self) -> usize {
+        let word = |key: &Self, at: usize| u64::from_be_bytes(key.0.as_chunks().0[at]);
+        let mut differences = (0..4).map(|at| (at, word(self, at) ^ word(other, at)));
+        let first = differences.find(|(_, bits)| *bits != 0);
+        first.map_or(256, |(at, bits)| 64 * at + bits.leading_zeros() as usize)
+    }
+
     /// Divides sorted keys that all pass through one branch at `depth` between its children.
     #[inline]
     pub fn split(sorted: &[Self], depth: usize) -> (&[Self], &[Self]) {
@@ -79,9 +88,17 @@ impl Value {
         &self.bytes[..usize::from(self.len)]
     }
 
+    /// The first `length` of `bytes`. It is quicker than [`Self::new`], whose copy varies in length.
     #[inline]
-    pub(crate) fn padded(&self) -> &[u8; Self::MAX_LEN] {
-        &self.bytes
+    pub fn first(bytes: &[u8; Self::MAX_LEN], length: u8) -> Option<Self> {
+        static MASK: [[u8; Value::MAX_LEN]; 2] = [[0xff; Value::MAX_LEN], [0; Value::MAX_LEN]];
+        let mask = &MASK.as_flattened()[Self::MAX_LEN.checked_sub(length.into())?..];
+        Some(Self { len: length, bytes: std::array::from_fn(|at| bytes[at] & mask[at]) })
+    }
+
+    #[inline]
+    pub(crate) fn padded(&self) -> (&[u8; Self::MAX_LEN], u8) {
+        (&self.bytes, self.len)
     }
 }
 

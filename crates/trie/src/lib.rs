@@ -38,6 +38,7 @@ mod codec;
 mod cores;
 mod decode;
 mod encoder;
+mod forest;
 mod fragment;
 mod fringe;
 mod gather;
@@ -58,6 +59,7 @@ pub use builder::Builder;
 pub use codec::{Malformed, VerifyError};
 pub use cores::{side_by_side, threads_for};
 pub use encoder::Encoder;
+pub use forest::{Checked, Forest, Verifier};
 pub use fragment::Fragment;
 pub use fringe::Fringe;
 pub use hash::Hash;
@@ -68,7 +70,6 @@ pub use position::{NodeId, Position};
 pub use read::{Hole, Holes, Lookup};
 pub use reserve::reserve_after_update;
 pub use update::{OutsidePosition, Update};
-pub use verify::{Forest, Verifier};
 pub use waves::HashingBuilder;
 
 #[cfg(doctest)]

@@ -15,8 +15,5 @@ pub(crate) const KEYS_A_THREAD: usize = 2500;
 
 /// Branches that may wait to be hashed. So many stay in the processor's cache.
 pub(crate) const MAX_WAITING_BRANCHES: usize = 2048;
-/// Nodes that are hashed by one call, which takes sixteen at a time.
-pub(crate) const HASHES_A_CALL: usize = 64;
 /// Fewer nodes are hashed faster one by one.
-pub(crate) const MIN_HASHES_AT_ONCE: usize = 7;
-const _: () = assert!(HASHES_A_CALL.is_multiple_of(16) && MIN_HASHES_AT_ONCE <= 16);
+pub(crate) const MIN_HASHES_AT_ONCE: usize = 6;

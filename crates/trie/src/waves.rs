@@ -4,11 +4,11 @@
 //! branch is in the wave after its later child's, so no node of a wave needs another of it.
 //! Nodes leave this module only once all are hashed.
 
-use crate::hash::Preimage;
+use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
 use crate::node::Slot;
-use crate::params::{HASHES_A_CALL, MAX_WAITING_BRANCHES, MIN_HASHES_AT_ONCE};
-use crate::{Builder, Fragment, Hash, Key, Leaf, Node, Position};
+use crate::params::MAX_WAITING_BRANCHES;
+use crate::{Builder, Checked, Fragment, Hash, Key, Leaf, Node, Position};
 
 /// A subtree's hash is known once so many waves are done.
 #[derive(Clone, Copy)]
@@ -52,10 +52,8 @@ impl Waves {
 
     #[inline]
     pub fn push_leaf(&mut self, leaf: Leaf) -> Wave {
-        let Builder { slots, leaves, .. } = &mut self.builder;
-        self.leaves.push((slots.len() as u32, leaves.len() as u32));
-        slots.push(Slot { hash: Hash::EMPTY, nodes: 1, leaves: 1, stubs: 0 });
-        leaves.push(leaf);
+        self.leaves.push((self.builder.slots.len() as u32, self.builder.leaves.len() as u32));
+        self.builder.push_leaf(leaf, Hash::EMPTY);
         Wave(0)
     }
 
@@ -92,11 +90,6 @@ impl Waves {
         self.builder.slots.last().map(|slot| (slot.leaves, slot.stubs))
     }
 
-    /// How many nodes and leaves have been pushed.
-    pub fn size(&self) -> (usize, usize) {
-        (self.builder.slots.len(), self.builder.leaves.len())
-    }
-
     pub fn finish(mut self) -> Builder {
         self.hash();
         self.builder
@@ -105,32 +98,17 @@ impl Waves {
     /// Hashes all that waits: the leaves, and then the branches wave by wave.
     fn hash(&mut self) {
         let Builder { slots, leaves, .. } = &mut self.builder;
-        let mut preimages = Vec::with_capacity(HASHES_A_CALL);
-
-        let leaf = |(_, leaf): &(u32, u32)| &leaves[*leaf as usize];
-        for stride in self.leaves.chunks(HASHES_A_CALL) {
-            preimages.clear();
-            preimages.extend(stride.iter().map(|at| Preimage::of_leaf(leaf(at))));
-            for ((slot, _), hash) in stride.iter().zip(Preimage::hash_all(&preimages)) {
-                slots[*slot as usize].hash = hash;
-            }
+        for group in self.leaves.chunks(LANES) {
+            let hashes = side_by_side(group, |(_, leaf)| Preimage::of_leaf(&leaves[*leaf as usize]));
+            group.iter().zip(&hashes).for_each(|((at, _), hash)| slots[*at as usize].hash = *hash);
         }
-
         let (waiting, ends) = grouped(&self.branches, |(wave, _)| *wave as usize);
         let mut start = 0;
         for end in ends {
-            for stride in waiting[std::mem::replace(&mut start, end)..end].chunks(HASHES_A_CALL) {
-                if stride.len() < MIN_HASHES_AT_ONCE {
-                    for (_, slot) in stride {
-                        slots[*slot as usize].hash = of_children(slots, *slot, Hash::of_branch);
-                    }
-                    continue;
-                }
-                preimages.clear();
-                let preimage = |at: &(u32, u32)| of_children(slots, at.1, Preimage::of_branch);
-                preimages.extend(stride.iter().map(preimage));
-                for ((_, slot), hash) in stride.iter().zip(Preimage::hash_all(&preimages)) {
-                    slots[*slot as usize].hash = hash;
+            for group in waiting[std::mem::replace(&mut start, end)..end].chunks(LANES) {
+                let hashes = side_by_side(group, |(_, branch)| preimage(slots, *branch));
+                for ((_, at), hash) in group.iter().zip(&hashes) {
+                    slots[*at as usize].hash = *hash;
                 }
             }
         }
@@ -153,26 +131,21 @@ impl HashingBuilder {
         Self { waves: Waves::new(position, nodes, leaves), stack: Vec::new() }
     }
 
-    /// As [`Builder::push`].
-    pub fn push(&mut self, node: Node<'_>) {
-        self.stack.push(self.waves.push(node));
-    }
-
     /// As [`Builder::push_hash`].
     #[inline]
     pub fn push_hash(&mut self, hash: Hash) {
         self.stack.push(self.waves.push_hash(hash));
     }
 
-    /// As [`Builder::push_top`].
-    pub fn push_top(&mut self, node: Node<'_>, levels: usize) {
-        self.waves.builder.push_top(node, levels);
+    /// Pushes the top `levels` of branches of `subtree`, with stubs for the branches below.
+    pub fn push_top(&mut self, subtree: Checked<'_>, levels: usize) {
+        subtree.push_top(&mut self.waves.builder, levels);
         self.stack.push(Wave(0));
     }
 
-    /// As [`Builder::push_paths`].
-    pub fn push_paths(&mut self, node: Node<'_>, depth: usize, keys: &[Key]) {
-        self.waves.builder.push_paths(node, depth, keys);
+    /// Pushes the paths through `subtree` of sorted keys that pass through it.
+    pub fn push_paths(&mut self, subtree: Checked<'_>, keys: &[Key]) {
+        subtree.push_paths(&mut self.waves.builder, keys);
         self.stack.push(Wave(0));
     }
 
@@ -190,13 +163,13 @@ impl HashingBuilder {
 }
 
 #[inline]
-fn of_children<T>(slots: &[Slot], branch: u32, of: impl FnOnce(&Hash, &Hash) -> T) -> T {
+fn preimage(slots: &[Slot], branch: u32) -> Preimage<'_> {
     let right = branch as usize - 1;
-    of(&slots[right - slots[right].nodes as usize].hash, &slots[right].hash)
+    Preimage::of_branch(&slots[right - slots[right].nodes as usize].hash, &slots[right].hash)
 }
 
 /// A counting sort by a small number. Also returns where each number's items end.
-fn grouped<T: Copy>(items: &[T], group: impl Fn(&T) -> usize) -> (Vec<T>, Vec<usize>) {
+pub(crate) fn grouped<T: Copy>(items: &[T], group: impl Fn(&T) -> usize) -> (Vec<T>, Vec<usize>) {
     let mut next = vec![0; items.iter().map(&group).max().map_or(0, |most| most + 1)];
     items.iter().for_each(|item| next[group(item)] += 1);
     let mut sum = 0;

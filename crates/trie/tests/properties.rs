@@ -115,8 +115,8 @@ proptest! {
         }
         let forest = verifier.finish();
         for (number, alone) in verdicts {
-            let found = number.and_then(|number| forest.node(number));
-            prop_assert_eq!(found.map(|node| node.leaves()), alone.as_ref().map(Fragment::leaves));
+            let found = number.and_then(|number| forest.tree(number));
+            prop_assert_eq!(found.map(|tree| tree.to_fragment()), alone);
         }
     }
 

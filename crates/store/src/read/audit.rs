@@ -1,6 +1,6 @@
 //! Reading every cell in key order, a slice at a time, to check them.
 
-use kestrel_trie::{Key, NodeId};
+use kestrel_trie::{Fragment, Key, NodeId};
 
 use super::cells::Cells;
 use crate::tree::{CellRef, Cursor, Shape, Snapshot};
@@ -47,6 +47,8 @@ pub(crate) fn audit(
     report.cells += slice.cell_refs.len() as u64;
     report.holes += slice.masks;
     cells.verified(&slice.cell_refs, &mut |number, node| {
+        let fragment = node.map(|it| it.to_fragment());
+        let node = fragment.as_ref().map(Fragment::root);
         let is_current = u64::from(slice.is_current[number]);
         report.leaves += is_current * node.map_or(0, |node| node.leaves().len() as u64);
         report.holes += is_current * node.map_or(1, |node| node.stub_count() as u64);

@@ -263,13 +263,11 @@ fn assemble(
     cells.verified(cell_refs, &mut |number, node| {
         let (selection, id) = (assembly.next_cell(), cell_refs[number].id);
         match node.zip(selection) {
-            Some((node, Selection::Keys(keys))) => {
-                assembly.builder.push_paths(node, id.position.depth(), keys);
-            }
+            Some((node, Selection::Keys(keys))) => assembly.builder.push_paths(node, keys),
             Some((node, Selection::Limit(Limit::Levels(levels)))) => {
                 assembly.builder.push_top(node, levels);
             }
-            Some((node, Selection::Limit(Limit::Leaves(_)))) => assembly.builder.push(node),
+            Some((node, Selection::Limit(_))) => assembly.builder.push_top(node, usize::MAX),
             None => assembly.builder.push_hash(id.hash),
         }
         assembly.close();

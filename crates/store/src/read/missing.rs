@@ -20,7 +20,7 @@ pub(crate) fn list_missing(
     listing.in_tree(snapshot.root());
     let cell_refs = std::mem::take(&mut listing.cell_refs);
     cells.verified(&cell_refs, &mut |number, node| match node {
-        Some(node) => listing.in_cell(node, cell_refs[number].id.position),
+        Some(node) => listing.in_cell(node.to_fragment().root(), cell_refs[number].id.position),
         None => listing.found.push((cell_refs[number].id, Share::ALL)),
     });
     listing.found.sort_unstable_by_key(|(id, _)| id.position);

@@ -89,11 +89,9 @@ impl Region {
             }
         });
         self.cells.verified(&reads.cell_refs, &mut |number, cell| {
-            let ((inside, first), top) = (reads.parts[number], reads.cell_refs[number].id.position);
+            let ((inside, first), cell) = (reads.parts[number], cell.map(|it| it.to_fragment()));
             for (part, hash) in inside.iter().zip(&mut hashes[first..]) {
-                let mut sides = (top.depth()..part.depth()).map(|at| part.first_key().side(at));
-                let node = cell.and_then(|cell| sides.try_fold(cell, |it, side| it.child(side)));
-                *hash = node.map(|node| node.hash());
+                *hash = cell.as_ref().and_then(|cell| cell.node(*part)).map(|node| node.hash());
             }
         });
         Ok(hashes)

@@ -4,11 +4,8 @@
 //! It is written here because the library that we had it from brings over a hundred other crates.
 
 use std::arch::x86_64::*;
-use std::array;
 
-use super::{Hash, INITIAL_STATE, MAX_BYTES_IN_ONE_BLOCK, Preimage};
-
-pub(super) const LANES: usize = 16;
+use super::{END_MARK, Hash, INITIAL_STATE, LANES, MAX_BYTES_IN_ONE_BLOCK, Preimage};
 
 /// One 32-bit word of each of the sixteen hashes.
 type Words = __m512i;
@@ -51,33 +48,46 @@ impl Avx512 {
         has_them.then_some(Self(()))
     }
 
-    /// The hashes of 1 to 16 preimages, followed by copies of the last one's.
+    /// The hash of each lane's preimage.
     #[expect(unsafe_code, reason = "the instructions are not part of the baseline target")]
-    pub fn hash(self, preimages: &[Preimage]) -> [Hash; LANES] {
-        let lanes = array::from_fn(|lane| &preimages[lane.min(preimages.len() - 1)]);
+    #[inline]
+    pub fn hash<'a>(self, lane: impl Fn(usize) -> Preimage<'a>) -> [Hash; LANES] {
         // SAFETY: Only `detect` makes a `Self`, and it has found both features.
-        unsafe { hash(lanes) }
+        unsafe { hash(lane) }
     }
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
-fn hash(lanes: [&Preimage; LANES]) -> [Hash; LANES] {
-    let lengths = vector(lanes.map(|it| u32::from(it.length).to_le_bytes()).as_flattened());
+fn hash<'a>(lane: impl Fn(usize) -> Preimage<'a>) -> [Hash; LANES] {
+    let (mut rows, mut domains, mut used) = ([splat(0); LANES], [0; LANES], [0; LANES]);
+    for at in 0..LANES {
+        let preimage = lane(at);
+        let first = _mm512_castsi256_si512(bytemuck::cast(*preimage.first));
+        rows[at] = swap_bytes(_mm512_inserti64x4::<1>(first, bytemuck::cast(*preimage.second)));
+        (domains[at], used[at]) = (preimage.domain, preimage.used);
+    }
+    let lengths = _mm512_add_epi32(_mm512_cvtepu8_epi32(bytemuck::cast(used)), splat(33));
     let bit_lengths = _mm512_slli_epi32::<3>(lengths);
     let is_long = _mm512_cmpgt_epi32_mask(lengths, splat(MAX_BYTES_IN_ONE_BLOCK as u32));
+    let mark = _mm512_rorv_epi32(splat(u32::from(END_MARK) << 24), bit_lengths);
+    let marked = |word, number| {
+        let ends_here = _mm512_cmpeq_epi32_mask(_mm512_srli_epi32::<2>(lengths), splat(number));
+        _mm512_mask_or_epi32(word, ends_here, word, mark)
+    };
 
-    // A message's last block ends with its length in bits. A long one goes on into a second block.
-    let mut block = [splat(0); 16];
-    for (row, preimage) in block.iter_mut().zip(lanes) {
-        *row = swap_bytes(vector(&preimage.bytes[..64]));
+    // The domain comes first, and moves every other byte along.
+    let mut block = transpose(rows);
+    let mut carried = _mm512_slli_epi32::<24>(_mm512_cvtepu8_epi32(bytemuck::cast(domains)));
+    for (number, word) in (0..).zip(&mut block) {
+        let moved = _mm512_or_si512(carried, _mm512_srli_epi32::<8>(*word));
+        (carried, *word) = (_mm512_slli_epi32::<24>(*word), marked(moved, number));
     }
-    let mut block = transpose(block);
+    // A message's last block ends with its length in bits. A long one goes on into a second block.
     block[15] = _mm512_mask_blend_epi32(is_long, bit_lengths, block[15]);
     let mut state = compress(INITIAL_STATE.map(|word| splat(word)), block);
     if is_long != 0 {
-        let tails = lanes.map(|it| [0, 0, it.bytes[65], it.bytes[64]]);
         let mut block = [splat(0); 16];
-        (block[0], block[15]) = (vector(tails.as_flattened()), bit_lengths);
+        (block[0], block[15]) = (marked(carried, 16), bit_lengths);
         let long = compress(state, block);
         for (word, long) in state.iter_mut().zip(long) {
             *word = _mm512_mask_blend_epi32(is_long, *word, long);
@@ -164,11 +174,6 @@ fn swap_bytes(words: Words) -> Words {
 #[target_feature(enable = "avx512f")]
 fn splat(word: u32) -> Words {
     _mm512_set1_epi32(word.cast_signed())
-}
-
-#[inline]
-fn vector(bytes: &[u8]) -> Words {
-    bytemuck::cast::<[u8; 64], _>(bytes.try_into().expect("a vector has 64 bytes"))
 }
 
 #[inline]

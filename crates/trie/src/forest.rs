@@ -1,0 +1,270 @@
+//! Hashing many small subtrees at once, from their fringes, and making nodes only of what is wanted.
+//!
+//! A walk from the top would guess wrong at every second branch. So the branches are found from the
+//! bottom up, in loops that take no turns. Leaves and stubs are the *ends* of a subtree. Any two
+//! neighbours part at one branch, whose depth is the number of bits that they share. Going through
+//! the depths, deepest first, each such branch joins the *run* of ends on its left to that on its
+//! right. A run that has no neighbour yet at the next depth gets a branch with an empty side.
+//!
+//! ```text
+//! ends      0010   0011   1000        depth 3: a = (0010, 0011)    depth 1: c = (b, empty)
+//! shared        3      0              depth 2: b = (empty, a)      depth 0:     (c, 1000)
+//! ```
+
+use std::hint::select_unpredictable;
+
+use crate::hash::{LANES, Preimage, side_by_side};
+use crate::leaf::split;
+use crate::waves::grouped;
+use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
+
+/// Nodes are numbered: this one, then the ends, and then the branches from the deepest up.
+const EMPTY: u32 = 0;
+const NO_LEAF: u32 = u32::MAX;
+
+/// Verifies many small fragments at once, in a third of the time that each would take alone.
+pub struct Verifier(Forest);
+
+/// What a [`Verifier`] read, by the order in which it was read.
+pub struct Forest {
+    /// Those of all nodes.
+    hashes: Vec<Hash>,
+    ends: Vec<End>,
+    /// The children of each.
+    branches: Vec<[u32; 2]>,
+    leaves: Vec<Leaf>,
+    /// What each subtree should be, and its first end.
+    trees: Vec<(NodeId, u32)>,
+    /// Twice the depth of a branch, and the end that it begins after. Or one more than that, and a
+    /// stub beside which the other side is empty.
+    seeds: Vec<(u16, u32)>,
+}
+
+#[derive(Clone, Copy)]
+struct End {
+    key: Key,
+    leaf: u32,
+    /// At which depth it has a node apart from the end before it, and from that after it. Where there
+    /// is none, that is the depth of its subtree.
+    apart: [u16; 2],
+    /// If it is the first or last end of a run, the other.
+    other: u32,
+    /// If it is the first, the top node of the run.
+    top: u32,
+}
+
+/// A subtree of a [`Forest`] that hashes to what was trusted.
+#[derive(Clone, Copy)]
+pub struct Checked<'a> {
+    forest: &'a Forest,
+    position: Position,
+    top: u32,
+}
+
+impl Verifier {
+    /// With room for about so many leaves and stubs.
+    pub fn with_capacity(ends: usize) -> Self {
+        let mut forest = Forest {
+            hashes: Vec::with_capacity(3 * ends + 1),
+            ends: Vec::with_capacity(ends + 1),
+            branches: Vec::with_capacity(2 * ends),
+            leaves: Vec::with_capacity(ends),
+            trees: Vec::new(),
+            seeds: Vec::with_capacity(ends),
+        };
+        forest.add_end(Key([0; 32]), NO_LEAF, Hash::EMPTY);
+        Self(forest)
+    }
+
+    /// Like [`Fragment::from_fringe`], except that the hashing is done later, and the [`Forest`]
+    /// compares the result with `trusted`. Returns the fragment's number there.
+    pub fn read(&mut self, fringe: Fringe<'_>, trusted: NodeId) -> Option<usize> {
+        fringe.is_valid_at(trusted.position).then_some(())?;
+        let (forest, Fringe { mut leaves, stubs }) = (&mut self.0, fringe);
+        let (first, mut shown) = (forest.ends.len(), Vec::<(usize, Position)>::new());
+        for NodeId { position, hash } in stubs {
+            if shown.last().is_none_or(|(_, last)| !last.contains(position)) {
+                let before = leaves.iter().take_while(|it| it.key < position.first_key()).count();
+                forest.add_leaves(&leaves[..before]);
+                let hidden = leaves[before..].iter().take_while(|it| position.covers(&it.key));
+                leaves = &leaves[before + hidden.count()..];
+                shown.push((forest.ends.len(), *position));
+                forest.add_end(position.first_key(), NO_LEAF, *hash);
+            }
+        }
+        forest.add_leaves(leaves);
+
+        let (ends, top) = (&mut forest.ends, trusted.position.depth() as u16);
+        ends[first..].iter_mut().for_each(|end| end.apart = [top; 2]);
+        for left in first..ends.len() - 1 {
+            let depth = ends[left].key.shared_bits(&ends[left + 1].key) as u16;
+            (ends[left].apart[1], ends[left + 1].apart[0]) = (depth + 1, depth + 1);
+            forest.seeds.push((2 * depth, left as u32));
+        }
+        for (stub, position) in shown {
+            let depth = position.depth() as u16;
+            if ends[stub].apart.iter().all(|apart| *apart < depth) {
+                forest.seeds.push((2 * (depth - 1) + 1, stub as u32));
+            }
+        }
+        forest.trees.push((trusted, if first < ends.len() { first as u32 } else { EMPTY }));
+        Some(forest.trees.len() - 1)
+    }
+
+    /// Hashes all that was read.
+    pub fn finish(self) -> Forest {
+        let mut forest = self.0;
+        forest.hash_leaves();
+        let (seeds, bounds) = grouped(&forest.seeds, |(group, _)| usize::from(*group));
+        let bound = |group: usize| group.checked_sub(1).map_or(0, |it| bounds[it.min(bounds.len() - 1)]);
+        let group = |group: usize| seeds[bound(group)..bound(group + 1)].iter().map(|it| it.1);
+        let mut alone = Vec::new();
+        for depth in (0..bounds.len().div_ceil(2)).rev() {
+            alone.extend(group(2 * depth + 1));
+            let first = forest.branches.len();
+            alone = forest.join(depth, group(2 * depth), &alone);
+            forest.hash_branches(first);
+        }
+        forest
+    }
+}
+
+impl Forest {
+    /// `None` unless the fragment with this number hashes to what was trusted.
+    #[inline]
+    pub fn tree(&self, number: usize) -> Option<Checked<'_>> {
+        let (tree, trusted) = self.unchecked(number)?;
+        (self.hashes[tree.top as usize] == trusted).then_some(tree)
+    }
+
+    fn unchecked(&self, number: usize) -> Option<(Checked<'_>, Hash)> {
+        let (NodeId { position, hash }, first) = *self.trees.get(number)?;
+        Some((Checked { forest: self, position, top: self.ends[first as usize].top }, hash))
+    }
+
+    #[inline]
+    fn add_end(&mut self, key: Key, leaf: u32, hash: Hash) {
+        let number = self.ends.len() as u32;
+        self.ends.push(End { key, leaf, apart: [0; 2], other: number, top: number });
+        self.hashes.push(hash);
+    }
+
+    fn add_leaves(&mut self, leaves: &[Leaf]) {
+        for (number, leaf) in (self.leaves.len() as u32..).zip(leaves) {
+            self.add_end(leaf.key, number, Hash::EMPTY);
+        }
+        self.leaves.extend_from_slice(leaves);
+    }
+
+    fn hash_leaves(&mut self) {
+        let ends = self.hashes.iter_mut().zip(&self.ends);
+        let mut unhashed = ends.filter(|(_, end)| end.leaf != NO_LEAF);
+        for group in self.leaves.chunks(LANES) {
+            let hashes = side_by_side(group, Preimage::of_leaf);
+            hashes[..group.len()].iter().zip(&mut unhashed).for_each(|(hash, it)| *it.0 = *hash);
+        }
+    }
+
+    /// Adds the branches at `depth`: one after each of the ends that are `parted` there, and one above
+    /// each run that is `alone`. Returns the first ends of the runs that are still alone.
+    fn join(
+        &mut self,
+        depth: usize,
+        parted: impl ExactSizeIterator<Item = u32>,
+        alone: &[u32],
+    ) -> Vec<u32> {
+        let Self { ends, branches, .. } = self;
+        let (mut still_alone, mut count) = (vec![0; parted.len() + alone.len()], 0);
+        let mut add = |ends: &mut [End], [first, last]: [u32; 2], children| {
+            let (number, run) = (ends.len() + branches.len(), [first as usize, last as usize]);
+            branches.push(children);
+            (ends[run[0]].top, ends[run[0]].other, ends[run[1]].other) = (number as u32, last, first);
+            still_alone[count] = first;
+            count += usize::from(ends[run[0]].apart[0].max(ends[run[1]].apart[1]) < depth as u16);
+        };
+        for left in parted {
+            let (first, right) = (ends[left as usize].other, &ends[left as usize + 1]);
+            let (last, children) = (right.other, [ends[first as usize].top, right.top]);
+            add(ends, [first, last], children);
+        }
+        for &first in alone {
+            let End { key, other, top, .. } = &ends[first as usize];
+            let is_left = key.side(depth) == Side::Left;
+            let (last, children) = (*other, select_unpredictable(is_left, [*top, EMPTY], [EMPTY, *top]));
+            add(ends, [first, last], children);
+        }
+        still_alone.truncate(count);
+        still_alone
+    }
+
+    /// Hashes the branches from the `first` on, of which none is another's child.
+    fn hash_branches(&mut self, first: usize) {
+        for group in self.branches[first..].chunks(LANES) {
+            let hash = |node: &u32| &self.hashes[*node as usize];
+            let hashes = side_by_side(group, |[l, r]| Preimage::of_branch(hash(l), hash(r)));
+            self.hashes.extend_from_slice(&hashes[..group.len()]);
+        }
+    }
+
+    #[inline]
+    fn children(&self, node: u32) -> Option<[u32; 2]> {
+        (node as usize).checked_sub(self.ends.len()).map(|branch| self.branches[branch])
+    }
+
+    /// Pushes a leaf as it is, and any other node as its hash.
+    #[inline]
+    fn push_end(&self, builder: &mut Builder, node: u32) {
+        let (node, hash) = (node as usize, self.hashes[node as usize]);
+        match self.ends.get(node).and_then(|end| self.leaves.get(end.leaf as usize)) {
+            Some(leaf) => builder.push_leaf(*leaf, hash),
+            None => builder.push_hash(hash),
+        }
+    }
+
+    fn push_top(&self, builder: &mut Builder, node: u32, levels: usize) {
+        let Some(children) = self.children(node).filter(|_| levels > 0) else {
+            return self.push_end(builder, node);
+        };
+        children.into_iter().for_each(|child| self.push_top(builder, child, levels - 1));
+        builder.push_branch(self.hashes[node as usize]);
+    }
+
+    fn push_paths(&self, builder: &mut Builder, node: u32, depth: usize, keys: &[Key]) {
+        match self.children(node) {
+            _ if keys.is_empty() => builder.push_hash(self.hashes[node as usize]),
+            None => self.push_end(builder, node),
+            Some([left, right]) => {
+                let (left_keys, right_keys) = split(keys, depth);
+                self.push_paths(builder, left, depth + 1, left_keys);
+                self.push_paths(builder, right, depth + 1, right_keys);
+                builder.push_branch(self.hashes[node as usize]);
+            }
+        }
+    }
+}
+
+impl Checked<'_> {
+    /// All of its nodes.
+    pub fn to_fragment(self) -> Fragment {
+        let mut builder = Builder::new(self.position);
+        self.push_top(&mut builder, usize::MAX);
+        builder.finish()
+    }
+
+    pub(crate) fn push_top(self, builder: &mut Builder, levels: usize) {
+        self.forest.push_top(builder, self.top, levels);
+    }
+
+    pub(crate) fn push_paths(self, builder: &mut Builder, keys: &[Key]) {
+        self.forest.push_paths(builder, self.top, self.position.depth(), keys);
+    }
+}
+
+impl Fragment {
+    /// The subtree at `position` that has this fringe. `None` unless it is valid there.
+    pub fn from_fringe(position: Position, fringe: Fringe<'_>) -> Option<Self> {
+        let mut verifier = Verifier::with_capacity(fringe.leaves.len() + fringe.stubs.len());
+        let number = verifier.read(fringe, NodeId { position, hash: Hash::EMPTY })?;
+        verifier.finish().unchecked(number).map(|(tree, _)| tree.to_fragment())
+    }
+}
