@@ -356,16 +356,14 @@ impl Load {
         awaited: Vec<Key>,
     ) -> (Arc<Fragment>, Vec<Key>) {
         let (shared, target, keys) = (self.shared.clone(), self.target(), keys.clone());
-        let is_block = self.priority == Priority::Witness;
         self.compute(keys.len(), move || {
             for piece in shared.local.kept(target, &awaited) {
                 if !pieces.read.iter().any(|known| Arc::ptr_eq(known, &piece)) {
                     pieces.read.push(piece);
                 }
             }
-            let gather =
-                if is_block { Fragment::gather_to_update } else { Fragment::gather_or_miss };
-            let (proof, unsettled) = gather(NodeId::root(target.root), &keys, &pieces.all());
+            let (proof, unsettled) =
+                Fragment::gather_or_miss(NodeId::root(target.root), &keys, &pieces.all());
             (proof.into(), unsettled)
         })
         .await

@@ -136,8 +136,7 @@ impl Syncer {
             (self.shared.local.clone(), Target::of(version), keys.to_vec());
         let gather = move || {
             keys.sort_unstable();
-            Fragment::gather_to_update(NodeId::root(target.root), &keys, &local.kept(target, &keys))
-                .0
+            Fragment::gather(NodeId::root(target.root), &keys, &local.kept(target, &keys))
         };
         self.shared.workers.run(Purpose::Witness, gather).await
     }

@@ -1,7 +1,7 @@
 //! Assembling a fragment, children first.
 
 use crate::leaf::split;
-use crate::node::Slot;
+use crate::node::{Slot, Slots};
 use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View};
 
 /// A stack of subtrees, from which [`Builder::join_as`] makes branches until one is left.
@@ -30,13 +30,11 @@ impl Builder {
     #[inline]
     pub fn push(&mut self, node: Node<'_>) {
         // Most are stubs, which are not worth a call to copy.
-        match (node.slots, node.leaves) {
-            ([slot], []) => self.slots.push(*slot),
-            (slots, leaves) => {
-                self.slots.extend_from_slice(slots);
-                self.leaves.extend_from_slice(leaves);
-            }
+        if node.node_count() == 1 && node.leaves.is_empty() {
+            return self.slots.push(*node.slot());
         }
+        node.each_array(&mut |slots| self.slots.extend_from_slice(slots));
+        self.leaves.extend_from_slice(node.leaves);
     }
 
     /// Pushes a stub, or the empty subtree for [`Hash::EMPTY`].
@@ -94,7 +92,8 @@ impl Builder {
     pub fn finish(self) -> Fragment {
         let top = self.slots.last().map(|slot| slot.nodes as usize);
         assert_eq!(top, Some(self.slots.len()), "a fragment has one top node");
-        Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
+        let slots = Slots { own: self.slots, sides: None };
+        Fragment { position: self.position, slots, leaves: self.leaves }
     }
 
     #[inline]
@@ -106,13 +105,7 @@ impl Builder {
     #[inline]
     pub(crate) fn push_branch(&mut self, hash: Hash) {
         let (left, right) = self.top_two();
-        let branch = Slot {
-            hash,
-            nodes: left.nodes + right.nodes + 1,
-            leaves: left.leaves + right.leaves,
-            stubs: left.stubs + right.stubs,
-        };
-        self.slots.push(branch);
+        self.slots.push(Slot::branch(hash, left, right));
     }
 
     #[inline]

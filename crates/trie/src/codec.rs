@@ -80,7 +80,9 @@ impl Node<'_> {
         let (tags, body) = out[start..].split_at_mut(tag_bytes);
         let (mut end, mut leaves) = (most, self.leaves.iter().rev());
         let (mut levels, mut top) = ([0; Position::MAX_DEPTH + 4], 1);
-        for (index, slot) in self.slots.iter().enumerate().rev() {
+        let mut index = self.node_count();
+        self.all_slots().rev().for_each(|slot| {
+            index -= 1;
             let (level, is_branch) = (levels[top], slot.nodes > 1);
             levels[top..top + 2].fill(level + 1u16);
             top = top + 2 * usize::from(is_branch) - 1;
@@ -105,7 +107,7 @@ impl Node<'_> {
                 body[end - 32..end].copy_from_slice(&key.0);
                 end -= 32 - (depth + usize::from(level)) / 8;
             }
-        }
+        });
         body.copy_within(end.., 0);
         out.truncate(out.len() - end);
     }

@@ -1,6 +1,7 @@
 //! Sharing the work on many keys between cores. A small batch never leaves its thread.
 
-use std::thread;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{iter, thread};
 
 use crate::params::KEYS_A_THREAD;
 
@@ -31,12 +32,18 @@ pub fn side_by_side<P: Copy + Send, T: Send>(
     })
 }
 
-/// Does `first` on this thread and `second` on another, if one can be had.
-pub(crate) fn both<A, B: Send>(first: impl FnOnce() -> A, second: impl Fn() -> B + Sync) -> (A, B) {
-    thread::scope(|scope| {
-        let helper = thread::Builder::new().spawn_scoped(scope, &second);
-        (first(), helper.map_or_else(|_| second(), finished))
-    })
+/// What `work` makes of each item, in order. So many threads each take the next as they become free.
+pub(crate) fn shared_out<I: Sync, T: Send>(
+    items: &[I],
+    threads: usize,
+    work: impl Fn(&I) -> T + Sync,
+) -> Vec<T> {
+    let next = AtomicUsize::new(0);
+    let take = || Some(next.fetch_add(1, Relaxed)).filter(|at| *at < items.len());
+    let some = |_| Vec::from_iter(iter::from_fn(take).map(|at| (at, work(&items[at]))));
+    let mut done = Vec::from_iter(side_by_side(0..threads, some).into_iter().flatten());
+    done.sort_unstable_by_key(|(at, _)| *at);
+    done.into_iter().map(|(_, result)| result).collect()
 }
 
 fn finished<T>(helper: thread::ScopedJoinHandle<'_, T>) -> T {

@@ -2,18 +2,18 @@
 
 use std::fmt;
 
-use crate::node::Slot;
-use crate::{Hash, Leaf, Node, NodeId, Position, Side, View};
+use crate::node::{Slot, Slots};
+use crate::{Builder, Hash, Leaf, Node, NodeId, Position, Side, View};
 
 /// An immutable piece of a trie, hanging from one position.
 ///
 /// Every revealed node hashes to the hash that it carries, since only this crate computes those.
 /// Bytes become a fragment through [`Fragment::verify`] alone, so to hold one is to hold verified
 /// or self-computed nodes under [`Fragment::id`].
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Fragment {
     pub(crate) position: Position,
-    pub(crate) slots: Vec<Slot>,
+    pub(crate) slots: Slots,
     pub(crate) leaves: Vec<Leaf>,
 }
 
@@ -36,7 +36,7 @@ impl Fragment {
     /// A cursor at its top node.
     #[inline]
     pub fn root(&self) -> Node<'_> {
-        Node { slots: &self.slots, leaves: &self.leaves }
+        self.slots.node(&self.leaves)
     }
 
     /// The leaves that it reveals, in key order.
@@ -56,8 +56,9 @@ impl Fragment {
 
     /// All that it reveals from `position` down.
     pub fn subtree(&self, position: Position) -> Option<Self> {
-        let Node { slots, leaves } = self.node(position)?;
-        Some(Self { position, slots: slots.to_vec(), leaves: leaves.to_vec() })
+        let (node, mut builder) = (self.node(position)?, Builder::new(position));
+        builder.push(node);
+        Some(builder.finish())
     }
 
     /// Every stub, in order.
@@ -79,7 +80,7 @@ impl Fragment {
 
     /// The memory that its nodes and leaves fill.
     pub fn used_bytes(&self) -> usize {
-        size_of_val(&self.slots[..]) + size_of_val(&self.leaves[..])
+        self.root().node_count() * size_of::<Slot>() + size_of_val(&self.leaves[..])
     }
 
     /// The heap memory that it holds, for caches to count.
@@ -88,11 +89,21 @@ impl Fragment {
     }
 }
 
+/// However their nodes are divided between arrays.
+impl PartialEq for Fragment {
+    fn eq(&self, other: &Self) -> bool {
+        (self.position, &self.leaves) == (other.position, &other.leaves)
+            && self.root().all_slots().eq(other.root().all_slots())
+    }
+}
+
+impl Eq for Fragment {}
+
 impl fmt::Debug for Fragment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Fragment")
             .field("id", &self.id())
-            .field("nodes", &self.slots.len())
+            .field("nodes", &self.root().node_count())
             .field("leaves", &self.leaves.len())
             .field("stubs", &self.root().stub_count())
             .finish()

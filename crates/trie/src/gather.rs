@@ -5,12 +5,11 @@
 //! root is used from where the blocks since have left it alone, and nothing is hashed.
 
 use std::borrow::Borrow;
+use std::sync::{Mutex, PoisonError};
 
-use crate::cores::{both, threads_for};
 use crate::leaf::{in_key_order, split};
 use crate::params::NODES_A_KEY;
-use crate::reserve::Memory;
-use crate::{Builder, Fragment, Hash, Key, Node, NodeId, Position, View};
+use crate::{Builder, Fragment, Hash, Key, Node, NodeId, Position, Side, View};
 
 impl Fragment {
     /// The least proof of `keys` under `id`, as far as `pieces` reveal their paths.
@@ -27,24 +26,6 @@ impl Fragment {
         keys: &[Key],
         pieces: &[P],
     ) -> (Self, Vec<Key>) {
-        Self::gather_from(Memory::Allocated, id, keys, pieces)
-    }
-
-    /// [`Self::gather_or_miss`], in the memory from [`reserve_after_update`](crate::reserve_after_update).
-    pub fn gather_to_update<P: Borrow<Self>>(
-        id: NodeId,
-        keys: &[Key],
-        pieces: &[P],
-    ) -> (Self, Vec<Key>) {
-        Self::gather_from(Memory::Reserved, id, keys, pieces)
-    }
-
-    fn gather_from<P: Borrow<Self>>(
-        memory: Memory,
-        id: NodeId,
-        keys: &[Key],
-        pieces: &[P],
-    ) -> (Self, Vec<Key>) {
         let pieces = pieces.iter().map(Borrow::borrow);
         let (mut below, above): (Vec<&Self>, Vec<&Self>) =
             pieces.partition(|piece| id.position.contains(&piece.position));
@@ -52,9 +33,51 @@ impl Fragment {
         let nodes: Vec<_> = above.iter().filter_map(|piece| piece.node(id.position)).collect();
         let keys = in_key_order(keys);
         let keys = id.position.select(&keys);
-        let place = Place { position: id.position, hash: id.hash, keys, pieces: &below };
-        gathered(place, nodes, threads_for(keys.len()), memory)
+        let (source, missed) = (Source { hash: id.hash, nodes, pieces: &below }, Mutex::new(Vec::new()));
+        let part = |position, keys: &[Key], Source { hash, nodes, pieces }: &Source<'_>| {
+            let builder = Builder::with_capacity(position, NODES_A_KEY * keys.len(), keys.len());
+            let mut gather = Gather { builder, nodes: nodes.clone(), missed: Vec::new() };
+            gather.push(Place { position, hash: *hash, keys, pieces }, 0);
+            missed.lock().unwrap_or_else(PoisonError::into_inner).extend(gather.missed);
+            gather.builder.finish()
+        };
+        let proof = Self::in_parts(id.position, keys, source, Source::sides, part);
+        let mut missed = missed.into_inner().unwrap_or_else(PoisonError::into_inner);
+        missed.sort();
+        (proof, missed)
     }
+}
+
+/// What a part of the proof is gathered from.
+struct Source<'a> {
+    hash: Hash,
+    /// Those at its position of the pieces that hang above it.
+    nodes: Vec<Node<'a>>,
+    /// Those that hang from it or below, in order.
+    pieces: &'a [&'a Fragment],
+}
+
+impl Source<'_> {
+    fn sides(position: Position, Self { hash, nodes, pieces }: &Self) -> Option<[Self; 2]> {
+        let (here, below) = pieces.split_at(pieces.partition_point(|it| it.position == position));
+        let nodes = nodes.iter().copied().chain(here.iter().map(|piece| piece.root()));
+        let branch = nodes.clone().find(|node| node.hash() == *hash && !node.is_stub())?;
+        let pieces = divided(below, position.child(Side::Right));
+        let side = |side, pieces| {
+            let nodes = nodes.clone().filter_map(|it| it.child(side)).filter(|it| !it.is_stub());
+            Some(Self { hash: branch.child(side)?.hash(), nodes: nodes.collect(), pieces })
+        };
+        Some([side(Side::Left, pieces.0)?, side(Side::Right, pieces.1)?])
+    }
+}
+
+/// The sorted `pieces` before the `right` child of their branch, and the others.
+#[inline]
+fn divided<'a, 'f>(
+    pieces: &'a [&'f Fragment],
+    right: Position,
+) -> (&'a [&'f Fragment], &'a [&'f Fragment]) {
+    pieces.split_at(pieces.partition_point(|piece| piece.position < right))
 }
 
 /// A node of the proof that is yet to be built.
@@ -70,30 +93,15 @@ struct Place<'a> {
 
 struct Gather<'a> {
     builder: Builder,
-    memory: Memory,
     /// A stack with a run for each level being walked: the pieces' nodes at that position, less
     /// their stubs.
     nodes: Vec<Node<'a>>,
     missed: Vec<Key>,
 }
 
-/// `nodes` are those at `place` of the pieces that hang above it.
-fn gathered<'a>(
-    place: Place<'a>,
-    nodes: Vec<Node<'a>>,
-    threads: usize,
-    memory: Memory,
-) -> (Fragment, Vec<Key>) {
-    let (position, keys) = (place.position, place.keys.len());
-    let builder = memory.builder(position, NODES_A_KEY * keys, keys);
-    let mut gather = Gather { builder, memory, nodes, missed: Vec::new() };
-    gather.push(place, 0, threads);
-    (gather.builder.finish(), gather.missed)
-}
-
 impl<'a> Gather<'a> {
     /// Pushes the proof at `place`. `nodes[run..]` are at its position, and are popped.
-    fn push(&mut self, mut place: Place<'a>, run: usize, threads: usize) {
+    fn push(&mut self, mut place: Place<'a>, run: usize) {
         while let [piece, rest @ ..] = place.pieces
             && piece.position == place.position
         {
@@ -110,7 +118,7 @@ impl<'a> Gather<'a> {
             Some(_) if place.keys.is_empty() => self.builder.push_hash(place.hash),
             Some((node, _)) if is_alone && is_path(node, place) => self.builder.push(node),
             Some((_, View::Branch(left, right))) => {
-                self.push_sides(place.children([left.hash(), right.hash()]), run, threads);
+                self.push_sides(place.children([left.hash(), right.hash()]), run);
                 self.builder.push_branch(place.hash);
             }
             Some((node, _)) => self.builder.push(node),
@@ -118,31 +126,16 @@ impl<'a> Gather<'a> {
         self.nodes.truncate(run);
     }
 
-    /// The right side goes to another thread for as long as there are `threads` to spare.
-    fn push_sides(&mut self, [left, right]: [Place<'a>; 2], run: usize, threads: usize) {
+    fn push_sides(&mut self, sides: [Place<'a>; 2], run: usize) {
         let end = self.nodes.len();
-        if threads < 2 {
-            for (side, place) in [left, right].into_iter().enumerate() {
-                if place.keys.is_empty() {
-                    self.builder.push_hash(place.hash);
-                } else {
-                    self.descend(run..end, side);
-                    self.push(place, end, 1);
-                }
+        for (side, place) in sides.into_iter().enumerate() {
+            if place.keys.is_empty() {
+                self.builder.push_hash(place.hash);
+            } else {
+                self.descend(run..end, side);
+                self.push(place, end);
             }
-            return;
         }
-        self.descend(run..end, 1);
-        let nodes = self.nodes.split_off(end);
-        self.descend(run..end, 0);
-        let memory = self.memory;
-        let ((), (right, missed)) = both(
-            || self.push(left, end, threads.div_ceil(2)),
-            || gathered(right, nodes.clone(), threads / 2, memory),
-        );
-        self.builder.push(right.root());
-        memory.release(right);
-        self.missed.extend(missed);
     }
 
     /// Adds the run of `nodes` that are the left (0) or right (1) children of those in `parents`.
@@ -161,8 +154,7 @@ impl Place<'_> {
     #[inline]
     fn children(self, hashes: [Hash; 2]) -> [Self; 2] {
         let (positions, keys) = (self.position.children(), split(self.keys, self.position.depth()));
-        let middle = self.pieces.partition_point(|piece| piece.position < positions.1);
-        let pieces = self.pieces.split_at(middle);
+        let pieces = divided(self.pieces, positions.1);
         [
             Self { position: positions.0, hash: hashes[0], keys: keys.0, pieces: pieces.0 },
             Self { position: positions.1, hash: hashes[1], keys: keys.1, pieces: pieces.1 },

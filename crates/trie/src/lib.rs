@@ -47,9 +47,9 @@ mod leaf;
 mod merge;
 mod node;
 mod params;
+mod parts;
 mod position;
 mod read;
-mod reserve;
 pub mod stream;
 mod update;
 mod verify;
@@ -68,7 +68,6 @@ pub use node::{Node, View};
 pub use params::MAX_NODES;
 pub use position::{NodeId, Position};
 pub use read::{Hole, Holes, Lookup};
-pub use reserve::reserve_after_update;
 pub use update::{OutsidePosition, Update};
 pub use waves::HashingBuilder;
 

@@ -2,7 +2,7 @@
 //!
 //! A fragment is two flat arrays: its nodes in post-order, and its leaves in key order. Every
 //! subtree is then one slice of each, so a cursor is two slices and copying a subtree is two
-//! `memcpy`s.
+//! `memcpy`s. A large one has its nodes in [several arrays](crate::parts), by ranges of keys.
 
 use prefetch_index::prefetch_index;
 
@@ -20,11 +20,43 @@ pub(crate) struct Slot {
     pub stubs: u32,
 }
 
+impl Slot {
+    #[inline]
+    pub fn branch(hash: Hash, left: &Self, right: &Self) -> Self {
+        Self {
+            hash,
+            nodes: left.nodes + right.nodes + 1,
+            leaves: left.leaves + right.leaves,
+            stubs: left.stubs + right.stubs,
+        }
+    }
+}
+
+/// The nodes of a subtree.
+#[derive(Clone)]
+pub(crate) struct Slots {
+    /// In post-order. If it has `sides`, this is only the branch above those.
+    pub own: Vec<Slot>,
+    pub sides: Option<Box<[Slots; 2]>>,
+}
+
+impl Slots {
+    #[inline]
+    pub fn node<'a>(&'a self, leaves: &'a [Leaf]) -> Node<'a> {
+        Node { slots: &self.own, sides: self.sides.as_deref(), leaves }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.own.capacity() + self.sides.iter().flat_map(|it| &**it).map(Self::capacity).sum::<usize>()
+    }
+}
+
 /// A cursor at one node of a [`Fragment`](crate::Fragment).
 #[derive(Clone, Copy)]
 pub struct Node<'a> {
-    /// The subtree, never empty, with this node last.
+    /// As in [`Slots`]: never empty, with this node last.
     pub(crate) slots: &'a [Slot],
+    pub(crate) sides: Option<&'a [Slots; 2]>,
     pub(crate) leaves: &'a [Leaf],
 }
 
@@ -43,7 +75,7 @@ pub enum View<'a> {
 
 impl<'a> Node<'a> {
     #[inline]
-    fn slot(&self) -> &'a Slot {
+    pub(crate) fn slot(&self) -> &'a Slot {
         &self.slots[self.slots.len() - 1]
     }
 
@@ -63,14 +95,35 @@ impl<'a> Node<'a> {
                 let (left_leaves, right_leaves) =
                     leaves.split_at(leaves.len() - right.leaves as usize);
                 View::Branch(
-                    Node { slots: left_slots, leaves: left_leaves },
-                    Node { slots: right_slots, leaves: right_leaves },
+                    Node { slots: left_slots, sides: None, leaves: left_leaves },
+                    Node { slots: right_slots, sides: None, leaves: right_leaves },
                 )
             }
-            (_, [leaf]) => View::Leaf(leaf),
-            _ if self.is_whole() => View::Empty,
-            _ => View::Stub,
+            (_, leaves) => match (self.sides, leaves) {
+                (Some([left, right]), _) => {
+                    let leaves = leaves.split_at(left.node(&[]).slot().leaves as usize);
+                    View::Branch(left.node(leaves.0), right.node(leaves.1))
+                }
+                (_, [leaf]) => View::Leaf(leaf),
+                _ if self.is_whole() => View::Empty,
+                _ => View::Stub,
+            },
         }
+    }
+
+    /// Calls `visit` with the stretches that make up the subtree's nodes in post-order.
+    pub(crate) fn each_array(&self, visit: &mut impl FnMut(&'a [Slot])) {
+        self.sides.into_iter().flatten().for_each(|side| side.node(&[]).each_array(visit));
+        visit(self.slots);
+    }
+
+    /// The subtree's nodes in post-order.
+    pub(crate) fn all_slots(&self) -> impl DoubleEndedIterator<Item = &'a Slot> {
+        let mut below = Vec::new();
+        for side in self.sides.into_iter().flatten() {
+            side.node(&[]).each_array(&mut |slots| below.push(slots));
+        }
+        below.into_iter().flatten().chain(self.slots)
     }
 
     /// One step down, if this is a branch.
@@ -91,7 +144,7 @@ impl<'a> Node<'a> {
     /// How many nodes of any kind its subtree has here, itself included.
     #[inline]
     pub fn node_count(&self) -> usize {
-        self.slots.len()
+        self.slot().nodes as usize
     }
 
     /// How many stubs its subtree has here.
@@ -118,12 +171,12 @@ impl<'a> Node<'a> {
     /// if they are the first on the way down to be small. The processor cannot guess such a walk.
     #[inline]
     pub fn look_ahead(&self) {
-        if self.node_count() > SMALL_NODES
+        if self.slots.len() > SMALL_NODES
             && let View::Branch(left, right) = self.view()
         {
             [left, right]
                 .iter()
-                .filter(|side| side.node_count() <= SMALL_NODES)
+                .filter(|side| side.slots.len() <= SMALL_NODES && side.sides.is_none())
                 .for_each(Self::prefetch);
         }
     }
@@ -131,6 +184,6 @@ impl<'a> Node<'a> {
     /// Whether only its hash is known.
     #[inline]
     pub fn is_stub(&self) -> bool {
-        self.slots.len() == 1 && !self.is_whole()
+        self.node_count() == 1 && !self.is_whole()
     }
 }

@@ -3,15 +3,14 @@
 /// The most nodes that [`Fragment::verify`](crate::Fragment::verify) takes: twice the witness of
 /// 40,000 keys among billions.
 pub const MAX_NODES: usize = 1 << 22;
-/// About how many nodes a key adds to a large proof. Room that is never written costs nothing.
+/// About how many nodes a key adds to a large proof.
 pub(crate) const NODES_A_KEY: usize = 42;
 const _: () = assert!(MAX_NODES >= 2 * 40_000 * NODES_A_KEY);
 
-/// No memory is reserved for blocks of fewer nodes, since the allocator has such arrays at hand.
-pub(crate) const MIN_RESERVED_NODES: usize = 1 << 15;
-
-/// Fewer keys are not worth a thread, whose result must be copied once more.
-pub(crate) const KEYS_A_THREAD: usize = 2500;
+/// A large fragment is built in parts of at most so many keys, which stay in the processor's cache.
+pub(crate) const KEYS_A_PART: usize = 320;
+/// Fewer keys are not worth a thread.
+pub(crate) const KEYS_A_THREAD: usize = 1500;
 
 /// Branches that may wait to be hashed. So many stay in the processor's cache.
 pub(crate) const MAX_WAITING_BRANCHES: usize = 2048;

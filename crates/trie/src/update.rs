@@ -1,12 +1,11 @@
 //! Computing new nodes: a subtree from its leaves, or many changes from the touched paths alone.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use crate::cores::both;
 use crate::leaf::{in_key_order, split};
-use crate::reserve::Memory;
 use crate::waves::{Wave, Waves};
-use crate::{Fragment, Holes, Leaf, Node, Position, View, threads_for};
+use crate::{Fragment, Holes, Leaf, Node, NodeId, Position, Side, View};
 
 /// A fragment, and what some changes made of it.
 ///
@@ -48,41 +47,24 @@ impl Fragment {
     }
 }
 
-fn updated(
-    node: Node<'_>,
-    position: Position,
-    changes: &[Leaf],
-    threads: usize,
-) -> Option<Fragment> {
-    // With room for the new leaves, since to grow would be to copy everything.
-    let nodes = node.node_count() + 3 * changes.len();
-    let mut waves = Waves::on(Memory::Reserved.builder(position, nodes, changes.len()));
-    waves.reserve(nodes, node.leaves().len() + changes.len());
-    divide(&mut waves, node, position, changes, threads)?;
-    Some(waves.finish().finish())
-}
-
-/// [`apply`], with the right side on another thread for as long as there are `threads` to spare.
-fn divide(
-    waves: &mut Waves,
-    node: Node<'_>,
-    position: Position,
-    changes: &[Leaf],
-    threads: usize,
-) -> Option<Wave> {
-    let (View::Branch(left, right), 2..) = (node.view(), threads) else {
-        return apply(waves, node, position.depth(), changes);
+/// `None` if a stub is in the way.
+fn updated(before: &Fragment, changes: &[Leaf]) -> Option<Fragment> {
+    fn sides<'a>(_: Position, node: &Node<'a>) -> Option<[Node<'a>; 2]> {
+        node.child(Side::Left).zip(node.child(Side::Right)).map(Into::into)
+    }
+    let has_holes = AtomicBool::new(false);
+    let part = |position: Position, changes: &[Leaf], node: &Node<'_>| {
+        // With room for the new leaves, since to grow would be to copy everything.
+        let (nodes, leaves) = (node.node_count(), node.leaves().len());
+        let mut waves = Waves::new(position, nodes + 4 * changes.len(), leaves + changes.len());
+        if apply(&mut waves, *node, position.depth(), changes).is_none() {
+            has_holes.store(true, Relaxed);
+            return Fragment::stub(NodeId { position, hash: node.hash() });
+        }
+        waves.finish().finish()
     };
-    let ((left_at, right_at), (left_changes, right_changes)) =
-        (position.children(), position.split(changes));
-    let (left, right) = both(
-        || divide(waves, left, left_at, left_changes, threads.div_ceil(2)),
-        || updated(right, right_at, right_changes, threads / 2),
-    );
-    let (left, part) = left.zip(right)?;
-    let right = waves.push(part.root());
-    Memory::Reserved.release(part);
-    Some(waves.join(left, right))
+    let after = Fragment::in_parts(before.position, changes, before.root(), sides, part);
+    (!has_holes.into_inner()).then_some(after)
 }
 
 /// Gives up at the first stub in the way.
@@ -115,8 +97,7 @@ impl Update {
         let changes = in_key_order(changes);
         let inside = before.position.select(&changes).len();
         assert_eq!(inside, changes.len(), "a change is outside the fragment");
-        let threads = threads_for(changes.len());
-        match updated(before.root(), before.position, &changes, threads) {
+        match updated(&before, &changes) {
             Some(after) => Ok(Self { before, after: after.into() }),
             None => Err(Holes(before.holes_of(&changes))),
         }

@@ -25,11 +25,7 @@ pub(crate) struct Waves {
 
 impl Waves {
     pub fn new(position: Position, nodes: usize, leaves: usize) -> Self {
-        Self::on(Builder::with_capacity(position, nodes, leaves))
-    }
-
-    /// `builder` is empty.
-    pub fn on(builder: Builder) -> Self {
+        let builder = Builder::with_capacity(position, nodes, leaves);
         Self { builder, leaves: Vec::new(), branches: Vec::new() }
     }
 

@@ -13,7 +13,7 @@ use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Priority, Unavailable};
-use kestrel_trie::{Key, Update, reserve_after_update};
+use kestrel_trie::{Key, Update};
 use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
@@ -148,13 +148,7 @@ impl State {
 
     /// Keeps the state that a block's `update` of `parent` has led to.
     pub fn stage(&self, parent: &Version, update: Update) -> Result<Version, Failure> {
-        self.expect_block_like(update.after().leaves().len(), update.after().root().node_count());
         Ok(self.syncer.stage(parent, update)?)
-    }
-
-    /// Gets the memory ready for a block that follows one of so many keys and nodes.
-    pub(super) fn expect_block_like(&self, keys: usize, nodes: usize) {
-        self.storing.spawn_blocking(move || reserve_after_update(keys, nodes));
     }
 
     /// Remembers the state after a block that this node built.

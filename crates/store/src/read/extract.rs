@@ -14,7 +14,6 @@
 
 use kestrel_trie::{
     Builder, Encoder, Fragment, Hash, HashingBuilder, Key, Leaf, Node, NodeId, Position, View,
-    side_by_side, threads_for,
 };
 
 use super::cells::Cells;
@@ -28,18 +27,19 @@ const NODES_A_KEY: usize = 36;
 
 /// The least proof of sorted `keys`, which every vote waits for.
 pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragment {
-    let part = |keys: &[Key]| {
-        snapshot.prefetch(keys);
-        let builder =
-            HashingBuilder::with_capacity(Position::ROOT, NODES_A_KEY * keys.len(), keys.len());
-        Plan::new(snapshot.root(), Selection::Keys(keys), usize::MAX).assemble(cells, builder)
+    let sides = |position, (): &()| {
+        let is_branch = |_: Cursor<'_>, it: Shape<'_>| matches!(it, Shape::Branch { masked: false, .. });
+        let is_branch = snapshot.root().seek(position, Reach::Current, &mut |it| it.open(is_branch));
+        is_branch?.then_some([(); 2])
     };
-    let threads = threads_for(keys.len());
-    if threads == 1 {
-        return part(keys);
-    }
-    let parts = side_by_side(keys.chunks(keys.len().div_ceil(threads)), part);
-    parts[0].merge(&parts[1..])
+    let part = |position, keys: &[Key], (): &()| {
+        snapshot.prefetch(keys);
+        let plan = &mut |cursor: Cursor<'_>| Plan::new(cursor, Selection::Keys(keys), usize::MAX);
+        let plan = snapshot.root().seek(position, Reach::Current, plan);
+        let builder = HashingBuilder::with_capacity(position, NODES_A_KEY * keys.len(), keys.len());
+        plan.expect("a part begins below branches without masks").assemble(cells, builder)
+    };
+    Fragment::in_parts(Position::ROOT, keys, (), sides, part)
 }
 
 /// The paths of sorted `keys` down to the cells, which are stubs.
@@ -64,6 +64,7 @@ pub(crate) fn time_bare_reads(
     snapshot: &Snapshot,
     keys: &[Key],
 ) -> std::time::Duration {
+    use kestrel_trie::{side_by_side, threads_for};
     let cell_refs = Plan::new(snapshot.root(), Selection::Keys(keys), usize::MAX).cell_refs;
     let parts = cell_refs.chunks(cell_refs.len().div_ceil(threads_for(keys.len())).max(1));
     let began = std::time::Instant::now();
