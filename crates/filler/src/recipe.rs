@@ -37,12 +37,20 @@ impl Recipe {
     /// The leaves below `position`, in order. `real` is sorted, and may have other keys too.
     pub(crate) fn leaves(&self, position: Position, real: &[Key]) -> Vec<Leaf> {
         let depth = self.bucket_depth();
-        let first = path(position) >> (64 - depth);
-        let buckets = first..first + (1 << depth.saturating_sub(position.depth()));
-        let mut keys = position.select(real).to_vec();
-        keys.extend(buckets.flat_map(|it| self.bucket(it)).filter(|key| position.covers(key)));
-        keys.sort_unstable();
-        keys.into_iter().map(|key| Leaf { key, value: self.value }).collect()
+        let (first, count) =
+            (path(position) >> (64 - depth), 1 << depth.saturating_sub(position.depth()));
+        let mut leaves = Vec::with_capacity(40 * count as usize);
+        (first..first + count).for_each(|number| self.add_bucket(number, &mut leaves));
+        if position.depth() > depth {
+            leaves.retain(|leaf| position.covers(&leaf.key));
+        }
+        let start = position.first_key();
+        let real = &real[locate(real, key_path, key_path(&start), |key| *key < start)..];
+        for key in real.iter().take_while(|key| position.covers(key)) {
+            let at = leaves.partition_point(|leaf| leaf.key < *key);
+            leaves.insert(at, Leaf { key: *key, value: self.value });
+        }
+        leaves
     }
 
     /// Every leaf, in order, computed on all cores.
@@ -59,22 +67,57 @@ impl Recipe {
         (self.random / 16).max(2).ilog2() as usize
     }
 
-    fn bucket(&self, number: u64) -> impl Iterator<Item = Key> {
+    /// Adds its leaves in order.
+    fn add_bucket(&self, number: u64, leaves: &mut Vec<Leaf>) {
         let (depth, mut rng) = (self.bucket_depth(), ChaCha8Rng::from_seed(self.seed));
         rng.set_stream(number);
         let count = poisson(self.random as f64 / (1u64 << depth) as f64, rng.random());
-        (0..count).map(move |_| {
-            let path = number << (64 - depth) | rng.random::<u64>() >> depth;
-            let mut key = at(path, 64).first_key();
-            rng.fill(&mut key.0[8..]);
-            key
-        })
+        let mut drawn = vec![[0u8; 32]; count];
+        rng.fill(drawn.as_flattened_mut());
+        // Numbers are sorted several times as fast as keys, and nearly always settle the order.
+        let turns = |bytes: &[u8; 32]| u64::from_le_bytes(bytes.as_chunks().0[0]);
+        let mut order =
+            Vec::from_iter(drawn.iter().zip(0..).map(|(it, at)| turns(it) & !0xffff | at));
+        order.sort_unstable();
+        let start = leaves.len();
+        leaves.extend(order.iter().map(|it| {
+            let mut key = Key(drawn[usize::from(*it as u16)]);
+            let path = number << (64 - depth) | turns(&key.0) >> depth;
+            key.0[..8].copy_from_slice(&path.to_be_bytes());
+            Leaf { key, value: self.value }
+        }));
+        leaves[start..].sort_unstable_by_key(|leaf| leaf.key);
     }
+}
+
+/// `partition_point` for `items` whose `places` are spread evenly. It looks first near where
+/// `wanted` should be, since each step of a binary search would wait for memory.
+pub(crate) fn locate<T>(
+    items: &[T],
+    place: impl Fn(&T) -> u64,
+    wanted: u64,
+    is_before: impl Fn(&T) -> bool,
+) -> usize {
+    let (Some(first), Some(last)) = (items.first().map(&place), items.last().map(&place)) else {
+        return 0;
+    };
+    let step = last.saturating_sub(first) as f64 / items.len() as f64;
+    let mut at = 0;
+    for _ in 0..3 {
+        let error = i128::from(wanted) - i128::from(place(&items[at]));
+        at = ((at as f64 + error as f64 / step) as usize).min(items.len() - 1);
+    }
+    let before = items[..at].iter().rev().take_while(|it| !is_before(it)).count();
+    at - before + items[at..].iter().take_while(|it| is_before(it)).count()
 }
 
 /// The first 64 turns of a position, from the high bit on.
 pub(crate) fn path(position: Position) -> u64 {
-    (&position.first_key().0[..]).get_u64()
+    key_path(&position.first_key())
+}
+
+fn key_path(key: &Key) -> u64 {
+    u64::from_be_bytes(key.0.as_chunks().0[0])
 }
 
 /// The position at `depth` on such a path.

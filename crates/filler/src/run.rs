@@ -72,11 +72,13 @@ impl ComputedRun {
         offset: u64,
         out: &mut [u8],
     ) -> bool {
-        let first = table.partition_point(|entry| decode(entry).0 <= offset).saturating_sub(1);
-        let Some(start) = table.get(first).map(|entry| decode(entry).0) else { return false };
+        let start = |entry: &Entry| u64::from(u32::from_le_bytes(entry.as_chunks().0[0]));
+        let first =
+            recipe::locate(table, start, offset, |it| start(it) <= offset).saturating_sub(1);
+        let Some(start) = table.get(first).map(start) else { return false };
         let Some(skipped) = offset.checked_sub(start).map(|it| it as usize) else { return false };
-        let mut bytes = Vec::new();
-        for (_, position) in table[first..].iter().map(decode) {
+        let mut bytes = Vec::with_capacity(skipped + out.len());
+        for position in table[first..].iter().map(position) {
             layout::encode_cell(position, &self.recipe.leaves(position, real), &mut bytes);
             if let Some(wanted) = bytes.get(skipped..skipped + out.len()) {
                 out.copy_from_slice(wanted);
@@ -87,10 +89,9 @@ impl ComputedRun {
     }
 }
 
-fn decode(entry: &Entry) -> (u64, Position) {
-    let mut entry = &entry[..];
-    let (offset, path) = (entry.get_u32_le(), entry.get_u64_le());
-    (offset.into(), recipe::at(path, usize::from(path as u8)))
+fn position(entry: &Entry) -> Position {
+    let path = (&entry[4..]).get_u64_le();
+    recipe::at(path, usize::from(path as u8))
 }
 
 impl File for ComputedRun {
