@@ -7,6 +7,6 @@ pub(crate) mod audit;
 mod cache;
 pub(crate) mod cells;
 pub(crate) mod extract;
-pub(crate) mod holes;
+pub(crate) mod held;
 pub(crate) mod missing;
 pub(crate) mod region;

@@ -13,7 +13,7 @@ use crate::error::Result;
 use crate::params::WITNESSES_A_VERSION;
 use crate::read::cells::Cells;
 use crate::read::region::Region;
-use crate::read::{extract, holes};
+use crate::read::{extract, held};
 use crate::selection::Limit;
 use crate::share::Share;
 use crate::tree::Snapshot;
@@ -94,14 +94,23 @@ impl Version {
     }
 
     /// The holes that [`Version::prove`] would leave for `keys`, but for any in cells not yet known
-    /// to be damaged. It enters no complete subtree, so peers can be asked before those are read.
+    /// to be damaged. It reads no complete cell.
     pub fn holes(&self, keys: &[Key]) -> Result<Vec<Hole>> {
-        let (keys, (stored, layers)) = (sorted(keys), self.layers());
-        let newer = self.paths(&layers, &keys, None);
-        match stored {
-            Some(stored) => Ok(holes::find(&self.0.cells, &stored, &newer, &keys)),
-            None => Ok(newer.holes(&keys)),
+        let [doubtful, _] = self.doubtful_and_held(&sorted(keys));
+        Ok(self.prove(&doubtful)?.holes(&doubtful))
+    }
+
+    /// Those of the sorted `keys` whose paths may have holes, and the others. It reads no disk. So
+    /// the first can be read first, and peers be asked for their holes while the others are read.
+    pub fn doubtful_and_held(&self, keys: &[Key]) -> [Vec<Key>; 2] {
+        const KEYS_AT_ONCE: usize = 256;
+        let Some(stored) = self.layers().0 else { return [keys.to_vec(), Vec::new()] };
+        let mut lists = Default::default();
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            stored.prefetch(keys);
+            held::sort_out(stored.root(), keys, &mut lists);
         }
+        lists
     }
 
     /// What is held from `position` down, within `limit`. `None` if no node is known to be there.

@@ -2,7 +2,7 @@
 //!
 //! Nothing else in this crate makes a [`Fragment`] from a reply.
 
-use kestrel_trie::{Fragment, Fringe, Hole, Key, Leaf, Node, NodeId, Position, View};
+use kestrel_trie::{Fragment, Fringe, Hole, Key, Leaf, Node, NodeId, PathVerifier, Position, View};
 
 use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
 
@@ -45,6 +45,7 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
     };
     let mut bytes = &bytes[..];
     let mut found = Found { pieces: Vec::new(), rest: Vec::new(), short: false };
+    let (mut verifier, mut answered) = (PathVerifier::default(), Vec::new());
     for hole in holes {
         if let Some(after) = bytes.strip_prefix(&[NOT_HELD]) {
             bytes = after;
@@ -55,7 +56,10 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
         let limit = bits.map_or(MAX_NODES_A_PAGE, |_| MAX_NODES_A_KEY * hole.keys.len());
         // No more than a chunk: for all the keys of a request, that is still 128 levels each.
         let limit = limit.min(MAX_NODES_A_CHUNK);
-        let piece = Fragment::verify_next(&mut bytes, hole.id, limit).map_err(|_| Failure::Lie)?;
+        verifier = verifier.read(&mut bytes, hole.id, limit).map_err(|_| Failure::Lie)?;
+        answered.push(hole);
+    }
+    for (hole, piece) in answered.into_iter().zip(verifier.finish().map_err(|_| Failure::Lie)?) {
         if is_exact(piece.root(), hole.id.position, &hole.keys) {
             found.pieces.push(piece);
             continue;
@@ -68,6 +72,7 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
             found.pieces.extend(piece.prove(hole.id.position, &hole.keys));
         }
     }
+    found.rest.sort_by_key(|hole| hole.id.position);
     if bytes.is_empty() { Ok(found) } else { Err(Failure::Lie) }
 }
 

@@ -68,8 +68,9 @@ pub(crate) struct Load {
 /// A load that has read what the store holds, or has found the disk too slow.
 pub(crate) struct Begun {
     reading: Reading,
-    /// The holes, if they were asked for before the reading.
-    asked: Option<oneshot::Receiver<Delivery>>,
+    /// The runs whose holes have yet to be asked for, and the answers for the others.
+    unasked: Vec<Arc<Run>>,
+    asked: Vec<oneshot::Receiver<Delivery>>,
     /// Whether the disk was tried, and seen to be late.
     was_late: bool,
     /// Whether it has lately lost to peers.
@@ -83,7 +84,8 @@ impl Begun {
 
     /// Leaves only the sorted `keys` to be finished.
     pub fn narrow(&mut self, load: &Load, keys: &[Key]) {
-        self.reading = Reading::new(load.runs(keys), load.priority, 1, self.doubted);
+        self.reading = Reading::new(load.runs(keys), load.priority, self.doubted);
+        self.unasked = self.reading.runs.to_vec();
     }
 
     /// What has been read.
@@ -179,7 +181,7 @@ impl Load {
     /// already asking peers for the rest.
     async fn take_over(&self, runs: Vec<Arc<Run>>) -> Vec<Arc<Fragment>> {
         if self.priority == Priority::Witness && !runs.is_empty() && !self.doubts_disk() {
-            let reading = Reading::new(runs.into(), self.priority, 1, false);
+            let reading = Reading::new(runs.into(), self.priority, false);
             // A run keeps its error for the load that it belongs to.
             let _ = reading.finish(&self.shared.reader).await;
             let whole = |run: &Arc<Run>| {
@@ -202,11 +204,8 @@ impl Load {
         let (mut began, Shared { local, reader, .. }) = (Instant::now(), &*self.shared);
         let plan = local.sources.lock().plan(began.into_std(), self.priority);
         let doubted = self.doubts_disk();
-        // Reading what is held of a block takes about as long as a round trip, so they overlap.
-        let asks_first =
-            self.priority != Priority::Query && runs.len() > 1 && !local.store.is_complete();
-        let reading = Reading::new(runs, self.priority, 1 + u32::from(asks_first), doubted);
-        let mut begun = Begun { reading, asked: None, was_late: false, doubted };
+        let (unasked, reading) = (runs.to_vec(), Reading::new(runs, self.priority, doubted));
+        let mut begun = Begun { reading, unasked, asked: Vec::new(), was_late: false, doubted };
         if plan == Plan::PeersFirst || begun.is_read() {
             return Ok(begun);
         }
@@ -215,11 +214,9 @@ impl Load {
             plan == Plan::DiskFirst
                 && reading.progress().is_late(began.elapsed(), reader.spent().since(spent))
         };
-        if asks_first {
-            let holes = self.unless(|| is_late(began), reading.holes(reader)).await?;
-            begun.was_late = holes.is_none();
-            begun.asked = holes.and_then(|holes| self.ask(holes));
-        }
+        begun.was_late = self.unless(|| is_late(began), reading.first(reader)).await?.is_none();
+        // Reading what is held of a block takes about as long as a round trip, so they overlap.
+        begun.asked.extend(self.ask_for_read(&mut begun.unasked));
         if !begun.was_late {
             let waiting = Instant::now();
             let _first = reader.first_in_line(self.priority).await;
@@ -249,17 +246,27 @@ impl Load {
 
     /// Gets whatever was not read or not held, as far as peers deliver it by the deadline.
     pub async fn finish(&self, mut begun: Begun) -> Read<Pieces> {
+        begun.asked.extend(self.ask_for_read(&mut begun.unasked));
         let raced = if begun.is_read() { None } else { self.race(&begun).await? };
         let mut pieces = begun.pieces();
         if let Some(raced) = raced {
             pieces.read.extend(raced.read);
             pieces.fetched.extend(raced.fetched);
-        } else if begun.asked.is_none() {
-            let held = begun.reading.runs.iter().filter_map(|run| run.held());
-            begun.asked = self.ask(held.flat_map(|held| held.holes.iter().cloned()).collect());
+        } else {
+            begun.asked.extend(self.ask_for_read(&mut begun.unasked));
         }
-        pieces.fetched.extend(self.delivered(begun.asked).await);
+        for asked in begun.asked {
+            pieces.fetched.extend(self.delivered(Some(asked)).await);
+        }
         Ok(pieces)
+    }
+
+    /// Asks for the holes of those of the `runs` that have been read, and takes them off the list.
+    fn ask_for_read(&self, runs: &mut Vec<Arc<Run>>) -> Option<oneshot::Receiver<Delivery>> {
+        let mut holes = Vec::new();
+        runs.retain(|run| run.held().map(|held| holes.extend_from_slice(&held.holes)).is_none());
+        holes.sort_by_key(|hole| hole.id.position);
+        self.ask(holes)
     }
 
     /// What peers deliver of `holes` by the deadline.
@@ -382,7 +389,8 @@ impl Load {
     }
 
     fn runs(&self, sorted: &[Key]) -> Arc<[Arc<Run>]> {
-        Run::split(&self.version, sorted, self.doubts_disk())
+        let sorts_out = self.priority != Priority::Query && !self.shared.store.is_complete();
+        Run::split(&self.version, sorted, self.doubts_disk(), sorts_out)
     }
 
     fn doubts_disk(&self) -> bool {

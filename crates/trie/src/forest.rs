@@ -116,7 +116,8 @@ impl Verifier {
         let mut forest = self.0;
         forest.hash_leaves();
         let (seeds, bounds) = grouped(&forest.seeds, |(group, _)| usize::from(*group));
-        let bound = |group: usize| group.checked_sub(1).map_or(0, |it| bounds[it.min(bounds.len() - 1)]);
+        let bound =
+            |group: usize| group.checked_sub(1).map_or(0, |it| bounds[it.min(bounds.len() - 1)]);
         let group = |group: usize| seeds[bound(group)..bound(group + 1)].iter().map(|it| it.1);
         let mut alone = Vec::new();
         for depth in (0..bounds.len().div_ceil(2)).rev() {
@@ -178,7 +179,8 @@ impl Forest {
         let mut add = |ends: &mut [End], [first, last]: [u32; 2], children| {
             let (number, run) = (ends.len() + branches.len(), [first as usize, last as usize]);
             branches.push(children);
-            (ends[run[0]].top, ends[run[0]].other, ends[run[1]].other) = (number as u32, last, first);
+            (ends[run[0]].top, ends[run[0]].other, ends[run[1]].other) =
+                (number as u32, last, first);
             still_alone[count] = first;
             count += usize::from(ends[run[0]].apart[0].max(ends[run[1]].apart[1]) < depth as u16);
         };
@@ -190,7 +192,8 @@ impl Forest {
         for &first in alone {
             let End { key, other, top, .. } = &ends[first as usize];
             let is_left = key.side(depth) == Side::Left;
-            let (last, children) = (*other, select_unpredictable(is_left, [*top, EMPTY], [EMPTY, *top]));
+            let (last, children) =
+                (*other, select_unpredictable(is_left, [*top, EMPTY], [EMPTY, *top]));
             add(ends, [first, last], children);
         }
         still_alone.truncate(count);

@@ -33,7 +33,8 @@ impl Fragment {
         let nodes: Vec<_> = above.iter().filter_map(|piece| piece.node(id.position)).collect();
         let keys = in_key_order(keys);
         let keys = id.position.select(&keys);
-        let (source, missed) = (Source { hash: id.hash, nodes, pieces: &below }, Mutex::new(Vec::new()));
+        let (source, missed) =
+            (Source { hash: id.hash, nodes, pieces: &below }, Mutex::new(Vec::new()));
         let part = |position, keys: &[Key], Source { hash, nodes, pieces }: &Source<'_>| {
             let builder = Builder::with_capacity(position, NODES_A_KEY * keys.len(), keys.len());
             let mut gather = Gather { builder, nodes: nodes.clone(), missed: Vec::new() };

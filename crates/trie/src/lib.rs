@@ -69,6 +69,7 @@ pub use params::MAX_NODES;
 pub use position::{NodeId, Position};
 pub use read::{Hole, Holes, Lookup};
 pub use update::{OutsidePosition, Update};
+pub use verify::PathVerifier;
 pub use waves::HashingBuilder;
 
 #[cfg(doctest)]

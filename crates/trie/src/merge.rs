@@ -17,7 +17,8 @@ impl Fragment {
             pieces.partition(|piece| self.position.contains(&piece.position));
         below.sort_by_key(|piece| piece.position);
 
-        let nodes = below.iter().map(|piece| piece.root().node_count()).sum::<usize>() + self.root().node_count();
+        let nodes = below.iter().map(|piece| piece.root().node_count()).sum::<usize>()
+            + self.root().node_count();
         let leaves =
             below.iter().map(|piece| piece.leaves.len()).sum::<usize>() + self.leaves.len();
         let mut merge = Merge {

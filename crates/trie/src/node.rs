@@ -46,8 +46,14 @@ impl Slots {
         Node { slots: &self.own, sides: self.sides.as_deref(), leaves }
     }
 
+    #[inline]
+    pub fn top(&self) -> &Slot {
+        &self.own[self.own.len() - 1]
+    }
+
     pub fn capacity(&self) -> usize {
-        self.own.capacity() + self.sides.iter().flat_map(|it| &**it).map(Self::capacity).sum::<usize>()
+        self.own.capacity()
+            + self.sides.iter().flat_map(|it| &**it).map(Self::capacity).sum::<usize>()
     }
 }
 
@@ -86,7 +92,7 @@ impl<'a> Node<'a> {
     }
 
     /// What it is.
-    #[inline]
+    #[inline(always)]
     pub fn view(&self) -> View<'a> {
         match (self.slots, self.leaves) {
             ([below @ .., right, _], leaves) => {
@@ -101,7 +107,7 @@ impl<'a> Node<'a> {
             }
             (_, leaves) => match (self.sides, leaves) {
                 (Some([left, right]), _) => {
-                    let leaves = leaves.split_at(left.node(&[]).slot().leaves as usize);
+                    let leaves = leaves.split_at(left.top().leaves as usize);
                     View::Branch(left.node(leaves.0), right.node(leaves.1))
                 }
                 (_, [leaf]) => View::Leaf(leaf),

@@ -47,12 +47,15 @@ impl Fragment {
 }
 
 /// The subtree at `position` that the next `parts` make up.
-fn joined(position: Position, parts: &mut std::iter::Peekable<impl Iterator<Item = Fragment>>) -> Slots {
+fn joined(
+    position: Position,
+    parts: &mut std::iter::Peekable<impl Iterator<Item = Fragment>>,
+) -> Slots {
     if let Some(part) = parts.next_if(|part| part.position == position) {
         return part.slots;
     }
     let sides = <[_; 2]>::from(position.children()).map(|side| joined(side, parts));
-    let [left, right] = sides.each_ref().map(|side| side.node(&[]).slot());
+    let [left, right] = sides.each_ref().map(Slots::top);
     let branch = Slot::branch(Hash::of_branch(&left.hash, &right.hash), left, right);
     Slots { own: vec![branch], sides: Some(sides.into()) }
 }

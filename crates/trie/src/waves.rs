@@ -86,6 +86,11 @@ impl Waves {
         self.builder.slots.last().map(|slot| (slot.leaves, slot.stubs))
     }
 
+    /// How many nodes and leaves have been pushed.
+    pub fn size(&self) -> (usize, usize) {
+        (self.builder.slots.len(), self.builder.leaves.len())
+    }
+
     pub fn finish(mut self) -> Builder {
         self.hash();
         self.builder
@@ -95,7 +100,8 @@ impl Waves {
     fn hash(&mut self) {
         let Builder { slots, leaves, .. } = &mut self.builder;
         for group in self.leaves.chunks(LANES) {
-            let hashes = side_by_side(group, |(_, leaf)| Preimage::of_leaf(&leaves[*leaf as usize]));
+            let hashes =
+                side_by_side(group, |(_, leaf)| Preimage::of_leaf(&leaves[*leaf as usize]));
             group.iter().zip(&hashes).for_each(|((at, _), hash)| slots[*at as usize].hash = *hash);
         }
         let (waiting, ends) = grouped(&self.branches, |(wave, _)| *wave as usize);

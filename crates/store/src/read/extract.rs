@@ -28,8 +28,10 @@ const NODES_A_KEY: usize = 36;
 /// The least proof of sorted `keys`, which every vote waits for.
 pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragment {
     let sides = |position, (): &()| {
-        let is_branch = |_: Cursor<'_>, it: Shape<'_>| matches!(it, Shape::Branch { masked: false, .. });
-        let is_branch = snapshot.root().seek(position, Reach::Current, &mut |it| it.open(is_branch));
+        let is_branch =
+            |_: Cursor<'_>, it: Shape<'_>| matches!(it, Shape::Branch { masked: false, .. });
+        let is_branch =
+            snapshot.root().seek(position, Reach::Current, &mut |it| it.open(is_branch));
         is_branch?.then_some([(); 2])
     };
     let part = |position, keys: &[Key], (): &()| {

@@ -29,6 +29,8 @@ pub(crate) struct Run {
     version: Version,
     pub keys: Vec<Key>,
     pub prefixes: Prefixes,
+    /// It may have holes, and so is read before the runs that have none.
+    is_first: bool,
     held: OnceLock<Read<Held>>,
 }
 
@@ -39,15 +41,29 @@ pub(crate) struct Held {
 }
 
 impl Run {
-    pub fn split(version: &Version, sorted: &[Key], doubted: bool) -> Arc<[Arc<Self>]> {
-        let run = |keys: &[Key]| Self {
-            version: version.clone(),
-            keys: keys.to_vec(),
-            prefixes: Prefixes::of(keys.iter()),
-            held: OnceLock::new(),
-        };
+    /// With `sorts_out`, the keys that the store may lack get runs of their own, if there are several.
+    pub fn split(
+        version: &Version,
+        sorted: &[Key],
+        doubted: bool,
+        sorts_out: bool,
+    ) -> Arc<[Arc<Self>]> {
         let length = if doubted { KEYS_A_SHORT_RUN } else { KEYS_A_RUN };
-        sorted.chunks(length).map(run).map(Arc::new).collect()
+        let runs = |keys: &[Key], is_first| {
+            let run = |keys: &[Key]| Self {
+                version: version.clone(),
+                keys: keys.to_vec(),
+                prefixes: Prefixes::of(keys.iter()),
+                is_first,
+                held: OnceLock::new(),
+            };
+            Vec::from_iter(keys.chunks(length).map(run).map(Arc::new))
+        };
+        if !sorts_out || sorted.len() <= length {
+            return runs(sorted, false).into();
+        }
+        let [doubtful, held] = version.doubtful_and_held(sorted);
+        [runs(&doubtful, true), runs(&held, false)].concat().into()
     }
 
     /// Reads it, unless another thread has or is about to have. It blocks.
@@ -121,13 +137,9 @@ impl Reader {
         }
     }
 
-    /// The result of `work`, and where its time went.
-    async fn step<T: Send + 'static>(
-        &self,
-        priority: Priority,
-        run: Arc<Run>,
-        work: fn(&Run) -> T,
-    ) -> (T, Spent) {
+    /// Reads a run, and tells where the time went.
+    async fn step(&self, priority: Priority, run: Arc<Run>) -> (Read<()>, Spent) {
+        let work = |run: &Run| run.read().map(drop);
         #[cfg(feature = "adversary")]
         if let Some(disk) = &self.slow_disk {
             let (began, counted) = (Instant::now(), run.clone());
@@ -153,11 +165,9 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    /// Its progress is counted as a share of so many `passes` over the runs. A disk that is
-    /// `doubted` gets one run at a time until it has been quick.
-    pub fn new(runs: Arc<[Arc<Run>]>, priority: Priority, passes: u32, doubted: bool) -> Self {
-        let steps = passes * runs.len() as u32;
-        let progress = Progress { steps, doubted, ..Progress::default() };
+    /// A disk that is `doubted` gets one run at a time until it has been quick.
+    pub fn new(runs: Arc<[Arc<Run>]>, priority: Priority, doubted: bool) -> Self {
+        let progress = Progress { steps: runs.len() as u32, doubted, ..Progress::default() };
         Self { runs, priority, progress: progress.into() }
     }
 
@@ -171,44 +181,34 @@ impl Reading {
 
     /// Reads the runs that have not been read.
     pub async fn finish(&self, reader: &Reader) -> Read<()> {
-        let (unread, read) = (self.unread().cloned().collect(), |run: &Run| run.read().map(drop));
-        self.pass(reader, unread, read, || reader.give_way(self.priority)).await?;
-        Ok(())
+        self.pass(reader, self.unread().cloned().collect()).await
     }
 
-    /// The holes that reading would find. This is quicker, as it enters no complete subtree.
-    /// It does not give way to a block, so that peers can answer while that is hashed.
-    pub async fn holes(&self, reader: &Reader) -> Read<Vec<Hole>> {
-        let find = |run: &Run| Ok(run.version.holes(&run.keys)?);
-        let found = self.pass(reader, self.runs.to_vec(), find, || std::future::ready(())).await?;
-        Ok(found.into_iter().flatten().collect())
+    /// Reads those that may have holes.
+    pub async fn first(&self, reader: &Reader) -> Read<()> {
+        self.pass(reader, self.unread().filter(|run| run.is_first).cloned().collect()).await
     }
 
-    /// Does `work` on each of the `runs`, each once it is their `turn`.
-    async fn pass<T: Send + 'static, F: Future>(
-        &self,
-        reader: &Reader,
-        runs: Vec<Arc<Run>>,
-        work: fn(&Run) -> Read<T>,
-        turn: impl Fn() -> F + Copy,
-    ) -> Read<Vec<T>> {
+    async fn pass(&self, reader: &Reader, runs: Vec<Arc<Run>>) -> Read<()> {
         let threads = reader.pools[self.priority as usize].threads();
-        let (mut runs, mut steps, mut results) =
-            (runs.into_iter(), FuturesUnordered::new(), Vec::new());
+        let (mut runs, mut steps) = (runs.into_iter(), FuturesUnordered::new());
         loop {
             // Reads cannot be taken back from a disk, and a vote's sync would wait behind them all.
             let most = if self.progress().is_congested() { 1 } else { 2 * threads };
             let more = runs.by_ref().take(most.saturating_sub(steps.len()));
             steps.extend(more.map(|run| async move {
-                turn().await;
-                (run.keys.len(), reader.step(self.priority, run, work).await)
+                // The first do not give way to a block, so that peers can answer while that is hashed.
+                if !run.is_first {
+                    reader.give_way(self.priority).await;
+                }
+                (run.keys.len(), reader.step(self.priority, run).await)
             }));
             let Some((keys, (result, spent))) = steps.next().await else {
-                return Ok(results);
+                return Ok(());
             };
             self.progress.lock().on_step(keys, spent.asleep);
             reader.count(spent);
-            results.push(result?);
+            result?;
         }
     }
 }
