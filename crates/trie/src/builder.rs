@@ -124,6 +124,13 @@ impl Fragment {
         builder.finish()
     }
 
+    /// All that it reveals from `position` down.
+    pub fn subtree(&self, position: Position) -> Option<Self> {
+        let (node, mut builder) = (self.node(position)?, Builder::new(position));
+        builder.push(node);
+        Some(builder.finish())
+    }
+
     /// Its top `levels` of branches, with stubs for the branches below.
     #[must_use]
     pub fn top(&self, levels: usize) -> Self {

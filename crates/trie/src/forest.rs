@@ -13,9 +13,9 @@
 
 use std::hint::select_unpredictable;
 
+use crate::grouped::grouped;
 use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
-use crate::waves::grouped;
 use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
 
 /// Nodes are numbered: this one, then the ends, and then the branches from the deepest up.

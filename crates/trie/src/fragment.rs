@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::node::{Slot, Slots};
-use crate::{Builder, Hash, Leaf, Node, NodeId, Position, Side, View};
+use crate::{Hash, Leaf, Node, NodeId, Position, Side, View};
 
 /// An immutable piece of a trie, hanging from one position.
 ///
@@ -52,13 +52,6 @@ impl Fragment {
         let path = position.first_key();
         (self.position.depth()..position.depth())
             .try_fold(self.root(), |node, depth| node.child(path.side(depth)))
-    }
-
-    /// All that it reveals from `position` down.
-    pub fn subtree(&self, position: Position) -> Option<Self> {
-        let (node, mut builder) = (self.node(position)?, Builder::new(position));
-        builder.push(node);
-        Some(builder.finish())
     }
 
     /// Every stub, in order.

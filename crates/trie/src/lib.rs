@@ -42,6 +42,7 @@ mod forest;
 mod fragment;
 mod fringe;
 mod gather;
+mod grouped;
 mod hash;
 mod leaf;
 mod merge;

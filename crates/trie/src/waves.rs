@@ -4,6 +4,7 @@
 //! branch is in the wave after its later child's, so no node of a wave needs another of it.
 //! Nodes leave this module only once all are hashed.
 
+use crate::grouped::grouped;
 use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
 use crate::node::Slot;
@@ -168,21 +169,4 @@ impl HashingBuilder {
 fn preimage(slots: &[Slot], branch: u32) -> Preimage<'_> {
     let right = branch as usize - 1;
     Preimage::of_branch(&slots[right - slots[right].nodes as usize].hash, &slots[right].hash)
-}
-
-/// A counting sort by a small number. Also returns where each number's items end.
-pub(crate) fn grouped<T: Copy>(items: &[T], group: impl Fn(&T) -> usize) -> (Vec<T>, Vec<usize>) {
-    let mut next = vec![0; items.iter().map(&group).max().map_or(0, |most| most + 1)];
-    items.iter().for_each(|item| next[group(item)] += 1);
-    let mut sum = 0;
-    for count in &mut next {
-        (*count, sum) = (sum, sum + *count);
-    }
-    let mut sorted = items.to_vec();
-    for item in items {
-        let at = &mut next[group(item)];
-        sorted[*at] = *item;
-        *at += 1;
-    }
-    (sorted, next)
 }
