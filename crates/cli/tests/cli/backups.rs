@@ -31,6 +31,11 @@ fn await_height(shell: &Shell, node: u16, height: u64) {
     shell.await_status(&home(node), |it| it["height"].as_u64() >= Some(height));
 }
 
+/// A node that has started late fetches the first blocks afterwards.
+fn await_history(shell: &Shell, node: u16) {
+    shell.await_status(&home(node), |it| it["durable"] == true);
+}
+
 fn height_of(shell: &Shell, backup: &str) -> Option<u64> {
     let names = fs::read_dir(shell.path(backup)).ok()?.flatten().map(|it| it.file_name());
     names.filter_map(|it| it.to_str()?.strip_prefix("height-")?.parse().ok()).max()
@@ -87,7 +92,7 @@ fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_f
     let (nodes, load) = (start_validators(&shell), Load::start(&shell, 1, 10));
     shell.ok("db backup --home net/node0 kept");
     let following = shell.start("db backup --home net/node1 kept --follow", "backup.log");
-    eventually(|| shell.read("backup.log").contains("every block"));
+    eventually(|| shell.read("backup.log").contains("has the state"));
     fails(&shell, "db backup --home net/node0 kept", "another backup is writing");
     let saved = pay_a_friend(&shell, "saved");
     let keys = "--key net/governance/0.key --key net/governance/1.key";
@@ -97,6 +102,9 @@ fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_f
     let in_the_new_set = height(&shell) + 5;
     eventually(|| height_of(&shell, "kept") > Some(in_the_new_set));
     assert!(following.stop(Signal::TERM).success());
+    // It may have been stopped between taking a block and naming its height.
+    await_history(&shell, 1);
+    shell.ok("db backup --home net/node1 kept");
 
     let top = height_of(&shell, "kept").unwrap();
     await_height(&shell, 0, top + 1);
@@ -140,6 +148,7 @@ fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_f
         let path = format!("/v1/accounts/{}", hex::encode(address.0));
         eventually(|| shell.get(3, &path).1["exists"] == true);
     }
+    await_history(&shell, 0);
     fails(&shell, "db backup --home net/node0 later", "different blocks");
     assert!(shell.ok("db backup --home net/node0 kept").contains("every block"));
 }
@@ -150,6 +159,7 @@ fn bad_input_changes_nothing_and_a_second_backup_mends_the_first() {
         (Shell::with_testnet("--followers 1"), Shell::with_testnet("--seed other"));
     let nodes = start_validators(&shell);
     await_height(&shell, 0, 3);
+    await_history(&shell, 0);
     drop(nodes);
     let (back_up, restore) =
         ("db backup --home net/node0 kept", "db restore --home net/node4 kept");
@@ -197,6 +207,7 @@ fn a_follower_with_the_folder_serves_the_state_and_the_blocks_that_every_node_ha
     let friend = pay_a_friend(&shell, "friend");
     let paid = height(&shell);
     (0..4).for_each(|node| await_height(&shell, node, paid + 5));
+    (0..4).for_each(|node| await_history(&shell, node));
     shell.ok("db backup --home net/node0 kept");
     let blocks = Vec::from_iter((1..=paid).map(|height| block(&shell, 0, height)));
     drop(nodes);
