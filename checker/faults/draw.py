@@ -15,8 +15,8 @@ from kestrel_checker.timeline import BEHAVIOURS, STATE_LIES
 from .plan import EPOCH_BLOCKS, Plan, faulty
 
 LIES = [*STATE_LIES, "stale_head", "forge_head", "late_relay"]
-HINTS = ["no_hints", "false_hints", "hint_flood"]
-ATTACKS = [*BEHAVIOURS, "bad_root", "no_block", "late_block", "junk_block", *HINTS]
+SLICES = ["late_slices", "false_slices", "slice_flood"]
+ATTACKS = [*BEHAVIOURS, "bad_root", "no_block", "late_block", "junk_block", *SLICES]
 #: Validators and followers at the start, and how often each network is drawn.
 NETWORKS = {(4, 4): 5, (4, 1): 2, (5, 3): 2, (6, 1): 1, (7, 3): 5, (10, 2): 3, (22, 1): 2}
 #: The load and the probes of `collectors.toml`, for a set of over 20.

@@ -2,18 +2,18 @@
 //!
 //! The honest code runs unchanged inside it. [`spawn`] puts the adversary in two places: between
 //! that code and the mesh, where it drops, delays, alters and adds messages, and between consensus
-//! and the application, where it chooses timestamps, hints and roots, and makes second blocks. It holds the vote key,
+//! and the application, where it chooses timestamps, slices and roots, and makes second blocks. It holds the vote key,
 //! so it signs whatever it likes without the guard.
 //!
 //! A [`Plan`] says what it does in each view. What it really did is counted there, and logged as
 //! `misbehaved` once for each behaviour and view.
 
 mod collusion;
-mod hints;
 mod leader;
 mod messages;
 mod plan;
 mod scene;
+mod slices;
 
 use std::sync::Arc;
 
@@ -66,18 +66,16 @@ fn take_over(
         block_time: config.block_time,
         probes: mesh.probes.0.clone(),
         votes: mesh.votes.0.clone(),
-        hints: mesh.hints.0.clone(),
         turn: Mutex::default(),
         twins: Mutex::default(),
     });
-    let channels: [(_, Tamper); 7] = [
+    let channels: [(_, Tamper); 6] = [
         (&mut mesh.votes.0, messages::vote),
         (&mut mesh.certificates.0, messages::certificate),
         (&mut mesh.certificate_requests.0, messages::repair),
         (&mut mesh.pieces.0, messages::piece),
         (&mut mesh.block_requests.0, messages::repair),
         (&mut mesh.probes.0, messages::probe),
-        (&mut mesh.hints.0, |_, _, _| Some(())),
     ];
     for (outlet, tamper) in channels {
         let (adversary, direct) = (adversary.clone(), outlet.clone());

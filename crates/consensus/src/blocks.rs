@@ -1,10 +1,9 @@
 //! Recent blocks: spreading them, storing them, and fetching those that did not arrive.
 //!
-//! A leader cuts its block into `pieces`, which the `relay`s pass on and each validator's `assembly`
-//! puts together. The `store` wraps the engine's `marshal`, which keeps only the last few blocks,
-//! and `delivery` hands the final ones to the node. History is the node's.
+//! A leader sends its block in `slices` while it builds it. Each is cut into `pieces`, which the `relay`s
+//! pass on and each validator's `stream` puts together. The `store` wraps the engine's `marshal`, which
+//! keeps only the last few blocks, and `delivery` hands the final ones to the node. History is the node's.
 
-mod assembly;
 mod delivery;
 mod finalized;
 mod leaps;
@@ -12,5 +11,7 @@ mod marshal;
 pub(crate) mod pieces;
 mod recent;
 pub(crate) mod relay;
+pub(crate) mod slices;
 pub(crate) mod start;
 pub(crate) mod store;
+pub(crate) mod stream;

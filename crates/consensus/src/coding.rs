@@ -1,4 +1,7 @@
 //! A block's erasure coding: one shard for each validator, of which any third rebuilds it.
+//!
+//! Blocks travel in slices, so nobody is sent these shards. But their root is part of what a certificate
+//! signs, and it must follow from the block alone, which is all that a voter keeps over a restart.
 
 use std::sync::Arc;
 

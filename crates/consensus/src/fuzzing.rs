@@ -1,18 +1,22 @@
 //! The private decoders, for `fuzz/`.
 
-use commonware_coding::Scheme;
+use bytes::Bytes;
 use commonware_consensus::marshal::coding::types::coding_config_for_participants;
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use commonware_parallel::Sequential;
-use kestrel_ledger::engine::{Coding, round};
+use kestrel_ledger::{Block, Transfer, engine::round};
 use kestrel_safety::Claim;
-use kestrel_trie::Key;
 
 use crate::{
-    blocks::pieces::{self, Audience, Piece},
-    hints::wire::Hint,
+    blocks::{
+        pieces::{self, Audience, Loads, Piece},
+        slices::{Label, Slice},
+    },
     signing::prober::{Message, Reply},
 };
+
+/// In a set so large, a short slice does not travel whole.
+const VALIDATORS: u16 = 1000;
 
 /// A message of the fence. Gives the encoding of what it took.
 pub fn probe(bytes: &[u8]) -> Option<Vec<u8>> {
@@ -28,37 +32,40 @@ pub fn probes() -> Vec<Vec<u8>> {
     messages.map(|message| message.encode().as_ref().to_vec()).into()
 }
 
-/// A message about the pieces of a block, in a set of seven. Gives the encoding of what it took.
+/// A message about the pieces of a slice. Gives the encoding of what it took.
 pub fn piece(bytes: &[u8]) -> Option<Vec<u8>> {
-    Some(pieces::Message::decode(bytes.to_vec().into(), 7)?.encode().as_ref().to_vec())
+    let counts = coding_config_for_participants(VALIDATORS);
+    Some(pieces::Message::decode(bytes.to_vec().into(), counts)?.encode().as_ref().to_vec())
 }
 
 /// One of each kind.
-pub fn pieces() -> Vec<Vec<u8>> {
-    let (round, counts) = (round(3, 200), coding_config_for_participants(7));
-    let (root, shards) = Coding::encode(&counts, &[7; 40][..], &Sequential).expect("a small block");
-    let commitment = (root, root, root, counts).into();
-    let piece = Piece { round, commitment, first: 2, shards: shards[2..3].into() };
-    let audience = Audience { relay: 2, relays: 6, reach: 4 };
+pub fn pieces(transfer: Transfer) -> Vec<Vec<u8>> {
+    let (round, counts) = (round(3, 200), coding_config_for_participants(VALIDATORS));
+    let piece = |transfers| {
+        let slice = Slice::Transfers(vec![transfer; transfers], None);
+        let Loads { size, root, mut each } = Loads::of(&slice, counts, &Sequential);
+        let signature = PrivateKey::from_seed(1).sign(b"slice", &[]);
+        Piece { label: Label { round, number: 2, size, root }, signature, load: each.remove(0) }
+            .into()
+    };
     let messages = [
-        pieces::Message::Want(round),
-        pieces::Message::Whole(round, vec![7; 40].into()),
-        pieces::Message::Piece(piece.clone(), Some(audience)),
-        pieces::Message::Piece(piece, None),
+        pieces::Message::Want(round, 5),
+        pieces::Message::Got(round, 2),
+        pieces::Message::Piece(piece(1), None),
+        pieces::Message::Piece(piece(8), Some(Audience { relay: 2, relays: 6, reach: 4 })),
     ];
     messages.map(|message| message.encode().as_ref().to_vec()).into()
 }
 
-/// A hint. Gives the encoding of what it took.
-pub fn hint(bytes: &[u8]) -> Option<Vec<u8>> {
-    let hint = Hint::decode(bytes.to_vec().into())?;
-    assert_eq!(hint.keys().len(), hint.key_count());
-    Some(hint.encode().as_ref().to_vec())
+/// A slice. Gives the encoding of what it took.
+pub fn slice(bytes: &[u8]) -> Option<Vec<u8>> {
+    Some(Slice::decode(Bytes::copy_from_slice(bytes))?.encode().into())
 }
 
-/// A short one, and one whose length takes two bytes.
-pub fn hints() -> Vec<Vec<u8>> {
-    let keys: Vec<_> = (0..130).map(|index| Key::of(&[index])).collect();
-    let sign = |keys| Hint::sign(&PrivateKey::from_seed(1), b"hint", round(3, 200), 2, keys);
-    [&keys[..1], &keys].map(|keys| sign(keys).encode().as_ref().to_vec()).into()
+/// One of each kind.
+pub fn slices(block: &Block) -> Vec<Vec<u8>> {
+    let transfers = |parent| Slice::Transfers(block.transfers().into(), parent);
+    let closing = Slice::closing(block, &block.transfers().repeat(2));
+    let slices = [transfers(None), transfers(Some(block.header().context.parent)), closing];
+    slices.map(|slice| slice.encode().into()).into()
 }

@@ -1,5 +1,6 @@
-//! This node's turns to lead. The `builder` makes a block as early as it can, and the `proposer`
-//! syncs it and sends it when it is due.
+//! This node's turns to lead. The `builder` makes a block as early as it can, `outgoing` sends it in
+//! slices meanwhile, and the `proposer` syncs it and proposes it when it is due.
 
 mod builder;
+mod outgoing;
 pub(crate) mod proposer;

@@ -63,10 +63,6 @@ pub enum Abstention {
     UncertifiedParent,
     #[error("its parent did not arrive")]
     NoParent,
-    #[error(
-        "it needs far more paths from peers than recent blocks, and no quorum has voted for it"
-    )]
-    Oversized,
     #[error("executing it took too long")]
     Executing,
     #[error(transparent)]

@@ -140,9 +140,9 @@ fn a_joiner_carries_the_quorum_with_the_fill_off() {
 }
 
 #[test]
-fn a_joiner_needs_no_true_hints_and_its_own_blocks_have_transfers() {
+fn a_joiner_needs_no_true_slices_and_its_own_blocks_have_transfers() {
     const JOINER: u64 = 4;
-    let run = run("hints");
+    let run = run("slices");
     let (mut proposed, mut with_transfers) = (HashSet::new(), HashSet::new());
     for line in run.record() {
         // Only a node's own proposals come with a height.

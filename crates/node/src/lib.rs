@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `run` | opens the parts, joins them, and stops them |
 //! | `validator`, `backend` | answer consensus; answer the API and the mempool |
-//! | `read_ahead` | reads the accounts of waiting transfers before this node's turn to lead |
+//! | `choosing` | reads and chooses the transfers of this node's own block |
 //! | `duty` | holds background work back until the node votes and answers |
 //! | `first_vote` | holds a blank validator's first vote back while the state is scarce |
 //! | `state`, `http` | execute blocks and read accounts; serve the API, the page and the metrics |
@@ -19,6 +19,7 @@
 mod adversary;
 mod backend;
 pub mod census;
+mod choosing;
 pub mod config;
 mod duty;
 mod error;
@@ -34,7 +35,6 @@ mod monitor;
 mod options;
 mod params;
 mod pools;
-mod read_ahead;
 mod run;
 mod stages;
 mod standby;

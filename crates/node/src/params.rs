@@ -21,15 +21,9 @@ pub const MANY_UNWRITTEN: usize = 4;
 /// A fill that has gained nothing for so long is no longer advancing.
 pub const FILL_STANDS_STILL: Duration = Duration::from_secs(15);
 
-/// The longest time between two polls of the mempool, while a leader reads ahead.
-pub const POLL_INTERVAL: Duration = percent_of_a_block(25);
-/// How long before the cut the last poll is, at least and at most.
-pub const LEAST_LEAD: Duration = Duration::from_millis(15);
-pub const MOST_LEAD: Duration = percent_of_a_block(15);
-/// Loads that share the cores all end late. So the next begins only when the one before has ended,
-/// or has lasted so long that it is probably waiting for a disk or a peer.
-pub const OVERLAP_AFTER: Duration = percent_of_a_block(12);
-/// How long the loads that are under way may hold up the cut. A slow leader's block is then a
+/// The longest time for which a leader leaves new transfers in its mempool, while it builds.
+pub const TAKE_INTERVAL: Duration = percent_of_a_block(12);
+/// How long the reads that are under way may hold up the cut. A slow leader's block is then a
 /// little late. Otherwise it would be small, and the next ones would have to make up for it.
 pub const CUT_GRACE: Duration = percent_of_a_block(15);
 
@@ -37,10 +31,4 @@ const fn percent_of_a_block(percent: u64) -> Duration {
     Duration::from_millis(BLOCK_TIME.as_millis() as u64 * percent / 100)
 }
 
-const _: () = {
-    assert!(2 * USUAL_WAIT.as_millis() < VOTE_DEADLINE.as_millis());
-    assert!(LEAST_LEAD.as_millis() <= MOST_LEAD.as_millis());
-    // The last poll comes after the one before, and a load that follows it can end before the cut.
-    assert!(MOST_LEAD.as_millis() < POLL_INTERVAL.as_millis());
-    assert!(OVERLAP_AFTER.as_millis() <= MOST_LEAD.as_millis() + CUT_GRACE.as_millis());
-};
+const _: () = assert!(2 * USUAL_WAIT.as_millis() < VOTE_DEADLINE.as_millis());

@@ -24,12 +24,16 @@ pub fn round_of(header: &Header) -> Round {
 
 /// A stopwatch for each undecided proposal, oldest first.
 #[derive(Default)]
-pub struct Stopwatches(Mutex<VecDeque<(Round, Stopwatch)>>);
+pub struct Stopwatches {
+    open: Mutex<VecDeque<(Round, Stopwatch)>>,
+    /// Where the latest execution has got to. It usually begins before its proposal is seen.
+    executing: Mutex<Option<(Round, Stage)>>,
+}
 
 impl Stopwatches {
     /// The proposal of `round` has been seen.
     pub fn start(&self, round: Round) {
-        let mut open = self.0.lock();
+        let mut open = self.open.lock();
         if open.iter().all(|(known, _)| *known != round) {
             open.push_back((round, Stopwatch::start(Instant::now())));
         }
@@ -40,14 +44,26 @@ impl Stopwatches {
 
     /// Does nothing unless the proposal of `round` is undecided.
     pub fn enter(&self, round: Round, stage: Stage) {
-        if let Some((_, watch)) = self.0.lock().iter_mut().find(|(known, _)| *known == round) {
+        if let Some((_, watch)) = self.open.lock().iter_mut().find(|(known, _)| *known == round) {
             watch.enter(stage, Instant::now());
         }
     }
 
+    /// The execution of the block of `round` enters `stage`.
+    pub fn execute(&self, round: Round, stage: Stage) {
+        *self.executing.lock() = Some((round, stage));
+        self.enter(round, stage);
+    }
+
+    /// The vote now waits for the block's execution, which waits for the parent unless it has begun.
+    pub fn await_execution(&self, round: Round) {
+        let begun = self.executing.lock().filter(|(executing, _)| *executing == round);
+        self.enter(round, begun.map_or(Stage::Parent, |(_, stage)| stage));
+    }
+
     /// The node has voted on the proposal of `round`, or has given it up.
     pub fn stop(&self, round: Round) -> Stages {
-        let mut open = self.0.lock();
+        let mut open = self.open.lock();
         let stopped = open.iter().position(|(known, _)| *known == round);
         let stopped = stopped.and_then(|index| open.remove(index));
         stopped.map(|(_, watch)| watch.stop(Instant::now())).unwrap_or_default()

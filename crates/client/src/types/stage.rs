@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// What a vote waits for, in the usual order. Signatures are checked and the block is synced beside
-/// the stages before them, and only the time by which they outlast those is counted.
+/// What a vote waits for, in the usual order. Most of the work is done on the block's slices before it is
+/// proposed, and only what is left by then is counted. Signatures are checked before the execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
-    /// The block's pieces arrive and are joined.
+    /// The block's last slices arrive and are joined.
     Pieces,
     /// Its parent is notarized and executed.
     Parent,
@@ -18,7 +18,7 @@ pub enum Stage {
     Reads,
     /// Paths that the disk lacks, or is too slow for, come from peers.
     Witness,
-    /// Paths that the leader hinted are still being read or fetched.
+    /// Paths for its earlier slices are still being read or fetched.
     Hints,
     /// The block's proof is put together from the paths in memory.
     Gathering,

@@ -1,68 +1,54 @@
-//! How a block's shards are bundled into pieces, who gets which, and the messages for that. No I/O.
+//! How a slice is cut into pieces, who gets which, and the messages for that. No I/O.
 //!
-//! A block is coded into one shard for each validator, of which any third rebuilds it. Sent singly
+//! A slice is coded into one shard for each validator, of which any third rebuilds it. Sent singly
 //! they would be hundreds of small packets for everyone. So the leader gives each of a few dozen
 //! *relays* a piece of several shards, and names an audience for it, such that every validator gets
-//! a quarter more pieces than it needs. A relay sends 1.25 blocks for each shard of its piece, so a
-//! large block is cut into narrower pieces for more relays. The next leader is also sent the block whole, since it has the
-//! least time to wait for a relay.
+//! a quarter more pieces than it needs. A small slice goes to everyone whole, which is a hop quicker.
 
 use bytes::Bytes;
-use commonware_codec::{Buf, Encode, Error, FixedSize, Read, ReadExt};
+use commonware_codec::{Buf, Encode, Error, Read, ReadExt};
 use commonware_coding::{Config, Scheme};
-use commonware_consensus::{marshal::coding::types::coding_config_for_participants, types::Round};
+use commonware_consensus::types::Round;
+use commonware_cryptography::{Hasher, Sha256, ed25519::Signature, sha256::Digest};
+use commonware_parallel::Strategy;
 use commonware_runtime::IoBuf;
-use kestrel_ledger::{
-    Block, MAX_CHANGES, MIN_VALIDATORS,
-    engine::{Coding, Commitment},
-};
+use kestrel_ledger::{MAX_TRANSFERS, engine::Coding};
 
-/// No block takes more pieces than this to rebuild, in its wide cut and in its narrow one.
-const MOST_NEEDED: [u16; 2] = [20, 50];
-/// A block is cut wide while the shards of a piece times its size are no more than this. A relay
-/// then sends for at most 40 ms at 1 Gbit/s.
-const MOST_WIDE_BYTES: usize = 4_000_000;
-/// A coded block ends with its shard counts.
-const MAX_CODED: usize = Block::MAX_SIZE + Config::SIZE;
+use super::slices::{Label, MAX_SLICES, Slice, most_bytes};
+
+/// No slice takes more pieces than this to rebuild.
+const MOST_NEEDED: u16 = 20;
+/// A slice travels whole if a copy for each validator comes to no more, which takes 8 ms at 1 Gbit/s.
+const MOST_WHOLE_BYTES: usize = 1_000_000;
 
 pub(super) type Shard = <Coding as Scheme>::Shard;
 
-/// The sizes that follow from a block's shard counts.
+/// The sizes that follow from a set's shard counts.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cut {
     /// Shards in a piece.
     pub width: u16,
     /// Pieces in all.
     pub pieces: u16,
-    /// Pieces that rebuild the block.
+    /// Pieces that rebuild the slice.
     pub needed: u16,
 }
 
 impl Cut {
-    /// The wide cut and the narrow one. In a set of up to 60 they are the same.
-    pub fn both(counts: Config) -> [Self; 2] {
+    pub fn of(counts: Config) -> Self {
         let least = counts.minimum_shards.get();
-        let all = least.saturating_add(counts.extra_shards.get());
-        let widths = MOST_NEEDED.map(|needed| least.div_ceil(needed));
-        widths.map(|width| Self { width, pieces: all / width, needed: least.div_ceil(width) })
-    }
-
-    /// The one for a block of so many bytes.
-    pub fn for_block(counts: Config, bytes: usize) -> Self {
-        let [wide, narrow] = Self::both(counts);
-        if usize::from(wide.width) * bytes <= MOST_WIDE_BYTES { wide } else { narrow }
-    }
-
-    /// The one that `piece` is of. `None` if it has neither's width.
-    pub fn of(piece: &Piece) -> Option<Self> {
-        let is_it = |cut: &Self| usize::from(cut.width) == piece.shards.len();
-        Self::both(piece.commitment.config()).into_iter().find(is_it)
+        let (all, width) = (least + counts.extra_shards.get(), least.div_ceil(MOST_NEEDED));
+        Self { width, pieces: all / width, needed: least.div_ceil(width) }
     }
 
     /// How many pieces each validator is sent, unless all get all.
     pub fn ample(self) -> u16 {
         self.needed + self.needed.div_ceil(4)
     }
+}
+
+fn travels_whole(size: usize, counts: Config) -> bool {
+    size * (counts.total_shards() as usize - 1) <= MOST_WHOLE_BYTES
 }
 
 /// The validators that one relay serves. Each is in the audiences of `reach` of the `relays`.
@@ -86,81 +72,125 @@ impl Audience {
     }
 }
 
-/// Consecutive shards of a block. Nothing in it has been checked.
+/// What one message holds of a slice.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Load {
+    Whole(Bytes),
+    /// Consecutive shards, and the index of the first.
+    Shards(u16, Vec<Shard>),
+}
+
+/// A slice that is ready to be sent.
+pub(crate) struct Loads {
+    pub size: u32,
+    pub root: Digest,
+    pub each: Vec<Load>,
+}
+
+impl Loads {
+    pub fn of(slice: &Slice, counts: Config, strategy: &impl Strategy) -> Self {
+        let (bytes, width) = (slice.encode(), Cut::of(counts).width.into());
+        let size = bytes.len() as u32;
+        if travels_whole(bytes.len(), counts) {
+            return Self { size, root: Sha256::hash(&[&bytes]), each: vec![Load::Whole(bytes)] };
+        }
+        let (root, shards) =
+            Coding::encode(&counts, bytes, strategy).expect("the sizes are bounded");
+        let pieces = (0..).step_by(width).zip(shards.chunks_exact(width));
+        Self {
+            size,
+            root,
+            each: pieces.map(|(first, it)| Load::Shards(first, it.into())).collect(),
+        }
+    }
+}
+
+/// Nothing in it has been checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Piece {
-    pub round: Round,
-    pub commitment: Commitment,
-    pub first: u16,
-    pub shards: Vec<Shard>,
+    pub label: Label,
+    pub signature: Signature,
+    pub load: Load,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Message {
-    /// From the leader to a relay, with an audience, or from a relay.
-    Piece(Piece, Option<Audience>),
-    /// To a relay, from a validator that is short of pieces.
-    Want(Round),
-    /// From the leader to the next one: the encoding of its block, not yet checked.
-    Whole(Round, Bytes),
+    /// With an audience, it is from the leader to a relay.
+    Piece(Box<Piece>, Option<Audience>),
+    /// From a validator that is short of pieces, with a bit for the number of each such slice.
+    Want(Round, u16),
+    /// To the leader, from whoever it has sent a piece of the slice with this number.
+    Got(Round, u8),
 }
+
+const _: () = assert!(MAX_SLICES as u32 <= u16::BITS);
 
 impl Message {
     pub fn encode(self) -> IoBuf {
         match self {
-            Self::Want(round) => (0u8, round).encode(),
-            Self::Whole(round, block) => (2u8, round, block).encode(),
-            Self::Piece(Piece { round, commitment, first, shards }, audience) => {
+            Self::Want(round, numbers) => (round, 0u8, numbers).encode(),
+            Self::Got(round, number) => (round, 1u8, number).encode(),
+            Self::Piece(piece, audience) => {
+                let Piece { label: Label { round, number, size, root }, signature, load } = *piece;
                 let audience = audience.map(|it| (it.relay, it.relays, it.reach));
-                (1u8, round, commitment, first, audience, shards).encode()
+                let head = (round, 2u8, number, size, root, signature, audience);
+                match load {
+                    Load::Whole(bytes) => (head, bytes).encode(),
+                    Load::Shards(first, shards) => (head, first, shards).encode(),
+                }
             }
         }
         .into()
     }
 
-    /// Takes only pieces for a set of these `validators` or one that can follow it, which bounds
-    /// their size.
-    pub fn decode(mut bytes: IoBuf, validators: usize) -> Option<Self> {
-        Self::read(&mut bytes, validators).ok().filter(|_| bytes.is_empty())
+    /// The round of a message, which says under which set to decode it.
+    pub fn round(bytes: &IoBuf) -> Option<Round> {
+        Round::read(&mut bytes.clone()).ok()
     }
 
-    fn read(bytes: &mut impl Buf, validators: usize) -> Result<Self, Error> {
-        match (u8::read(bytes)?, Round::read(bytes)?) {
-            (0, round) => Ok(Self::Want(round)),
-            (1, round) => {
-                let (commitment, first) = (Commitment::read(bytes)?, u16::read(bytes)?);
-                let counts = commitment.config();
-                let size = counts.minimum_shards.get().saturating_add(counts.extra_shards.get());
-                if usize::from(size) < MIN_VALIDATORS
-                    || usize::from(size).abs_diff(validators) > MAX_CHANGES
-                    || counts != coding_config_for_participants(size)
-                {
-                    return Err(Error::Invalid("Piece", "made for another set"));
+    /// Takes no piece that is longer than its label says.
+    pub fn decode(mut bytes: IoBuf, counts: Config) -> Option<Self> {
+        Self::read(&mut bytes, counts).ok().filter(|_| bytes.is_empty())
+    }
+
+    fn read(bytes: &mut impl Buf, counts: Config) -> Result<Self, Error> {
+        match (Round::read(bytes)?, u8::read(bytes)?) {
+            (round, 0) => Ok(Self::Want(round, u16::read(bytes)?)),
+            (round, 1) => Ok(Self::Got(round, u8::read(bytes)?)),
+            (round, 2) => {
+                let (number, size) = (u8::read(bytes)?, u32::read(bytes)?);
+                let label = Label { round, number, size, root: Digest::read(bytes)? };
+                let (signature, size) = (Signature::read(bytes)?, size as usize);
+                if number >= MAX_SLICES || size > most_bytes(MAX_TRANSFERS) {
+                    return Err(Error::Invalid("Piece", "more than a view can have"));
                 }
                 let audience = Option::<(u16, u16, u16)>::read_cfg(bytes, &((), (), ()))?
                     .map(|(relay, relays, reach)| Audience { relay, relays, reach });
-                let [wide, narrow] = Cut::both(counts).map(|cut| usize::from(cut.width));
-                let shards = Vec::read_cfg(bytes, &((narrow..=wide).into(), (counts, MAX_CODED)))?;
-                Ok(Self::Piece(Piece { round, commitment, first, shards }, audience))
+                let load = if travels_whole(size, counts) {
+                    Load::Whole(Bytes::read_cfg(bytes, &(size..=size).into())?)
+                } else {
+                    let (first, width) = (u16::read(bytes)?, usize::from(Cut::of(counts).width));
+                    let bounds = ((width..=width).into(), (counts, size));
+                    Load::Shards(first, Vec::read_cfg(bytes, &bounds)?)
+                };
+                Ok(Self::Piece(Piece { label, signature, load }.into(), audience))
             }
-            (2, round) => {
-                Ok(Self::Whole(round, Bytes::read_cfg(bytes, &(..=Block::MAX_SIZE).into())?))
-            }
-            (tag, _) => Err(Error::InvalidEnum(tag)),
+            (_, tag) => Err(Error::InvalidEnum(tag)),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use commonware_consensus::marshal::coding::types::coding_config_for_participants;
+
     use super::*;
 
     #[test]
     fn everyone_is_sent_enough_pieces_also_with_a_third_absent() {
-        let sizes = (4..=1024u16).step_by(3).chain([5, 6, 60, 63, 300]);
-        for (size, bytes) in sizes.flat_map(|size| [(size, 0), (size, Block::MAX_SIZE)]) {
+        for size in (4..=1024u16).step_by(3).chain([5, 6, 60, 63, 300]) {
             let counts = coding_config_for_participants(size);
-            let cut = Cut::for_block(counts, bytes);
+            let cut = Cut::of(counts);
             assert!(cut.needed * cut.width >= counts.minimum_shards.get());
             assert!(cut.pieces * cut.width <= size);
 

@@ -1,39 +1,40 @@
-//! Carries a block's [pieces](super::pieces) from the leader, through relays, to everyone.
+//! Carries the [pieces](super::pieces) of a block's slices from the leader, through relays, to everyone.
 //!
-//! A relay passes on one piece a view, from that view's leader, unchecked and without waiting for
-//! the engine. It does so only if it was drawn for that view, and to no larger an audience than an
-//! honest leader names, so a faulty leader cannot make everyone upload.
+//! A relay passes on one piece of a slice, from that view's leader, without waiting for the engine.
+//! It does so only if it was drawn for that slice, and to no larger an audience than an honest leader
+//! names, so a faulty leader cannot make everyone upload. Only the present turn and the next have their
+//! slices taken. A few messages for later ones wait, since this node may be the one that is behind.
 //!
 //! A validator that is still short after a while asks the other relays, and in the end
 //! everyone. So dead or lying relays cost time, as long as a third of them are sound.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
-    convert::Infallible,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode, EncodeSize};
-use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
-use commonware_cryptography::{Committable, ed25519::PublicKey};
-use commonware_p2p::{Recipients, Sender};
+use commonware_consensus::types::Round;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
 use commonware_parallel::{Rayon, Strategy};
 use commonware_runtime::IoBuf;
-use kestrel_ledger::{Block, engine::Commitment};
+use kestrel_ledger::{Block, Genesis, NodeKey};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    time::sleep,
+};
 
 use super::{
-    assembly::Assembly,
-    pieces::{Audience, Cut, Message, Piece},
+    pieces::{Audience, Cut, Load, Loads, Message, Piece},
+    slices::{Label, MAX_SLICES, Slice, join},
+    stream::{Enough, Stream},
 };
 use crate::{
-    coding::{Coded, digested, shard_counts},
-    error::Error,
-    params::RELAY_VIEWS,
+    error::{Error, Part},
+    params::{RELAY_VIEWS, TICK},
     progress::Progress,
     roster::Roster,
     transport::{
@@ -42,237 +43,278 @@ use crate::{
     },
 };
 
-/// Pieces kept from each peer.
-const KEPT: usize = 4;
-/// Pieces kept of our own: so many that the leaders of nearby views cannot crowd out the present one.
-const PASSED: usize = 2 * RELAY_VIEWS as usize + 1;
-
 pub(crate) struct Relay<S = Outlet> {
     outlet: S,
     routes: Arc<Routes>,
     progress: Arc<Progress>,
+    key: PrivateKey,
+    genesis: Genesis,
+    strategy: Rayon,
     /// How long pieces may take before more are asked for.
     patience: Duration,
-    received: watch::Sender<HashMap<PublicKey, VecDeque<Received>>>,
-    passed: Mutex<BTreeMap<Round, Passed>>,
-    /// What the leaders of nearby views have sent as their blocks.
-    whole: watch::Sender<BTreeMap<Round, Bytes>>,
+    opened: UnboundedSender<Arc<Stream>>,
+    streams: Mutex<BTreeMap<Round, Arc<Stream>>>,
+    /// Each peer's latest messages for rounds that are not near yet.
+    early: Mutex<HashMap<PublicKey, VecDeque<IoBuf>>>,
 }
 
-type Received = (Arc<Piece>, Option<Audience>);
-
-struct Passed {
-    message: IoBuf,
-    to: HashSet<PublicKey>,
-}
+/// A message that no honest validator sends or passes on.
+#[derive(Debug, PartialEq)]
+struct Invalid;
 
 impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
+    /// Also returns where each new stream is announced.
     pub fn new(
         outlet: S,
         routes: Arc<Routes>,
         progress: Arc<Progress>,
+        key: &NodeKey,
+        genesis: Genesis,
+        strategy: Rayon,
         patience: Duration,
-    ) -> Self {
-        let (received, passed, whole) = Default::default();
-        Self { outlet, routes, progress, patience, received, passed, whole }
+    ) -> (Self, UnboundedReceiver<Arc<Stream>>) {
+        let ((opened, announced), (streams, early)) = (unbounded_channel(), Default::default());
+        let key = key.mesh().clone();
+        (
+            Self {
+                outlet,
+                routes,
+                progress,
+                key,
+                genesis,
+                strategy,
+                patience,
+                opened,
+                streams,
+                early,
+            },
+            announced,
+        )
     }
 
-    pub async fn listen(&self, inlet: Inlet) -> Error {
-        inlet.serve(|peer, bytes| self.receive(peer, bytes)).await
-    }
-
-    fn receive(&self, peer: PublicKey, bytes: IoBuf) {
-        let Some((roster, now)) = self.progress.current() else { return };
-        let is_near = |round: Round| round.view().get().abs_diff(now.view().get()) <= RELAY_VIEWS;
-        match Message::decode(bytes, roster.set.len()) {
-            Some(Message::Piece(piece, audience)) => {
-                let received = (Arc::new(piece), audience);
-                if is_near(received.0.round) {
-                    self.pass_on(&roster, &peer, &received);
-                }
-                self.keep(peer, received);
-            }
-            Some(Message::Want(round)) => self.answer(round, peer),
-            Some(Message::Whole(round, block)) if leads(&roster, round, &peer) => {
-                self.whole.send_modify(|whole| {
-                    whole.entry(round).or_insert(block);
-                    whole.retain(|&round, _| round.epoch() == now.epoch() && is_near(round));
-                });
-            }
-            Some(Message::Whole(..)) | None => {}
-        }
-    }
-
-    /// Sends each relay its piece of our own block, and then the next leader all of it.
-    pub fn spread(&self, round: Round, block: &Coded, strategy: &Rayon) {
-        let Some((roster, _)) = self.progress.current() else { return };
-        let commitment = block.commitment();
-        let cut = Cut::for_block(block.config(), block.inner().encode_size());
-        let mut chosen = self.relays(&roster, round);
-        chosen.truncate(cut.pieces.into());
-        let relays = chosen.len() as u16;
-        let reach = if self.routes.is_direct(&roster) { relays } else { cut.ample() };
-        let pieces = block.shards(strategy).chunks_exact(cut.width.into());
-        for ((relay, peer), shards) in (0..).zip(chosen).zip(pieces) {
-            let piece =
-                Piece { round, commitment, first: relay * cut.width, shards: shards.into() };
-            let message = Message::Piece(piece, Some(Audience { relay, relays, reach }));
-            self.send(Recipients::One(peer), message.encode());
-        }
-        if let Some(next) = self.routes.turns_after(&roster, round).next()
-            && !is_left_out(&roster, round, next.leader)
-        {
-            let message = Message::Whole(round, block.inner().encode());
-            self.send(Recipients::One(roster.voters()[next.leader].clone()), message.encode());
-        }
-    }
-
-    /// Waits for a proposal's block, whole or in pieces. `None` if the pieces do not make it.
-    pub async fn gather(
+    pub async fn listen(
         &self,
-        roster: &Roster,
-        round: Round,
-        commitment: Commitment,
-        strategy: &Rayon,
-    ) -> Option<Coded> {
-        let assembly = Mutex::new(Assembly::new(commitment));
-        tokio::select! {
-            Some(block) = self.whole(round, commitment, strategy) => return Some(block),
-            () = self.fill(roster, round, commitment, &assembly) => {}
-            never = self.ask(roster, round, &assembly) => match never {},
-        }
-        let assembly = assembly.into_inner();
-        strategy.spawn(Block::MAX_SIZE, |strategy| assembly.finish(&strategy)).await
-    }
-
-    /// Waits for what the leader sends as its whole block. `None` if that is not the one it proposed.
-    async fn whole(&self, round: Round, commitment: Commitment, strategy: &Rayon) -> Option<Coded> {
-        let mut whole = self.whole.subscribe();
-        let bytes = whole.wait_for(|whole| whole.contains_key(&round)).await.ok()?[&round].clone();
-        let block = strategy.spawn(bytes.len(), |_| Block::decode(bytes)).await.ok()?;
-        let block = CodedBlock::encode(digested(block.into()), commitment.config(), strategy).await;
-        (block.commitment() == commitment).then(|| block.into())
-    }
-
-    async fn fill(
-        &self,
-        roster: &Roster,
-        round: Round,
-        commitment: Commitment,
-        assembly: &Mutex<Assembly>,
-    ) {
-        // Any leader can put this commitment on a piece for its own view, however distant.
-        let is_wanted = |piece: &Piece| (piece.round, piece.commitment) == (round, commitment);
-        let mut received = self.received.subscribe();
-        loop {
-            {
-                let mut assembly = assembly.lock();
-                let new: Vec<_> = (received.borrow_and_update().iter())
-                    .filter_map(|(peer, kept)| {
-                        let found = kept.iter().find(|(piece, _)| is_wanted(piece))?;
-                        (!assembly.has_heard(peer)).then(|| (peer.clone(), found.clone()))
-                    })
-                    .collect();
-                for (peer, received) in new {
-                    // It may have come before this node had reached its epoch or its view.
-                    self.pass_on(roster, &peer, &received);
-                    assembly.add(peer, &received.0);
-                }
-                if assembly.missing() == 0 {
-                    return;
+        mut inlet: Inlet,
+        mut blocker: impl Blocker<PublicKey = PublicKey>,
+    ) -> Error {
+        let receive = async {
+            while let Ok((peer, bytes)) = inlet.recv().await {
+                if self.receive(&peer, bytes).is_err() {
+                    tracing::warn!(%peer, "a validator sent an invalid piece");
+                    blocker.block(peer);
                 }
             }
-            let _ = received.changed().await;
-        }
-    }
-
-    /// Asks ever more validators at a time, each once, beginning with the likely relays.
-    async fn ask(&self, roster: &Roster, round: Round, assembly: &Mutex<Assembly>) -> Infallible {
-        sleep(self.patience).await;
-        let (mut peers, cut) = (self.relays(roster, round), assembly.lock().cut());
-        let likely = peers.len().min(cut.pieces.into());
-        peers[..likely].shuffle(&mut rand::rng());
-        let mut peers = peers.into_iter().peekable();
-        let mut surplus = 2;
-        while peers.peek().is_some() {
-            let asked = {
-                let assembly = assembly.lock();
-                let count = assembly.missing().div_ceil(cut.width.into()) * surplus;
-                peers.by_ref().filter(|peer| !assembly.has_heard(peer)).take(count).collect()
-            };
-            self.send(Recipients::Some(asked), Message::Want(round).encode());
-            surplus *= 4;
-            sleep(self.patience).await;
-        }
-        std::future::pending().await
-    }
-
-    fn relays(&self, roster: &Roster, round: Round) -> Vec<PublicKey> {
-        let mut drawn = self.routes.draw(roster, round, Job::Relay);
-        drawn.retain(|&index| !is_left_out(roster, round, index));
-        drawn.into_iter().map(|index| roster.voters()[index].clone()).collect()
-    }
-
-    fn keep(&self, peer: PublicKey, received: Received) {
-        let finalized = self.progress.finalized();
-        self.received.send_modify(|all| {
-            // A review that is still waiting for a final block has it fetched whole.
-            all.retain(|_, kept| {
-                kept.retain(|(piece, _)| piece.round >= finalized);
-                !kept.is_empty()
-            });
-            let kept = all.entry(peer).or_default();
-            kept.truncate(KEPT - 1);
-            kept.push_front(received);
-        });
-    }
-
-    fn pass_on(&self, roster: &Roster, from: &PublicKey, (piece, audience): &Received) {
-        let (round, Some(audience), Some(cut)) = (piece.round, audience, Cut::of(piece)) else {
-            return;
         };
-        let mut passed = self.passed.lock();
-        let is_old = passed.len() == PASSED && passed.keys().all(|kept| round < *kept);
-        let fits = piece.commitment.config() == shard_counts(&roster.set);
-        if !leads(roster, round, from) || !fits || is_old || passed.contains_key(&round) {
-            return;
-        }
-        let Some(audience) = self.agreed(roster, round, cut, *audience) else { return };
-        let to = (roster.voters().iter().enumerate())
-            .filter(|&(index, _)| audience.includes(index) && !is_left_out(roster, round, index))
-            .map(|(_, validator)| validator.clone());
-        let message = Message::Piece(Piece::clone(piece), None).encode();
-        let to = self.send(Recipients::Some(to.collect()), message.clone());
-        passed.insert(round, Passed { message, to: to.into_iter().collect() });
-        if passed.len() > PASSED {
-            passed.pop_first();
+        let look_after = async {
+            loop {
+                sleep(TICK.min(self.patience / 2)).await;
+                self.tick();
+            }
+        };
+        tokio::select! {
+            () = receive => Error::Stopped(Part::Transport),
+            never = look_after => never,
         }
     }
 
-    /// The part of the audience that this node will serve, or `None` if it is no relay in `round`.
-    fn agreed(
+    /// The stream of `round`, which lasts while it is recent or held.
+    pub fn open(&self, roster: &Roster, round: Round) -> Arc<Stream> {
+        let new = || {
+            let limit = roster.set.block_limit(&self.genesis);
+            let stream = Arc::new(Stream::new(roster.clone(), round, limit));
+            let _ = self.opened.send(stream.clone());
+            stream
+        };
+        self.streams.lock().entry(round).or_insert_with(new).clone()
+    }
+
+    /// Cuts a slice of this node's own.
+    pub async fn cut(&self, stream: &Stream, slice: Slice) -> Loads {
+        let counts = stream.counts;
+        self.strategy.spawn(Block::MAX_SIZE, move |it| Loads::of(&slice, counts, &it)).await
+    }
+
+    /// Sends each relay its piece of that, or everyone all of it.
+    pub fn spread(&self, stream: &Stream, number: u8, Loads { size, root, each }: Loads) {
+        let label = Label { round: stream.round, number, size, root };
+        let signature = label.sign(&self.key, &self.genesis);
+        let message = |load, audience| {
+            Message::Piece(Piece { label, signature: signature.clone(), load }.into(), audience)
+                .encode()
+        };
+        let mut to = self.relays(stream, number);
+        if let [whole @ Load::Whole(_)] = &each[..] {
+            self.send(Recipients::Some(to.clone()), message(whole.clone(), None));
+        } else {
+            to.truncate(each.len());
+            let (relays, is_direct) = (to.len() as u16, self.routes.is_direct(&stream.roster));
+            let reach = if is_direct { relays } else { Cut::of(stream.counts).ample() };
+            for ((relay, peer), load) in (0..).zip(&to).zip(each) {
+                let audience = Audience { relay, relays, reach };
+                self.send(Recipients::One(peer.clone()), message(load, Some(audience)));
+            }
+        }
+        // The quickest third shows that this node's own link has carried it.
+        let spare = to.len() - to.len().div_ceil(3);
+        stream.arrivals.lock().each[usize::from(number)].unconfirmed =
+            Some((Instant::now(), to.into_iter().collect(), spare));
+    }
+
+    /// Waits for the block that the leader of `round` has sent. It need not be the one that it proposed.
+    pub async fn gather(&self, roster: &Roster, round: Round) -> Option<Block> {
+        let stream = self.open(roster, round);
+        stream.arrivals.lock().expect(MAX_SLICES);
+        self.take_early();
+        let mut number = 0;
+        while let Slice::Transfers(..) = stream.slice(number).await? {
+            number += 1;
+        }
+        self.strategy.spawn(Block::MAX_SIZE, move |_| join(stream.slices())).await
+    }
+
+    fn receive(&self, peer: &PublicKey, bytes: IoBuf) -> Result<(), Invalid> {
+        let round = Message::round(&bytes).ok_or(Invalid)?;
+        let Some(stream) = self.near(round) else {
+            if self.progress.current().is_none_or(|(_, now)| round > now) {
+                let mut early = self.early.lock();
+                let kept = early.entry(peer.clone()).or_default();
+                kept.truncate(usize::from(MAX_SLICES) - 1);
+                kept.push_front(bytes);
+            }
+            return Ok(());
+        };
+        match Message::decode(bytes, stream.counts).ok_or(Invalid)? {
+            Message::Piece(piece, audience) => self.take(&stream, peer, piece, audience)?,
+            // Each peer gets our piece once at most.
+            Message::Want(_, numbers) => {
+                for (number, arrival) in stream.arrivals.lock().each.iter_mut().enumerate() {
+                    if let Some((message, to)) = &mut arrival.passed
+                        && numbers & (1 << number) != 0
+                        && to.insert(peer.clone())
+                    {
+                        self.send(Recipients::One(peer.clone()), message.clone());
+                    }
+                }
+            }
+            Message::Got(_, number) => {
+                let mut arrivals = stream.arrivals.lock();
+                let arrival = arrivals.each.get_mut(usize::from(number)).ok_or(Invalid)?;
+                arrival.unconfirmed.iter_mut().for_each(|(_, awaited, _)| _ = awaited.remove(peer));
+            }
+        }
+        Ok(())
+    }
+
+    /// The stream of `round` if it is open, recent, or no later than the next turn of a leader that is there.
+    fn near(&self, round: Round) -> Option<Arc<Stream>> {
+        if let Some(stream) = self.streams.lock().get(&round) {
+            return Some(stream.clone());
+        }
+        let (roster, now) = self.progress.current()?;
+        let next = || self.routes.turns_after(&roster, now).next().map_or(0, |turn| turn.view);
+        let is_near = self.is_recent(round, now) && (round <= now || round.view().get() <= next());
+        is_near.then(|| self.open(&roster, round))
+    }
+
+    /// A review that is still waiting for an older block has it fetched whole.
+    fn is_recent(&self, round: Round, now: Round) -> bool {
+        let age = now.view().get().saturating_sub(round.view().get());
+        round.epoch() == now.epoch() && age <= RELAY_VIEWS && round >= self.progress.finalized()
+    }
+
+    fn take(
         &self,
-        roster: &Roster,
-        round: Round,
-        cut: Cut,
-        audience: Audience,
-    ) -> Option<Audience> {
+        stream: &Arc<Stream>,
+        peer: &PublicKey,
+        piece: Box<Piece>,
+        audience: Option<Audience>,
+    ) -> Result<(), Invalid> {
+        let (label, leader) = (piece.label, stream.roster.leader(stream.round));
+        let (mut arrivals, number) = (stream.arrivals.lock(), usize::from(label.number));
+        if arrivals.each[number].label.is_none() {
+            if !label.is_signed(&piece.signature, leader, &self.genesis) {
+                return Err(Invalid);
+            }
+            arrivals.admit(label);
+        }
+        let arrival = &mut arrivals.each[number];
+        if arrival.label != Some(label) {
+            return Ok(());
+        }
+        let to_pass_on = || Message::Piece(piece.clone(), None).encode();
+        if peer == leader && arrival.passed.is_none() {
+            self.send(
+                Recipients::One(peer.clone()),
+                Message::Got(label.round, label.number).encode(),
+            );
+            if let Some(audience) = audience.and_then(|it| self.agreed(stream, label.number, it))
+                && matches!(piece.load, Load::Shards(..))
+            {
+                let is_in =
+                    |index: &usize| audience.includes(*index) && !is_left_out(stream, *index);
+                let to = (0..stream.roster.set.len()).filter(is_in);
+                let to = to.map(|index| stream.roster.voters()[index].clone()).collect();
+                let message = to_pass_on();
+                let to = self.send(Recipients::Some(to), message.clone());
+                arrival.passed = Some((message, to.into_iter().collect()));
+            }
+        }
+        if let Some(enough) = arrival.add(peer.clone(), &piece.load, stream.counts) {
+            if let Enough::Whole(_) = enough {
+                arrival.passed = Some((to_pass_on(), HashSet::new()));
+            }
+            let stream = stream.clone();
+            let rebuild = move |strategy| stream.rebuild(label, enough, &strategy);
+            tokio::spawn(self.strategy.spawn(label.size as usize, rebuild));
+        }
+        Ok(())
+    }
+
+    fn tick(&self) {
+        self.take_early();
+        let Some((_, now)) = self.progress.current() else { return };
+        let streams: Vec<_> = {
+            let mut streams = self.streams.lock();
+            streams.retain(|&round, it| self.is_recent(round, now) || Arc::strong_count(it) > 1);
+            streams.values().cloned().collect()
+        };
+        for stream in streams {
+            let likely_first = |number| {
+                let mut peers = self.relays(&stream, number);
+                let likely = peers.len().min(Cut::of(stream.counts).pieces.into());
+                peers[..likely].shuffle(&mut rand::rng());
+                peers
+            };
+            for (peer, numbers) in stream.wants(self.patience, likely_first) {
+                self.send(Recipients::One(peer), Message::Want(stream.round, numbers).encode());
+            }
+        }
+    }
+
+    /// Those whose rounds are still not near go back to waiting.
+    fn take_early(&self) {
+        let early = std::mem::take(&mut *self.early.lock());
+        for (peer, kept) in early {
+            kept.into_iter().rev().for_each(|bytes| _ = self.receive(&peer, bytes));
+        }
+    }
+
+    fn relays(&self, stream: &Stream, number: u8) -> Vec<PublicKey> {
+        let mut drawn = self.routes.draw(&stream.roster, stream.round, Job::Relay(number));
+        drawn.retain(|&index| !is_left_out(stream, index));
+        drawn.into_iter().map(|index| stream.roster.voters()[index].clone()).collect()
+    }
+
+    /// The part of the audience that this node will serve, or `None` if it is no relay for that slice.
+    fn agreed(&self, stream: &Stream, number: u8, audience: Audience) -> Option<Audience> {
+        let (roster, cut) = (&stream.roster, Cut::of(stream.counts));
         if self.routes.is_direct(roster) {
             return Some(audience);
         }
         // A quarter more, since the leader may have passed over validators that seem sound from here.
         let places = usize::from(cut.pieces + cut.pieces / 4);
-        let is_drawn = self.routes.earliest_place(roster, round, Job::Relay) < places;
-        is_drawn.then(|| audience.at_most(cut, roster.set.quorum() as u16 - 1))
-    }
-
-    /// Each peer gets our piece once at most.
-    fn answer(&self, round: Round, peer: PublicKey) {
-        if let Some(passed) = self.passed.lock().get_mut(&round)
-            && passed.to.insert(peer.clone())
-        {
-            self.send(Recipients::One(peer), passed.message.clone());
-        }
+        let place = self.routes.earliest_place(roster, stream.round, Job::Relay(number));
+        (place < places).then(|| audience.at_most(cut, roster.set.quorum() as u16 - 1))
     }
 
     /// Returns those who are connected.
@@ -281,12 +323,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     }
 }
 
-fn leads(roster: &Roster, round: Round, validator: &PublicKey) -> bool {
-    round.epoch() == roster.epoch && roster.leader(round) == validator
-}
-
 /// Neither this node nor the leader is to be sent a piece, or asked for one.
-fn is_left_out(roster: &Roster, round: Round, index: usize) -> bool {
+fn is_left_out(Stream { roster, round, .. }: &Stream, index: usize) -> bool {
     Some(index) == roster.me() || index == roster.turn(round.view().get()).leader
 }
 

@@ -33,7 +33,7 @@ use crate::{
 pub(crate) struct Adapter {
     roster: Roster,
     reviews: Arc<Reviews>,
-    pub proposer: Arc<Proposer>,
+    proposer: Arc<Proposer>,
     blocks: Blocks,
 }
 

@@ -80,7 +80,7 @@ impl Schedule {
         (executions[1] + self.sealing).min(self.block_time / 2)
     }
 
-    /// Records how long another leader's block took to execute.
+    /// Records how long another leader's block took to execute, from the arrival of its last transfers.
     pub fn executed_in(&mut self, took: Duration) {
         self.executions = [took, self.executions[0], self.executions[1]];
     }

@@ -3,7 +3,7 @@
 //! A turn opens only when a quorum has executed the parent. To begin then would put the slowest
 //! voter, its vote's flight and the building in a row. So the next live leader begins as soon as
 //! the parent is here, and reads its own block's accounts while it executes the parent. A draft for
-//! a turn that comes out otherwise is dropped: it was neither stored nor signed.
+//! a turn that comes out otherwise is dropped: it was neither stored nor voted for.
 
 use std::{
     sync::Arc,
@@ -12,15 +12,16 @@ use std::{
 
 use commonware_consensus::types::{Round, View};
 use commonware_utils::SystemTimeExt;
+use futures::FutureExt;
 use kestrel_ledger::{Transition, engine::Context};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::sync::mpsc::unbounded_channel;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::outgoing::Outgoing;
 use crate::{
-    application::{Built, ComingTurn, Slot},
+    application::{Built, Slot},
     coding::Coded,
-    hints::Notice,
     roster::Roster,
     voting::review::{Review, Reviews},
 };
@@ -30,17 +31,17 @@ pub(crate) struct Builder {
     reviews: Arc<Reviews>,
     roster: Roster,
     early: Arc<Mutex<Early>>,
+    /// Held by the draft that is being built.
+    outgoing: Arc<tokio::sync::Mutex<Option<Outgoing>>>,
 }
 
 struct Early {
     /// The latest turn that the engine has opened. It is too late to begin early for it.
     opened: Round,
     work: Option<(Context, AbortOnDropHandle<Option<Draft>>)>,
-    /// The application's work for a turn after next, and the round of that turn's grandparent.
-    expecting: Option<(Round, AbortOnDropHandle<Option<()>>)>,
 }
 
-/// A block that is executed and cut into shards.
+/// A block that is executed and coded.
 pub(crate) struct Draft {
     pub block: Coded,
     pub transition: Transition,
@@ -50,45 +51,17 @@ pub(crate) struct Draft {
 
 impl Builder {
     pub fn new(reviews: Arc<Reviews>, roster: Roster) -> Self {
-        let early = Early { opened: Round::zero(), work: None, expecting: None };
-        Self { reviews, roster, early: Arc::new(Mutex::new(early)) }
+        let early = Early { opened: Round::zero(), work: None };
+        Self { reviews, roster, early: Arc::new(Mutex::new(early)), outgoing: Arc::default() }
     }
 
-    /// This node's next turn after `round`, and how many others lead before it that are neither
+    /// Begins on a child of the block under `review`, if this node is the next to lead that is neither
     /// absent nor new.
-    fn turn_after(&self, round: Round) -> Option<(usize, Round)> {
-        let (me, routes) = (self.roster.me()?, &self.reviews.outbox.routes);
-        let live = routes.turns_after(&self.roster, round);
-        let (others, own) = live.enumerate().find(|(_, turn)| turn.leader == me)?;
-        Some((others, Round::new(round.epoch(), View::new(own.view))))
-    }
-
-    /// Begins on a child or a grandchild of the block under `review`, if this node is to lead then.
     pub fn follow(&self, review: Arc<Review>) {
-        match self.turn_after(review.round) {
-            Some((0, turn)) => self.begin(turn, review),
-            Some((1, turn)) => self.expect_turn(turn, review),
-            _ => {}
+        let next = self.reviews.outbox.routes.turns_after(&self.roster, review.round).next();
+        if let Some(turn) = next.filter(|turn| Some(turn.leader) == self.roster.me()) {
+            self.begin(Round::new(review.round.epoch(), View::new(turn.view)), review);
         }
-    }
-
-    fn expect_turn(&self, turn: Round, review: Arc<Review>) {
-        let (mut early, round) = (self.early.lock(), review.round);
-        if early.expecting.as_ref().is_some_and(|(begun, _)| *begun >= round) {
-            return;
-        }
-        let (reviews, roster) = (self.reviews.clone(), self.roster.clone());
-        let work = tokio::spawn(async move {
-            let Reviews { host, blocks, hints, timing, .. } = &*reviews;
-            let block = review.placed_block().await?.inner_shared();
-            let limit = reviews.block_limit(&roster);
-            let expect = hints.sending(&roster, turn, Notice::Early, |hints| {
-                let turn = ComingTurn { round: turn, limit, hints };
-                host.expect_turn(block.clone(), blocks.ancestors_of(block), turn)
-            });
-            timeout(timing.grace(), expect).await.ok()
-        });
-        early.expecting = Some((round, AbortOnDropHandle::new(work)));
     }
 
     fn begin(&self, turn: Round, review: Arc<Review>) {
@@ -108,8 +81,15 @@ impl Builder {
         early.work = Some((expected, AbortOnDropHandle::new(work)));
     }
 
-    /// The block for a turn that has opened. It is ready by about the time that it is due.
+    /// The block for a turn that has opened. It is ready, and all of it is sent, by about the time that it is due.
     pub async fn finish(&self, context: Context, parent: Coded) -> Option<Draft> {
+        let draft = self.draft(context, parent).await?;
+        let outgoing = self.outgoing.lock().await.take()?;
+        outgoing.close(draft.block.inner()).await;
+        Some(draft)
+    }
+
+    async fn draft(&self, context: Context, parent: Coded) -> Option<Draft> {
         let early = {
             let mut early = self.early.lock();
             early.opened = early.opened.max(context.round);
@@ -126,26 +106,33 @@ impl Builder {
     }
 
     async fn build(self, context: Context, parent: Coded) -> Option<Draft> {
-        let Reviews { host, blocks, schedule, hints, timing, .. } = &*self.reviews;
+        let Reviews { host, blocks, schedule, timing, .. } = &*self.reviews;
         tracing::debug!(target: "turn", "began");
-        self.early.lock().expecting = None;
+        let mut outgoing = self.outgoing.lock().await;
+        outgoing.take_if(|it| it.stream.round != context.round);
+        let stream = blocks.relay.open(&self.roster, context.round);
+        let outgoing = outgoing.get_or_insert(Outgoing::new(blocks.relay.clone(), stream.clone()));
+
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = schedule.lock().due(parent.height(), asked);
         let cut = due.checked_sub(schedule.lock().head_start()).map_or(asked, |cut| cut.max(asked));
-        let propose = hints.sending(&self.roster, context.round, Notice::Due, |hints| {
-            let wait = due.saturating_duration_since(asked);
-            let slot = Slot {
-                context,
-                set: self.roster.set.clone(),
-                timestamp: (SystemTime::now() + wait).epoch_millis(),
-                limit: self.reviews.block_limit(&self.roster),
-                cut,
-                deadline: cut.max(asked + timing.reading()),
-                hints,
-            };
-            host.propose(parent.clone(), blocks.ancestors_of(parent), slot)
-        });
-        let Built { block, transition } = propose.await?;
+        let (limit, patience) = (self.reviews.block_limit(&self.roster), timing.confirmation());
+        let ((slices, chosen), named) = (unbounded_channel(), context.parent);
+        let slot = Slot {
+            context,
+            set: self.roster.set.clone(),
+            timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
+            sent: outgoing.sent.iter().take(limit).copied().collect(),
+            limit: outgoing.room(limit),
+            cut,
+            deadline: cut.max(asked + timing.reading()),
+            slices,
+            is_jammed: Box::new(move || stream.is_unconfirmed_for(patience)),
+        };
+        let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
+        let send = outgoing.send_all(chosen, named, timing.slices()).map(Ok);
+        let (Built { block, transition }, ()) =
+            tokio::try_join!(propose.map(|it| it.ok_or(())), send).ok()?;
         tracing::debug!(target: "turn", "built");
         let built = Instant::now();
         let block = blocks.encode(block, &self.roster.set).await;

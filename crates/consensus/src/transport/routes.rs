@@ -32,8 +32,8 @@ const OTHER_STRIDE: u64 = 41;
 pub(crate) enum Job {
     /// Turning one kind of vote into a certificate.
     Collect(Step),
-    /// Passing on a piece of the block.
-    Relay,
+    /// Passing on a piece of the slice with this number.
+    Relay(u8),
 }
 
 pub(crate) struct Routes {
@@ -144,7 +144,7 @@ impl Routes {
         let (mut drawn, mut newcomers) = self.candidates(roster, round, job);
         let voters = roster.voters();
         // A third of the relays must be sound, and every faulty validator may be among the old.
-        if matches!(job, Job::Relay) && drawn.len() < newcomers.len() + 2 * roster.set.faults() {
+        if matches!(job, Job::Relay(_)) && drawn.len() < newcomers.len() + 2 * roster.set.faults() {
             newcomers.clear();
         }
         drawn.sort_by_cached_key(|index| {
@@ -168,7 +168,8 @@ impl Routes {
     fn candidates(&self, roster: &Roster, round: Round, job: Job) -> (Vec<usize>, Vec<usize>) {
         let place = match job {
             Job::Collect(step) => step as u64,
-            Job::Relay => 3,
+            // Among 300, so the relays of one slice are nearly all different from those of the two before.
+            Job::Relay(slice) => 3 + 3 * u64::from(slice),
         };
         let size = roster.voters().len() as u64;
         let stride = if size.is_multiple_of(STRIDE) { OTHER_STRIDE } else { STRIDE };

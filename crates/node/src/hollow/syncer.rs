@@ -97,11 +97,6 @@ impl Syncer {
         model.lacking(version.height() as u32 + AHEAD_HEIGHTS, &keys)
     }
 
-    pub fn not_in_memory(&self, version: &Version, keys: &[Key]) -> Vec<Key> {
-        let Some(model) = &self.model else { return self.real.not_in_memory(version, keys) };
-        model.lacking(version.height() as u32, keys)
-    }
-
     pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Fragment {
         let Some(model) = &self.model else { return self.real.in_memory(version, keys).await };
         model.gather(version, keys.into(), Priority::Witness).await
@@ -129,7 +124,7 @@ struct Model {
     link_free_at: Mutex<Instant>,
 }
 
-/// By the first 8 bytes of their keys, which is all that a hint gives.
+/// By the first 8 bytes of their keys.
 #[derive(Default)]
 struct Paths {
     known: foldhash::HashMap<[u8; 8], Path>,

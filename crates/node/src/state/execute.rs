@@ -1,7 +1,8 @@
 //! Computing the state after a block.
 //!
 //! A vote, a child block and the final chain may all want the same block executed. It runs once,
-//! in a task of its own, so that a caller who gives up does not waste a witness on its way.
+//! in a task of its own, so that a caller who gives up does not waste a witness on its way. A run is known
+//! by its parent and its transfers, so it can begin before the header that names its root exists.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Priority, Unavailable};
-use kestrel_trie::{Key, Update};
+use kestrel_trie::Key;
 use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
@@ -74,26 +75,45 @@ type Outcome = Shared<BoxFuture<'static, Result<Staged, Failure>>>;
 pub(super) struct Runs(VecDeque<Run>);
 
 struct Run {
-    block: Digest,
+    /// The digests of the parent and of the transfers.
+    input: (Digest, Digest),
     height: u64,
     outcome: Outcome,
 }
 
+fn input_of(block: &Block) -> (Digest, Digest) {
+    (block.header().parent, block.header().body)
+}
+
+/// The same outcome, unless `block` names another root.
+fn checked(outcome: Outcome, block: &Block) -> BoxFuture<'static, Result<Staged, Failure>> {
+    let named = block.header().state_root;
+    let check = move |staged: Staged| {
+        if staged.transition.root() == named { Ok(staged) } else { Err(Invalid::Root.into()) }
+    };
+    outcome.map(move |outcome| outcome.and_then(check)).boxed()
+}
+
 impl Runs {
+    /// The state after `block`, if it is being executed or has been.
+    pub fn get(&mut self, block: &Block) -> Option<BoxFuture<'static, Result<Staged, Failure>>> {
+        Some(checked(self.find(block)?, block))
+    }
+
     /// A run that lacked data does not count, so that the next caller tries again.
-    pub fn get(&mut self, block: &Block) -> Option<Outcome> {
+    fn find(&mut self, block: &Block) -> Option<Outcome> {
         let lacked_data = |run: &Run| {
             matches!(run.outcome.peek(), Some(Err(Failure::Missing(_) | Failure::Store(_))))
         };
         self.0.retain(|run| !lacked_data(run));
-        self.0.iter().find(|run| run.block == block.digest()).map(|run| run.outcome.clone())
+        self.0.iter().find(|run| run.input == input_of(block)).map(|run| run.outcome.clone())
     }
 
     fn insert(&mut self, block: &Block, outcome: Outcome) {
         if self.0.len() == MAX_RUNS {
             self.0.pop_front();
         }
-        self.0.push_back(Run { block: block.digest(), height: block.height(), outcome });
+        self.0.push_back(Run { input: input_of(block), height: block.height(), outcome });
     }
 
     pub fn forget_below(&mut self, height: u64) {
@@ -109,16 +129,18 @@ impl State {
         block: &Arc<Block>,
         parent: Version,
     ) -> Result<Staged, Failure> {
-        let outcome = {
-            let mut runs = self.runs.lock();
-            runs.get(block).unwrap_or_else(|| {
-                let outcome = self.clone().run(block.clone(), parent).boxed().shared();
-                tokio::spawn(outcome.clone());
-                runs.insert(block, outcome.clone());
-                outcome
-            })
-        };
-        outcome.await
+        checked(self.compute(block, parent), block).await
+    }
+
+    /// The same for a `draft`, whatever root it names.
+    pub fn compute(self: &Arc<Self>, draft: &Arc<Block>, parent: Version) -> Outcome {
+        let mut runs = self.runs.lock();
+        runs.find(draft).unwrap_or_else(|| {
+            let outcome = self.clone().run(draft.clone(), parent).boxed().shared();
+            tokio::spawn(outcome.clone());
+            runs.insert(draft, outcome.clone());
+            outcome
+        })
     }
 
     /// Brings the paths of `keys` into memory, for a block that has yet to be proposed.
@@ -129,31 +151,6 @@ impl State {
         let is_near = |head: &Version| head.height() + BARE_GAP >= self.tip_height();
         let Some(head) = self.head().filter(is_near) else { return };
         self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE).await;
-    }
-
-    /// Waits for the next block of `view` to be executed here, and returns its keys as that begins.
-    pub fn keys_of(&self, view: u64) -> impl Future<Output = Arc<[Key]>> + use<> {
-        let mut executing = self.executing.subscribe();
-        async move {
-            while executing.changed().await.is_ok() {
-                if let (begun, keys) = &*executing.borrow()
-                    && *begun == view
-                {
-                    return keys.clone();
-                }
-            }
-            std::future::pending().await
-        }
-    }
-
-    /// Keeps the state that a block's `update` of `parent` has led to.
-    pub fn stage(&self, parent: &Version, update: Update) -> Result<Version, Failure> {
-        Ok(self.syncer.stage(parent, update)?)
-    }
-
-    /// Remembers the state after a block that this node built.
-    pub fn built(&self, block: &Block, state: Staged) {
-        self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
     }
 
     /// The state after a block that this node or a quorum has found valid, executing whichever of
@@ -204,10 +201,9 @@ impl State {
     async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
         let (began, _pause) = (Instant::now(), self.syncer.pause_fill());
         let round = round_of(block.header());
-        let enter = |stage| self.stopwatches.enter(round, stage);
+        let enter = |stage| self.stopwatches.execute(round, stage);
         enter(Stage::Gathering);
-        let (keys, block) = blocking(move || (Arc::<[Key]>::from(block.keys()), block)).await;
-        self.executing.send_replace((block.header().view(), keys.clone()));
+        let (keys, block) = blocking(move || (block.keys(), block)).await;
         let (deadline, phase) = (began + PATIENCE, |phase| enter(stage_of(phase)));
         let load = self.syncer.load_in_phases(&parent, &keys, Priority::Witness, deadline, phase);
         let before = load.await?;
@@ -215,10 +211,7 @@ impl State {
         blocking(move || {
             let fees = self.chain.genesis().fees();
             let (transition, update) = Transition::compute(before, block.transfers(), fees)?;
-            if transition.root() != block.header().state_root {
-                return Err(Invalid::Root.into());
-            }
-            Ok(Staged { version: self.stage(&parent, update)?, transition })
+            Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
         })
         .await
     }

@@ -58,16 +58,26 @@ fn with_stalled_marshal(
             mesh::start(context.child("mesh"), &config, &key, &genesis, members.clone(), &status);
         let routes = Arc::new(Routes::new(mesh.connected, 0, Timing { block: config.block_time }));
         let progress = Arc::new(Progress::new(status));
+        let strategy = Rayon::new(NZUsize!(1)).unwrap();
+        let (relay, _) = Relay::new(
+            mesh.pieces.0,
+            routes,
+            progress,
+            &key,
+            genesis.clone(),
+            strategy.clone(),
+            Duration::ZERO,
+        );
         let parts = Parts {
             me,
             genesis: genesis.clone(),
             schemes: schemes.clone(),
             members,
             blocker: mesh.blocker,
-            relay: Arc::new(Relay::new(mesh.pieces.0, routes, progress, Duration::ZERO)),
+            relay: relay.into(),
             requests: mesh.block_requests,
             cache: CacheRef::new(page_size(4096), NZUsize!(16)),
-            strategy: Rayon::new(NZUsize!(1)).unwrap(),
+            strategy,
         };
         let started = start(context.child("blocks"), parts).await;
 

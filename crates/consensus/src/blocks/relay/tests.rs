@@ -1,108 +1,203 @@
 //! One relay, against others that lie.
 
-use std::time::Instant;
+use std::num::NonZero;
 
-use commonware_consensus::marshal::coding::types::CodedBlock;
+use commonware_cryptography::Signer;
 use commonware_parallel::Sequential;
-use futures::FutureExt;
-use kestrel_ledger::{Header, engine::round, testing::Committee};
+use kestrel_ledger::{
+    Address, Header, Transfer,
+    engine::round,
+    testing::{Committee, account_key, node_key},
+};
 use kestrel_trie::Hash;
+use tokio::sync::watch;
 
 use super::*;
-use crate::{coding::digested, params::Timing, transport::channel::Tap};
+use crate::{coding::shard_counts, params::Timing, transport::channel::Tap};
 
-const SIZE: u64 = 7;
+const SIZE: usize = 7;
+/// So many transfers do not travel whole in any set.
+const MANY: usize = 2400;
 
 struct Bench {
     relay: Relay<Tap>,
     roster: Roster,
-    block: Coded,
     sent: Arc<Mutex<Vec<IoBuf>>>,
 }
 
 impl Bench {
     /// In view 1.
-    fn new() -> Self {
-        Self::among(SIZE as usize)
-    }
-
     fn among(validators: usize) -> Self {
         let committee = Committee::new(validators, 100, Hash([0; 32]));
-        let (genesis, set) = (committee.genesis(), committee.set());
         let roster = Roster::first_of(&committee);
         let progress = Arc::new(Progress::new(Arc::default()));
         progress.begin(&roster);
-        let timing = Timing { block: Duration::from_secs(1) };
         let connected = watch::channel(roster.voters().iter().cloned().collect()).1;
-        let routes = Arc::new(Routes::new(connected, 0, timing));
         let sent = Arc::<Mutex<Vec<_>>>::default();
         let record = sent.clone();
         let outlet = Tap::new(move |message| record.lock().push(message));
-        let coding =
-            CodedBlock::encode(digested(genesis.block().clone()), shard_counts(set), &Sequential);
-        let block = Arc::new(futures::executor::block_on(coding));
-        Self { relay: Relay::new(outlet, routes, progress, Duration::ZERO), roster, block, sent }
+        let routes = Routes::new(connected, 0, Timing { block: Duration::from_secs(1) }).into();
+        let (genesis, strategy) =
+            (committee.genesis().clone(), Rayon::new(NonZero::<usize>::MIN).unwrap());
+        let (relay, _) =
+            Relay::new(outlet, routes, progress, &node_key(0), genesis, strategy, Duration::ZERO);
+        Self { relay, roster, sent }
     }
 
-    fn piece(&self, view: u64, first: u16) -> Piece {
-        let width = Cut::both(self.block.config())[0].width.into();
-        let shards = self.block.shards(&Sequential)[first.into()..][..width].into();
-        Piece { round: round(0, view), commitment: self.block.commitment(), first, shards }
+    fn transfers(&self, count: usize) -> Slice {
+        let paid = account_key(0).transfer(self.relay.genesis.chain_id(), Address([0; 32]), 1, 0);
+        Slice::Transfers(vec![paid; count], None)
     }
 
-    fn leader_sends(&self, view: u64) {
-        let audience = Audience { relay: 0, relays: 1, reach: 1 };
-        let message = Message::Piece(self.piece(view, 0), Some(audience));
-        self.relay.receive(self.roster.leader(round(0, view)).clone(), message.encode());
+    fn leader(&self, view: u64) -> &PublicKey {
+        self.roster.leader(round(0, view))
     }
 
-    /// Whether the pieces that are here are enough for the proposal of view 1.
-    fn review(&self) -> bool {
-        let commitment = self.block.commitment();
-        let assembly = Mutex::new(Assembly::new(commitment));
-        self.relay.fill(&self.roster, round(0, 1), commitment, &assembly).now_or_never().is_some()
+    /// As the leader of `view` signs them.
+    fn pieces(&self, view: u64, number: u8, slice: &Slice) -> Vec<Piece> {
+        let Loads { size, root, each } =
+            Loads::of(slice, shard_counts(&self.roster.set), &Sequential);
+        let key = (0..).map(node_key).find(|key| key.mesh().public_key() == *self.leader(view));
+        let label = Label { round: round(0, view), number, size, root };
+        let signature = label.sign(key.unwrap().mesh(), &self.relay.genesis);
+        each.into_iter().map(|load| Piece { label, signature: signature.clone(), load }).collect()
     }
 
-    fn has_passed_on(&self, view: u64) -> bool {
-        self.sent.lock().contains(&Message::Piece(self.piece(view, 0), None).encode())
+    fn gets(&self, peer: usize, piece: &Piece) -> Result<(), Invalid> {
+        let message = Message::Piece(piece.clone().into(), None);
+        self.relay.receive(&self.roster.voters()[peer], message.encode())
+    }
+
+    /// Whether the piece is passed on when its leader asks for that.
+    fn passes_on(&self, piece: &Piece) -> bool {
+        let audience = Audience { relay: 0, relays: 1, reach: u16::MAX };
+        let message = Message::Piece(piece.clone().into(), Some(audience));
+        self.relay.receive(self.roster.leader(piece.label.round), message.encode()).unwrap();
+        self.has_sent(piece)
+    }
+
+    fn has_sent(&self, piece: &Piece) -> bool {
+        let sent = std::mem::take(&mut *self.sent.lock());
+        sent.contains(&Message::Piece(piece.clone().into(), None).encode())
+    }
+
+    fn stream(&self, view: u64) -> Arc<Stream> {
+        self.relay.open(&self.roster, round(0, view))
+    }
+
+    /// The slices that it would ask anyone for now.
+    fn lacks(&self, view: u64) -> u16 {
+        let stranger = |_| vec![PrivateKey::from_seed(rand::random()).public_key()];
+        self.stream(view).wants(Duration::ZERO, stranger).into_values().sum()
     }
 }
 
-#[test]
-fn a_validator_cannot_stop_the_relaying_with_pieces_for_its_distant_turns() {
-    let bench = Bench::new();
-    for turn in 100..120 {
-        bench.leader_sends(2 + turn * SIZE);
-        bench.review();
-    }
-    bench.leader_sends(1);
-    assert!(bench.has_passed_on(1));
+#[tokio::test]
+async fn only_the_present_turn_and_the_next_are_relayed_and_others_cannot_crowd_them_out() {
+    let bench = Bench::among(SIZE);
+    let piece = |view| bench.pieces(view, 0, &bench.transfers(MANY)).remove(0);
+    let passed = [3, 4, 9, 702, 709, 2, 1].map(|view| bench.passes_on(&piece(view)));
+    assert_eq!(passed, [false, false, false, false, false, true, true]);
+
+    // It was this node that was behind.
+    bench.stream(3);
+    bench.relay.take_early();
+    assert!(bench.has_sent(&piece(3)));
 }
 
-#[test]
-fn the_coming_leaders_cannot_crowd_out_the_present_one() {
-    let bench = Bench::new();
-    (2..=SIZE).for_each(|view| bench.leader_sends(view));
-    bench.leader_sends(1);
-    assert!(bench.has_passed_on(1));
+#[tokio::test]
+async fn a_view_gets_one_slice_for_each_number_and_the_bytes_of_one_block() {
+    let bench = Bench::among(SIZE);
+    let limit = bench.roster.set.block_limit(&bench.relay.genesis);
+    let passes = |view, number, count| {
+        bench.passes_on(&bench.pieces(view, number, &bench.transfers(count))[0])
+    };
+    assert!(passes(1, 0, MANY) && !passes(1, 0, MANY) && !passes(1, 0, MANY + 1));
+    assert_eq!([7, 2, 5].map(|number| passes(2, number, limit / 2)), [true, true, false]);
 }
 
-#[test]
-fn junk_that_a_relay_passed_on_for_another_view_does_not_silence_it() {
-    let bench = Bench::new();
-    for (relay, first) in bench.roster.voters().iter().zip(0..3) {
-        let junk = Piece { first: 6, ..bench.piece(2, first) };
-        for piece in [bench.piece(1, first), junk] {
-            bench.relay.receive(relay.clone(), Message::Piece(piece, None).encode());
-        }
+#[tokio::test]
+async fn a_slice_counts_only_as_its_leader_signed_it() {
+    let bench = Bench::among(SIZE);
+    let (slice, other) = (bench.transfers(1), bench.pieces(2, 0, &bench.transfers(1)).remove(0));
+    let real = bench.pieces(1, 0, &slice).remove(0);
+    assert_eq!(bench.gets(0, &Piece { label: real.label, ..other }), Err(Invalid));
+    let renumbered = Piece { label: Label { number: 1, ..real.label }, ..real.clone() };
+    assert_eq!(bench.gets(0, &renumbered), Err(Invalid));
+
+    let junk = Load::Whole(vec![0; real.label.size as usize].into());
+    bench.gets(1, &Piece { load: junk, ..real.clone() }).unwrap();
+    assert_eq!(bench.lacks(1), 1);
+    bench.gets(2, &real).unwrap();
+    assert_eq!(bench.stream(1).slice(0).await, Some(&slice));
+}
+
+#[tokio::test]
+async fn wrong_and_repeated_shards_neither_count_nor_keep_out_the_right_ones() {
+    let bench = Bench::among(SIZE);
+    let slice = bench.transfers(MANY);
+    let pieces = bench.pieces(1, 0, &slice);
+    let send = |peer, index: usize, first| {
+        let Load::Shards(_, shards) = pieces[index].load.clone() else { panic!("it is coded") };
+        bench
+            .gets(peer, &Piece { load: Load::Shards(first, shards), ..pieces[index].clone() })
+            .unwrap();
+    };
+    for (peer, index, first) in
+        [(0, 1, 4), (0, 1, 1), (1, 1, u16::MAX), (2, 4, 4), (3, 4, 4), (4, 2, 2)]
+    {
+        send(peer, index, first);
     }
-    assert!(bench.review());
+    assert_eq!(bench.lacks(1), 1);
+    send(5, 6, 6);
+    assert_eq!(bench.stream(1).slice(0).await, Some(&slice));
+}
+
+#[tokio::test]
+async fn a_missed_slice_is_asked_for_and_given_once_by_whoever_has_it() {
+    let [short, holder] = [SIZE; 2].map(Bench::among);
+    let Slice::Transfers(transfers, _) = short.transfers(3) else { unreachable!() };
+    let header = Header { timestamp: 7, ..short.relay.genesis.block().header().clone() };
+    let sent: Vec<Transfer> = transfers.clone();
+    let block = Block::seal(header, transfers);
+    let slices = [short.transfers(1), short.transfers(2), Slice::closing(&block, &sent)];
+    let pieces =
+        [0, 1, 2].map(|number| short.pieces(1, number, &slices[usize::from(number)]).remove(0));
+    pieces.iter().for_each(|piece| holder.gets(1, piece).unwrap());
+    [0, 2].into_iter().for_each(|number| short.gets(1, &pieces[number]).unwrap());
+    assert_eq!(short.lacks(1), 0b10);
+
+    let want = Message::Want(round(0, 1), 0b10).encode();
+    let ask = || {
+        holder.relay.receive(&holder.roster.voters()[3], want.clone()).unwrap();
+        holder.has_sent(&pieces[1])
+    };
+    assert!(ask() && !ask());
+    short.gets(2, &pieces[1]).unwrap();
+    assert_eq!(short.relay.gather(&short.roster, round(0, 1)).await, Some(block));
+}
+
+#[tokio::test]
+async fn a_leaders_link_counts_as_slow_until_a_third_of_the_relays_have_its_slice() {
+    let bench = Bench::among(SIZE);
+    let view =
+        (1..).find(|view| Some(bench.roster.turn(*view).leader) == bench.roster.me()).unwrap();
+    let stream = bench.stream(view);
+    bench.relay.spread(&stream, 0, bench.relay.cut(&stream, bench.transfers(MANY)).await);
+    sleep(Duration::from_millis(1)).await;
+    let relays = bench.relay.relays(&stream, 0);
+    let is_slow_after = |relay: usize| {
+        bench.relay.receive(&relays[relay], Message::Got(stream.round, 0).encode()).unwrap();
+        stream.is_unconfirmed_for(Duration::ZERO)
+    };
+    assert_eq!([0, 0, 1].map(is_slow_after), [true, true, false]);
 }
 
 #[test]
 fn newcomers_relay_too_unless_half_of_the_rest_are_sure_to_be_sound() {
-    let Bench { relay, roster, .. } = Bench::new();
-    let draws = || (1..=SIZE).map(|view| relay.relays(&roster, round(0, view))).collect::<Vec<_>>();
+    let bench = Bench::among(SIZE);
+    let Bench { relay, roster, .. } = &bench;
+    let draws = || Vec::from_iter((1..=7).map(|view| relay.relays(&bench.stream(view), 0)));
     let start = |index: usize| relay.routes.started(roster.voters()[index].clone(), Instant::now());
     let even = draws();
     (0..3).for_each(start);
@@ -111,44 +206,23 @@ fn newcomers_relay_too_unless_half_of_the_rest_are_sure_to_be_sound() {
     assert_eq!(draws(), even);
 }
 
-#[test]
-fn among_300_a_piece_is_passed_on_only_by_a_drawn_relay_and_to_an_honest_audience() {
+#[tokio::test]
+async fn among_300_a_piece_is_passed_on_only_by_a_drawn_relay_and_to_an_honest_audience() {
     let bench = Bench::among(300);
     let Bench { relay, roster, .. } = &bench;
     relay.routes.record(roster.voters().iter());
     let everyone = Audience { relay: 0, relays: 1, reach: u16::MAX };
     let mut relayed = 0;
     for view in 1..=300 {
-        let round = round(0, view);
-        let piece = (Arc::new(bench.piece(view, 0)), Some(everyone));
-        relay.pass_on(roster, roster.leader(round), &piece);
-        relayed += usize::from(bench.has_passed_on(view));
+        let (stream, number) = (bench.stream(view), (view % 2) as u8);
+        let has_passed_on = bench.passes_on(&bench.pieces(view, number, &bench.transfers(30))[0]);
+        relayed += usize::from(has_passed_on);
 
-        let drawn = relay.routes.draw(roster, round, Job::Relay);
-        let is_drawn = drawn[..=60].contains(&roster.me().unwrap());
-        assert!(!is_drawn || bench.has_passed_on(view));
-        for (cut, most) in Cut::both(bench.block.config()).into_iter().zip([125, 126]) {
-            if let Some(audience) = relay.agreed(roster, round, cut, everyone) {
-                assert_eq!((0..300).filter(|&index| audience.includes(index)).count(), most);
-            }
+        let drawn = relay.routes.draw(roster, stream.round, Job::Relay(number));
+        assert!(!drawn[..=60].contains(&roster.me().unwrap()) || has_passed_on);
+        if let Some(audience) = relay.agreed(&stream, number, everyone) {
+            assert_eq!((0..300).filter(|&index| audience.includes(index)).count(), 125);
         }
     }
     assert!((60..=80).contains(&relayed), "a relay in {relayed} views of 300");
-}
-
-#[tokio::test]
-async fn a_whole_block_counts_only_from_its_leader_and_only_if_it_is_the_one_proposed() {
-    let strategy = Rayon::new(std::num::NonZero::<usize>::MIN).unwrap();
-    let (round, Bench { roster, block, .. }) = (round(0, 1), Bench::new());
-    let outcome = async |from: &PublicKey, sent: &Block| {
-        let Bench { relay, .. } = Bench::new();
-        relay.receive(from.clone(), Message::Whole(round, sent.encode()).encode());
-        let is_held = relay.whole.borrow().contains_key(&round);
-        is_held.then_some(())?;
-        Some(relay.whole(round, block.commitment(), &strategy).await.is_some())
-    };
-    let other = Block::seal(Header { timestamp: 7, ..block.inner().header().clone() }, Vec::new());
-    assert_eq!(outcome(roster.leader(round), block.inner()).await, Some(true));
-    assert_eq!(outcome(roster.leader(round), &other).await, Some(false));
-    assert_eq!(outcome(roster.leader(self::round(0, 2)), block.inner()).await, None);
 }

@@ -1,0 +1,85 @@
+//! The slices that this node sends in one of its turns.
+//!
+//! They outlast a draft. If its parent loses, the next draft keeps those of its transfers that still
+//! apply, so nothing is sent or read twice and the turn stays within one limit.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_consensus::types::View;
+use kestrel_ledger::{Block, Transfer, engine::Commitment};
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    time::{Instant, sleep_until},
+};
+
+use crate::blocks::{
+    relay::Relay,
+    slices::{MAX_SLICES, Slice},
+    stream::Stream,
+};
+
+pub(super) struct Outgoing {
+    relay: Arc<Relay>,
+    pub stream: Arc<Stream>,
+    pub sent: Vec<Transfer>,
+    slices: u8,
+}
+
+impl Outgoing {
+    pub fn new(relay: Arc<Relay>, stream: Arc<Stream>) -> Self {
+        Self { relay, stream, sent: Vec::new(), slices: 0 }
+    }
+
+    /// For how many more transfers a block of this `limit` has room.
+    pub fn room(&self, limit: usize) -> usize {
+        if self.slices_left() > 0 { limit.saturating_sub(self.sent.len()) } else { 0 }
+    }
+
+    /// Sends what is `chosen` for a child of `parent`, in slices a `gap` apart, and the rest as soon as
+    /// the channel closes.
+    pub async fn send_all(
+        &mut self,
+        mut chosen: UnboundedReceiver<Vec<Transfer>>,
+        parent: (View, Commitment),
+        gap: Duration,
+    ) {
+        // The others cannot execute a second draft before they know what it leaves out.
+        let parent = Some(parent).filter(|_| self.sent.is_empty());
+        let (mut transfers, mut next) = (Vec::new(), Instant::now() + gap / 2);
+        loop {
+            tokio::select! {
+                biased;
+                more = chosen.recv() => match more {
+                    Some(more) => transfers.extend(more),
+                    None => break,
+                },
+                () = sleep_until(next), if !transfers.is_empty() && self.slices_left() > 1 => {
+                    next = Instant::now() + gap;
+                    self.send(std::mem::take(&mut transfers), None).await;
+                }
+            }
+        }
+        if self.slices_left() > 0 {
+            self.send(transfers, parent).await;
+        }
+    }
+
+    /// Sends the header of `block`, which ends the turn's slices.
+    pub async fn close(self, block: &Block) {
+        let loads = self.relay.cut(&self.stream, Slice::closing(block, &self.sent)).await;
+        self.relay.spread(&self.stream, self.slices, loads);
+    }
+
+    /// If it is dropped, nothing has been sent.
+    async fn send(&mut self, transfers: Vec<Transfer>, parent: Option<(View, Commitment)>) {
+        let loads = self.relay.cut(&self.stream, Slice::Transfers(transfers.clone(), parent)).await;
+        self.relay.spread(&self.stream, self.slices, loads);
+        self.sent.extend(transfers);
+        self.slices += 1;
+    }
+
+    /// Beside the header's.
+    fn slices_left(&self) -> u8 {
+        MAX_SLICES - 1 - self.slices
+    }
+}

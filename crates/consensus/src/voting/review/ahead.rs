@@ -1,0 +1,92 @@
+//! Works on a block while its leader is still building it.
+//!
+//! The node reads each slice's accounts as it arrives, and executes the transfers as soon as the leader
+//! has chosen the last, while the leader does the same. None of that decides a vote: the review asks for
+//! the proposed block to be executed, and finds the work done if the slices were true.
+
+use std::{convert::Infallible, sync::Arc, time::Instant};
+
+use kestrel_ledger::{Block, Draft, engine::Context};
+use kestrel_trie::Hash;
+use tokio::{sync::mpsc::UnboundedReceiver, task::JoinSet};
+
+use super::Reviews;
+use crate::{
+    blocks::{slices::Slice, stream::Stream},
+    error::{Error, Part},
+};
+
+/// So many transfers are read together, and so many such batches at once. That keeps a disk or a link
+/// busy, and little of it outlasts a view.
+const BATCH: usize = 4096;
+const READ_AT_ONCE: usize = 3;
+
+impl Reviews {
+    /// Follows each stream until its view ends.
+    pub async fn work_ahead(self: &Arc<Self>, mut opened: UnboundedReceiver<Arc<Stream>>) -> Error {
+        let mut following = JoinSet::new();
+        while let Some(stream) = opened.recv().await {
+            while following.try_join_next().is_some() {}
+            let reviews = self.clone();
+            following.spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = reviews.progress.wait_for(|now| now.round > stream.round) => {}
+                    Some((draft, parent)) = reviews.draft(&stream) => {
+                        reviews.execute_ahead(&stream, draft, parent).await;
+                    }
+                    never = reviews.read(&stream) => match never {},
+                }
+            });
+        }
+        Error::Stopped(Part::Blocks)
+    }
+
+    /// A read that has begun is finished whatever happens, since this node's execution of the block may be
+    /// waiting for it.
+    async fn read(&self, stream: &Stream) -> Infallible {
+        let protocol = stream.roster.set.protocol_in(stream.round.epoch().get(), &self.genesis);
+        let (mut reads, mut number) = (JoinSet::new(), 0);
+        while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
+            for batch in transfers.chunks(BATCH) {
+                if reads.len() == READ_AT_ONCE {
+                    reads.join_next().await;
+                }
+                let (host, batch) = (self.host.clone(), batch.to_vec());
+                reads.spawn(tokio::spawn(async move { host.read_ahead(batch, protocol).await }));
+            }
+            number += 1;
+        }
+        std::future::pending().await
+    }
+
+    /// The block as far as it is known without its header, and its parent, once a quorum stands behind that.
+    async fn draft(&self, stream: &Stream) -> Option<(Block, Arc<Block>)> {
+        let Stream { roster, round, .. } = stream;
+        let (mut transfers, mut number) = (Vec::new(), 0);
+        let parent = loop {
+            let Slice::Transfers(more, parent) = stream.slice(number).await? else { return None };
+            transfers.extend(more);
+            match parent {
+                Some(parent) => break *parent,
+                None => number += 1,
+            }
+        };
+        if transfers.len() > roster.set.block_limit(&self.genesis) {
+            return None;
+        }
+        self.certified.any_of(&[parent.1]).await;
+        let context = Context { round: *round, leader: roster.leader(*round).clone(), parent };
+        let parent = self.blocks.recent(parent.1)?.inner_shared();
+        let state_root = Hash([0; 32]);
+        let draft = Draft { context, timestamp: 0, state_root, transfers, changes: Vec::new() };
+        Some((Block::child(parent.header(), &roster.set, &self.genesis, draft), parent))
+    }
+
+    async fn execute_ahead(&self, stream: &Stream, draft: Block, parent: Arc<Block>) {
+        let (began, ancestors) = (Instant::now(), self.blocks.starting_with(parent));
+        if self.host.execute_ahead(draft.into(), stream.roster.set.clone(), ancestors).await {
+            self.schedule.lock().executed_in(began.elapsed());
+        }
+    }
+}

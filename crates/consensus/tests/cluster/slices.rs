@@ -1,0 +1,104 @@
+//! Slices, from a leader to the applications of the other validators.
+
+use std::{collections::HashSet, sync::atomic::Ordering::SeqCst};
+
+use kestrel_consensus::adversary::{Behaviour, Plan};
+use kestrel_ledger::Block;
+
+use crate::{UNHURRIED, byzantine::is_by, network::Network, record::Log};
+
+/// So many transfers do not travel whole in any set.
+const MANY: usize = 2400;
+
+fn has_final(log: &Log, leader: usize, is_wanted: impl Fn(&Block) -> bool) -> bool {
+    let mut blocks = log.finals.values().map(|(block, _)| block);
+    blocks.any(|it| is_by(it.header(), leader) && !it.transfers().is_empty() && is_wanted(it))
+}
+
+/// Node 0 misbehaves in every turn, and its blocks have so many `transfers`.
+fn attacked(behaviour: Behaviour, validators: usize, transfers: usize) -> (Network, Plan) {
+    let mut network = Network::new(validators, 0, 1000);
+    let plan = Plan::fixed(0, vec![behaviour], 1.0);
+    network.corrupt(0, &plan);
+    network.behaviour(0).transfers.store(transfers, SeqCst);
+    network.start(0..validators);
+    (network, plan)
+}
+
+#[tokio::test]
+async fn every_validator_reads_a_transfer_once_and_executes_it_before_the_header_comes() {
+    let mut network = Network::new(4, 0, 1000);
+    network.block_time = UNHURRIED;
+    network.behaviour(0).transfers.store(3, SeqCst);
+    network.behaviour(0).trickles.store(true, SeqCst);
+    network.start(0..4);
+    let was_known_ahead = |log: &Log, block: &Block, node| {
+        log.read.get(&node).is_some_and(|read| read.contains(&block.transfers()[0]))
+            && log.executed_ahead.contains(&(node, block.header().parent, block.header().body))
+    };
+    let is_there =
+        |log: &Log| has_final(log, 0, |it| (1..4).all(|node| was_known_ahead(log, it, node)));
+    network.until("a block that all knew ahead", is_there).await;
+    for (node, read) in &network.record.lock().read {
+        let distinct: HashSet<_> = read.iter().map(|it| (it.nonce, it.amount)).collect();
+        assert!(*node != 0 && distinct.len() == read.len());
+    }
+}
+
+#[tokio::test]
+async fn a_large_block_reaches_every_validator_through_relays_of_which_a_third_are_bad() {
+    let mut network = Network::new(10, 0, 1000);
+    (1..4).for_each(|node| {
+        network.corrupt(node, &Plan::fixed(node as u64, vec![Behaviour::BadRelay], 1.0))
+    });
+    (0..10).for_each(|node| network.behaviour(node).transfers.store(MANY, SeqCst));
+    network.start(0..10);
+    network.all_vote(4..10).await;
+}
+
+#[tokio::test]
+async fn of_a_flood_of_slices_about_one_limit_is_read() {
+    let (network, plan) = attacked(Behaviour::SliceFlood, 4, 0);
+    network.until("a slice that is read", |log| !log.read.is_empty()).await;
+    network.blocks(2).await;
+    let limit = network.genesis().validators().block_limit(network.genesis());
+    let most = plan.counts()[&Behaviour::SliceFlood] * limit * 11 / 10;
+    assert!(network.record.lock().read.values().all(|read| read.len() <= most));
+}
+
+#[tokio::test]
+async fn a_block_gets_its_votes_whatever_false_slices_it_leaves_out() {
+    let (network, _) = attacked(Behaviour::FalseSlices, 4, 5);
+    let is_true = |block: &Block| block.transfers().iter().all(|it| it.to.0 == [0; 32]);
+    network.until("its block", |log| has_final(log, 0, is_true)).await;
+}
+
+#[tokio::test]
+async fn a_slice_that_the_leader_withholds_from_most_comes_from_the_few_that_have_it() {
+    let (mut network, _) = attacked(Behaviour::WithholdSlice, 4, 5);
+    network.all_vote(1..4).await;
+    // Every vote is needed, so nobody can fetch the block as a notarized one.
+    network.kill([3]).await;
+    let from = network.height() + 2;
+    network.until("its block", |log| has_final(log, 0, |block| block.height() > from)).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_was_sent_other_slices_votes_only_for_the_proposed_block() {
+    let (network, _) = attacked(Behaviour::TwoSlices, 4, 5);
+    let has_all_votes =
+        |log: &Log, block: &Block| (1..4).all(|node| log.voted_at(node, block.height()));
+    network.until("its block", |log| has_final(log, 0, |block| has_all_votes(log, block))).await;
+}
+
+#[tokio::test]
+async fn a_draft_whose_parent_lost_goes_on_with_the_transfers_that_it_has_sent() {
+    let mut network = Network::new(4, 0, 1000);
+    (0..4).for_each(|node| network.behaviour(node).transfers.store(5, SeqCst));
+    network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
+    network.start(0..4);
+    let is_second_draft = |block: &Block| block.transfers().len() == 4 + 5;
+    network
+        .until("such a block", |log| (1..4).any(|node| has_final(log, node, is_second_draft)))
+        .await;
+}

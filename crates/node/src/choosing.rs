@@ -1,0 +1,149 @@
+//! A leader chooses its block's transfers, a batch at a time.
+//!
+//! From the arrival of the parent until the *cut*, it takes what is new in its mempool, reads the accounts,
+//! and hands those transfers that apply to consensus, which sends them on. A batch that has not been read
+//! in time is left to the next leader, and none is taken while the link is behind. So a slow disk, peer or
+//! link makes a block smaller, and hardly later.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use kestrel_consensus::Slot;
+use kestrel_ledger::{Transfer, keys};
+use kestrel_mempool::Draft;
+use kestrel_store::Version;
+use kestrel_work::{blocking, finished};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::params::{CUT_GRACE, TAKE_INTERVAL};
+use crate::state::{Failure, State};
+
+/// A batch is of use only once all of it is read. So the first is small enough for any disk, and each
+/// next may be so many times as large, up to what a core reads in about 30 ms for each core.
+const FIRST_BATCH: usize = 256;
+const GROWTH: usize = 4;
+const BATCH_A_CORE: usize = 1024;
+const LARGEST_BATCH: usize = 8192;
+/// How many batches may be being read at once.
+const MOST_READS: usize = 3;
+
+/// Candidates, and the reading of their accounts.
+type Batch = (Vec<Transfer>, Shared<BoxFuture<'static, ()>>);
+
+struct Choosing<'a> {
+    state: &'a Arc<State>,
+    slot: &'a Slot,
+    draft: Arc<Mutex<Draft>>,
+    parent: Shared<BoxFuture<'a, Result<Version, Failure>>>,
+    /// The slot's limit, less the candidates that are chosen or may yet be.
+    room: AtomicUsize,
+}
+
+/// The state after the `parent`, and the transfers of its child.
+pub async fn choose(
+    state: &Arc<State>,
+    draft: Draft,
+    slot: &Slot,
+    parent: impl Future<Output = Result<Version, Failure>> + Send,
+) -> Result<(Version, Vec<Transfer>), Failure> {
+    let (draft, parent) = (Arc::new(Mutex::new(draft)), parent.boxed().shared());
+    let choosing = Choosing { state, slot, draft, parent, room: slot.limit.into() };
+    let (taken, mut batches) = unbounded_channel::<Batch>();
+    let sift = async {
+        let parent = choosing.parent.clone().await?;
+        let mut chosen = choosing.select(&parent, slot.sent.clone()).await;
+        let limit = chosen.len() + slot.limit;
+        let too_late = choosing.time_is_up(slot.deadline).then(|()| sleep(CUT_GRACE)).shared();
+        while chosen.len() < limit
+            && let Some((candidates, reading)) = batches.recv().await
+        {
+            tokio::select! {
+                biased;
+                () = reading => {}
+                () = too_late.clone() => continue,
+            }
+            let (tried, applied) = (candidates.len(), choosing.select(&parent, candidates).await);
+            choosing.room.fetch_add(tried - applied.len(), Relaxed);
+            chosen.extend(&applied);
+            let _ = slot.slices.send(applied);
+        }
+        Ok((parent, chosen))
+    };
+    let chosen = tokio::select! {
+        chosen = sift => chosen,
+        never = choosing.take(taken).then(|()| std::future::pending()) => never,
+    };
+    // What was chosen for a parent that lost may fail without being junk.
+    if let Some(draft) = Arc::into_inner(choosing.draft).filter(|_| slot.sent.is_empty()) {
+        tokio::task::spawn_blocking(move || draft.into_inner().finish());
+    }
+    chosen
+}
+
+impl Choosing<'_> {
+    /// Takes a batch at intervals and at the cut, and behind a backlog as soon as the last is read.
+    async fn take(&self, taken: UnboundedSender<Batch>) {
+        let Slot { cut, deadline, is_jammed, .. } = self.slot;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (readers, mut size) = (Arc::new(Semaphore::new(MOST_READS)), FIRST_BATCH);
+        loop {
+            let reader = tokio::select! {
+                biased;
+                reader = readers.clone().acquire_owned() => reader,
+                () = self.time_is_up(*deadline) => return,
+            };
+            let began = Instant::now();
+            let [is_cut, is_over] =
+                [cut, deadline].map(|at| self.parent.peek().is_some() && began.into_std() >= *at);
+            let most = if is_jammed() { 0 } else { size.min(self.room.load(Relaxed)) };
+            let (draft, state) = (self.draft.clone(), self.state.clone());
+            let (keys, candidates) = blocking(move || {
+                let candidates = draft.lock().take(most);
+                (keys(&candidates), candidates)
+            })
+            .await;
+            let has_more = most > 0 && candidates.len() == most;
+            // It outlasts the turn, since the next leader may send what this one leaves.
+            let read = tokio::spawn(async move {
+                state.read_ahead(keys).await;
+                drop(reader);
+            });
+            let reading = finished(read).boxed().shared();
+            if !candidates.is_empty() {
+                self.room.fetch_sub(candidates.len(), Relaxed);
+                let _ = taken.send((candidates, reading.clone()));
+            }
+            if is_over || (is_cut && !has_more) {
+                return;
+            }
+            size = (GROWTH * size).min(cores * BATCH_A_CORE).min(LARGEST_BATCH);
+            tokio::select! {
+                () = sleep_until(began + TAKE_INTERVAL) => {}
+                () = reading, if has_more => {}
+                () = self.time_is_up(if is_cut { *deadline } else { *cut }) => {}
+            }
+        }
+    }
+
+    /// Those of `candidates` that have been read, and apply after all that were chosen before.
+    async fn select(&self, parent: &Version, candidates: Vec<Transfer>) -> Vec<Transfer> {
+        if candidates.is_empty() {
+            return candidates;
+        }
+        let (keys, candidates) = blocking(move || (keys(&candidates), candidates)).await;
+        let (accounts, draft) =
+            (self.state.syncer.in_memory(parent, &keys).await, self.draft.clone());
+        blocking(move || draft.lock().select(&candidates, &accounts)).await
+    }
+
+    /// Nothing can be chosen before the parent is executed, so until then there is always time.
+    async fn time_is_up(&self, time: std::time::Instant) {
+        let _ = self.parent.clone().await;
+        sleep_until(time.into()).await;
+    }
+}
