@@ -1,5 +1,7 @@
 # The leader reads ahead
 
+> **Replaced.** See [streaming](streaming.md).
+
 - **Decision.** A leader reads the accounts of waiting transfers from two turns before its own. When its block must be
   built, it proposes only the transfers whose accounts are in memory.
 - **Main figure.** Together with [hints](../joining/hints.md), 16 machines of 4 cores carry 15,000 transfers a second on 1.5

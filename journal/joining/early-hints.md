@@ -1,5 +1,7 @@
 # Hints from two blocks ahead
 
+> **Replaced.** See [streaming](../consensus/streaming.md).
+
 - **Decision.** The leader after next also sends [hints](hints.md), which list the keys that its own block and the one
   before will touch. A leader fills its block with whichever transfers have had their accounts read.
 - **Main figure.** Behind a backlog, validators of 4 cores carried 20,700 transfers a second, up from between 15,000 and

@@ -1,5 +1,7 @@
 # Hints
 
+> **Replaced.** See [streaming](../consensus/streaming.md).
+
 - **Decision.** The next leader sends *hints*, which list the keys that it is reading for its block. The other
   validators read or fetch those paths before the block exists. A hint binds nobody, so the block's format, the meaning
   of a vote and the promises are unchanged.
