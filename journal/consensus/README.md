@@ -14,12 +14,12 @@
 - [Telling a newcomer from a wiped validator](newcomers.md). A validator that knows that it has lost no vote is not blank.
 - [One key in two processes, and failover](one-key-twice.md). A process signs only while it holds so many of its key's connections that no other can have a quorum.
 - [One block a second](pacing.md). Each validator keeps its own schedule of one block a second, from when it first saw each height.
-- [The leader reads ahead](reading-ahead.md). A leader reads the accounts of waiting transfers from two turns before its own.
 - [A node notices that its data is a copy](restored-data.md). Each start records the birth time of a new file beside the blocks, and of one beside the votes.
 - [A second reading of the relays, the early review and the store's deltas](second-reading.md). A reviewer who had written none of it read the code of collectors and relays, witnesses by name, the first store's deltas and the rate limits.
 - [One guard for every signature](signing-guard.md). The rule for signing sits where the key is.
 - [Draining a backlog at the slowest validator's pace](slow-start.md). A block may hold three times the mean of the recent blocks, and more only while every vote comes early.
 - [A slower validator still votes](slow-votes.md). A validator that is slower than the quorum still casts its vote.
+- [Streaming the block](streaming.md). The leader sends its transfers in signed slices while it builds, and validators read and execute beside it.
 - [What each of 300 validators does for a block of 15,000 transfers](three-hundred-at-full-load.md). We worked out what each of 300 validators sends and computes for a block of 15,000 transfers.
 - [Timestamps, and a review that always ends](timestamps.md). A validator's clock may delay its first vote on a block, but nothing after that.
 - [Our own runtime for the engine, and votes in one mirrored log](vote-log.md). The node implements commonware's runtime traits itself.
@@ -79,3 +79,4 @@
 - [A start believed the wrong one of a view's two files of votes](bug-wrong-file-of-votes-believed.md). Replaced by vote-log.
 - [A header that names an earlier root](earlier-root.md). A block's header names the state root after its own transfers.
 - [Flow control for blocks](flow-control.md). Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least.
+- [The leader reads ahead](reading-ahead.md). A leader reads the accounts of waiting transfers from two turns before its own.
