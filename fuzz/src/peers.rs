@@ -34,8 +34,16 @@ pub fn targets() -> Vec<Target> {
         Target::canonical("chain_record", of_tips(chain::records).concat(), chain::record),
         Target::canonical("mempool_message", forwarded, mempool::message),
         Target::canonical("consensus_probe", consensus::probes(), consensus::probe),
-        Target::canonical("consensus_piece", consensus::pieces(CHAIN.transfers[0]), consensus::piece),
-        Target::canonical("consensus_slice", of_tips(|tip| consensus::slices(&tip.block)).concat(), consensus::slice),
+        Target::canonical(
+            "consensus_piece",
+            consensus::pieces(CHAIN.transfers[0]),
+            consensus::piece,
+        ),
+        Target::canonical(
+            "consensus_slice",
+            of_tips(|tip| consensus::slices(&tip.block)).concat(),
+            consensus::slice,
+        ),
         Target::new("consensus_mesh", mesh_messages(), mesh_message),
     ]
 }
