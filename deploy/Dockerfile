@@ -21,7 +21,7 @@ USER kestrel
 ENV KESTREL_HOME=/var/lib/kestrel
 VOLUME /var/lib/kestrel
 # The API, the mesh and the state port.
-EXPOSE 9000 9001 9002
+EXPOSE 9000 9001 9001/udp 9002 9002/udp
 # Healthy means that it gives a current answer that verifies.
 HEALTHCHECK --interval=5s --timeout=20s --start-period=60s \
     CMD ["kestrel", "balance", "0000000000000000000000000000000000000000000000000000000000000000"]

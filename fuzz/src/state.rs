@@ -83,7 +83,6 @@ fn requests() -> Target {
     let subtree = |shape| Request::Subtree { target, id, shape };
     let seeds = [
         Request::Status,
-        Request::Padding { window: 0 },
         Request::paths(Purpose::Witness, target, &STATE.top(2).holes(&fixture::keys())),
         Request::Nodes { purpose: Purpose::Query, ids: STATE.top(1).stubs() },
         subtree(Shape::Levels(3)),

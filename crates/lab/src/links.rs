@@ -47,6 +47,7 @@ pub struct Switch {
     /// The nodes', then the lab's.
     ports: Vec<Port>,
     paths: RwLock<Paths>,
+    blocks_udp: bool,
 }
 
 struct Port {
@@ -79,7 +80,8 @@ impl Switch {
         }
         ports.push(Port::open(network.nodes(), links.mtu)?);
 
-        let switch = Arc::new(Self { ports, paths: RwLock::new(Paths::new(links, network)) });
+        let paths = RwLock::new(Paths::new(links, network));
+        let switch = Arc::new(Self { ports, paths, blocks_udp: links.blocks_udp });
         for port in 0..switch.ports.len() {
             let (this, wire) = (switch.clone(), Wire::new(links, network, port));
             thread::spawn(move || this.collect(port, wire));
@@ -115,7 +117,7 @@ impl Switch {
             if from == lab || to == lab {
                 return self.ports[to].device.deliver(packets, &mut batcher);
             }
-            for packet in packets {
+            for packet in packets.iter().filter(|packet| !(self.blocks_udp && is_udp(packet))) {
                 if let Some(sent) = wire.pass(Instant::now(), packet.len())
                     && let Some(due) =
                         self.paths.read().cross((from, to), sent, &mut trails[to], &mut rand::rng())
@@ -195,6 +197,10 @@ fn destination(packet: &[u8]) -> Option<usize> {
     let index =
         u32::from_be_bytes(address.try_into().ok()?).checked_sub(FIRST_ADDRESS.to_bits())?;
     Some(index as usize)
+}
+
+fn is_udp(packet: &[u8]) -> bool {
+    packet.get(9) == Some(&17)
 }
 
 /// Enters a new network namespace. Anyone but root needs a new user namespace for that.

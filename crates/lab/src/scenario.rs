@@ -130,6 +130,8 @@ pub struct Links {
     pub jitter_ms: f64,
     /// The nodes get Cubic and buffers of 208 KB, as on a Linux that nobody has tuned.
     pub stock_host: bool,
+    /// No UDP passes between nodes, as behind a firewall that lets only TCP in.
+    pub blocks_udp: bool,
 }
 
 impl Default for Links {
@@ -145,6 +147,7 @@ impl Default for Links {
             loss_burst: 1.0,
             jitter_ms: 0.0,
             stock_host: false,
+            blocks_udp: false,
         }
     }
 }

@@ -57,12 +57,13 @@ impl Network {
         directory.note(|book| book.set_myself(address.clone(), Instant::now()));
         let client =
             Client::new(identity.clone(), counters.clone(), directory.clone(), closed.clone());
+        let sockets = client.sockets.clone();
         let discovery = Discovery {
             directory: directory.clone(),
             client: Arc::new(client),
             own_address: address.to_string().into(),
         };
-        let server = Arc::new(Server::new(identity.clone(), counters.clone()));
+        let server = Arc::new(Server::new(identity.clone(), counters.clone(), sockets));
         let network =
             Self { address, identity, discovery, server, counters, closed: closed.clone() };
 
@@ -131,12 +132,6 @@ impl Network {
     /// For the node's other connections.
     pub fn sockets(&self) -> Sockets {
         self.discovery.client.sockets.clone()
-    }
-
-    /// About how many bytes of a reply the urgent connection to `peer` carries in one round trip
-    /// while it is new. `None` if there is no such connection.
-    pub fn initial_window(&self, peer: &Peer) -> Option<usize> {
-        self.discovery.client.initial_window(peer)
     }
 
     /// The working set: connected peers, nearest first, and then those still being dialled.

@@ -20,12 +20,15 @@ const NETWORK_HEADER: &str = "kestrel-network";
 const INSTANCE_HEADER: &str = "kestrel-instance";
 const LANE_HEADER: &str = "kestrel-lane";
 pub(crate) const PASS_HEADER: &str = "kestrel-pass";
+pub(crate) const TICKET_HEADER: &str = "kestrel-ticket";
 
 /// Large enough to be cheap, small enough that a short reply soon passes a long one.
 pub(crate) const FRAME_SIZE: u32 = 256 << 10;
 /// Every inbound connection can hold most of one, and requests are short.
 pub(crate) const REQUEST_FRAME_SIZE: u32 = 32 << 10;
 pub(crate) const MAX_HEADER_BYTES: u32 = 1024;
+/// A reply may have a ticket.
+pub(crate) const MAX_REPLY_HEADER_BYTES: u32 = 2048;
 /// Calls in flight on one connection. Further ones wait at the caller.
 pub(crate) const MAX_STREAMS: u32 = 128;
 /// Cancelling is routine (hedged requests), so far more of it is allowed than on the web.

@@ -125,10 +125,6 @@ impl Transport for StateLink {
         self.upstream.source()
     }
 
-    fn initial_window(&self, peer: &Peer) -> Option<usize> {
-        self.network.initial_window(peer)
-    }
-
     fn flow(&self, peer: &Peer, lane: Lane) -> Flow {
         self.network.flow(peer, network_lane(lane))
     }

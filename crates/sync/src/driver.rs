@@ -154,12 +154,7 @@ impl<T: Transport> Driver<T> {
         }
         let peers = &mut self.peers;
         match (event, &mut self.fill) {
-            (Event::Probed(peer, answer), _) => {
-                peers.probed(now, peer, answer);
-                if !self.shared.store.is_complete() && peers.take_cold(now, peer) {
-                    self.tasks.spawn(self.remote(peer).warm());
-                }
-            }
+            (Event::Probed(peer, answer), _) => peers.probed(now, peer, answer),
             (Event::Replied(call, peer, complete), _) => {
                 peers.claims(peer, complete);
                 self.lookups.on_arrival(call);

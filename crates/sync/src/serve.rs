@@ -182,7 +182,7 @@ impl Inner {
 
     async fn respond(self: &Arc<Self>, payer: Payer, request: Request, raw: &[u8]) -> Body {
         let unit = match request {
-            Request::Subtree { .. } | Request::Padding { .. } => A_CHUNK,
+            Request::Subtree { .. } => A_CHUNK,
             _ => A_KEY,
         };
         let items = request.items().max(1);

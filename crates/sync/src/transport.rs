@@ -23,12 +23,6 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
-    /// How many bytes of a reply a new urgent connection to this peer carries in one round trip, if
-    /// it has a slow start as TCP does. The connection is then warmed before the first witness.
-    fn initial_window(&self, _peer: &Self::Peer) -> Option<usize> {
-        None
-    }
-
     /// What the transport tells of the bytes that arrive from this peer on this lane. Without that,
     /// a link under 100 Mbit/s is taken for slow peers, and much is fetched twice.
     fn flow(&self, _peer: &Self::Peer, _lane: Lane) -> Flow {

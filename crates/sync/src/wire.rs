@@ -27,8 +27,6 @@ pub const MAX_KEYS: usize = 4096;
 pub const MAX_LEVELS: usize = 12;
 /// The most leaves in one chunk of the fill.
 pub const MAX_LEAVES: usize = 16_384;
-/// The most bytes of padding in one reply.
-pub const MAX_PADDING: usize = 1 << 20;
 /// No honest request is longer.
 pub const MAX_REQUEST_BYTES: usize = 512 << 10;
 /// No honest reply is longer.

@@ -2,12 +2,13 @@
 
 use std::{fs, path::Path, process::Command};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
     load::Load,
     shell::{Shell, eventually},
-    slow_disk::{Gate, start_gated, start_with},
+    slow_disk::{Gate, preload, start_gated, start_with},
 };
 
 fn warns(status: &Value, code: &str) -> bool {
@@ -42,6 +43,27 @@ fn every_socket_between_nodes_asks_for_bbr_whatever_the_default_is() {
     let plain =
         Vec::from_iter(log.lines().filter_map(|line| line.strip_prefix("no BBR for port ")));
     assert_eq!(plain, [shell.base_port.to_string()], "only the API may do without");
+}
+
+#[test]
+fn on_ordinary_packets_both_ports_move_to_quic_and_a_needed_validator_comes_back_from_a_kill() {
+    let mut shell = Shell::with_testnet("");
+    preload(&mut shell, include_str!("ordinary_packets.c"));
+    shell.variables.push(("RUST_LOG", "kestrel_net=debug".into()));
+    let [_, _, third] =
+        &mut [0, 1, 2].map(|node| Some(shell.start_node(&format!("net/node{node}"), "")));
+    let log = || [0, 1, 2].map(|node| shell.read(&format!("net/node{node}.log"))).concat();
+    for port in [1_u16, 2] {
+        let moves = |node: u16| {
+            format!("moves to QUIC to=127.0.0.1:{} ", shell.base_port + 3 * node + port)
+        };
+        eventually(|| (0..3).any(|node| log().contains(&moves(node))));
+    }
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(1));
+    third.take().unwrap().stop(Signal::KILL);
+    let height = shell.get(0, "/v1/status").1["height"].as_u64().unwrap();
+    let _third = shell.start_node("net/node2", "");
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(height + 2));
 }
 
 #[test]

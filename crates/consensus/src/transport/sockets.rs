@@ -1,17 +1,19 @@
 //! Gives the transport the same [sockets and names](kestrel_net::Sockets) that the state port has.
+//!
+//! A dialler whose connection would gain by QUIC begins with the byte [`WANTS_TICKET`]. The listener then puts a
+//! ticket, or an empty one, before its first reply. It sends that only once a validator's signature holds.
 
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    sync::{Arc, OnceLock},
 };
 
 use commonware_runtime::{self as runtime, Error, IoBufs};
+use kestrel_net::{Reader, Sockets, Upgrade, Writer};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
-    net::{
-        TcpListener, TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
     time::timeout,
 };
 
@@ -20,15 +22,31 @@ use crate::{
     runtime::Context,
 };
 
-pub(crate) struct Listener(TcpListener);
-pub(crate) struct Sink(OwnedWriteHalf);
-pub(crate) struct Stream(BufReader<OwnedReadHalf>);
+/// No handshake begins with it.
+const WANTS_TICKET: u8 = 0xff;
 
-fn split(socket: TcpStream) -> (Sink, Stream) {
+pub(crate) struct Listener(TcpListener, Sockets);
+pub(crate) struct Sink(Writer, Option<FirstWrite>);
+pub(crate) struct Stream(BufReader<Reader>, Option<FirstRead>);
+
+/// Set once the dialler has asked for a ticket.
+type Asked = Arc<OnceLock<()>>;
+
+enum FirstWrite {
+    Ask,
+    Offer(Asked, Option<Upgrade>),
+}
+
+enum FirstRead {
+    Listen(Asked),
+    Redeem(Upgrade),
+}
+
+fn split(sockets: &Sockets, socket: TcpStream) -> (Sink, Stream, Option<Upgrade>) {
     // What is unsent when a connection ends would be stale by the time it arrived.
     let _ = socket.set_zero_linger();
-    let (reader, writer) = socket.into_split();
-    (Sink(writer), Stream(BufReader::with_capacity(BUFFER.get(), reader)))
+    let (reader, writer, upgrade) = sockets.split(socket);
+    (Sink(writer, None), Stream(BufReader::with_capacity(BUFFER.get(), reader), None), upgrade)
 }
 
 impl runtime::Network for Context {
@@ -36,12 +54,15 @@ impl runtime::Network for Context {
 
     async fn bind(&self, address: SocketAddr) -> Result<Listener, Error> {
         let listener = kestrel_net::listen(address).and_then(TcpListener::from_std);
-        listener.map(Listener).or(Err(Error::BindFailed))
+        Ok(Listener(listener.or(Err(Error::BindFailed))?, self.sockets.clone()))
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
         let socket = timeout(self.sockets.allow(PEER_TIMEOUT), self.sockets.connect(address)).await;
-        socket.or(Err(Error::Timeout))?.map(split).or(Err(Error::ConnectionFailed))
+        let socket = socket.or(Err(Error::Timeout))?.or(Err(Error::ConnectionFailed))?;
+        let (mut sink, mut stream, upgrade) = split(&self.sockets, socket);
+        (sink.1, stream.1) = upgrade.map(|it| (FirstWrite::Ask, FirstRead::Redeem(it))).unzip();
+        Ok((sink, stream))
     }
 }
 
@@ -57,7 +78,9 @@ impl runtime::Listener for Listener {
 
     async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
         let (socket, from) = self.0.accept().await.or(Err(Error::Closed))?;
-        let (sink, stream) = split(socket);
+        let ((mut sink, mut stream, upgrade), asked) = (split(&self.1, socket), Asked::default());
+        stream.1 = Some(FirstRead::Listen(asked.clone()));
+        sink.1 = Some(FirstWrite::Offer(asked, upgrade));
         Ok(((from.ip().to_canonical(), from.port()).into(), sink, stream))
     }
 
@@ -69,6 +92,14 @@ impl runtime::Listener for Listener {
 impl runtime::Sink for Sink {
     async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let mut bytes = bytes.into();
+        match self.1.take() {
+            Some(FirstWrite::Ask) => bytes.prepend(vec![WANTS_TICKET].into()),
+            Some(FirstWrite::Offer(asked, upgrade)) if asked.get().is_some() => {
+                let ticket = upgrade.and_then(Upgrade::offer).unwrap_or_default();
+                bytes.prepend([&(ticket.len() as u16).to_be_bytes()[..], &ticket].concat().into());
+            }
+            _ => {}
+        }
         while !bytes.is_empty() {
             let Ok(Ok(1..)) = timeout(UNREAD_TIMEOUT, self.0.write_buf(&mut bytes)).await else {
                 return Err(Error::SendFailed);
@@ -78,12 +109,37 @@ impl runtime::Sink for Sink {
     }
 }
 
+impl Stream {
+    async fn read(&mut self, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.0.read_exact(&mut bytes).await?;
+        Ok(bytes)
+    }
+
+    async fn begin(&mut self) -> io::Result<()> {
+        match self.1.take() {
+            Some(FirstRead::Listen(asked))
+                if self.0.fill_buf().await?.starts_with(&[WANTS_TICKET]) =>
+            {
+                self.0.consume(1);
+                let _ = asked.set(());
+            }
+            Some(FirstRead::Redeem(upgrade)) => {
+                if let length @ 1.. = self.0.read_u16().await? {
+                    upgrade.redeem(self.read(length.into()).await?);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
 /// It has no timeout: a handshake has its own, and `keepalive` hangs up on silence.
 impl runtime::Stream for Stream {
     async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
-        let mut bytes = vec![0; length];
-        self.0.read_exact(&mut bytes).await.or(Err(Error::RecvFailed))?;
-        Ok(bytes.into())
+        self.begin().await.or(Err(Error::RecvFailed))?;
+        Ok(self.read(length).await.or(Err(Error::RecvFailed))?.into())
     }
 
     fn peek(&self, most: usize) -> &[u8] {

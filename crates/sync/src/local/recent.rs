@@ -67,11 +67,6 @@ impl Recent {
         self.add(Entry { height, keys, paths: after, block });
     }
 
-    /// How many leaves the paths of the newest block have.
-    pub fn newest_block_keys(&self) -> usize {
-        self.entries.iter().rfind(|entry| entry.block.is_some()).map_or(0, |entry| entry.keys.len())
-    }
-
     fn add(&mut self, entry: Entry) {
         let newest = entry.height;
         self.entries.retain(|entry| entry.height + KEPT_HEIGHTS >= newest);

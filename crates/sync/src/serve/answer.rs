@@ -10,12 +10,10 @@ use kestrel_trie::{Fragment, Key, NodeId};
 use crate::local::Local;
 use crate::local::source::Lend;
 use crate::params::serve::{
-    CHUNK, DISK_IS_SLOW, HEADER_BYTES, LEVELS_BY_HASH, PADDING_A_KEY, PATHS_A_SHORT_STEP,
-    RECENT_BLOCKS, STEP, UNTIL_WRITTEN,
+    CHUNK, DISK_IS_SLOW, HEADER_BYTES, LEVELS_BY_HASH, PATHS_A_SHORT_STEP, RECENT_BLOCKS, STEP,
+    UNTIL_WRITTEN,
 };
-use crate::wire::{
-    Asked, Body, MAX_PADDING, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves,
-};
+use crate::wire::{Asked, Body, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves};
 
 /// An answer that is being built.
 ///
@@ -80,11 +78,6 @@ impl Draft {
                     (paths.are_cold, paths.keys_a_step) = (true, PATHS_A_SHORT_STEP);
                 }
                 return paths.step(local, &version, holes, lend != Lend::Not);
-            }
-            (Request::Padding { window }, _) => {
-                let stripe =
-                    MAX_PADDING.min(local.recent.lock().newest_block_keys() * PADDING_A_KEY);
-                Body::Fragments(vec![0; if stripe > *window as usize { stripe } else { 0 }].into())
             }
             (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
             (Request::Subtree { id, shape, .. }, Ok(version)) => subtree(&version, *id, shape)?,

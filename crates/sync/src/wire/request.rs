@@ -4,8 +4,8 @@ use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::{Hash, Hole, Key, NodeId, Position};
 
 use super::{
-    Digest, Fingerprints, MAX_KEYS, MAX_LEAVES, MAX_LEVELS, MAX_PADDING, MAX_REPLY_BYTES, Parts,
-    Purpose, Target, VERSION, WireError, check_end, check_version, get_padded,
+    Digest, Fingerprints, MAX_KEYS, MAX_LEAVES, MAX_LEVELS, MAX_REPLY_BYTES, Parts, Purpose,
+    Target, VERSION, WireError, check_end, check_version, get_padded,
 };
 
 /// Among billions of random keys no path is 64 levels long, so 8 bytes of a key find its leaf.
@@ -20,7 +20,6 @@ const STATUS: u8 = 0;
 const PATHS: u8 = 1;
 const NODES: u8 = 2;
 const SUBTREE: u8 = 3;
-const PADDING: u8 = 4;
 
 /// A request. Each has one [`Reply`](super::Reply), and none changes anything at the server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,12 +54,6 @@ pub enum Request {
         id: NodeId,
         /// How much of it.
         shape: Shape,
-    },
-    /// As many zeros as a stripe of the newest block's witness has bytes, which take a connection
-    /// through its slow start.
-    Padding {
-        /// What the connection carries at once already. If that is enough, nothing is sent.
-        window: u32,
     },
 }
 
@@ -105,7 +98,6 @@ impl Request {
             Self::Status => None,
             Self::Paths { purpose, .. } | Self::Nodes { purpose, .. } => Some(*purpose),
             Self::Subtree { .. } => Some(Purpose::Fill),
-            Self::Padding { .. } => Some(Purpose::Query),
         }
     }
 
@@ -115,7 +107,7 @@ impl Request {
             Self::Status => 0,
             Self::Paths { holes, .. } => holes.iter().map(|hole| hole.keys.len()).sum(),
             Self::Nodes { ids, .. } => ids.len(),
-            Self::Subtree { .. } | Self::Padding { .. } => 1,
+            Self::Subtree { .. } => 1,
         }
     }
 
@@ -123,7 +115,6 @@ impl Request {
     pub fn max_reply(&self) -> usize {
         let item = match self {
             Self::Subtree { .. } => 96 * MAX_LEAVES,
-            Self::Padding { .. } => MAX_PADDING,
             // A hash at each of 256 levels, their shape, and a leaf.
             _ => 8400,
         };
@@ -135,10 +126,6 @@ impl Request {
         let mut out = vec![VERSION];
         match self {
             Self::Status => out.put_u8(STATUS),
-            Self::Padding { window } => {
-                out.put_u8(PADDING);
-                out.put_u32(*window);
-            }
             Self::Paths { purpose, target, is_held, prefix, holes } => {
                 out.put_slice(&[PATHS, *purpose as u8]);
                 put_target(&mut out, target);
@@ -182,7 +169,6 @@ impl Request {
         check_version(bytes)?;
         let request = match bytes.try_get_u8()? {
             STATUS => Self::Status,
-            PADDING => Self::Padding { window: bytes.try_get_u32()? },
             PATHS => {
                 let (purpose, target) = (get_purpose(bytes)?, get_target(bytes)?);
                 let byte = bytes.try_get_u8()?;

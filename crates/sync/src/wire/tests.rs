@@ -30,7 +30,6 @@ fn requests() -> Vec<Request> {
         subtree(Shape::Leaves),
         subtree(Shape::Compare(Fingerprints::new(7, &parts.map(|part| (part, TARGET.root))))),
         subtree(Shape::Changes(Parts(parts.into()), Digest::new(7, &leaves(0..20, 0)))),
-        Request::Padding { window: 14_480 },
     ]
 }
 

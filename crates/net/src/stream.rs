@@ -1,0 +1,227 @@
+//! A connection's bytes, which begin on TCP and may move to QUIC.
+//!
+//! Linux's TCP starts each burst slowly, and unless it has BBR it all but stops where packets are lost.
+//! So once both ends know each other as validators, they [`Upgrade`]. When a [`quic`] handshake has
+//! succeeded, each opens a stream with the number of bytes that it has written to TCP, and goes on there.
+//! Nothing waits for that, so where UDP is blocked the connection just stays as it is.
+//!
+//! TCP stays open, and its end is the connection's. So the kernel tells at once of a peer that has died.
+
+use std::{
+    io::{self, IoSlice},
+    net::SocketAddr,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use futures::{FutureExt, future::Fuse};
+use quinn::{Connection, RecvStream, SendStream};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    sync::oneshot::{self, Receiver, Sender},
+};
+
+use crate::{
+    quic::{self, Error, Quic},
+    wire::FRAME_SIZE,
+};
+
+/// With larger segments, as on loopback, TCP starts fast enough and takes far less CPU time than QUIC.
+const LARGEST_ORDINARY_SEGMENT: u32 = 9000;
+/// How often the idle TCP connection is probed, which a peer's machine resets if it has started again.
+const PROBE: Duration = Duration::from_secs(1);
+
+/// The receiving half of a connection.
+pub struct Reader {
+    tcp: OwnedReadHalf,
+    read: u64,
+    upgrade: Fuse<Receiver<(u64, RecvStream)>>,
+    /// It goes on from so many bytes of TCP.
+    quic: Option<(u64, RecvStream)>,
+}
+
+/// The sending half.
+pub struct Writer {
+    tcp: OwnedWriteHalf,
+    written: u64,
+    upgrade: Fuse<Receiver<Outgoing>>,
+    quic: Option<Outgoing>,
+}
+
+struct Outgoing {
+    connection: Connection,
+    stream: SendStream,
+    /// After the move, what is still to be written of the count that opens the stream.
+    count: Option<Vec<u8>>,
+}
+
+/// The means to move one connection to QUIC.
+pub struct Upgrade {
+    quic: Arc<Quic>,
+    local: SocketAddr,
+    remote: SocketAddr,
+    reader: Sender<(u64, RecvStream)>,
+    writer: Sender<Outgoing>,
+}
+
+/// There is an [`Upgrade`] only if the path would gain by it.
+pub(crate) fn split(tcp: TcpStream, quic: &Arc<Quic>) -> (Reader, Writer, Option<Upgrade>) {
+    let ((reader, for_reader), (writer, for_writer)) = (oneshot::channel(), oneshot::channel());
+    let is_ordinary = SockRef::from(&tcp).tcp_mss().is_ok_and(|it| it <= LARGEST_ORDINARY_SEGMENT);
+    let ends = tcp.local_addr().ok().zip(tcp.peer_addr().ok()).filter(|_| is_ordinary);
+    let upgrade = ends.map(|(mut local, mut remote)| {
+        local.set_ip(local.ip().to_canonical());
+        remote.set_ip(remote.ip().to_canonical());
+        Upgrade { quic: quic.clone(), local, remote, reader, writer }
+    });
+    let (reading, writing) = tcp.into_split();
+    let reader = Reader { tcp: reading, read: 0, upgrade: for_reader.fuse(), quic: None };
+    (reader, Writer { tcp: writing, written: 0, upgrade: for_writer.fuse(), quic: None }, upgrade)
+}
+
+impl Upgrade {
+    /// For the end that accepted the connection. Returns a ticket to send to the other, unless this
+    /// machine gives no UDP sockets.
+    pub fn offer(self) -> Option<Vec<u8>> {
+        let offered = self.quic.offer(self.local, self.remote.ip());
+        let (ticket, connection) = offered.inspect_err(|error| stays(self.remote, error)).ok()?;
+        self.hand_over(connection);
+        Some(ticket)
+    }
+
+    /// For the end that dialled.
+    pub fn redeem(self, ticket: Vec<u8>) {
+        let (quic, remote) = (self.quic.clone(), self.remote);
+        self.hand_over(async move { quic.redeem(remote, &ticket).await });
+    }
+
+    fn hand_over(
+        self,
+        connection: impl Future<Output = Result<Connection, Error>> + Send + 'static,
+    ) {
+        let Self { remote, mut reader, writer, .. } = self;
+        let streams = async move {
+            let connection = connection.await?;
+            let stream = connection.open_uni().await?;
+            let _ = writer.send(Outgoing { connection: connection.clone(), stream, count: None });
+            let mut stream = connection.accept_uni().await?;
+            Ok((stream.read_u64().await?, stream))
+        };
+        let Ok(thread) = quic::thread() else { return };
+        thread.spawn(async move {
+            tokio::select! {
+                () = reader.closed() => {}
+                opened = streams => match opened {
+                    Ok(stream) => drop(reader.send(stream)),
+                    Err(error) => stays(remote, &error),
+                },
+            }
+        });
+    }
+}
+
+fn stays(remote: SocketAddr, error: &Error) {
+    tracing::debug!(%remote, %error, "a connection stays on TCP");
+}
+
+impl Reader {
+    pub(crate) fn socket(&self) -> &TcpStream {
+        self.tcp.as_ref()
+    }
+
+    /// Pending only if a read would be.
+    pub(crate) fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_upgrade(cx);
+        if self.quic.is_some() { Poll::Ready(Ok(())) } else { self.socket().poll_read_ready(cx) }
+    }
+
+    fn poll_upgrade(&mut self, cx: &mut Context<'_>) {
+        if let Poll::Ready(Ok(stream)) = self.upgrade.poll_unpin(cx) {
+            self.quic = Some(stream);
+        }
+    }
+}
+
+impl AsyncRead for Reader {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.poll_upgrade(cx);
+        let Self { tcp, read, quic, .. } = &mut *self;
+        if let Some((_, stream)) = quic.as_mut().filter(|(from, _)| *read >= *from)
+            && let Poll::Ready(result) = AsyncRead::poll_read(Pin::new(stream), cx, buf)
+        {
+            return Poll::Ready(result);
+        }
+        // After the move, only the end comes this way.
+        let before = buf.filled().len();
+        ready!(Pin::new(tcp).poll_read(cx, buf))?;
+        *read += (buf.filled().len() - before) as u64;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Writer {
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let Self { tcp, written, upgrade, quic } = &mut *self;
+        if let Poll::Ready(Ok(outgoing)) = upgrade.poll_unpin(cx) {
+            *quic = Some(outgoing);
+        }
+        if let Some(Outgoing { connection, count: count @ None, .. }) = quic {
+            tracing::debug!(to = %connection.remote_address(), "a connection moves to QUIC");
+            let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
+            SockRef::from(tcp.as_ref()).set_tcp_keepalive(&probes)?;
+            *count = Some(written.to_be_bytes().into());
+        }
+        let Some(Outgoing { connection, stream, count: Some(count), .. }) = quic else {
+            let length = ready!(Pin::new(tcp).poll_write_vectored(cx, slices))?;
+            *written += length as u64;
+            return Poll::Ready(Ok(length));
+        };
+        // Room for the round trips that mend a loss. The rest stays where it can be cancelled or overtaken.
+        connection.set_send_window(3 * connection.stats().path.cwnd + u64::from(FRAME_SIZE));
+        while !count.is_empty() {
+            let length = ready!(Pin::new(&mut *stream).poll_write(cx, count))?;
+            count.drain(..length);
+        }
+        let first = slices.iter().find(|slice| !slice.is_empty()).map_or(&[][..], |slice| slice);
+        AsyncWrite::poll_write(Pin::new(stream), cx, first)
+    }
+
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// What is still on its way by QUIC may be lost.
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(cx)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests;
