@@ -5,6 +5,8 @@
 //! succeeded, each opens a stream with the number of bytes that it has written to TCP, and goes on there.
 //! Nothing waits for that, so where UDP is blocked the connection just stays as it is.
 //!
+//! QUIC takes over twice the CPU time for each byte, so bulk data moves only once TCP is losing packets.
+//!
 //! TCP stays open, and its end is the connection's. So the kernel tells at once of a peer that has died.
 
 use std::{
@@ -29,12 +31,16 @@ use tokio::{
 };
 
 use crate::{
+    Lane,
     quic::{self, Error, Quic},
+    resent::segments_resent,
     wire::FRAME_SIZE,
 };
 
 /// With larger segments, as on loopback, TCP starts fast enough and takes far less CPU time than QUIC.
 const LARGEST_ORDINARY_SEGMENT: u32 = 9000;
+/// Bulk data moves once so many segments were sent again, if that is over one in so many bytes.
+const LOSSY: (u64, u64) = (3, 5_000_000);
 /// How often the idle TCP connection is probed, which a peer's machine resets if it has started again.
 const PROBE: Duration = Duration::from_secs(1);
 
@@ -58,6 +64,7 @@ pub struct Writer {
 struct Outgoing {
     connection: Connection,
     stream: SendStream,
+    is_bulk: bool,
     /// After the move, what is still to be written of the count that opens the stream.
     count: Option<Vec<u8>>,
 }
@@ -69,6 +76,8 @@ pub struct Upgrade {
     remote: SocketAddr,
     reader: Sender<(u64, RecvStream)>,
     writer: Sender<Outgoing>,
+    /// Whether this end is to move only if TCP loses packets.
+    is_bulk: bool,
 }
 
 /// There is an [`Upgrade`] only if the path would gain by it.
@@ -79,7 +88,7 @@ pub(crate) fn split(tcp: TcpStream, quic: &Arc<Quic>) -> (Reader, Writer, Option
     let upgrade = ends.map(|(mut local, mut remote)| {
         local.set_ip(local.ip().to_canonical());
         remote.set_ip(remote.ip().to_canonical());
-        Upgrade { quic: quic.clone(), local, remote, reader, writer }
+        Upgrade { quic: quic.clone(), local, remote, reader, writer, is_bulk: false }
     });
     let (reading, writing) = tcp.into_split();
     let reader = Reader { tcp: reading, read: 0, upgrade: for_reader.fuse(), quic: None };
@@ -87,6 +96,10 @@ pub(crate) fn split(tcp: TcpStream, quic: &Arc<Quic>) -> (Reader, Writer, Option
 }
 
 impl Upgrade {
+    pub(crate) fn for_lane(self, lane: Lane) -> Self {
+        Self { is_bulk: lane == Lane::Bulk, ..self }
+    }
+
     /// For the end that accepted the connection. Returns a ticket to send to the other, unless this
     /// machine gives no UDP sockets.
     pub fn offer(self) -> Option<Vec<u8>> {
@@ -106,11 +119,16 @@ impl Upgrade {
         self,
         connection: impl Future<Output = Result<Connection, Error>> + Send + 'static,
     ) {
-        let Self { remote, mut reader, writer, .. } = self;
+        let Self { remote, mut reader, writer, is_bulk, .. } = self;
         let streams = async move {
             let connection = connection.await?;
             let stream = connection.open_uni().await?;
-            let _ = writer.send(Outgoing { connection: connection.clone(), stream, count: None });
+            let _ = writer.send(Outgoing {
+                connection: connection.clone(),
+                stream,
+                is_bulk,
+                count: None,
+            });
             let mut stream = connection.accept_uni().await?;
             Ok((stream.read_u64().await?, stream))
         };
@@ -129,6 +147,11 @@ impl Upgrade {
 
 fn stays(remote: SocketAddr, error: &Error) {
     tracing::debug!(%remote, %error, "a connection stays on TCP");
+}
+
+fn is_lossy(tcp: &TcpStream, written: u64) -> bool {
+    let resent = segments_resent(tcp);
+    resent >= LOSSY.0 && resent * LOSSY.1 > written
 }
 
 impl Reader {
@@ -180,8 +203,10 @@ impl AsyncWrite for Writer {
         if let Poll::Ready(Ok(outgoing)) = upgrade.poll_unpin(cx) {
             *quic = Some(outgoing);
         }
-        if let Some(Outgoing { connection, count: count @ None, .. }) = quic {
-            tracing::debug!(to = %connection.remote_address(), "a connection moves to QUIC");
+        if let Some(Outgoing { connection, is_bulk, count: count @ None, .. }) = quic
+            && (!*is_bulk || is_lossy(tcp.as_ref(), *written))
+        {
+            tracing::debug!(to = %connection.remote_address(), is_bulk, "a connection moves to QUIC");
             let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
             SockRef::from(tcp.as_ref()).set_tcp_keepalive(&probes)?;
             *count = Some(written.to_be_bytes().into());
@@ -223,5 +248,6 @@ impl AsyncWrite for Writer {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests;

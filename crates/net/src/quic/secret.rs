@@ -67,7 +67,8 @@ impl ConnectionIdGenerator for Secret {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests {
     use std::net::UdpSocket;
 

@@ -19,8 +19,8 @@ async fn connect(segment: u32, quic: &[Arc<Quic>; 2]) -> [End; 2] {
     [split(listener.accept().await.unwrap().0, &quic[0]), split(dialled, &quic[1])]
 }
 
-fn upgrade([server, client]: &mut [End; 2]) {
-    let ticket = server.2.take().unwrap().offer().unwrap();
+fn upgrade([server, client]: &mut [End; 2], lane: Lane) {
+    let ticket = server.2.take().unwrap().for_lane(lane).offer().unwrap();
     client.2.take().unwrap().redeem(ticket);
 }
 
@@ -37,7 +37,7 @@ async fn bytes_keep_their_order_across_the_move_and_the_end_of_tcp_ends_them() {
     let mut ends = connect(1400, &quic).await;
     // These are still unread when the stream that follows them arrives.
     ends[0].1.write_all(b"by TCP").await.unwrap();
-    upgrade(&mut ends);
+    upgrade(&mut ends, Lane::Urgent);
     let [mut server, mut client] = ends;
     while server.0.quic.is_none() {
         pass(&mut client, &mut server, 100_000).await;
@@ -72,9 +72,19 @@ async fn a_connection_works_on_tcp_if_udp_gets_no_answer() {
 }
 
 #[tokio::test]
-async fn large_segments_stay_on_tcp() {
+async fn large_segments_stay_on_tcp_and_so_does_bulk_data_that_loses_nothing() {
     let quic = Default::default();
     assert!(connect(30_000, &quic).await.iter().all(|end| end.2.is_none()));
+
+    let mut ends = connect(1400, &quic).await;
+    upgrade(&mut ends, Lane::Bulk);
+    let [mut server, mut client] = ends;
+    while server.1.quic.is_none() {
+        pass(&mut server, &mut client, 100).await;
+    }
+    let before = client.0.read;
+    pass(&mut server, &mut client, 1000).await;
+    assert_eq!(client.0.read, before + 1000);
 }
 
 #[tokio::test]
