@@ -7,6 +7,7 @@
 //! A branch of either layer may be *masked*: its hash is known, and is not the hash of its
 //! children. That is a hole, and all that lies below it is stale.
 
+mod apply;
 mod bases;
 mod cursor;
 mod history;

@@ -4,6 +4,7 @@
 //! Nothing here is ever freed or moved, so an old value of a node stays meaningful, and keeping
 //! those is all that old versions need. A merge makes a new index in place of this one.
 
+use std::ops::DerefMut;
 use std::sync::Arc;
 
 use bytes::Buf;
@@ -38,6 +39,55 @@ struct Step {
     parent: u32,
     /// How far it is below the top of the range.
     level: u16,
+}
+
+/// Branches whose hashes are to be computed, each with the number of its range, by level.
+///
+/// A block changes only a few paths in each range. The branches of many ranges are hashed side by side.
+#[derive(Default)]
+pub(crate) struct Unhashed {
+    levels: Vec<Vec<(u32, u32)>>,
+    /// The number of the range that is being changed.
+    pub range: u32,
+}
+
+impl Unhashed {
+    /// False if it was the last on its level already. In pre-order that finds all repetitions.
+    fn add(&mut self, Step { at, level, .. }: Step) -> bool {
+        if self.levels.len() <= level.into() {
+            self.levels.resize(usize::from(level) + 1, Vec::new());
+        }
+        let (level, branch) = (&mut self.levels[usize::from(level)], (self.range, at));
+        let is_new = level.last() != Some(&branch);
+        level.extend(is_new.then_some(branch));
+        is_new
+    }
+
+    /// Computes them, from the deepest up.
+    pub fn hash(self, ranges: &mut [impl DerefMut<Target = Index>]) {
+        const AT_ONCE: usize = 256;
+        for some in self.levels.iter().rev().flat_map(|level| level.chunks(AT_ONCE)) {
+            let nodes = |range: u32| &ranges[range as usize].nodes;
+            let branch = |&(range, at): &(u32, u32)| match nodes(range)[at as usize].kind {
+                Kind::Branch(Branch { children, masked: false, .. }) => {
+                    Some((range, at as usize, children as usize))
+                }
+                _ => None,
+            };
+            let mut branches = Vec::with_capacity(some.len());
+            branches.extend(some.iter().filter_map(branch));
+            let sides = |&(range, _, first): &(u32, usize, usize)| {
+                [&nodes(range)[first].hash, &nodes(range)[first + 1].hash]
+            };
+            for ((range, at, first), hash) in
+                branches.iter().zip(Hash::of_branches(branches.iter().map(sides)))
+            {
+                let nodes = &mut ranges[*range as usize].nodes;
+                let missing = Share::mean(nodes[*first].missing, nodes[first + 1].missing);
+                (nodes[*at].hash, nodes[*at].missing) = (hash, missing);
+            }
+        }
+    }
 }
 
 /// A link of the overlay is some edits and then this many bytes: where the cell's previous link
@@ -165,18 +215,25 @@ impl Index {
         }
     }
 
-    /// Applies one frame's records for this range, whose top is at `depth`.
+    /// Applies one frame's records for this range, whose top is at `depth`. If that is done live, the
+    /// branches above them are left `unhashed`, and must be hashed before the next frame.
     ///
     /// A record that does not fit the tree can come only after a gap in the log, and is passed over.
     /// But where a lost run has left nothing, a mask is kept, so that the paths beside it still count.
-    pub fn apply(&mut self, depth: usize, frame: &Frame, records: Records<'_>, mode: Mode) {
+    pub fn apply(
+        &mut self,
+        depth: usize,
+        frame: &Frame,
+        records: Records<'_>,
+        mode: Mode,
+        unhashed: &mut Unhashed,
+    ) {
         let is_live = matches!(mode, Mode::Live { .. });
         // Only nodes that are older than this frame have a value to remember.
         let old_nodes = if is_live { self.nodes.len() as u32 } else { 0 };
         if is_live {
             self.history.begin(frame.header.sequence, self.nodes[0]);
         }
-        let mut to_rehash = Vec::new();
         'records: for (path, change) in records.iter().filter(|(path, _)| path.depth() >= depth) {
             // Go down to the record's node. A cell on the way is being divided.
             let mut step = Step { at: 0, parent: 0, level: 0 };
@@ -194,7 +251,7 @@ impl Index {
                     }
                 };
                 if is_live {
-                    to_rehash.push(step);
+                    self.pass(step, old_nodes, unhashed);
                 }
                 let at = children + u32::from(path.turns_right(depth));
                 step = Step { at, parent: step.at, level: step.level + 1 };
@@ -206,7 +263,9 @@ impl Index {
             match (change, self.nodes[step.at as usize].kind) {
                 (Change::Mask(mask), Kind::Branch(_)) => {
                     self.set_mask(step.at, mask);
-                    to_rehash.push(step);
+                    if is_live {
+                        self.pass(step, old_nodes, unhashed);
+                    }
                 }
                 (Change::Cell { hash, missing, content }, Kind::Cell(_)) => {
                     self.set_content(step.at, path.depth(), content, frame);
@@ -217,7 +276,6 @@ impl Index {
             }
         }
         if let Mode::Live { floor } = mode {
-            self.rehash_branches(to_rehash, old_nodes);
             self.history.forget_before(floor);
             self.bases.release(frame.header.sequence, floor);
         }
@@ -232,20 +290,17 @@ impl Index {
             && depth <= MAX_RESTORED_MASK_DEPTH
     }
 
-    /// Computes the hashes of the branches above a frame's changes, each once, from the deepest up.
-    fn rehash_branches(&mut self, mut branches: Vec<Step>, old_nodes: u32) {
-        branches.sort_unstable_by_key(|step| (step.level, step.at));
-        branches.dedup_by_key(|step| step.at);
-        for level in branches.chunk_by(|a, b| a.level == b.level).rev() {
-            for &step in level {
-                if is_kept(step.level.into()) {
-                    self.remember(step, old_nodes);
-                }
-                if let Kind::Branch(branch) = &mut self.nodes[step.at as usize].kind {
-                    self.history.stamp(&mut branch.trail);
-                }
-            }
-            self.rehash_level(&Vec::from_iter(level.iter().map(|step| step.at)));
+    /// Notes that a frame changes a branch, or something below it.
+    #[inline]
+    fn pass(&mut self, step: Step, old_nodes: u32, unhashed: &mut Unhashed) {
+        if !unhashed.add(step) {
+            return;
+        }
+        if is_kept(step.level.into()) {
+            self.remember(step, old_nodes);
+        }
+        if let Kind::Branch(branch) = &mut self.nodes[step.at as usize].kind {
+            self.history.stamp(&mut branch.trail);
         }
     }
 
@@ -275,37 +330,12 @@ impl Index {
 
     /// Computes the hash of every branch.
     pub fn rehash(&mut self) {
-        let mut levels = vec![vec![0]];
+        let mut levels = vec![vec![(0, 0)]];
         while let Some(level) = levels.last().filter(|level| !level.is_empty()) {
-            let children = level.iter().filter_map(|at| self.children(*at));
-            levels.push(children.flat_map(|first| [first, first + 1]).collect());
+            let children = level.iter().filter_map(|(_, at)| self.children(*at));
+            levels.push(children.flat_map(|first| [(0, first), (0, first + 1)]).collect());
         }
-        levels.iter().rev().for_each(|level| self.rehash_level(level));
-    }
-
-    #[inline]
-    fn set_sum(&mut self, at: usize, children: usize, hash: Hash) {
-        let missing = Share::mean(self.nodes[children].missing, self.nodes[children + 1].missing);
-        (self.nodes[at].hash, self.nodes[at].missing) = (hash, missing);
-    }
-
-    /// Computes side by side the hashes of nodes that are all at one depth.
-    fn rehash_level(&mut self, level: &[u32]) {
-        const AT_ONCE: usize = 256;
-        for some in level.chunks(AT_ONCE) {
-            let branch = |at: &u32| match self.nodes[*at as usize].kind {
-                Kind::Branch(Branch { children, masked: false, .. }) => {
-                    Some((*at as usize, children as usize))
-                }
-                _ => None,
-            };
-            let branches: Vec<_> = some.iter().filter_map(branch).collect();
-            let sides = |first: usize| [&self.nodes[first].hash, &self.nodes[first + 1].hash];
-            let hashes = Hash::of_branches(branches.iter().map(|(_, first)| sides(*first)));
-            for ((at, first), hash) in branches.into_iter().zip(hashes) {
-                self.set_sum(at, first, hash);
-            }
-        }
+        Unhashed { levels, range: 0 }.hash(&mut [self]);
     }
 
     #[inline]

@@ -6,11 +6,9 @@ use std::sync::Arc;
 use kestrel_trie::{Hash, Position, Side};
 use parking_lot::RwLock;
 
-use super::index::{self, Index, Mode};
+use super::index::{self, Index};
 use crate::config::Config;
 use crate::cores::Cores;
-use crate::log::frame::Frame;
-use crate::log::record::{Change, Records};
 use crate::share::Share;
 
 /// Stands for "no frame" where the oldest of some frames is meant.
@@ -23,7 +21,7 @@ pub(crate) struct Top {
     pub sizes: Sizes,
     /// The oldest frame with a change, here or below, that no run has.
     pub unmerged: u64,
-    own: Age,
+    pub(super) own: Age,
     pub kind: Kind,
 }
 
@@ -56,7 +54,7 @@ impl Age {
     }
 
     /// Takes on a frame, unless it has that one already.
-    fn admit(&mut self, sequence: u64) -> bool {
+    pub(super) fn admit(&mut self, sequence: u64) -> bool {
         let is_new = sequence > self.as_of;
         if is_new {
             *self = Self { as_of: sequence, unmerged: self.unmerged.min(sequence) };
@@ -75,7 +73,7 @@ impl Top {
         Self::of_range(Arc::new(RwLock::new(index)), own)
     }
 
-    fn of_range(range: Arc<RwLock<Index>>, own: Age) -> Arc<Self> {
+    pub(super) fn of_range(range: Arc<RwLock<Index>>, own: Age) -> Arc<Self> {
         let index = range.read();
         let index::Node { hash, missing, .. } = index.nodes[0];
         let sizes = Sizes {
@@ -114,59 +112,14 @@ impl Top {
         matches!(self.kind, Kind::Branch { masked: true, .. }).then_some(self.hash)
     }
 
-    /// What `frames`, oldest first, make of this node at `depth`. Each comes with its records for
-    /// this subtree. Older tops stay readable only in [`Mode::Live`].
-    pub fn apply(
-        self: &Arc<Self>,
-        depth: usize,
-        frames: &[(&Frame, Records<'_>)],
-        mode: Mode,
-        config: &Config,
-        cores: Cores,
-    ) -> Arc<Self> {
-        let (mut own, count) = (self.own, frames.iter().map(|it| it.1.len()).sum::<usize>());
-        match &self.kind {
-            _ if count == 0 => self.clone(),
-            Kind::Range(range) => {
-                let mut index = range.write();
-                let new = frames.iter().filter(|(frame, _)| frame.header.sequence > own.as_of);
-                let paths = new.flat_map(|it| it.1.paths()).map(|path| (&*index, depth, path));
-                Index::prefetch(paths, |path, depth| path.turns_right(depth));
-                for (frame, records) in frames {
-                    if !records.is_empty() && own.admit(frame.header.sequence) {
-                        index.apply(depth, frame, *records, mode);
-                    }
-                }
-                if index.nodes.len() > config.range_nodes(depth) {
-                    let index = parking_lot::RwLockWriteGuard::downgrade(index);
-                    return Self::divided(&index, 0, depth, own, config);
-                }
-                drop(index);
-                Self::of_range(range.clone(), own)
-            }
-            Kind::Branch { children, .. } => {
-                let (mut mask, mut sides) = (self.mask(), [Vec::new(), Vec::new()]);
-                for (frame, records) in frames {
-                    // A cell here was divided later, and the frame that did so gives all its parts.
-                    let (top, below) = records.split(depth);
-                    if let Some(Change::Mask(new)) = top
-                        && own.admit(frame.header.sequence)
-                    {
-                        mask = new;
-                    }
-                    for (side, records) in sides.iter_mut().zip(below) {
-                        side.extend((!records.is_empty()).then_some((*frame, records)));
-                    }
-                }
-                let side =
-                    |at: usize| children[at].apply(depth + 1, &sides[at], mode, config, cores);
-                Self::of_branch(cores.for_records(count).both(side), mask, own)
-            }
-        }
-    }
-
     /// The subtree `at` of `index`, which is at `depth`, as ranges that are small enough.
-    fn divided(index: &Index, at: u32, depth: usize, own: Age, config: &Config) -> Arc<Self> {
+    pub(super) fn divided(
+        index: &Index,
+        at: u32,
+        depth: usize,
+        own: Age,
+        config: &Config,
+    ) -> Arc<Self> {
         let node = index.nodes[at as usize];
         match node.kind {
             index::Kind::Branch(branch) if index.count(at) > config.range_nodes(depth) => {
