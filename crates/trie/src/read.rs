@@ -98,7 +98,7 @@ impl Fragment {
 impl Node<'_> {
     /// The node at which the path of `key` ends, and its depth. This node is at `depth`.
     #[inline]
-    pub(crate) fn follow(mut self, key: &Key, mut depth: usize) -> (Self, usize) {
+    pub fn follow(mut self, key: &Key, mut depth: usize) -> (Self, usize) {
         // Which way the key turns cannot be predicted.
         while let View::Branch(left, right) = self.view() {
             self = select_unpredictable(key.side(depth) == Side::Left, left, right);

@@ -41,7 +41,7 @@
 //! unmasks `A` and edits `d`. The cell `c` counts again without being read or written, and the store
 //! is complete. A test in `api::change` holds the code to this example.
 
-use kestrel_trie::{Hash, NodeId, Position, View};
+use kestrel_trie::{Hash, Node, NodeId, Position, View};
 
 use super::revealed::{BeforeAndAfter, Revealed};
 use crate::cell::Editor;
@@ -102,6 +102,21 @@ pub(super) fn wanted_children(
     })
 }
 
+/// A node of a block's paths before the block.
+#[derive(Clone, Copy)]
+struct Before<'a> {
+    position: Position,
+    node: Node<'a>,
+}
+
+impl<'a> Before<'a> {
+    /// The one at a cell below it, which the block changes.
+    fn at(self, cell: Position) -> Node<'a> {
+        let mut sides = (self.position.depth()..cell.depth()).map(|it| cell.first_key().side(it));
+        sides.try_fold(self.node, |it, side| it.child(side)).expect("it has the stored branches")
+    }
+}
+
 pub(super) struct Walk<'a> {
     config: Config,
     /// If given, the walk only divides the change into parts, and goes no deeper than this.
@@ -132,7 +147,7 @@ impl<'a> Walk<'a> {
             && !only_divides
             && let Some(block) = goal.revealed.block_between(stored, wanted)
         {
-            return self.follow_block(cursor, block);
+            return self.follow_block(cursor, block.after, Before { position, node: block.before });
         }
         if let Some(after) = goal.revealed.after_block() {
             after.look_ahead();
@@ -180,25 +195,18 @@ impl<'a> Walk<'a> {
     ///
     /// The subtree at `cursor` has the hash of `before`, and so the same nodes all the way down. Its
     /// cells therefore need not be read: their edits follow from the block's paths alone.
-    fn follow_block(&mut self, cursor: Cursor<'_>, block: BeforeAndAfter<'a>) {
-        let BeforeAndAfter { before, after } = block;
-        if before.hash() == after.hash() {
+    /// Of the paths `before`, which hang further up, it reads only the leaves, which are far fewer bytes.
+    fn follow_block(&mut self, cursor: Cursor<'_>, after: Node<'a>, before: Before<'a>) {
+        if after.leaves().is_empty() || cursor.hash() == after.hash() {
             return;
         }
-        before.look_ahead();
         after.look_ahead();
         cursor.prefetch(after.leaves());
-        cursor.open(|_, shape| match (shape, before.view(), after.view()) {
-            (Shape::Cell(cell), ..) => self.edit_cell(&cell, block),
-            (
-                Shape::Branch { children, masked: false },
-                View::Branch(left_before, right_before),
-                View::Branch(left_after, right_after),
-            ) => {
-                let left = BeforeAndAfter { before: left_before, after: left_after };
-                let right = BeforeAndAfter { before: right_before, after: right_after };
-                self.follow_block(children[0], left);
-                self.follow_block(children[1], right);
+        cursor.open(|_, shape| match (shape, after.view()) {
+            (Shape::Cell(cell), _) => self.edit_cell(&cell, after, before),
+            (Shape::Branch { children, masked: false }, View::Branch(left, right)) => {
+                self.follow_block(children[0], left, before);
+                self.follow_block(children[1], right, before);
             }
             _ => {
                 unreachable!("a complete subtree has no mask, and a block reveals what it changes")
@@ -206,14 +214,16 @@ impl<'a> Walk<'a> {
         });
     }
 
-    fn edit_cell(&mut self, cell: &CellAt<'_>, block: BeforeAndAfter<'a>) {
-        let (NodeId { position, hash: stored }, wanted) = (cell.id, block.after.hash());
-        assert!(
-            stored == block.before.hash() && cell.missing == Share::NONE,
-            "edits that are made without a read fit only the complete cell that the block saw"
-        );
+    fn edit_cell(&mut self, cell: &CellAt<'_>, after: Node<'a>, before: Before<'a>) {
+        let (NodeId { position, hash: stored }, wanted) = (cell.id, after.hash());
+        assert!(cell.missing == Share::NONE, "edits that are made without a read fit no holes");
+        debug_assert_eq!(before.at(position).hash(), stored);
         self.edits.clear();
-        Editor::new(position, &mut self.edits).update(block.before, block.after, position.depth());
+        Editor::new(position, &mut self.edits).update(
+            before.node.leaves(),
+            after,
+            position.depth(),
+        );
 
         let bytes = CellBytes::of(cell);
         if self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position) {
@@ -222,7 +232,8 @@ impl<'a> Walk<'a> {
             self.found.records.push(position, change);
         } else {
             // The cell has grown too large, or has too many edits, and must be written anew.
-            let revealed = Revealed::of_block(block);
+            let revealed =
+                Revealed::of_block(BeforeAndAfter { before: before.at(position), after });
             self.list_cell(cell, Goal { position, stored, wanted, revealed });
         }
     }
