@@ -83,22 +83,26 @@ impl Touched {
     /// The accounts that `transfers` name.
     pub fn by(transfers: &[Transfer]) -> Self {
         let named = transfers.iter().flat_map(|transfer| [transfer.from.key(), transfer.to.key()]);
-        let mut uses: Vec<(Key, usize)> = named.zip(0..).collect();
-        uses.sort_unstable_by(|(a, _), (b, _)| prefix(a).cmp(&prefix(b)).then_with(|| a.cmp(b)));
+        let named = Vec::from_iter(named);
+        // Numbers are sorted three times as fast as keys. Each has a key's start, and then its place.
+        let place_bits = usize::BITS - named.len().leading_zeros();
+        let start = |key: &Key| u64::from_be_bytes(key.0.as_chunks().0[0]) >> place_bits;
+        let place = |number: &u64| (number % (1 << place_bits)) as usize;
+        let mut uses =
+            Vec::from_iter(named.iter().zip(0..).map(|(key, at)| start(key) << place_bits | at));
+        uses.sort_unstable();
+        for alike in uses.chunk_by_mut(|a, b| a >> place_bits == b >> place_bits) {
+            alike.sort_unstable_by_key(|number| &named[place(number)]);
+        }
 
         let mut keys = Vec::with_capacity(uses.len());
         let mut places = vec![[0; 2]; transfers.len()];
-        for (key, slot) in uses {
-            if keys.last() != Some(&key) {
-                keys.push(key);
+        for at in uses.iter().map(place) {
+            if keys.last() != Some(&named[at]) {
+                keys.push(named[at]);
             }
-            places.as_flattened_mut()[slot] = keys.len() - 1;
+            places.as_flattened_mut()[at] = keys.len() - 1;
         }
         Self { keys, places }
     }
-}
-
-/// Orders as the key does, and settles nearly every comparison in one instruction.
-fn prefix(key: &Key) -> u64 {
-    u64::from_be_bytes(key.0.as_chunks().0[0])
 }

@@ -6,12 +6,15 @@ use kestrel_trie::Key;
 
 use crate::params::load::FILTER_BITS_A_KEY;
 
+/// Where many keys are in a set, the next is mostly among so many prefixes after the last.
+const NEAR: usize = 32;
+
 /// Every load tries its keys on a few dozen sets, and nearly all of them are in none. So a filter
-/// of three bits in one word comes before the search. Cloning is cheap.
+/// of four bits in one word comes before the search. Cloning is cheap.
 #[derive(Clone)]
 pub(crate) struct Prefixes {
     sorted: Arc<[u64]>,
-    /// A prefix's low bits choose a word, and three bits in it. Its length is a power of two.
+    /// A prefix's low bits choose a word, and four bits in it. Its length is a power of two.
     filter: Arc<[u64]>,
 }
 
@@ -31,12 +34,14 @@ impl Prefixes {
     }
 
     pub fn is_subset(&self, other: &Self) -> bool {
-        self.sorted.iter().all(|prefix| other.has(*prefix))
+        let mut has = other.finder();
+        self.sorted.iter().all(|prefix| has(*prefix))
     }
 
-    /// How many of `keys` are among these.
+    /// How many of the sorted `keys` are among these.
     pub fn count_in(&self, keys: &[Key]) -> usize {
-        keys.iter().filter(|key| self.has(prefix(key))).count()
+        let mut has = self.finder();
+        keys.iter().filter(|key| has(prefix(key))).count()
     }
 
     /// Removes from the sorted `keys` those that are among these, and returns them.
@@ -46,33 +51,22 @@ impl Prefixes {
         };
         let within = keys.partition_point(|key| prefix(key) < *first)
             ..keys.partition_point(|key| prefix(key) <= *last);
-        // Both are sorted, so each search can begin where the last has ended.
-        let mut rest = &self.sorted[..];
-        let is_taken =
-            |key: &mut Key| self.may_have(prefix(key)) && skip_to(&mut rest, prefix(key));
-        keys.extract_if(within, is_taken).collect()
+        let mut has = self.finder();
+        keys.extract_if(within, |key| has(prefix(key))).collect()
     }
 
-    #[inline]
-    fn has(&self, prefix: u64) -> bool {
-        self.may_have(prefix) && self.sorted.binary_search(&prefix).is_ok()
+    /// Says whether prefixes are among these. It must be asked in ascending order.
+    fn finder(&self) -> impl FnMut(u64) -> bool {
+        let (mut rest, filter) = (&self.sorted[..], &self.filter[..]);
+        move |wanted| {
+            let (word, bits) = place(wanted, filter.len());
+            filter[word] & bits == bits && {
+                let near = rest.get(..NEAR).filter(|near| near[NEAR - 1] >= wanted);
+                rest = &rest[near.unwrap_or(rest).partition_point(|it| *it < wanted)..];
+                rest.first() == Some(&wanted)
+            }
+        }
     }
-
-    #[inline]
-    fn may_have(&self, prefix: u64) -> bool {
-        let (word, bits) = place(prefix, self.filter.len());
-        self.filter[word] & bits == bits
-    }
-}
-
-/// Drops the prefixes before `wanted`, and returns whether that is the next.
-#[inline]
-fn skip_to(sorted: &mut &[u64], wanted: u64) -> bool {
-    if sorted.first().is_some_and(|first| *first < wanted) {
-        let is_next = sorted.get(1) == Some(&wanted);
-        *sorted = &sorted[if is_next { 1 } else { sorted.partition_point(|it| *it < wanted) }..];
-    }
-    sorted.first() == Some(&wanted)
 }
 
 fn prefix(key: &Key) -> u64 {
@@ -81,5 +75,5 @@ fn prefix(key: &Key) -> u64 {
 
 fn place(prefix: u64, words: usize) -> (usize, u64) {
     let bit = |number: u32| 1 << ((prefix >> (6 * number)) % 64);
-    ((prefix >> 18) as usize & (words - 1), bit(0) | bit(1) | bit(2))
+    ((prefix >> 24) as usize & (words - 1), bit(0) | bit(1) | bit(2) | bit(3))
 }
