@@ -317,7 +317,7 @@ impl<T: Transport> Driver<T> {
             let (version, deadline) = (shared.store.head()?, (now() + SIZE_DEADLINE).into());
             let priority = Priority::Query;
             let load = Load { shared, commands: commands?, version, priority, deadline };
-            let (proof, unsettled) = load.run(keys.clone(), |_| {}).await.ok()?;
+            let (proof, unsettled) = load.run(keys.clone(), true, |_| {}).await.ok()?;
             (unsettled == 0).then(|| fill::estimate_size(&proof, &keys))
         };
         self.spawn(async move { Event::Sized(estimate.await) });

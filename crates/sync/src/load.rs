@@ -97,10 +97,11 @@ impl Begun {
 
 impl Load {
     /// The least proof of `keys`, and how many of them it leaves unsettled. Calls `enter` as each
-    /// phase begins.
+    /// phase begins. Unless it `needs_proof`, that lacks the keys whose paths are kept as they were read.
     pub async fn run(
         &self,
         mut keys: Vec<Key>,
+        needs_proof: bool,
         enter: impl Fn(Phase),
     ) -> Read<(Arc<Fragment>, usize)> {
         let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
@@ -137,7 +138,7 @@ impl Load {
             enter(Phase::Fetching);
             self.finish(begun).await.inspect(|_| enter(then))
         };
-        let own = obtain(runs, Phase::Sharing);
+        let own = obtain(runs.clone(), Phase::Sharing);
         let waiting =
             (self.priority == Priority::Witness).then(|| self.shared.turns.wait_for_paths());
         let (pieces, theirs) = tokio::join!(biased; own, timeout_at(self.deadline, others));
@@ -146,7 +147,9 @@ impl Load {
         let (mut pieces, obtained) = (pieces?, began.elapsed());
         pieces.read.extend(kept.into_iter().chain(theirs.unwrap_or_default()));
         let waited_for = awaited.len();
-        let (mut proof, mut unsettled) = self.gather(&keys, pieces, awaited).await;
+        let (whole, to_gather) =
+            if needs_proof { (Vec::new(), keys.clone()) } else { set_apart(&runs, &keys) };
+        let (mut proof, mut unsettled) = self.gather(&to_gather, pieces, awaited).await;
 
         // Memory or another load may have had less than it seemed, or the reading has met damage.
         let may_settle = Instant::now() < self.deadline || lacking.len() < keys.len();
@@ -154,7 +157,7 @@ impl Load {
         if again > 0 {
             let mut pieces = obtain(self.runs(&unsettled), Phase::Gathering).await?;
             pieces.read.push(proof);
-            (proof, unsettled) = self.gather(&keys, pieces, Vec::new()).await;
+            (proof, unsettled) = self.gather(&to_gather, pieces, Vec::new()).await;
         }
         if self.priority == Priority::Ahead && !local.store.is_complete() {
             // These are the first to feel the fill, a second before a vote would.
@@ -164,7 +167,8 @@ impl Load {
         if is_kept {
             let settled = keys.iter().filter(|key| unsettled.binary_search(key).is_err());
             let settled = Prefixes::of(settled);
-            local.recent.lock().add_paths(target.height, settled, proof.clone());
+            let paths = whole.into_iter().chain([proof.clone()]).collect();
+            local.recent.lock().add_paths(target.height, settled, paths);
             tracing::debug!(
                 height = target.height, priority = ?self.priority, keys = keys.len(),
                 lacking = lacking.len(), awaited = waited_for, again, ?obtained, took = ?began.elapsed(),
@@ -184,10 +188,7 @@ impl Load {
             let reading = Reading::new(runs.into(), self.priority, false);
             // A run keeps its error for the load that it belongs to.
             let _ = reading.finish(&self.shared.reader).await;
-            let whole = |run: &Arc<Run>| {
-                run.held().filter(|held| held.holes.is_empty()).map(|held| held.paths.clone())
-            };
-            if let Some(paths) = reading.runs.iter().map(whole).collect() {
+            if let Some(paths) = reading.runs.iter().map(|run| run.whole()).collect() {
                 return paths;
             }
         }
@@ -400,4 +401,16 @@ impl Load {
     fn target(&self) -> Target {
         Target::of(&self.version)
     }
+}
+
+/// The paths of the `runs` that were read without a hole, and the rest of the sorted `keys`.
+fn set_apart(runs: &[Arc<Run>], keys: &[Key]) -> (Vec<Arc<Fragment>>, Arc<[Key]>) {
+    let (mut paths, mut settled) = (Vec::new(), Vec::<&Key>::new());
+    for (run, whole) in runs.iter().filter_map(|run| Some((run, run.whole()?))) {
+        paths.push(whole);
+        settled.extend(&run.keys);
+    }
+    settled.sort();
+    let mut settled = settled.into_iter().peekable();
+    (paths, keys.iter().filter(|key| settled.next_if_eq(key).is_none()).copied().collect())
 }

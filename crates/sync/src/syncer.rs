@@ -101,7 +101,7 @@ impl Syncer {
             return Err(Unavailable::Overloaded);
         }
         let load = self.prepare(version.clone(), priority, deadline);
-        match load.run(keys.to_vec(), enter).await.map_err(Unavailable::Store)? {
+        match load.run(keys.to_vec(), true, enter).await.map_err(Unavailable::Store)? {
             (proof, 0) => Ok(proof),
             (partial, missing) => Err(Unavailable::Late { missing, partial }),
         }
@@ -113,7 +113,8 @@ impl Syncer {
         let (syncer, under) = (self.clone(), version.clone());
         let lacking = move || syncer.to_read_ahead(&under, keys);
         let keys = self.shared.pool(Priority::Ahead).run(lacking).await;
-        let _ = self.load(version, &keys, Priority::Ahead, deadline).await;
+        let _ =
+            self.prepare(version.clone(), Priority::Ahead, deadline).run(keys, false, |_| {}).await;
     }
 
     /// In order, those of `keys` that [`Self::read_ahead`] would have to load. It blocks.

@@ -24,8 +24,10 @@ impl Fragment {
         divide: impl Fn(Position, &S) -> Option<[S; 2]>,
         build: impl Fn(Position, &[K], &S) -> Self + Sync,
     ) -> Self {
+        // A copy has no room to spare, and leaves the builder's memory in the cache for the next part.
+        let build = |(at, keys, source): &Part<'_, K, S>| build(*at, keys, source).clone();
         if keys.len() <= KEYS_A_PART {
-            return build(position, keys, &source);
+            return build(&(position, keys, source));
         }
         let (mut awaited, mut parts) = (vec![(position, keys, source)], Vec::new());
         while let Some((position, keys, source)) = awaited.pop() {
@@ -37,8 +39,6 @@ impl Fragment {
                 None => parts.push((position, keys, source)),
             }
         }
-        // A copy has no room to spare, and leaves the builder's memory in the cache for the next part.
-        let build = |(at, keys, source): &Part<'_, K, S>| build(*at, keys, source).clone();
         let parts = shared_out(&parts, threads_for(keys.len()), build);
         let leaves = Vec::from_iter(parts.iter().map(Self::leaves)).concat();
         let slots = joined(position, &mut parts.into_iter().peekable());

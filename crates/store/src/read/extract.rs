@@ -22,8 +22,8 @@ use crate::selection::{Limit, Selection};
 use crate::share::Share;
 use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 
-/// About what a key adds to a large proof.
-const NODES_A_KEY: usize = 36;
+/// About what a key adds to the proof of a thousand among billions.
+const NODES_A_KEY: usize = 48;
 
 /// The least proof of sorted `keys`, which every vote waits for.
 pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragment {

@@ -75,6 +75,11 @@ impl Run {
         held.as_ref().map_err(Arc::clone)
     }
 
+    /// Its paths, if it has been read and has no hole.
+    pub fn whole(&self) -> Option<Arc<Fragment>> {
+        self.held().filter(|held| held.holes.is_empty()).map(|held| held.paths.clone())
+    }
+
     pub fn held(&self) -> Option<&Held> {
         self.held.get()?.as_ref().ok()
     }

@@ -10,18 +10,21 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_trie::{Fragment, Hash, Key, Position, Update};
+use kestrel_trie::{Fragment, Hash, Key, Update};
 
 use super::prefixes::Prefixes;
 use crate::params::load::{AHEAD_HEIGHTS, KEPT_HEIGHTS, RARELY_NEEDED, REPLACED_HEIGHTS};
 use crate::wire::Target;
+
+type Paths = Arc<[Arc<Fragment>]>;
 
 /// The paths of some keys under one version.
 #[derive(Clone)]
 struct Entry {
     height: u64,
     keys: Prefixes,
-    paths: Arc<Fragment>,
+    /// One or more, all from the version's root.
+    paths: Paths,
     /// Set if a block made these paths, and so the version.
     block: Option<Replaced>,
 }
@@ -30,13 +33,13 @@ struct Entry {
 #[derive(Clone)]
 struct Replaced {
     root: Hash,
-    paths: Option<Arc<Fragment>>,
+    paths: Option<Paths>,
 }
 
 impl Entry {
     fn bytes(&self) -> usize {
         let replaced = self.block.iter().flat_map(|block| &block.paths);
-        replaced.chain([&self.paths]).map(|paths| paths.used_bytes()).sum()
+        replaced.chain([&self.paths]).flat_map(|it| it.iter()).map(|paths| paths.used_bytes()).sum()
     }
 }
 
@@ -54,7 +57,7 @@ impl Recent {
     }
 
     /// `paths` settle `keys` under the version at `height`.
-    pub fn add_paths(&mut self, height: u64, keys: Prefixes, paths: Arc<Fragment>) {
+    pub fn add_paths(&mut self, height: u64, keys: Prefixes, paths: Paths) {
         self.add(Entry { height, keys, paths, block: None });
     }
 
@@ -63,8 +66,8 @@ impl Recent {
         let (before, after) = update.shared();
         let keys = Prefixes::of(after.leaves().iter().map(|leaf| &leaf.key));
         self.entries.retain(|entry| entry.block.is_some() || !entry.keys.is_subset(&keys));
-        let block = Some(Replaced { root: before.hash(), paths: Some(before) });
-        self.add(Entry { height, keys, paths: after, block });
+        let block = Some(Replaced { root: before.hash(), paths: Some([before].into()) });
+        self.add(Entry { height, keys, paths: [after].into(), block });
     }
 
     fn add(&mut self, entry: Entry) {
@@ -90,7 +93,7 @@ impl Recent {
     pub fn cover(&self, target: Target, keys: &[Key]) -> Cover<'_> {
         let (mut ancestors, mut next) = (Vec::new(), target);
         let made = |at: Target| {
-            let is_it = |it: &&Entry| it.height == at.height && it.paths.hash() == at.root;
+            let is_it = |it: &&Entry| it.height == at.height && it.paths[0].hash() == at.root;
             self.entries.iter().filter(is_it).find_map(|it| Some((it, it.block.as_ref()?.root)))
         };
         while let Some((block, root)) = made(next).filter(|_| next.height > 0) {
@@ -148,7 +151,8 @@ impl<'a> Cover<'a> {
 
     /// The fragments that were chosen, with the paths of the blocks between them and the version.
     ///
-    /// Each fragment is walked for every key, so one that few keys need is first cut down to them.
+    /// Each fragment is walked for every key, so one of which little is needed, and by few keys, is
+    /// first cut down to them.
     pub fn pieces(&self) -> Vec<Arc<Fragment>> {
         let piece = |entry: &'a Entry| {
             let needs_it = |taken: &&Taken<'_>| {
@@ -160,16 +164,21 @@ impl<'a> Cover<'a> {
             let (count, (_, paths)) = (keys.clone().count(), self.side_of(entry)?);
             match count {
                 0 => None,
-                _ if count * RARELY_NEEDED >= self.wanted => Some(paths.clone()),
-                _ => paths.prove(Position::ROOT, &keys.copied().collect::<Vec<_>>()).map(Arc::new),
+                _ if count * RARELY_NEEDED >= self.wanted.min(entry.keys.len()) => {
+                    Some(paths.clone())
+                }
+                _ => {
+                    let keys = Vec::from_iter(keys.copied());
+                    Some([Fragment::gather(paths[0].id(), &keys, paths).into()].into())
+                }
             }
         };
-        self.recent.entries.iter().filter_map(piece).collect()
+        self.recent.entries.iter().filter_map(piece).flat_map(|paths| paths.to_vec()).collect()
     }
 
     /// An entry's paths and their height. Of a block that the version does not descend from, it is
     /// the paths that it replaced that may still be the version's.
-    fn side_of(&self, entry: &'a Entry) -> Option<(u64, &'a Arc<Fragment>)> {
+    fn side_of(&self, entry: &'a Entry) -> Option<(u64, &'a Paths)> {
         match &entry.block {
             Some(block) if !self.ancestors.iter().any(|it| std::ptr::eq(*it, entry)) => {
                 Some((entry.height.saturating_sub(1), block.paths.as_ref()?))
