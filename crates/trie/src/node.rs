@@ -165,11 +165,11 @@ impl<'a> Node<'a> {
         self.slot().stubs == 0
     }
 
-    /// Asks the processor for all of a small subtree at once. A walk would wait for each cache
-    /// line in turn.
+    /// Brings all of a small subtree into the cache at once. A walk would wait for each line in turn.
+    /// The nodes are really read, which measured quicker than asking for them.
     #[inline]
     pub fn prefetch(&self) {
-        (0..self.slots.len()).for_each(|index| prefetch_index(self.slots, index));
+        std::hint::black_box(self.slots.iter().fold(0, |sum, slot| sum ^ slot.nodes));
         (0..self.leaves.len()).for_each(|index| prefetch_index(self.leaves, index));
     }
 

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use kestrel_trie::stream::{self, Unsorted};
 use kestrel_trie::{
-    Encoder, Fragment, Fringe, Hash, Key, Leaf, Lookup, NodeId, Position, Value, Verifier, View,
+    Encoder, Fragment, Fringe, Hash, Key, Leaf, Lookup, NodeId, PathVerifier, Position, Value,
+    Verifier, VerifyError, View,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -293,4 +294,55 @@ fn an_update_large_enough_for_several_threads_is_the_same_update() {
         assert_eq!(proof.holes(&keys), proof.update(&changes).unwrap_err().0);
     }
     assert_eq!(*before.update(&changes).unwrap().after(), after);
+}
+
+#[test]
+fn a_fragment_in_parts_is_like_any_other_also_where_keys_crowd() {
+    // A third of the keys share their first 40 bits, so some parts are deep and many are empty.
+    let leaf = |number: u32, value: u8| {
+        let mut key = Key::of(&number.to_be_bytes());
+        key.0[..5 * usize::from(number.is_multiple_of(3))].fill(0x5a);
+        Leaf { key, value: Value::new(&[value]).unwrap() }
+    };
+    let (full, mut map) = both(&Vec::from_iter((0..6000).map(|number| leaf(number, 1))));
+    let changes = Vec::from_iter((4000..8000).map(|number| leaf(number, 2)));
+    let (keys, flat) = (keys_of(&changes), full.prove(Position::ROOT, &keys_of(&changes)).unwrap());
+    let top = full.top(3);
+    let mut pieces = Vec::from_iter(top.stubs().iter().filter_map(|id| flat.subtree(id.position)));
+    pieces.push(top);
+
+    let parted = Fragment::gather(full.id(), &keys, &pieces);
+    assert_eq!((&parted, parted.encode(), parted.stubs()), (&flat, flat.encode(), flat.stubs()));
+    assert_eq!(parted.subtree(Position::ROOT).as_ref(), Some(&flat));
+    assert_eq!(parted.get_many(&keys), Vec::from_iter(keys.iter().map(|it| expected(&map, it))));
+    assert_eq!(parted.merge(&[&full]), full);
+    extend(&mut map, &changes);
+    let after = parted.update(&changes).unwrap().into_parts().1;
+    assert_eq!(over_the_wire(&after).hash().0, reference::root(&map));
+
+    let lost = pieces.remove(2).position();
+    let mut missed = Vec::from_iter(keys.iter().copied().filter(|key| lost.covers(key)));
+    missed.sort_unstable();
+    assert_eq!(Fragment::gather_or_miss(full.id(), &keys, &pieces).1, missed);
+}
+
+#[test]
+fn paths_that_are_verified_together_fail_for_any_wrong_one() {
+    let leaf = |n: u32| Leaf { key: Key::of(&n.to_be_bytes()), value: Value::new(&[1]).unwrap() };
+    let full = both(&Vec::from_iter((0..2000).map(leaf))).0;
+    let path = |leaf: &Leaf| full.prove(Position::of(&leaf.key, 2), &[leaf.key]).unwrap();
+    let paths = Vec::from_iter(full.leaves().iter().step_by(5).map(path));
+    let verified = |wrong: Option<usize>| {
+        let mut verifier = PathVerifier::default();
+        for (number, path) in paths.iter().enumerate() {
+            let hash = if wrong == Some(number) { full.hash() } else { path.hash() };
+            let trusted = NodeId { hash, ..path.id() };
+            verifier = verifier.read(&mut &path.encode()[..], trusted, 100)?;
+        }
+        verifier.finish()
+    };
+    assert_eq!(verified(None).as_ref(), Ok(&paths));
+    for wrong in (0..paths.len()).step_by(19) {
+        assert_eq!(verified(Some(wrong)), Err(VerifyError::WrongHash));
+    }
 }
