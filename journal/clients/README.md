@@ -16,6 +16,7 @@
 ## Bugs
 
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
+- [A corrected payroll said that nothing was sent](bug-corrected-payroll-said-nothing-was-sent.md). `kestrel send` now says how many of a file's payments are paid when it refuses other rows, and no row can hide in the header of a CSV file.
 - [A customer named `constructor` stopped the exchange's program](bug-customer-named-constructor.md). The program in `docs/exchange.md` crashed at that customer's first deposit, and again at each restart.
 - [An equal payment replaced the record of an unproven one](bug-equal-payment-took-the-record.md). The record of a payment whose outcome is unproven now gives way only to a later nonce.
 - [The guide for an exchange stopped working after two weeks](bug-expired-exchange-guide.md). Once a chain's genesis had expired, every command of the guide failed, and a payment that was unsettled across a change of the set blocked its key.

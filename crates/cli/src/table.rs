@@ -69,11 +69,14 @@ fn as_header<const N: usize>(
     row: &ByteRecord,
     names: [&str; N],
 ) -> Result<Option<([usize; N], usize)>> {
+    ensure!(
+        !row.iter().any(has_address),
+        "a row is above the names of the columns, or a quotation mark among those takes it in"
+    );
     let mut columns = [0; N];
     for (column, name) in columns.iter_mut().zip(names) {
         match Vec::from_iter(places(row, name))[..] {
             [place] => *column = place,
-            [] if row.iter().any(has_address) => bail!("a row is above the names of the columns"),
             [] => return Ok(None),
             _ => bail!("two columns are named `{name}`"),
         }
@@ -151,6 +154,7 @@ mod tests {
             ("address;amount\n@;7\n@;1.000\n", "line 3: \"1.000\" is not a whole number"),
             ("address,amount\n@,\n", "line 2: \"\" is not"),
             ("address,amount,name\n@,7,\"Doe\n@,5,Roe\n", "is never closed"),
+            ("address,amount,\"name\n@,7,\"Doe\"\n@,5,Roe\n", "line 2: a row is above"),
         ] {
             let said = rows(text, String::into_bytes).unwrap_err();
             assert!(said.contains(cause), "{said}");

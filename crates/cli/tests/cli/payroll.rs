@@ -103,6 +103,20 @@ fn a_payroll_that_is_killed_twenty_times_pays_each_row_once() {
 }
 
 #[test]
+fn a_payroll_that_is_killed_and_then_corrected_says_that_the_old_rows_are_paid() {
+    let office = Office::open();
+    let (shell, node) = (&office.shell, office.swallowing_node());
+    let line = format!("{} --record record", pay(KEY, "run"));
+    let running = shell.start(&format!("{line} --api {}", node.url), "log");
+    eventually(|| shell.path("record").exists());
+    running.stop(Signal::KILL);
+
+    shell.write("pay.csv", shell.read("pay.csv").replace(",7\n", ",70\n"));
+    shell.fails(&line, "a run of 30 payments, with 30 paid and 0 open");
+    office.await_nonce(ROWS);
+}
+
+#[test]
 fn copies_of_a_payroll_that_lost_some_nonces_pay_each_row_once() {
     let mut office = Office::open();
     let (shell, node) = (&office.shell, office.swallowing_node());
