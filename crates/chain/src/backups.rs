@@ -45,13 +45,32 @@ impl Backups {
         backups.len() - 1
     }
 
-    /// Reads the tables only of the files that had gaps. Blocks on the disk.
-    pub(crate) fn list(&self, index: usize, dir: &Path) {
-        let known = self.0.lock()[index].held.clone().unwrap_or_default();
-        let (folder, mut held) = (BlockFolder::open(dir).ok().map(Arc::new), set_of(1..=u64::MAX));
-        for unknown in known.gaps(&(1..=u64::MAX)) {
-            let gaps = folder.as_ref().map_or(vec![unknown.clone()], |it| it.gaps(unknown));
-            gaps.into_iter().for_each(|gap| held.remove(gap));
+    /// Peers take the result for copies, so it has nothing of a history other than the `proven` one up to
+    /// `tip`. Unless the folder has shrunk, it reads the tables only of the files that had gaps. Blocks on the disk.
+    pub(crate) fn list(
+        &self,
+        index: usize,
+        dir: &Path,
+        tip: u64,
+        proven: impl Fn(u64) -> Option<Header>,
+    ) {
+        let before = self.0.lock()[index].held.clone();
+        let (folder, mut held) =
+            (BlockFolder::open(dir).ok().map(Arc::new), RangeInclusiveSet::new());
+        if let Some(folder) = &folder {
+            let top = folder.height();
+            let known = before.clone().filter(|it| it.iter().all(|run| *run.end() <= top));
+            held = set_of(1..=u64::MAX);
+            for unknown in known.unwrap_or_default().gaps(&(1..=u64::MAX)) {
+                folder.gaps(unknown).into_iter().for_each(|gap| held.remove(gap));
+            }
+            let differs = |at| folder.header(at).zip(proven(at)).is_some_and(|(a, b)| a != b);
+            if let Some(fork) = first_that(differs, top.min(tip)) {
+                held.remove(fork..=u64::MAX);
+                if before.as_ref() != Some(&held) {
+                    tracing::warn!("{} has another chain's blocks from {fork} on", dir.display());
+                }
+            }
         }
         self.0.lock()[index] = Backup { folder, held: Some(held) };
     }
@@ -68,5 +87,57 @@ impl Backups {
             }
             record
         })
+    }
+}
+
+/// The first height from which on all up to `top` differ.
+fn first_that(differs: impl Fn(u64) -> bool, top: u64) -> Option<u64> {
+    let (mut same, mut first) = (0, differs(top).then_some(top)?);
+    while first - same > 1 {
+        let middle = same.midpoint(first);
+        *(if differs(middle) { &mut first } else { &mut same }) = middle;
+    }
+    Some(first)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::{Tip, testing::Committee};
+    use kestrel_trie::Hash;
+
+    use super::*;
+
+    /// Nine blocks, which differ from those of any other call from the height `fork` on.
+    fn history(fork: u8) -> Vec<Tip> {
+        let mut chain = Committee::new(4, 100, Hash([0; 32]));
+        let root = |height| Hash([u8::from(height >= fork); 32]);
+        (1..=9).map(|height| chain.extend(root(height), Vec::new(), Vec::new())).collect()
+    }
+
+    fn folder_of(tips: &[Tip]) -> tempfile::TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        let record = |it: &Tip| Record::new(it.block.clone(), Some(it.certificate.clone()));
+        let records = Vec::from_iter(tips.iter().map(record));
+        BlockFolder::open(dir.path()).unwrap().0.put(&records).unwrap().sync().unwrap();
+        dir
+    }
+
+    #[test]
+    fn a_folder_counts_only_while_it_is_there_and_as_far_as_it_has_this_history() {
+        let (backups, own) = (Backups::default(), history(10));
+        let index = backups.add();
+        let held = |dir: &Path, tip| {
+            let proven =
+                |at: u64| Some(own.get(at.checked_sub(1)? as usize)?.block.header().clone());
+            backups.list(index, dir, tip, proven);
+            Vec::from_iter(backups.held(1..=tip))
+        };
+        assert_eq!(held(folder_of(&history(1)).path(), 9), []);
+        assert_eq!(held(folder_of(&history(6)).path(), 8), [1..=5]);
+        let (dir, away) = (folder_of(&own), tempfile::tempdir().unwrap());
+        assert_eq!(held(dir.path(), 9), [1..=9]);
+        assert_eq!(held(away.path(), 9), []);
+        assert_eq!(held(dir.path(), 9), [1..=9]);
+        assert_eq!(held(&away.path().join("gone"), 9), []);
     }
 }

@@ -118,7 +118,11 @@ impl<'a> Run<'a> {
         let source = BlockFolder::open(&chain_dir(self.home))?;
         let top = source.height();
         let checkpoint = known.into_iter().find(|it| is_reached(it, top, &self.genesis));
-        let tell = |left| self.progress.tell(format_args!("copying blocks, {left} left"));
+        let tell = |left| {
+            if left > 0 {
+                self.progress.tell(format_args!("copying blocks, {left} left"));
+            }
+        };
         let trust = (&self.genesis, checkpoint.as_ref());
         let (_, damaged) = self.blocks.take(&source, 1..=top, trust, tell)?;
         let dirs = [self.folder.path.clone()];
