@@ -3,6 +3,7 @@
 use std::{env, fs, path::PathBuf};
 
 use kestrel_chain::fuzzing as chain;
+use kestrel_consensus::fuzzing as consensus;
 use kestrel_store::{MemoryDisk, Store, fuzzing as store};
 use kestrel_trie::Lookup;
 
@@ -42,6 +43,8 @@ pub fn targets() -> Vec<Target> {
         .with_earned(|bytes| 2 * BATCH_BYTES + 8 * NODE_BYTES * bytes.len()),
         damaged_store(),
         damaged_archive(),
+        Target::canonical("vote_record", consensus::vote_records(), consensus::vote_record),
+        damaged_vote_log(),
     ]
 }
 
@@ -103,4 +106,32 @@ fn damaged_archive() -> Target {
     })
     // A slot's length is believed up to the end of its file.
     .with_slack(4 << 20)
+}
+
+/// One intact file gives every record. Otherwise each that is missing is admitted, unless it is among the last.
+fn damaged_vote_log() -> Target {
+    let (disk, written) = (MemoryDisk::new(), [vec![0; 9], vec![1; 4001], vec![2; 500]]);
+    consensus::write_vote_log(&disk, &written).unwrap();
+    let intact = store::files(&disk).unwrap();
+
+    let seeds = vec![Vec::new(), vec![0, 16, 9, 1, 1, 16, 20, 1], vec![0, 50, 0, 0, 1, 0, 5, 8]];
+    Target::new("vote_damage", seeds, move |harms| {
+        let files = damage(intact.clone(), harms);
+        let found = consensus::read_vote_log(&store::disk(&files).unwrap()).unwrap();
+        if files.iter().any(|it| intact.contains(it)) {
+            assert!(found.iter().map(Option::as_deref).eq(written.iter().map(|it| Some(&it[..]))));
+        }
+        let (mut next, mut is_admitted) = (0, false);
+        for record in found {
+            if let Some(record) = &record {
+                let place = written.iter().position(|it| it == record).expect("it was written");
+                assert!(place == next || (place > next && is_admitted));
+                next = place + 1;
+            }
+            is_admitted = record.is_none();
+        }
+        assert!(next > 0 || is_admitted);
+        true
+    })
+    .with_slack(1 << 20)
 }

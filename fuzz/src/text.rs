@@ -1,6 +1,8 @@
 //! JSON and TOML: an operator's files, a client's requests and a node's answers.
 
-use kestrel_client::{AccountAnswer, AccountProof, AccountsAnswer, AccountsQuery, BlockAnswer, Handovers};
+use kestrel_client::{
+    AccountAnswer, AccountProof, AccountsAnswer, AccountsQuery, BlockAnswer, Handovers,
+};
 use kestrel_ledger::{Change, Checkpoint, FinalProof, Genesis, Transfer, Trust};
 use kestrel_node::config::Config;
 use serde::{Serialize, de::DeserializeOwned};

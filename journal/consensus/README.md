@@ -57,6 +57,7 @@
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.
 - [A rollback before the first block hid the loss of all blocks](bug-stale-no-block-yet.md). Replaced by newcomers.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
+- [A validator whose vote log was gone did not count as blank](bug-vote-log-that-is-gone.md). With a mark of a vote above the tip and no log, a start now counts those votes as lost, as it did for a log of junk.
 - [Voters deleted the only copies of a final block](bug-voted-blocks-deleted.md). A validator syncs every block to `data/chain/voted/` before it votes.
 - [One undecided validator kept a bare quorum from voting](bug-waiting-for-a-poll.md). A validator that may not vote yet asks every member for its attestation, every 3.5 s.
 - [A wiped set began again from its handover](bug-wiped-set-began-again.md). Replaced by newcomers.

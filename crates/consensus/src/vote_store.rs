@@ -8,6 +8,8 @@
 //! What cannot be read is missing for now. If that may be a vote in an open view, the validator counts as
 //! blank, and leaves the log as it is until it signs again. Until then a later reading can undo the loss.
 
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod log;
 mod marks;
 mod pages;
@@ -187,13 +189,17 @@ impl VoteStore {
 
 /// No vote that was sent is above `highest_mark`.
 fn read(disk: &dyn Disk, directory: &Path, highest_mark: Round) -> io::Result<Found> {
-    let Some(records) = log::read(disk)? else { return view_files::read(directory) };
+    let Some(records) = log::read(disk)? else {
+        if view_files::were_used(directory)? {
+            return view_files::read(directory);
+        }
+        // The first start begins a log. If it is gone, only the mark tells that it had votes.
+        let lost_up_to = Some(highest_mark).filter(|it| *it > Round::zero());
+        return Ok(Found { lost_up_to, ..Found::default() });
+    };
     let (mut found, mut follows_gap) = (Found::default(), false);
-    let any_size = ((), ((..).into(), ((), (..).into())));
     for record in records {
-        let Some((highest, views)) =
-            record.and_then(|it| <(Round, Views)>::decode_cfg(it, &any_size).ok())
-        else {
+        let Some((highest, views)) = record.and_then(decode) else {
             follows_gap = true;
             continue;
         };
@@ -207,4 +213,10 @@ fn read(disk: &dyn Disk, directory: &Path, highest_mark: Round) -> io::Result<Fo
         lost_up_to: if follows_gap { Some(highest_mark) } else { found.lost_up_to },
         ..found
     })
+}
+
+/// A record has the highest round of any vote so far, and the views that have changed.
+fn decode(record: Bytes) -> Option<(Round, Views)> {
+    let any_size = ((), ((..).into(), ((), (..).into())));
+    Decode::decode_cfg(record, &any_size).ok()
 }

@@ -231,6 +231,17 @@ fn a_validator_whose_files_are_both_junk_zeros_or_empty_is_blank_and_knows_its_h
 }
 
 #[test]
+fn a_validator_whose_files_are_both_gone_is_blank_unless_the_tip_is_past_its_votes() {
+    for (decided, is_blank) in [(VIEW - 1, true), (VIEW, false)] {
+        let disk = voted(&[1, 2]);
+        files(&disk).iter().for_each(|name| disk.remove(name).unwrap());
+        for _ in 0..2 {
+            assert_eq!(run(open(&disk).unwrap(), decided, &[]).unwrap(), (vec![], is_blank));
+        }
+    }
+}
+
+#[test]
 fn a_write_that_went_to_the_wrong_place_costs_no_vote_in_one_file_and_is_noticed_in_both() {
     for (copies, found) in [(0..1, vec![1, 2]), (1..2, vec![1, 2]), (0..2, vec![1])] {
         let disk = voted(&[1, 2]);

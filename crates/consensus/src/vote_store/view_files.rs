@@ -30,6 +30,15 @@ const HEADER_START: &[u8] = b"CWIK";
 /// The kind of the record of a `finalize`.
 const FINALIZE: u8 = 5;
 
+/// Whether a build of that format has run here, and its folders are left.
+pub(super) fn were_used(directory: &Path) -> io::Result<bool> {
+    Ok(names(directory)?.iter().any(|name| is_of_format(name)))
+}
+
+fn is_of_format(name: &str) -> bool {
+    FOLDERS.iter().chain(&[BLOCKS, REFUSED]).any(|start| name.starts_with(start))
+}
+
 pub(super) fn read(directory: &Path) -> io::Result<Found> {
     let (entries, mut found) = (names(directory)?, Found::default());
     if entries.iter().any(|name| name == REFUSED) {
@@ -60,7 +69,7 @@ pub(super) fn read(directory: &Path) -> io::Result<Found> {
 /// What stays behind is never read again.
 pub(super) fn remove(directory: &Path) {
     for name in names(directory).unwrap_or_default() {
-        if FOLDERS.iter().chain(&[BLOCKS, REFUSED]).any(|start| name.starts_with(start)) {
+        if is_of_format(&name) {
             let path = directory.join(name);
             let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
         }
