@@ -15,6 +15,6 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { capacity: 300_000, per_sender: 16_384, parked_blocks: 600, remembered: 200_000 }
+        Self { capacity: 600_000, per_sender: 16_384, parked_blocks: 600, remembered: 200_000 }
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_ledger::{Change, Transfer};
 
-use crate::{
-    route::{Ack, Round, TurnStatus},
+use crate::{Round,
+    route::{Ack, TurnStatus},
     wire::{Forwarded, HandedOver},
 };
 
@@ -24,7 +24,7 @@ pub fn messages(changes: Vec<Change>, transfers: Vec<Transfer>) -> Vec<Vec<u8>> 
     let call = Forwarded { round: Round { epoch: 1, view: 2 }, backlog: taken, changes, transfers };
     vec![
         call.encode().into(),
-        Ack { status: TurnStatus::Coming, taken, demand: Default::default(), pause }
+        Ack { status: TurnStatus::Coming, taken, credit: Default::default(), pause }
             .encode()
             .into(),
     ]

@@ -1,21 +1,20 @@
 //! Transfers, and changes of the validator set, on their way from any node to a block.
 //!
-//! The node that accepts a transfer answers for it. It sends it to the next two leaders that will
-//! really propose, and to each later one until the transfer is final or proven not to apply.
-//! Leaders never pass anything on, so a transfer crosses the network a few times however many
-//! validators there are. Only a node that cannot reach the leaders has a peer adopt its transfers.
-//! To accept and to forward, a node reads only a sample of the senders' accounts.
+//! The node that accepts a transfer answers for it. It sends it to the next leader that will really
+//! propose, against that leader's credit, and to each later one until the transfer is in a block or
+//! proven not to apply. Leaders never pass anything on, so a transfer crosses the network once or twice
+//! however many validators there are. Only a node that cannot reach the leaders has a peer adopt its
+//! transfers. To accept and to forward, a node reads only a sample of the senders' accounts.
 //!
 //! Nothing here is durable: an accepted transfer is lost with its node, unless a leader has it.
 //!
 //! `pool` (what is held), `route` (who gets it, and when), `changes` and `select` are plain logic.
-//! `mempool` puts them behind a lock. Below it, `admission` and `prefilter` decide what gets in, and
-//! `driver` connects it all to the network.
+//! `mempool` puts them behind a lock. Below it, `admission` and `prefilter` decide what gets in, `draft`
+//! serves a leader, and `driver` connects it all to the network.
 
 mod changes;
 mod config;
 mod counters;
-mod draft;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod mempool;
@@ -23,6 +22,7 @@ mod outcome;
 mod params;
 mod pool;
 mod recent;
+mod round;
 mod route;
 mod select;
 mod signatures;
@@ -34,8 +34,6 @@ mod wire;
 
 pub use config::Config;
 pub use counters::{Counts, Forwarding};
-pub use draft::Draft;
-pub use mempool::{Host, Mempool};
+pub use mempool::{Draft, Host, Mempool};
 pub use outcome::{Admission, Dropped, Fate, Full, Rejection};
-pub use route::Round;
-pub use select::select;
+pub use round::Round;

@@ -1,8 +1,8 @@
 //! Judges transfers by their accounts, and so chooses those of a block.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use kestrel_ledger::{Account, Address, Fees, MAX_TRANSFERS, Touched, Transfer};
+use kestrel_ledger::{Account, Address, Fees, Touched, Transfer};
 use kestrel_trie::{Fragment, Key, Lookup};
 
 /// Some senders' accounts at a final height.
@@ -10,8 +10,6 @@ use kestrel_trie::{Fragment, Key, Lookup};
 pub(crate) struct Accounts {
     pub height: u64,
     pub known: HashMap<Address, Account>,
-    /// Recipients that are known to have no account there. They are read only for adoption.
-    pub absent: HashSet<Address>,
     pub fees: Fees,
 }
 
@@ -27,16 +25,6 @@ impl Accounts {
     }
 }
 
-/// Those of `candidates` that apply to `parent` in order, up to a full block.
-///
-/// The parent need not be final: what it already holds has a used nonce there, and is passed over.
-/// So is a transfer with an account that `parent` does not reveal. The result always executes.
-pub fn select(candidates: &[Transfer], parent: &Fragment, fees: Fees) -> Vec<Transfer> {
-    let mut chosen = Selection::new(fees).select(candidates, parent);
-    chosen.truncate(MAX_TRANSFERS);
-    chosen
-}
-
 /// What the transfers that were chosen so far have made of their accounts.
 pub(crate) struct Selection {
     fees: Fees,
@@ -48,6 +36,8 @@ impl Selection {
         Self { fees, changed: Default::default() }
     }
 
+    /// Those of `candidates` that apply, in order, after `parent` and those. So the result always executes.
+    /// A transfer with an account that `parent` does not reveal is passed over.
     pub fn select(&mut self, candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
         let Touched { keys, places } = Touched::by(candidates);
         #[cfg(feature = "hollow")]
@@ -93,6 +83,12 @@ mod tests {
 
     use super::*;
     use crate::testing::{pay, state};
+
+    /// In two slices.
+    fn select(candidates: &[Transfer], parent: &Fragment, fees: Fees) -> Vec<Transfer> {
+        let (mut selection, (a, b)) = (Selection::new(fees), candidates.split_at(candidates.len() / 2));
+        [a, b].map(|slice| selection.select(slice, parent)).concat()
+    }
 
     #[test]
     fn passes_over_what_the_parent_holds_and_takes_the_rival_that_applies() {

@@ -1,7 +1,8 @@
 //! The real pool, router and schedule on every node of a modelled chain, in simulated time.
 //!
-//! Three sites are 50, 100 and 150 ms apart. A leader cuts a block each second, its view ends 350 ms
-//! later, and the block is final after 550 ms. Each transfer goes to a node drawn anew, so one
+//! Three sites are 50, 100 and 150 ms apart. A leader takes a slice every 100 ms from the arrival of its
+//! parent, and proposes each second. The others hear of that 75 ms later, and have the block after 250.
+//! Its view ends after 350 ms, and it is final after 550. Each transfer goes to a node drawn anew, so one
 //! sender's nonces arrive at different nodes. `--nocapture` shows the figures.
 
 use std::{
@@ -10,7 +11,7 @@ use std::{
 };
 
 use kestrel_ledger::{
-    Block, Fees, MAX_TRANSFERS, MeshKey, execute,
+    Block, Fees, MAX_TRANSFERS, MeshKey, Transfer, execute,
     testing::{Committee, candidate},
 };
 use kestrel_net::Peer;
@@ -20,9 +21,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Config, Round,
-    pool::{Identified, Pending, Pool},
+    pool::{Identified, Picking, Pool, Spent, in_order},
     route::{Ack, Batch, Router, Turn, TurnStatus, coming_turns, pause_for},
-    select::{account, select},
+    select::{Selection, account},
     testing::{address, pay, state},
 };
 
@@ -53,6 +54,8 @@ struct Case {
     /// The share of transfers whose sender is drawn uniformly.
     cold: f64,
     rate: u64,
+    /// For so many seconds from the fifth on, the load is four times as high.
+    burst: u64,
     seconds: u64,
 }
 
@@ -95,7 +98,10 @@ impl Client {
 }
 
 enum Happening {
-    Cut,
+    /// The leader takes a slice, and proposes if its block is due.
+    Slice(Box<(Picking, Selection, Vec<Transfer>)>),
+    Heard(Round),
+    Seen(u64, Round, Vec<Transfer>),
     Enter(Round),
     Final(Box<Block>, Vec<Identified>, Fragment),
     Call { from: usize, to: usize, batch: Batch },
@@ -148,6 +154,7 @@ fn run(case: Case) -> Figures {
     let (mut dialled, mut calls, mut copies) = (HashSet::new(), HashMap::<_, u64>::new(), 0);
 
     let mut clients: [Client; CLIENTS] = Default::default();
+    let mut parent = Vec::new();
     let mut offered = HashMap::<Round, usize>::new();
     let (busiest, mut busiest_waits) = (address(0), Vec::new());
 
@@ -163,19 +170,37 @@ fn run(case: Case) -> Figures {
             match happening {
                 Happening::Enter(entered) => {
                     (round, replan) = (entered, true);
-                    let slot = 1000 * (halt + chain.head().height() + 1);
+                    let draft = (Picking::after(Spent::by(&parent)), Selection::new(Fees::ZERO), vec![]);
                     match leader(round) < live {
-                        true => after(slot.saturating_sub(ms), Happening::Cut),
+                        true => after(0, Happening::Slice(draft.into())),
                         false => after(100, Happening::Enter(next_view(round))),
                     }
                 }
-                Happening::Cut => {
+                Happening::Heard(proposed) => (round, replan) = (next_view(proposed), true),
+                Happening::Seen(height, round, transfers) => {
+                    for node in &mut nodes[..live] {
+                        node.pool.on_proposed(height, round, Spent::by(&transfers));
+                    }
+                }
+                Happening::Slice(mut draft) => {
                     let height = chain.head().height() + 1;
                     let limit = if height.is_multiple_of(censor_every) { 0 } else { block_limit };
                     let limit = if height <= small_blocks { limit / 10 } else { limit };
-                    let pool = &nodes[leader(round)].pool;
-                    let chosen =
-                        select(&pool.candidates(&Pending::default(), limit), &accounts, Fees::ZERO);
+                    let (leader, (picking, selection, chosen)) = (leader(round), &mut *draft);
+                    let pool = &mut nodes[leader].pool;
+                    let slice = in_order(pool.take(picking, (limit - chosen.len()).min(limit / 3)));
+                    let selected = selection.select(&slice, &accounts);
+                    pool.inbox.refuse(&picking.on_selected(&slice, &selected));
+                    chosen.extend(selected);
+                    let left = (1000 * (halt + height)).saturating_sub(ms);
+                    if left > 0 {
+                        after(left.min(100), Happening::Slice(draft));
+                        continue;
+                    }
+                    pool.inbox.rewind();
+                    let chosen = draft.2;
+                    parent.clone_from(&chosen);
+                    after(250, Happening::Seen(height, round, chosen.clone()));
                     accounts = execute(accounts, &chosen, Fees::ZERO).unwrap().after().clone();
                     let chosen = chosen.iter().map(|it| (it.id(), *it)).collect();
                     let mut header = chain.step().block.header().clone();
@@ -183,6 +208,7 @@ fn run(case: Case) -> Figures {
                     let block = Block::seal(header, Vec::new()).into();
                     after(550, Happening::Final(block, chosen, accounts.clone()));
                     let ends = genesis.epochs().is_last(height);
+                    after(75, Happening::Heard(round));
                     let first = Round { epoch: round.epoch + 1, view: 1 };
                     let (delay, next) = if ends { (560, first) } else { (350, next_view(round)) };
                     after(delay, Happening::Enter(next));
@@ -194,9 +220,9 @@ fn run(case: Case) -> Figures {
                         busiest_waits.extend((transfer.from == busiest).then_some(wait));
                     }
                     for node in &mut nodes {
-                        node.pool.on_final(block.height(), &transfers);
+                        node.pool.on_final(block.height(), Round::of(block.header()), &transfers);
                         node.head = Block::clone(&block);
-                        for sender in node.pool.due_for_recheck(usize::MAX) {
+                        for sender in node.pool.outbox.due_for_recheck(usize::MAX, Fees::ZERO).0 {
                             let account = account(&state, &sender).unwrap();
                             node.pool
                                 .recheck(&sender, account, block.height(), Fees::ZERO, |_| None);
@@ -208,17 +234,17 @@ fn run(case: Case) -> Figures {
                     *calls.entry((to, ms / 1000)).or_default() += 1;
                     let (pool, origin) = (&mut nodes[to].pool, (from as u32).to_be_bytes().into());
                     let batch: Vec<_> = transfers.iter().map(|it| (it.id(), *it)).collect();
-                    pool.set_block_limit(block_limit);
+                    pool.inbox.limit = block_limit;
                     if from < validators {
-                        pool.announce(origin, backlog);
+                        pool.inbox.announce(Some(origin), backlog, pool.history.clock);
                     }
                     *offered.entry(turn.round).or_default() += batch.len();
                     let (status, taken) = match round > turn.round {
                         true => (TurnStatus::Over, 0),
-                        false => (TurnStatus::Coming, pool.add_relayed(origin, backlog, &batch)),
+                        false => (TurnStatus::Coming, pool.add_relayed(origin, (turn.round, backlog), &batch)),
                     };
-                    let (demand, pause) = (pool.demand(origin, backlog), pause_for(pool.origins()));
-                    let ack = Some(Ack { status, taken, demand, pause });
+                    let (credit, pause) = (pool.credit(origin, backlog), pause_for(pool.inbox.origins()));
+                    let ack = Some(Ack { status, taken, credit, pause });
                     after(one_way_ms(from, to), Happening::Reply { to: from, turn, ack });
                 }
                 Happening::Reply { to, turn, ack } => {
@@ -228,7 +254,7 @@ fn run(case: Case) -> Figures {
         }
         let arrivals =
             if ms < 1000 * seconds { rate * (ms + 1) / 1000 - rate * ms / 1000 } else { 0 };
-        for _ in 0..arrivals {
+        for _ in 0..arrivals * if (5000..5000 + 1000 * case.burst).contains(&ms) { 4 } else { 1 } {
             // Uniform in the logarithm, which is Zipf's law: the first sender sends a tenth of all.
             let sender = (senders as f64).powf(random.random()) as u64 - 1;
             let is_cold = cold > 0.0 && random.random_bool(cold);
@@ -258,7 +284,7 @@ fn run(case: Case) -> Figures {
             if !(ms + from as u64).is_multiple_of(TICK_MS) || node.pool.counts().outbox == 0 {
                 continue;
             }
-            for batch in node.router.poll(now, &node.schedules, &node.pool, 0) {
+            for batch in node.router.poll(now, &node.schedules, from < validators, &mut node.pool, 0) {
                 let turn = batch.turn.clone();
                 let to = index_of[turn.leader.as_ref().unwrap()];
                 let trips = if dialled.insert((from, to)) { 3 } else { 1 };
@@ -308,6 +334,7 @@ fn plain(validators: usize, rate: u64, seconds: u64) -> Case {
         senders: 2000,
         cold: 0.0,
         rate,
+        burst: 0,
         seconds,
     }
 }
@@ -317,7 +344,7 @@ fn check_cases(validators: usize, rate: u64, seconds: u64) {
     let down = (validators - 1) / 3;
     for case in [plain, Case { down, ..plain }, Case { down, followers: 4, ..plain }] {
         let figures = run(case);
-        assert!(figures.p99_ms <= 2500 && figures.copies < 6.0, "{case:?}: {figures:?}");
+        assert!(figures.p99_ms <= 2500 && figures.copies < 3.0, "{case:?}: {figures:?}");
     }
     assert!(run(Case { censor_every: 3, ..plain }).worst_ms <= 3500);
 }
@@ -357,8 +384,8 @@ fn every_transfer_is_soon_final_at_full_size() {
 #[test]
 fn behind_a_backlog_hundreds_of_nodes_do_not_each_send_a_leader_all_that_they_have() {
     let figures = run(Case { block_limit: 4000, halt: 15, ..plain(300, 6000, 16) });
-    // The backlog reaches 96,000, and a leader has room for 12,000.
-    assert!(figures.sent_for_a_turn < 30_000, "{figures:?}");
+    // The backlog reaches 96,000, and a leader has room for two blocks of 4,000.
+    assert!(figures.sent_for_a_turn < 12_000, "{figures:?}");
 }
 
 /// A backlog builds up for 25 blocks, while clients send it to more and more nodes.
@@ -378,4 +405,21 @@ fn a_backlog_that_clients_resend_does_not_flood_a_leader() {
 #[ignore = "takes minutes"]
 fn a_backlog_that_clients_resend_at_full_size() {
     assert!(resent_backlog(300, 5000, 12_000).copies < 16.0);
+}
+
+/// A third of 300 validators are absent, and for three seconds the load is four times as high.
+fn burst(rate: u64, resends: bool) -> Figures {
+    let (block_limit, senders, plain) = (rate as usize * 8 / 5, 20 * rate, plain(300, rate, 28));
+    run(Case { down: 99, burst: 3, block_limit, resends, senders, cold: 0.8, ..plain })
+}
+
+#[test]
+fn a_burst_is_forwarded_three_times_at_most() {
+    assert!(burst(500, true).copies <= 3.0);
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn a_burst_at_full_size() {
+    assert!(burst(3000, true).copies <= 3.0 && burst(3000, false).copies <= 3.0);
 }

@@ -8,10 +8,10 @@ use commonware_codec::{Decode, Encode, FixedSize};
 use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer};
 use kestrel_net::ServiceId;
 
-use crate::{
+use crate::{Round,
     params::{DETOUR_BATCH, MAX_BATCH},
-    pool::Demand,
-    route::{Ack, Round, TurnStatus},
+    pool::Credit,
+    route::{Ack, TurnStatus},
 };
 
 /// A header can hold as many changes as a call, so its bound covers those and the numbers.
@@ -72,18 +72,18 @@ impl Ack {
     const STATUSES: [TurnStatus; 3] = [TurnStatus::Coming, TurnStatus::Over, TurnStatus::Absent];
 
     pub fn encode(self) -> Bytes {
-        let (share, lacking) = (self.demand.share as u32, self.demand.lacking as u32);
+        let (share, used) = (self.credit.share as u32, self.credit.used as u32);
         let pause = self.pause.as_millis() as u16;
-        (self.status as u8, self.taken as u16, share, lacking, pause).encode()
+        (self.status as u8, self.taken as u16, share, used, pause).encode()
     }
 
     pub fn decode(bytes: Bytes) -> Option<Self> {
-        let (status, taken, share, lacking, pause) =
+        let (status, taken, share, used, pause) =
             <(u8, u16, u32, u32, u16)>::decode_cfg(bytes, &((), (), (), (), ())).ok()?;
         Some(Self {
             status: *Self::STATUSES.get(usize::from(status))?,
             taken: taken.into(),
-            demand: Demand { share: share as usize, lacking: lacking as usize },
+            credit: Credit { share: share as usize, used: used as usize },
             pause: Duration::from_millis(pause.into()),
         })
     }

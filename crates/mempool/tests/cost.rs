@@ -6,10 +6,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use kestrel_ledger::{
-    Account, Block, MAX_TRANSFERS, keys,
+    Account, Block, keys,
     testing::{Committee, account_key},
 };
-use kestrel_mempool::{Config, Mempool, select};
+use kestrel_mempool::{Config, Mempool};
 use kestrel_trie::{Fragment, Leaf, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -25,7 +25,7 @@ async fn cost_of_a_block() {
         senders.iter().map(|key| Leaf { key: key.address().key(), value }).collect();
     leaves.sort_by_key(|leaf| leaf.key);
 
-    for (size, backlog, blocks) in [(3000, 0, 100), (30_000, 0, 15), (MAX_TRANSFERS, 200_000, 15)] {
+    for (size, backlog, blocks) in [(3000, 0, 100), (30_000, 0, 15), (30_000, 200_000, 15)] {
         let mut state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
         let mut chain = Committee::new(4, 60, state.id().hash);
         let (mempool, id) =
@@ -50,11 +50,12 @@ async fn cost_of_a_block() {
             }
             note("submit, in batches of 300", began);
             let began = Instant::now();
-            let candidates = mempool.candidates_after(&pending, size);
-            note("candidates", began);
+            let mut draft = mempool.draft(&pending);
+            let candidates = Vec::from_iter((0..10).flat_map(|_| draft.take(size / 10)));
+            note("take, in ten slices", began);
             let parent = state.prove(Position::ROOT, &keys(&candidates)).unwrap();
             let began = Instant::now();
-            let chosen = select(&candidates, &parent, kestrel_ledger::Fees::ZERO);
+            let chosen = draft.select(&candidates, &parent);
             note("select", began);
             let began = Instant::now();
             assert!(chosen.len() == size && mempool.all_signed(&chosen, 2));

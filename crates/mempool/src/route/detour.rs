@@ -10,7 +10,7 @@ use kestrel_net::Peer;
 
 use crate::{
     params::{DETOUR_BATCH, DETOUR_PASS},
-    pool::Pool,
+    pool::{Cursor, Pool},
 };
 
 #[derive(Default)]
@@ -19,8 +19,7 @@ pub(crate) struct Detour(Option<Pass>);
 struct Pass {
     peer: Peer,
     began: Instant,
-    /// The position in the outbox up to which the peer has been sent everything.
-    cursor: u64,
+    cursor: Cursor,
 }
 
 impl Detour {
@@ -30,7 +29,7 @@ impl Detour {
         &mut self,
         now: Instant,
         peers: &[Peer],
-        pool: &Pool,
+        pool: &mut Pool,
     ) -> Option<(Peer, Vec<Transfer>)> {
         let is_over = |pass: &Pass| now >= pass.began + DETOUR_PASS || !peers.contains(&pass.peer);
         let is_first = self.0.as_ref().is_none_or(is_over);
@@ -38,13 +37,11 @@ impl Detour {
             let last = self.0.as_ref().map(|pass| &pass.peer);
             let after = peers.iter().filter(|peer| Some(*peer) > last).min();
             let peer = after.or(peers.iter().min())?.clone();
-            self.0 = Some(Pass { peer, began: now, cursor: 0 });
+            self.0 = Some(Pass { peer, began: now, cursor: Cursor::default() });
         }
-        let (pass, mut transfers) = (self.0.as_mut()?, Vec::new());
-        for (position, transfer) in pool.outbox_after(pass.cursor).take(DETOUR_BATCH) {
-            pass.cursor = position;
-            transfers.extend(transfer.copied());
-        }
+        let pass = self.0.as_mut()?;
+        let load = pool.outbox.load(&mut pass.cursor, DETOUR_BATCH, |_, _| false);
+        let transfers = Vec::from_iter(load.into_iter().map(|(_, (_, transfer))| transfer));
         (is_first || !transfers.is_empty()).then(|| (pass.peer.clone(), transfers))
     }
 }

@@ -2,8 +2,8 @@
 
 use kestrel_ledger::{Genesis, Header, MeshKey, ValidatorSet};
 
-use super::{Round, Turn, WINDOW};
-use crate::params::VIEWS_AHEAD;
+use super::{Turn, WINDOW};
+use crate::{Round, params::VIEWS_AHEAD};
 
 /// The coming turns of the epoch after `head`, which `set` signs, and near that epoch's end the
 /// first turns of the next as a second list.

@@ -61,21 +61,18 @@ impl Model {
 
     /// As a client does. The node reads the sender's account only for some transfers.
     fn send(&mut self, sent: Identified) {
-        let (from, height) = (sent.1.from, self.pool.height);
+        let (from, height) = (sent.1.from, self.pool.history.height);
         let known = self.random.random_bool(0.5).then(|| (from, self.state()[&from]));
         let known = known.into_iter().collect();
-        let read = self.pool.learn(Accounts { height, known, fees: FEES, ..Accounts::default() });
-        if self.pool.add_own(None, &[sent], &read).is_ok() && !self.held.contains(&sent) {
+        let read = self.pool.learn(Accounts { height, known, fees: FEES });
+        if self.pool.add_own(0, &[sent], &read).is_ok() && !self.held.contains(&sent) {
             self.held.push(sent);
         }
         self.observe();
     }
 
     fn observe(&mut self) {
-        let own = |id: &TransferId| {
-            matches!(self.pool.entries.subpool_of(id), Some(Subpool::Outbox | Subpool::Parked))
-        };
-        self.held.retain(|(id, _)| own(id));
+        self.held.retain(|(id, _)| self.pool.outbox.holds(id));
         let state = self.states.last().unwrap();
         let (funded, unfunded): (Vec<&Identified>, Vec<_>) =
             self.held.iter().partition(|(_, it)| cost(state, it).is_some());
@@ -101,14 +98,14 @@ impl Model {
     }
 
     fn finalize(&mut self, block: &[Identified]) {
-        self.pool.on_final(self.states.len() as u64 - 1, block);
+        self.pool.on_final(self.states.len() as u64 - 1, Round::default(), block);
         self.observe();
     }
 
     /// A block of what the node forwards, or one that it builds itself.
     fn serve(&mut self) {
         let candidates = match self.random.random_bool(0.5) {
-            true => self.pool.outbox_after(0).filter_map(|(_, it)| it.copied()).collect(),
+            true => self.pool.forwarded(usize::MAX),
             false => self.pool.first(self.random.random_range(1..30)),
         };
         let block = self.execute(candidates);
@@ -127,11 +124,10 @@ impl Model {
 
     /// As the driver does, by a state that is so many blocks old.
     fn recheck(&mut self, age: u64) {
-        let height = self.pool.height.saturating_sub(age);
+        let height = self.pool.history.height.saturating_sub(age);
         let state = &self.states[usize::try_from(height).unwrap()];
-        let mut senders = self.pool.due_for_recheck(usize::MAX);
+        let (mut senders, read) = self.pool.outbox.due_for_recheck(usize::MAX, FEES);
         senders.sort();
-        let read = Vec::from_iter(senders.iter().filter_map(|it| self.pool.next_recipient(it)));
         for sender in senders {
             let exists = |to: &Address| read.contains(to).then(|| state.contains_key(to));
             self.pool.recheck(&sender, state[&sender], height, FEES, exists);
@@ -156,11 +152,12 @@ impl Model {
             }
             7..10 => self.serve(),
             10..13 => {
+                self.pool.forwarded(usize::MAX);
                 for _ in 0..STUCK_BLOCKS {
                     let empty = self.execute(Vec::new());
                     self.finalize(&empty);
                 }
-                let age = self.random.random_range(0..=PAID_BLOCKS as u64);
+                let age = self.random.random_range(0..=TOUCHED_BLOCKS as u64);
                 self.recheck(age);
             }
             13 => self.recheck(0),

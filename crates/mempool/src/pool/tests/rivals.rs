@@ -5,14 +5,14 @@ use std::time::Instant;
 use kestrel_net::Peer;
 
 use super::*;
-use crate::route::{Detour, Round, Router, Turn};
+use crate::route::{Detour, Router, Turn};
 
 /// Pairs of rivals with nonce 1, whose ids come in either order.
 fn pairs() -> impl Iterator<Item = (Identified, Identified)> {
     (2..20).map(|amount| (pay(1, 9, amount, 1), pay(1, 9, amount + 100, 1)))
 }
 
-fn comes_first(pool: &Pool, earlier: &Identified, later: &Identified) -> bool {
+fn comes_first(pool: &mut Pool, earlier: &Identified, later: &Identified) -> bool {
     let mut block = pool.first(100).into_iter();
     block.find(|it| [earlier.1, later.1].contains(it)) == Some(earlier.1)
 }
@@ -29,7 +29,7 @@ fn the_earlier_of_two_rivals_comes_first() {
                     false => pool.submit(&[sent]).unwrap(),
                 }
             }
-            assert!(comes_first(&pool, &earlier, &later));
+            assert!(comes_first(&mut pool, &earlier, &later));
             assert!(!is_relayed || pool.first(100).contains(&later.1));
         }
     }
@@ -40,7 +40,7 @@ fn the_earlier_of_two_rivals_comes_first_when_the_nonce_before_them_is_late() {
     for (earlier, later) in pairs() {
         for is_parked in [false, true] {
             let mut pool = Pool::new(CONFIG);
-            pool.use_nonces(&address(1), 0, Dropped::StaleNonce);
+            pool.history.learn(&address(1), 0);
             pool.submit(&[earlier]).unwrap();
             if is_parked {
                 pool.pass(STUCK_BLOCKS);
@@ -49,7 +49,7 @@ fn the_earlier_of_two_rivals_comes_first_when_the_nonce_before_them_is_late() {
             }
             pool.submit(&[later]).unwrap();
             pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
-            assert!(comes_first(&pool, &earlier, &later));
+            assert!(comes_first(&mut pool, &earlier, &later));
         }
     }
 }
@@ -66,13 +66,13 @@ fn an_equal_payment_with_another_signature_does_not_replace_one_that_is_parked()
     assert_eq!(pool.fates(&[earlier]), [Fate::Parked]);
     pool.submit(&[later]).unwrap();
     pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
-    assert!(pool.forwards(&earlier));
+    assert!(pool.forwarded(9).contains(&earlier.1));
 }
 
 #[test]
 fn a_peer_cannot_keep_a_transfer_out_with_a_twin_that_does_not_apply() {
     for (honest, twin) in pairs() {
-        let mut pool = Pool::new(CONFIG);
+        let mut pool = Pool::new(Config::default());
         pool.finalize(&[pay(1, 9, 1, 0)]);
         let junk = (100..110).map(|from| pay(from, 9, 1, 7));
         pool.relay(peer(1), &Vec::from_iter(junk.chain([twin])));
@@ -87,7 +87,7 @@ fn a_peer_cannot_keep_a_transfer_out_with_old_ones_of_its_sender_whatever_nonce_
         let (mut pool, honest) = (Pool::new(Config::default()), pay(1, 9, 1, 50));
         // The blocks with nonces 1 to 49 were skipped.
         pool.finalize(&Vec::from_iter(known.map(|nonce| pay(1, 9, 1, nonce))));
-        pool.on_final(60, &[]);
+        pool.on_final(60, Round::default(), &[]);
         let junk = (100..200).map(|from| pay(from, 9, 1, 7));
         let old = (1..50).map(|nonce| pay(1, 9, 1, nonce));
         pool.relay(peer(1), &Vec::from_iter(junk.chain(old)));
@@ -97,10 +97,10 @@ fn a_peer_cannot_keep_a_transfer_out_with_old_ones_of_its_sender_whatever_nonce_
 }
 
 /// What a node sends to a leader whose turn has just come near, and to a peer if it is cut off.
-fn sent_on(pool: &Pool) -> [Vec<Identified>; 2] {
+fn sent_on(pool: &mut Pool) -> [Vec<Identified>; 2] {
     let (now, to) = (Instant::now(), "10.0.0.9:9".parse::<Peer>().unwrap());
     let turn = Turn { round: Round::default(), leader: Some(to.clone()) };
-    let forwarded = Router::default().poll(now, &[vec![turn]], pool, 0).remove(0).transfers;
+    let forwarded = Router::default().poll(now, &[vec![turn]], true, pool, 0).remove(0).transfers;
     let (_, handed_over) = Detour::default().next(now, &[to], pool).unwrap();
     [forwarded, handed_over].map(|sent| sent.into_iter().map(|it| (it.id(), it)).collect())
 }
@@ -108,11 +108,11 @@ fn sent_on(pool: &Pool) -> [Vec<Identified>; 2] {
 #[test]
 fn the_later_of_two_rivals_does_not_win_at_a_leader_that_is_sent_the_earlier_again() {
     for (earlier, later) in pairs() {
-        let mut node = Pool::new(CONFIG);
+        let mut node = Pool::new(Config::default());
         node.submit(&[earlier]).unwrap();
         node.submit(&[later, pay(2, 9, 1, 0)]).unwrap();
-        for sent in sent_on(&node) {
-            let mut leader = Pool::new(CONFIG);
+        for sent in sent_on(&mut node) {
+            let mut leader = Pool::new(Config::default());
             leader.finalize(&[pay(1, 9, 1, 0)]);
             leader.submit(&Vec::from_iter((100..110).map(|from| pay(from, 9, 1, 0)))).unwrap();
             leader.relay(peer(1), &sent);
@@ -131,10 +131,10 @@ fn the_later_of_two_rivals_goes_on_once_the_earlier_is_parked() {
     pool.submit(&[overdraft, valid]).unwrap();
     pool.pass(STUCK_BLOCKS);
     pool.review_all(10, 0);
-    assert_eq!(sent_on(&pool), [[valid], [valid]]);
+    assert_eq!(sent_on(&mut pool), [[valid], [valid]]);
     // Whoever has seen the overdraft cannot put it back in front.
     pool.submit(&[overdraft]).unwrap();
-    assert_eq!(sent_on(&pool), [[valid], [valid]]);
+    assert_eq!(sent_on(&mut pool), [[valid], [valid]]);
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn a_rival_from_a_peer_does_not_keep_our_clients_transfer_from_being_forwarded()
     let (mut pool, valid) = (Pool::new(CONFIG), pay(1, 9, 10, 0));
     pool.relay(peer(1), &[pay(1, 9, 11, 0)]);
     pool.submit(&[valid]).unwrap();
-    assert_eq!(sent_on(&pool), [[valid], [valid]]);
+    assert_eq!(sent_on(&mut pool), [[valid], [valid]]);
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn a_younger_rival_does_not_pass_one_that_is_parked_for_a_missing_nonce() {
     pool.review_all(1000, 0);
     assert_eq!(pool.fates(&[earlier]), [Fate::Parked]);
     pool.finalize(&[pay(1, 9, 1, 0)]);
-    assert_eq!(sent_on(&pool), [[earlier], [earlier]]);
+    assert_eq!(sent_on(&mut pool), [[earlier], [earlier]]);
 }
 
 #[test]
@@ -164,12 +164,12 @@ fn a_parked_rival_stays_first_when_it_is_sent_again_or_a_third_comes() {
     let (unfunded, unread) = (Accounts { known, ..Accounts::default() }, Accounts::default());
     for (sent, accounts) in [(first, &unfunded), (first, &unread), (third, &unread)] {
         let mut pool = Pool::new(CONFIG);
-        pool.add_own(None, &[first, second], &unfunded).unwrap();
-        pool.add_own(None, &[sent], accounts).unwrap();
+        pool.add_own(0, &[first, second], &unfunded).unwrap();
+        pool.add_own(0, &[sent], accounts).unwrap();
         pool.pass(STUCK_BLOCKS);
         pool.review_all(0, 0);
         pool.finalize(&[pay(1, 9, 1, 0)]);
-        assert_eq!(sent_on(&pool), [[first], [first]]);
+        assert_eq!(sent_on(&mut pool), [[first], [first]]);
     }
 }
 
@@ -180,11 +180,11 @@ fn a_stranger_cannot_keep_a_correction_back_with_the_overdrafts_before_it() {
     pool.submit(&[&wrong[..], &[right]].concat()).unwrap();
     for nonce in 0..30 {
         pool.pass(STUCK_BLOCKS);
-        let read = pool.next_recipient(&address(1));
-        let exists = |to: &Address| (read == Some(*to)).then_some(*to == address(9));
-        pool.recheck(&address(1), Account { balance: 10, nonce: 0 }, pool.height, fees, exists);
+        let (_, read) = pool.outbox.due_for_recheck(9, fees);
+        let exists = |to: &Address| read.contains(to).then_some(*to == address(9));
+        pool.recheck(&address(1), Account { balance: 10, nonce: 0 }, pool.history.height, fees, exists);
         pool.submit(&wrong).unwrap();
         pool.finalize(&[pay(2, 1, 1, nonce)]);
     }
-    assert_eq!(sent_on(&pool), [[right], [right]]);
+    assert_eq!(sent_on(&mut pool), [[right], [right]]);
 }

@@ -47,7 +47,7 @@ fn a_long_parked_run_that_applies_is_final_within_a_few_blocks() {
         }
         let mut nonces = Vec::new();
         for _ in 0..6 {
-            let block = Vec::from_iter(pool.first(usize::MAX).iter().map(|it| (it.id(), *it)));
+            let block = Vec::from_iter(pool.first(20_000).iter().map(|it| (it.id(), *it)));
             nonces.extend(block.iter().map(|(_, transfer)| transfer.nonce));
             pool.finalize(&block);
         }
@@ -74,7 +74,7 @@ fn a_jump_wakes_a_nonce_however_far_it_is_from_the_last_one_seen() {
     pool.pass(STUCK_BLOCKS);
     pool.review_all(5000, 1);
     assert_eq!(pool.fates(&far), [Fate::Parked]);
-    pool.on_final(100, &[]);
+    pool.on_final(100, Round::default(), &[]);
     assert_eq!(pool.fates(&far), [Fate::Pending]);
 }
 
@@ -84,7 +84,7 @@ fn what_lacks_only_the_fee_for_an_account_wakes_when_another_makes_that_account(
     pool.submit(&sent).unwrap();
     pool.pass(STUCK_BLOCKS);
     let (account, fees) = (Account { balance: 10, nonce: 0 }, Fees { transfer: 0, account: 5 });
-    pool.recheck(&address(1), account, pool.height, fees, |_| Some(false));
+    pool.recheck(&address(1), account, pool.history.height, fees, |_| Some(false));
     assert_eq!(pool.fates(&sent), [Fate::Parked]);
     pool.finalize(&[pay(2, 9, 1, 0)]);
     assert_eq!(pool.fates(&sent), [Fate::Pending]);
@@ -99,12 +99,3 @@ fn a_leader_takes_from_a_peer_what_it_has_parked_itself() {
     assert_eq!(pool.counts(), Counts { outbox: 0, parked: 1, relayed: 0 });
 }
 
-/// A known issue: until junk has been parked, the outbox is one queue for all clients.
-#[test]
-#[should_panic(expected = "junk stands ahead of an honest transfer")]
-fn new_junk_from_one_client_does_not_queue_ahead_of_another_clients_transfer() {
-    let (mut pool, honest) = (Pool::new(Config::default()), pay(2, 9, 1, 0));
-    pool.submit(&Vec::from_iter((1..10_000).map(|nonce| pay(1, 9, 1, nonce)))).unwrap();
-    pool.submit(&[honest]).unwrap();
-    assert!(pool.first(3000).contains(&honest.1), "junk stands ahead of an honest transfer");
-}

@@ -1,0 +1,70 @@
+//! The block that a leader is building, slice by slice.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use kestrel_ledger::{Block, Transfer};
+use kestrel_trie::Fragment;
+use parking_lot::MutexGuard;
+
+use super::Mempool;
+use crate::{
+    pool::{Picking, Pool, Spent, in_order},
+    select::Selection,
+};
+
+/// One turn's use of the pool, which ends when it is dropped or the next begins. Its methods block.
+pub struct Draft {
+    mempool: Mempool,
+    serial: u64,
+    picking: Picking,
+    selection: Selection,
+}
+
+impl Mempool {
+    /// Begins a child of the `pending` blocks, which are those that are not final yet.
+    pub fn draft(&self, pending: &[Arc<Block>]) -> Draft {
+        let picking = Picking::after(Spent::by(pending.iter().flat_map(|block| block.transfers())));
+        let mut pool = self.0.pool.lock();
+        pool.inbox.rewind();
+        let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
+        let selection = Selection::new(self.0.genesis.fees());
+        Draft { mempool: self.clone(), serial, picking, selection }
+    }
+
+    /// The pool, unless a later draft has it.
+    fn pool_for(&self, serial: u64) -> Option<MutexGuard<'_, Pool>> {
+        Some(self.0.pool.lock()).filter(|_| self.0.drafts.load(Relaxed) == serial)
+    }
+}
+
+impl Draft {
+    /// The next candidates, `most` at most. They include what has arrived since the last call, and
+    /// those that were refused only for a nonce that has been selected since.
+    pub fn take(&mut self, most: usize) -> Vec<Transfer> {
+        let taken = self.mempool.pool_for(self.serial).map(|mut it| it.take(&mut self.picking, most));
+        in_order(taken.unwrap_or_default())
+    }
+
+    /// Those of `candidates` that apply to `parent` after all that was selected before.
+    pub fn select(&mut self, candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
+        let chosen = self.selection.select(candidates, parent);
+        let refused = self.picking.on_selected(candidates, &chosen);
+        if !refused.is_empty()
+            && let Some(mut pool) = self.mempool.pool_for(self.serial)
+        {
+            pool.inbox.refuse(&refused);
+        }
+        chosen
+    }
+
+    /// Ends the turn.
+    pub fn finish(self) {}
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        if let Some(mut pool) = self.mempool.pool_for(self.serial) {
+            pool.inbox.rewind();
+        }
+    }
+}

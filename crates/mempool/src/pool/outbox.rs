@@ -1,0 +1,369 @@
+//! The transfers that this node answers for, until they are final.
+//!
+//! Each client's address has a queue, and the queues [take turns](super::shares), weighted by what has
+//! lately become final of each. So one client's junk stands ahead of nobody else, and earns no weight.
+//!
+//! A transfer leaves only when it is final, when its nonce is used, or while it is [parked](parking),
+//! that is, proven not to apply. So a flood can have new transfers refused, but cannot push out a valid
+//! one. Of *rivals*, which have one sender and one nonce, only the first leaves this node, since no
+//! other node would know which that was.
+
+mod parking;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map};
+
+use foldhash::HashMap;
+use kestrel_ledger::{Address, Transfer, TransferId};
+
+use super::{
+    history::{History, Identified},
+    shares::{Clock, Origin, Shares, in_turn},
+};
+use crate::{
+    Config, Dropped, Fate, Full,
+    params::{ADOPTED, ADOPTED_ROOMS, CLAIM_MARGIN, MERIT_BLOCKS, OF_FREE_ROOM, STUCK_BLOCKS},
+    recent::Recent,
+    select::Accounts,
+};
+
+/// Whose queue a transfer waits in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Client {
+    Api(Origin),
+    /// A node that cannot reach the leaders, and whose transfers this one has *adopted*.
+    Peer(Origin),
+}
+
+/// A queue, and a *position* in it. Positions only grow.
+pub(crate) type Place = (Client, u64);
+
+/// How far one reader has come in each queue: the last position, and the queue's [`Clock`].
+#[derive(Default)]
+pub(crate) struct Cursor(HashMap<Client, (u64, usize)>);
+
+impl Cursor {
+    /// Goes back to just before a place, if it has passed that.
+    pub fn rewind(&mut self, (client, position): Place) {
+        self.0.entry(client).and_modify(|(last, _)| *last = (position - 1).min(*last));
+    }
+}
+
+struct Entry {
+    transfer: Transfer,
+    client: Client,
+    /// In its client's queue, or among the parked.
+    position: u64,
+    is_parked: bool,
+    is_behind_a_rival: bool,
+    /// By the pool's clock: when a client last sent it, and when it came to its position.
+    born: u64,
+    since: u64,
+    /// When it first had its turn from that position.
+    offered: Option<u64>,
+}
+
+#[derive(Default)]
+struct Queue {
+    ids: BTreeMap<u64, TransferId>,
+    /// Grows with each of its transfers that becomes final, and fades.
+    merit: usize,
+}
+
+#[derive(Default)]
+struct Sender {
+    /// Its entries by nonce, and rivals in their order of arrival.
+    by_nonce: VecDeque<(u64, TransferId)>,
+    parked: usize,
+}
+
+impl Sender {
+    /// Where the entries from this nonce on begin.
+    fn start_of(&self, nonce: u64) -> usize {
+        self.by_nonce.partition_point(|(held, _)| *held < nonce)
+    }
+}
+
+pub(crate) struct Outbox {
+    config: Config,
+    entries: HashMap<TransferId, Box<Entry>>,
+    senders: HashMap<Address, Sender>,
+    queues: BTreeMap<Client, Queue>,
+    parked: BTreeMap<u64, TransferId>,
+    /// The entries whose recipients were found to have no account, by recipient.
+    absent: BTreeSet<(Address, TransferId)>,
+    /// The entries that have had a turn, each with its position and the time for its next recheck.
+    watched: VecDeque<(u64, TransferId, u64)>,
+    dropped: Recent<TransferId, Dropped>,
+    last_position: u64,
+    clock: u64,
+}
+
+impl Outbox {
+    pub fn new(config: Config) -> Self {
+        Self {
+            entries: HashMap::default(),
+            senders: HashMap::default(),
+            queues: BTreeMap::new(),
+            parked: BTreeMap::new(),
+            absent: BTreeSet::new(),
+            watched: VecDeque::new(),
+            dropped: Recent::new(config.remembered / 4),
+            last_position: 0,
+            clock: 0,
+            config,
+        }
+    }
+
+    /// How many transfers are being forwarded.
+    pub fn queued(&self) -> usize {
+        self.entries.len() - self.parked.len()
+    }
+
+    pub fn parked(&self) -> usize {
+        self.parked.len()
+    }
+
+    fn queued_for(&self, client: Client) -> usize {
+        self.queues.get(&client).map_or(0, |queue| queue.ids.len())
+    }
+
+    fn shares(&self) -> Shares {
+        Shares::of(self.queues.values().filter(|it| !it.ids.is_empty()).map(|it| it.merit))
+    }
+
+    /// Whether over `most` transfers wait, and over its part of those are this client's.
+    pub fn is_over(&self, client: Client, most: usize) -> bool {
+        let is_over = |queue: &Queue| queue.ids.len() > self.shares().part(queue.merit, most);
+        self.queued() > most && self.queues.get(&client).is_some_and(is_over)
+    }
+
+    pub fn holds(&self, id: &TransferId) -> bool {
+        self.entries.contains_key(id)
+    }
+
+    pub fn fate(&self, id: &TransferId) -> Option<Fate> {
+        let held = |it: &Entry| if it.is_parked { Fate::Parked } else { Fate::Pending };
+        self.entries.get(id).map(|it| held(it)).or_else(|| self.dropped.get(id).map(Fate::Dropped))
+    }
+
+    /// Whether these very bytes are being forwarded already. If they wait in a much longer queue than
+    /// this client's, they move, or whoever learnt of a transfer could hide it behind junk.
+    pub fn claim(&mut self, client: Client, (id, transfer): &Identified) -> bool {
+        let held = self.entries.get(id).filter(|it| !it.is_parked && it.transfer == *transfer);
+        let Some(entry) = held else { return false };
+        if entry.client != client
+            && entry.offered.is_none()
+            && self.queued_for(entry.client) > self.queued_for(client) + CLAIM_MARGIN
+        {
+            self.place(id, Some(client), false);
+        }
+        true
+    }
+
+    /// How many more transfers may be adopted from this peer. Anyone can claim to be one.
+    pub fn adoption_room(&self, origin: Origin) -> usize {
+        let others = self.queues.iter().filter(|(client, queue)| {
+            matches!(client, Client::Peer(it) if *it != origin) && !queue.ids.is_empty()
+        });
+        let (peers, held) = others.fold((1, 0), |(n, held), (_, it)| (n + 1, held + it.ids.len()));
+        // Peers that came early hold more than a share, until their transfers leave.
+        let share = (ADOPTED / peers).max(1).min((ADOPTED_ROOMS * ADOPTED).saturating_sub(held));
+        let spare = (self.config.capacity / 2).saturating_sub(self.queued());
+        share.saturating_sub(self.queued_for(Client::Peer(origin))).min(spare)
+    }
+
+    /// Takes on a batch of distinct transfers with good signatures: all of it, or nothing. Those that
+    /// `accounts` refute are parked. Returns how many are being forwarded that were not before.
+    pub fn add(
+        &mut self,
+        client: Client,
+        batch: &[Identified],
+        accounts: &Accounts,
+        history: &History,
+    ) -> Result<usize, Full> {
+        let is_new = |(id, transfer): &&Identified| {
+            !history.is_void(transfer) && self.entries.get(id).is_none_or(|held| held.is_parked)
+        };
+        let batch = Vec::from_iter(batch.iter().filter(is_new));
+        // Parked entries give way, so only the queues count.
+        let free = self.config.capacity.saturating_sub(self.queued());
+        if batch.len() > free || !batch.is_empty() && self.queued_for(client) > OF_FREE_ROOM * free {
+            return Err(Full::Pool);
+        }
+        let mut growth = HashMap::<Address, usize>::default();
+        batch.iter().for_each(|(_, transfer)| *growth.entry(transfer.from).or_default() += 1);
+        let mut crowded = Vec::new();
+        for (address, growth) in growth {
+            let sender = self.senders.get(&address);
+            let (held, parked) = sender.map_or((0, 0), |it| (it.by_nonce.len(), it.parked));
+            if held - parked + growth > self.config.per_sender {
+                return Err(Full::Sender(address));
+            }
+            crowded.extend((held + growth > self.config.per_sender).then_some(address));
+        }
+        let mut queued = 0;
+        for (id, transfer) in batch {
+            let is_parked = accounts.refutes(transfer);
+            if !is_parked {
+                queued += 1;
+            }
+            let woken = self.to_wake_with(transfer, history).filter(|_| !is_parked);
+            self.insert(*id, *transfer, client);
+            self.place(id, Some(client), is_parked);
+            if let Some((nonce, most)) = woken {
+                self.wake(&transfer.from, nonce, most);
+            }
+        }
+        self.evict(&crowded);
+        Ok(queued)
+    }
+
+    /// Up to `most` transfers beyond `cursor`, each with its place, leaving out those to `skip`.
+    pub fn load(
+        &mut self,
+        cursor: &mut Cursor,
+        most: usize,
+        skip: impl Fn(&TransferId, &Transfer) -> bool,
+    ) -> Vec<(Place, Identified)> {
+        let (shares, mut clocks, mut readers) = (self.shares(), Vec::new(), Vec::new());
+        for (client, queue) in self.queues.iter().filter(|(_, it)| !it.ids.is_empty()) {
+            let (last, time) = cursor.0.get(client).copied().unwrap_or_default();
+            clocks.push(Clock { time, step: shares.step(queue.merit) });
+            readers.push((*client, last, queue.ids.range(last + 1..)));
+        }
+        let load = in_turn(&mut clocks, most, |at| {
+            let (client, last, rest) = &mut readers[at];
+            rest.find_map(|(position, id)| {
+                *last = *position;
+                let entry = self.entries.get_mut(id)?;
+                if entry.offered.is_none() {
+                    entry.offered = Some(self.clock);
+                    self.watched.push_back((self.clock + STUCK_BLOCKS, *id, *position));
+                }
+                let goes = !entry.is_behind_a_rival && !skip(id, &entry.transfer);
+                goes.then_some(((*client, *position), (*id, entry.transfer)))
+            })
+        });
+        let ends = readers.into_iter().zip(clocks);
+        cursor.0 = ends.map(|((client, last, _), clock)| (client, (last, clock.time))).collect();
+        load
+    }
+
+    /// Whether any queue goes on beyond `cursor`.
+    pub fn has_more(&self, cursor: &Cursor) -> bool {
+        let last = |client| cursor.0.get(client).map_or(0, |(last, _)| *last);
+        self.queues.iter().any(|(client, it)| it.ids.keys().next_back() > Some(&last(client)))
+    }
+
+    /// Removes what a final block settled, and wakes what it may have unblocked.
+    pub fn on_final(&mut self, transfers: &[Identified], has_skipped: bool) {
+        self.clock += 1;
+        self.queues.retain(|_, queue| {
+            queue.merit -= queue.merit.div_ceil(MERIT_BLOCKS);
+            queue.merit > 0 || !queue.ids.is_empty()
+        });
+        for (id, transfer) in transfers {
+            self.use_nonces(&transfer.from, transfer.nonce.saturating_add(1), Some(id));
+        }
+        self.wake_after(transfers, has_skipped);
+    }
+
+    /// Removes a sender's entries with nonces below `next`. `winner` took the last of those, if we saw it.
+    pub fn use_nonces(&mut self, address: &Address, next: u64, winner: Option<&TransferId>) {
+        while let Some(sender) = self.senders.get(address)
+            && let Some(&(nonce, id)) = sender.by_nonce.front().filter(|(nonce, _)| *nonce < next)
+        {
+            match winner {
+                Some(winner) if *winner == id => {
+                    let client = self.remove(&id);
+                    self.queues.entry(client).or_default().merit += MERIT_BLOCKS;
+                }
+                Some(_) if nonce + 1 == next => self.discard(id, Dropped::Conflict),
+                // An earlier nonce may have gone to this very transfer, in a block that we skipped.
+                _ => self.discard(id, Dropped::StaleNonce),
+            }
+        }
+    }
+
+    fn discard(&mut self, id: TransferId, why: Dropped) {
+        self.remove(&id);
+        self.dropped.insert(id, why);
+    }
+
+    fn entry(&mut self, id: &TransferId) -> &mut Entry {
+        self.entries.get_mut(id).expect("the indexes agree")
+    }
+
+    /// Makes an entry that has no place yet. One that is held keeps its bytes, since the id leaves out
+    /// the signature, by which two payers know whose payment it is.
+    fn insert(&mut self, id: TransferId, transfer: Transfer, client: Client) {
+        let slot = match self.entries.entry(id) {
+            hash_map::Entry::Occupied(held) => return held.into_mut().born = self.clock,
+            hash_map::Entry::Vacant(slot) => slot,
+        };
+        let list = &mut self.senders.entry(transfer.from).or_default().by_nonce;
+        let at = list.partition_point(|(held, _)| *held <= transfer.nonce);
+        // Most senders have one entry, and the list would make room for four.
+        list.reserve_exact(usize::from(list.is_empty()));
+        list.insert(at, (transfer.nonce, id));
+        slot.insert(Box::new(Entry {
+            transfer,
+            client,
+            position: 0,
+            is_parked: false,
+            is_behind_a_rival: at > 0 && list[at - 1].0 == transfer.nonce,
+            born: self.clock,
+            since: self.clock,
+            offered: None,
+        }));
+    }
+
+    /// Moves an entry to the end of the parked ones, or of the queue of its old or its new `client`.
+    fn place(&mut self, id: &TransferId, client: Option<Client>, is_parked: bool) {
+        self.unlist(id);
+        self.last_position += 1;
+        let (position, clock) = (self.last_position, self.clock);
+        let entry = self.entry(id);
+        (entry.position, entry.is_parked) = (position, is_parked);
+        (entry.since, entry.offered) = (clock, None);
+        entry.client = client.unwrap_or(entry.client);
+        let (client, from) = (entry.client, entry.transfer.from);
+        if is_parked {
+            self.parked.insert(position, *id);
+            self.senders.entry(from).or_default().parked += 1;
+        } else {
+            self.queues.entry(client).or_default().ids.insert(position, *id);
+        }
+    }
+
+    /// Takes an entry from its position, if it has one.
+    fn unlist(&mut self, id: &TransferId) {
+        let entry = &self.entries[id];
+        if entry.is_parked {
+            self.parked.remove(&entry.position);
+            self.senders.entry(entry.transfer.from).or_default().parked -= 1;
+        } else if let Some(queue) = self.queues.get_mut(&entry.client).filter(|_| entry.position > 0) {
+            queue.ids.remove(&entry.position);
+        }
+    }
+
+    /// Returns the client that had sent it.
+    fn remove(&mut self, id: &TransferId) -> Client {
+        self.unlist(id);
+        let Entry { transfer, client, is_behind_a_rival, .. } =
+            *self.entries.remove(id).expect("the indexes agree");
+        self.absent.remove(&(transfer.to, *id));
+        let sender = self.senders.get_mut(&transfer.from).expect("every entry has a sender");
+        let at = (sender.start_of(transfer.nonce)..).find(|at| sender.by_nonce[*at].1 == *id);
+        let at = at.expect("the indexes agree");
+        sender.by_nonce.remove(at);
+        if sender.by_nonce.is_empty() {
+            self.senders.remove(&transfer.from);
+        } else if let Some(&(nonce, heir)) = sender.by_nonce.get(at)
+            && nonce == transfer.nonce
+        {
+            self.entry(&heir).is_behind_a_rival = is_behind_a_rival;
+        }
+        client
+    }
+}
