@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_ledger::{Change, Transfer};
 
-use crate::{Round,
+use crate::{
+    Round,
     route::{Ack, TurnStatus},
     wire::{Forwarded, HandedOver},
 };

@@ -86,7 +86,8 @@ mod tests {
 
     /// In two slices.
     fn select(candidates: &[Transfer], parent: &Fragment, fees: Fees) -> Vec<Transfer> {
-        let (mut selection, (a, b)) = (Selection::new(fees), candidates.split_at(candidates.len() / 2));
+        let (mut selection, (a, b)) =
+            (Selection::new(fees), candidates.split_at(candidates.len() / 2));
         [a, b].map(|slice| selection.select(slice, parent)).concat()
     }
 

@@ -104,8 +104,16 @@ enum Happening {
     Seen(u64, Round, Vec<Transfer>),
     Enter(Round),
     Final(Box<Block>, Vec<Identified>, Fragment),
-    Call { from: usize, to: usize, batch: Batch },
-    Reply { to: usize, turn: Turn, ack: Option<Ack> },
+    Call {
+        from: usize,
+        to: usize,
+        batch: Batch,
+    },
+    Reply {
+        to: usize,
+        turn: Turn,
+        ack: Option<Ack>,
+    },
 }
 
 #[derive(Debug)]
@@ -170,7 +178,8 @@ fn run(case: Case) -> Figures {
             match happening {
                 Happening::Enter(entered) => {
                     (round, replan) = (entered, true);
-                    let draft = (Picking::after(Spent::by(&parent)), Selection::new(Fees::ZERO), vec![]);
+                    let draft =
+                        (Picking::after(Spent::by(&parent)), Selection::new(Fees::ZERO), vec![]);
                     match leader(round) < live {
                         true => after(0, Happening::Slice(draft.into())),
                         false => after(100, Happening::Enter(next_view(round))),
@@ -241,9 +250,13 @@ fn run(case: Case) -> Figures {
                     *offered.entry(turn.round).or_default() += batch.len();
                     let (status, taken) = match round > turn.round {
                         true => (TurnStatus::Over, 0),
-                        false => (TurnStatus::Coming, pool.add_relayed(origin, (turn.round, backlog), &batch)),
+                        false => (
+                            TurnStatus::Coming,
+                            pool.add_relayed(origin, (turn.round, backlog), &batch),
+                        ),
                     };
-                    let (credit, pause) = (pool.credit(origin, backlog), pause_for(pool.inbox.origins()));
+                    let (credit, pause) =
+                        (pool.credit(origin, backlog), pause_for(pool.inbox.origins()));
                     let ack = Some(Ack { status, taken, credit, pause });
                     after(one_way_ms(from, to), Happening::Reply { to: from, turn, ack });
                 }
@@ -284,7 +297,9 @@ fn run(case: Case) -> Figures {
             if !(ms + from as u64).is_multiple_of(TICK_MS) || node.pool.counts().outbox == 0 {
                 continue;
             }
-            for batch in node.router.poll(now, &node.schedules, from < validators, &mut node.pool, 0) {
+            for batch in
+                node.router.poll(now, &node.schedules, from < validators, &mut node.pool, 0)
+            {
                 let turn = batch.turn.clone();
                 let to = index_of[turn.leader.as_ref().unwrap()];
                 let trips = if dialled.insert((from, to)) { 3 } else { 1 };

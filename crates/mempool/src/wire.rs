@@ -8,7 +8,8 @@ use commonware_codec::{Decode, Encode, FixedSize};
 use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer};
 use kestrel_net::ServiceId;
 
-use crate::{Round,
+use crate::{
+    Round,
     params::{DETOUR_BATCH, MAX_BATCH},
     pool::Credit,
     route::{Ack, TurnStatus},

@@ -71,7 +71,9 @@ impl Mempool {
             let (mut batch, pool) = (identify(&transfers), mempool.0.pool.lock());
             // Nothing that is parked here wakes by this, or two nodes could keep junk alive for ever.
             let mut seen = HashSet::new();
-            batch.retain(|(id, it)| !pool.outbox.holds(id) && !pool.history.is_void(it) && seen.insert(*id));
+            batch.retain(|(id, it)| {
+                !pool.outbox.holds(id) && !pool.history.is_void(it) && seen.insert(*id)
+            });
             batch.truncate(pool.outbox.adoption_room(origin));
             batch
         };

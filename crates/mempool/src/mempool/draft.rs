@@ -41,7 +41,8 @@ impl Draft {
     /// The next candidates, `most` at most. They include what has arrived since the last call, and
     /// those that were refused only for a nonce that has been selected since.
     pub fn take(&mut self, most: usize) -> Vec<Transfer> {
-        let taken = self.mempool.pool_for(self.serial).map(|mut it| it.take(&mut self.picking, most));
+        let taken =
+            self.mempool.pool_for(self.serial).map(|mut it| it.take(&mut self.picking, most));
         in_order(taken.unwrap_or_default())
     }
 

@@ -107,7 +107,8 @@ impl History {
     pub fn is_unchanged(&self, address: &Address, height: u64) -> bool {
         let since = self.height.checked_sub(height).map(|blocks| blocks as usize);
         since.is_some_and(|since| {
-            since <= self.touched.len() && !self.touched.range(..since).any(|it| it.contains(address))
+            since <= self.touched.len()
+                && !self.touched.range(..since).any(|it| it.contains(address))
         })
     }
 

@@ -22,8 +22,8 @@ use super::{
 use crate::{
     Round,
     params::{
-        ANNOUNCED_BLOCKS, LANE_SHARES, LEAST_WANTED, MIN_BATCH, MIN_SHARE, MOST_LANES, REFUSED_TURNS,
-        REFUSED_TO_A_CREDIT, RELAYED_BLOCKS, WINDOW,
+        ANNOUNCED_BLOCKS, LANE_SHARES, LEAST_WANTED, MIN_BATCH, MIN_SHARE, MOST_LANES,
+        REFUSED_TO_A_CREDIT, REFUSED_TURNS, RELAYED_BLOCKS, WINDOW,
     },
 };
 
@@ -181,7 +181,8 @@ impl Inbox {
         let share = self.share(Some(origin), backlog, self.wanted(0, history));
         let credit = Credit { share, ..self.credit(Some(origin), backlog, history) };
         let mut room = credit.room(WINDOW - 1);
-        let space = (LANE_SHARES * share).saturating_sub(lane.map_or(0, |it| it.len().saturating_sub(it.taken)));
+        let space = (LANE_SHARES * share)
+            .saturating_sub(lane.map_or(0, |it| it.len().saturating_sub(it.taken)));
         let is_shut = lane.is_none() && self.lanes.len() >= MOST_LANES;
         let mut admitted = Vec::new();
         for (at, it) in batch.iter().enumerate().filter(|(_, it)| !history.is_void(&it.1)) {
@@ -209,7 +210,8 @@ impl Inbox {
         self.lane(source, backlog, history.clock);
         let lane = self.lanes.entry(source).or_default();
         for &(id, transfer) in batch {
-            let uses_credit = source.is_some() && self.held.insert(id) && !history.is_in_flight(&transfer);
+            let uses_credit =
+                source.is_some() && self.held.insert(id) && !history.is_in_flight(&transfer);
             lane.live += usize::from(uses_credit);
             lane.waiting.push_back(Item { id, transfer, round, since: history.clock, uses_credit });
         }
@@ -218,7 +220,8 @@ impl Inbox {
         if waiting.sum::<usize>() > 2 * LANE_SHARES * whole.max(MIN_SHARE * self.lanes.len()) {
             let shares = Shares::of(self.lanes.values().map(Lane::weight));
             for lane in self.lanes.values_mut() {
-                lane.waiting.truncate(LANE_SHARES / 2 * shares.part(lane.weight(), whole).max(MIN_SHARE));
+                lane.waiting
+                    .truncate(LANE_SHARES / 2 * shares.part(lane.weight(), whole).max(MIN_SHARE));
             }
             self.sweep(history);
         }

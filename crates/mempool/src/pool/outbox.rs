@@ -51,14 +51,14 @@ impl Cursor {
 struct Entry {
     transfer: Transfer,
     client: Client,
-    /// In its client's queue, or among the parked.
+    /// In its client's queue. It keeps that while it is parked.
     position: u64,
     is_parked: bool,
     is_behind_a_rival: bool,
-    /// By the pool's clock: when a client last sent it, and when it came to its position.
+    /// By the pool's clock: when a client last sent it, and when it was last parked, woken or moved.
     born: u64,
     since: u64,
-    /// When it first had its turn from that position.
+    /// When it first had its turn since.
     offered: Option<u64>,
 }
 
@@ -74,6 +74,8 @@ struct Sender {
     /// Its entries by nonce, and rivals in their order of arrival.
     by_nonce: VecDeque<(u64, TransferId)>,
     parked: usize,
+    /// By the pool's clock, until when it counts as moving because one of its transfers became final.
+    moves_until: u64,
 }
 
 impl Sender {
@@ -88,10 +90,11 @@ pub(crate) struct Outbox {
     entries: HashMap<TransferId, Box<Entry>>,
     senders: HashMap<Address, Sender>,
     queues: BTreeMap<Client, Queue>,
-    parked: BTreeMap<u64, TransferId>,
+    /// By the time at which they were parked, and their positions.
+    parked: BTreeMap<(u64, u64), TransferId>,
     /// The entries whose recipients were found to have no account, by recipient.
     absent: BTreeSet<(Address, TransferId)>,
-    /// The entries that have had a turn, each with its position and the time for its next recheck.
+    /// The entries that have had a turn, each between the time for its next recheck and that of the turn.
     watched: VecDeque<(u64, TransferId, u64)>,
     dropped: Recent<TransferId, Dropped>,
     last_position: u64,
@@ -187,7 +190,8 @@ impl Outbox {
         let batch = Vec::from_iter(batch.iter().filter(is_new));
         // Parked entries give way, so only the queues count.
         let free = self.config.capacity.saturating_sub(self.queued());
-        if batch.len() > free || !batch.is_empty() && self.queued_for(client) > OF_FREE_ROOM * free {
+        if batch.len() > free || !batch.is_empty() && self.queued_for(client) > OF_FREE_ROOM * free
+        {
             return Err(Full::Pool);
         }
         let mut growth = HashMap::<Address, usize>::default();
@@ -238,7 +242,7 @@ impl Outbox {
                 let entry = self.entries.get_mut(id)?;
                 if entry.offered.is_none() {
                     entry.offered = Some(self.clock);
-                    self.watched.push_back((self.clock + STUCK_BLOCKS, *id, *position));
+                    self.watched.push_back((self.clock + STUCK_BLOCKS, *id, self.clock));
                 }
                 let goes = !entry.is_behind_a_rival && !skip(id, &entry.transfer);
                 goes.then_some(((*client, *position), (*id, entry.transfer)))
@@ -263,7 +267,10 @@ impl Outbox {
             queue.merit > 0 || !queue.ids.is_empty()
         });
         for (id, transfer) in transfers {
-            self.use_nonces(&transfer.from, transfer.nonce.saturating_add(1), Some(id));
+            if let Some(sender) = self.senders.get_mut(&transfer.from) {
+                sender.moves_until = self.clock + STUCK_BLOCKS;
+                self.use_nonces(&transfer.from, transfer.nonce.saturating_add(1), Some(id));
+            }
         }
         self.wake_after(transfers, has_skipped);
     }
@@ -318,18 +325,19 @@ impl Outbox {
         }));
     }
 
-    /// Moves an entry to the end of the parked ones, or of the queue of its old or its new `client`.
+    /// Parks or queues an entry. It keeps its position, unless it goes to the end of a `client`'s queue.
     fn place(&mut self, id: &TransferId, client: Option<Client>, is_parked: bool) {
         self.unlist(id);
         self.last_position += 1;
         let (position, clock) = (self.last_position, self.clock);
         let entry = self.entry(id);
-        (entry.position, entry.is_parked) = (position, is_parked);
-        (entry.since, entry.offered) = (clock, None);
-        entry.client = client.unwrap_or(entry.client);
-        let (client, from) = (entry.client, entry.transfer.from);
+        (entry.is_parked, entry.since, entry.offered) = (is_parked, clock, None);
+        if let Some(client) = client {
+            (entry.client, entry.position) = (client, position);
+        }
+        let (client, position, from) = (entry.client, entry.position, entry.transfer.from);
         if is_parked {
-            self.parked.insert(position, *id);
+            self.parked.insert((clock, position), *id);
             self.senders.entry(from).or_default().parked += 1;
         } else {
             self.queues.entry(client).or_default().ids.insert(position, *id);
@@ -340,9 +348,11 @@ impl Outbox {
     fn unlist(&mut self, id: &TransferId) {
         let entry = &self.entries[id];
         if entry.is_parked {
-            self.parked.remove(&entry.position);
+            self.parked.remove(&(entry.since, entry.position));
             self.senders.entry(entry.transfer.from).or_default().parked -= 1;
-        } else if let Some(queue) = self.queues.get_mut(&entry.client).filter(|_| entry.position > 0) {
+        } else if let Some(queue) =
+            self.queues.get_mut(&entry.client).filter(|_| entry.position > 0)
+        {
             queue.ids.remove(&entry.position);
         }
     }

@@ -44,10 +44,11 @@ impl Picking {
         inbox.add(None, (history.round, outbox.queued()), &own, history);
 
         // Second tries get half, since they may be junk that one valid transfer has brought back.
-        let mut taken = inbox.take(most - self.again.len().min(most / 2), history, |source, id, it| {
-            let is_new = !self.pending.covers(it) && !self.taken.contains_key(id);
-            is_new && self.taken.insert(*id, Some(source)).is_none()
-        });
+        let mut taken =
+            inbox.take(most - self.again.len().min(most / 2), history, |source, id, it| {
+                let is_new = !self.pending.covers(it) && !self.taken.contains_key(id);
+                is_new && self.taken.insert(*id, Some(source)).is_none()
+            });
         taken.extend(self.again.drain(..self.again.len().min(most - taken.len())));
         taken
     }

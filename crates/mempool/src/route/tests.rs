@@ -29,7 +29,15 @@ impl Bench {
         let mut pool = Pool::new(Config::default());
         pool.submit(&(0..transfers).map(|from| pay(from, 0, 1, 0)).collect::<Vec<_>>()).unwrap();
         let turns = (1..=10).map(turn).collect();
-        Self { router: Router::default(), pool, turns, now: Instant::now(), credit: ALL, used: HashMap::new(), sees_proposals: true }
+        Self {
+            router: Router::default(),
+            pool,
+            turns,
+            now: Instant::now(),
+            credit: ALL,
+            used: HashMap::new(),
+            sees_proposals: true,
+        }
     }
 
     /// Runs for a while, and returns (view, transfers) of each call that carried any.
@@ -84,7 +92,8 @@ fn a_leader_that_comes_back_gets_everything() {
 fn what_a_full_leader_did_not_take_comes_again() {
     let mut bench = Bench::new(5);
     bench.turns.truncate(1);
-    let batch = bench.router.poll(bench.now, &[bench.turns.clone()], true, &mut bench.pool, 0).remove(0);
+    let batch =
+        bench.router.poll(bench.now, &[bench.turns.clone()], true, &mut bench.pool, 0).remove(0);
     let ack = Ack { status: TurnStatus::Coming, taken: 2, credit: ALL, pause: Duration::ZERO };
     bench.router.on_ack(bench.now, &batch.turn, Some(ack));
     assert_eq!(bench.run(1000, COMING), [(1, 3)]);
@@ -233,5 +242,7 @@ fn new_junk_does_not_hold_up_a_busy_client() {
     bench.pool.add_own(1, &junk, &Accounts::default()).unwrap();
     bench.pool.add_own(2, &honest, &Accounts::default()).unwrap();
     let sent = bench.router.poll(bench.now, &[bench.turns], true, &mut bench.pool, 0).remove(0);
-    assert!(sent.transfers.len() <= 100 && honest.iter().all(|(_, it)| sent.transfers.contains(it)));
+    assert!(
+        sent.transfers.len() <= 100 && honest.iter().all(|(_, it)| sent.transfers.contains(it))
+    );
 }

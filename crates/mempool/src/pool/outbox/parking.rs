@@ -3,7 +3,8 @@
 //! A valid transfer is final a few blocks after its first turn, and its account is seldom read. For one
 //! that is not, the pool asks for the sender's account, and then drops it (its nonce is used), keeps
 //! forwarding it (it would apply), or parks it (a nonce is missing, or funds are). What has had no turn
-//! is never stuck, so a backlog costs no reading.
+//! is never stuck, so a backlog costs no reading. And none is parked for a missing nonce while its sender's
+//! earlier ones are becoming final, since those most likely wait at other nodes.
 //!
 //! A parked transfer costs only memory, which it gives up to any newcomer. It wakes when a final block
 //! changes its sender's account, or when a client sends an earlier nonce. Only a few wake at a time, or a
@@ -28,12 +29,12 @@ impl Outbox {
     pub fn due_for_recheck(&mut self, limit: usize, fees: Fees) -> (Vec<Address>, Vec<Address>) {
         let (mut senders, mut wanted) = (HashSet::default(), Vec::new());
         while wanted.len() < limit
-            && let Some((_, id, position)) = self.watched.pop_front_if(|it| it.0 <= self.clock)
+            && let Some((_, id, offered)) = self.watched.pop_front_if(|it| it.0 <= self.clock)
         {
-            let Some(entry) = self.entries.get(&id).filter(|it| it.position == position) else {
+            let Some(entry) = self.entries.get(&id).filter(|it| it.offered == Some(offered)) else {
                 continue;
             };
-            self.watched.push_back((self.clock + STUCK_BLOCKS, id, position));
+            self.watched.push_back((self.clock + STUCK_BLOCKS, id, offered));
             let from = entry.transfer.from;
             if senders.insert(from) {
                 // Whether the next recipient has an account decides the cost.
@@ -58,11 +59,14 @@ impl Outbox {
         exists: impl Fn(&Address) -> Option<bool>,
     ) {
         let Some(sender) = self.senders.get(address) else { return };
+        let is_moving = self.clock < sender.moves_until;
+        let mut lacks_funds = false;
         let list = Vec::from_iter(sender.by_nonce.iter().copied());
         let (Account { mut balance, nonce: mut next }, mut is_early) = (account, false);
         for rivals in list.chunk_by(|a, b| a.0 == b.0) {
             let nonce = rivals[0].0;
-            let held = Vec::from_iter(rivals.iter().map(|(_, id)| (*id, self.entries[id].transfer)));
+            let held =
+                Vec::from_iter(rivals.iter().map(|(_, id)| (*id, self.entries[id].transfer)));
             let cost = |it: &Transfer, is_new, funds| {
                 fees.cost(it.amount, is_new).filter(|cost| *cost <= funds)
             };
@@ -72,6 +76,10 @@ impl Outbox {
 
             let mut payable = held.iter().enumerate().filter(|_| nonce == next);
             let first = payable.find_map(|(at, it)| Some((at, it, least(&it.1, balance)?)));
+            lacks_funds |= nonce == next && first.is_none();
+            if nonce > next && is_moving && !lacks_funds {
+                break;
+            }
             if let Some((at, (id, transfer), least_cost)) = first {
                 if at > 0
                     && cost(transfer, exists(&transfer.to) != Some(true), balance).is_some()
@@ -82,13 +90,15 @@ impl Outbox {
                 // One that had its turn before an earlier nonce goes behind that.
                 let entry = &self.entries[id];
                 if entry.is_parked || is_early && self.is_stuck(entry) {
-                    self.place(id, None, false);
+                    self.place(id, Some(entry.client), false);
                 }
                 is_early |= self.entries[id].offered.is_none();
                 balance -= least_cost - if transfer.to == *address { transfer.amount } else { 0 };
                 next = next.saturating_add(1);
             }
-            for (id, _) in held.iter().filter(|it| first.is_none_or(|(_, first, _)| first.0 != it.0)) {
+            for (id, _) in
+                held.iter().filter(|it| first.is_none_or(|(_, first, _)| first.0 != it.0))
+            {
                 let entry = &self.entries[id];
                 match self.is_stuck(entry) {
                     true if entry.born + self.config.parked_blocks <= self.clock => {
@@ -137,7 +147,7 @@ impl Outbox {
         let Some(sender) = self.senders.get(address) else { return };
         let ids = sender.by_nonce.range(sender.start_of(nonce)..).take(most).map(|(_, id)| *id);
         let woken = Vec::from_iter(ids.filter(|id| self.entries[id].is_parked));
-        woken.iter().for_each(|id| self.place(id, None, false));
+        woken.iter().for_each(|id| self.place(id, Some(self.entries[id].client), false));
     }
 
     /// Wakes what a final block may have unblocked, and gives up what has been parked for too long.
@@ -175,8 +185,10 @@ impl Outbox {
     pub(super) fn evict(&mut self, crowded: &[Address]) {
         for address in crowded {
             let list = &self.senders[address].by_nonce;
-            let parked = list.iter().rev().map(|(_, id)| *id).filter(|id| self.entries[id].is_parked);
-            let excess = Vec::from_iter(parked.take(list.len().saturating_sub(self.config.per_sender)));
+            let parked =
+                list.iter().rev().map(|(_, id)| *id).filter(|id| self.entries[id].is_parked);
+            let excess =
+                Vec::from_iter(parked.take(list.len().saturating_sub(self.config.per_sender)));
             excess.into_iter().for_each(|id| self.discard(id, Dropped::Evicted));
         }
         while self.entries.len() > self.config.capacity

@@ -23,7 +23,7 @@ fn peers_share_a_small_room_and_get_it_back() {
     assert!((1..30).all(|index| pool.hand(peer(index), &flood(index)) > 0));
     assert!(pool.counts().outbox <= ADOPTED_ROOMS * ADOPTED);
     pool.finalize(&flood(0)[..ADOPTED]);
-    assert_eq!(pool.hand(peer(0), &flood(0)), ADOPTED / 30);
+    assert_eq!(pool.hand(peer(0), &flood(30)), ADOPTED / 30);
 }
 
 #[test]

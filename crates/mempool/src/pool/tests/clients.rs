@@ -64,7 +64,10 @@ fn junk_from_an_address_that_also_sends_valid_transfers_holds_up_no_busy_client(
         let honest = valid(100 * block..100 * (block + 1));
         pool.send(2, &honest);
         pool.serve();
-        assert!(honest.iter().all(|(id, _)| !pool.outbox.holds(id)), "the other client had to wait");
+        assert!(
+            honest.iter().all(|(id, _)| !pool.outbox.holds(id)),
+            "the other client had to wait"
+        );
     }
 }
 

@@ -182,7 +182,13 @@ fn a_stranger_cannot_keep_a_correction_back_with_the_overdrafts_before_it() {
         pool.pass(STUCK_BLOCKS);
         let (_, read) = pool.outbox.due_for_recheck(9, fees);
         let exists = |to: &Address| read.contains(to).then_some(*to == address(9));
-        pool.recheck(&address(1), Account { balance: 10, nonce: 0 }, pool.history.height, fees, exists);
+        pool.recheck(
+            &address(1),
+            Account { balance: 10, nonce: 0 },
+            pool.history.height,
+            fees,
+            exists,
+        );
         pool.submit(&wrong).unwrap();
         pool.finalize(&[pay(2, 1, 1, nonce)]);
     }

@@ -98,4 +98,3 @@ fn a_leader_takes_from_a_peer_what_it_has_parked_itself() {
     pool.pass(RELAYED_BLOCKS);
     assert_eq!(pool.counts(), Counts { outbox: 0, parked: 1, relayed: 0 });
 }
-
