@@ -6,6 +6,7 @@
 
 - [Telling a leader the backlog before sending it](announcing-backlogs.md). A validator tells each coming leader how many transfers it has waiting, some turns before it sends any.
 - [Catching up with a backlog](backlog.md). A leader accepts only a few blocks' worth of forwarded transfers, builds its block early, and sizes a burst by how fast the quorum votes.
+- [Credit, lanes and a queue for each client](credit-and-lanes.md). A node feeds one leader at a time, against that leader's credit, from one queue for each client.
 - [Fees](fees.md). Genesis fixes two fees: one for every transfer, and one more for a transfer that creates an account.
 - [A transfer keeps its place](keeping-a-place.md). When a leader receives a second copy of a transfer, it keeps that transfer for longer, but leaves it at the same place in its queue.
 - [A mempool for 30,000 transfers a second, and a fair backlog](mempool-backlog.md). A leader shares its block among the nodes that forward transfers to it, in proportion to their backlogs.
