@@ -235,10 +235,11 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             if !label.is_signed(&piece.signature, leader, &self.genesis) {
                 return Err(Invalid);
             }
-            arrivals.admit(label);
+            arrivals.admit(label, piece.signature.clone());
         }
         let arrival = &mut arrivals.each[number];
-        if arrival.label != Some(label) {
+        // Only that signature has been checked, and whoever passes on a bad one is shut out.
+        if arrival.label != Some((label, piece.signature.clone())) {
             return Ok(());
         }
         let to_pass_on = || Message::Piece(piece.clone(), None).encode();

@@ -12,7 +12,10 @@ use std::{
 use bytes::Bytes;
 use commonware_coding::{Config, Scheme};
 use commonware_consensus::types::Round;
-use commonware_cryptography::{Hasher, Sha256, ed25519::PublicKey};
+use commonware_cryptography::{
+    Hasher, Sha256,
+    ed25519::{PublicKey, Signature},
+};
 use commonware_parallel::{Sequential, Strategy};
 use commonware_runtime::IoBuf;
 use kestrel_ledger::engine::Coding;
@@ -47,7 +50,7 @@ pub(super) struct Arrivals {
 /// One slice on its way.
 #[derive(Default)]
 pub(super) struct Arrival {
-    pub label: Option<Label>,
+    pub label: Option<(Label, Signature)>,
     heard: HashSet<PublicKey>,
     shards: BTreeMap<u16, CheckedShard>,
     is_complete: bool,
@@ -135,11 +138,11 @@ impl Stream {
 }
 
 impl Arrivals {
-    /// Takes the first label for its number, if the view has room for the slice. Its signature must hold.
-    pub fn admit(&mut self, label: Label) {
+    /// Takes the first label for its number, if the view has room for the slice. The signature must hold.
+    pub fn admit(&mut self, label: Label, signature: Signature) {
         if let Some(left) = self.bytes_left.checked_sub(label.size as usize) {
             self.bytes_left = left;
-            self.each[usize::from(label.number)].label = Some(label);
+            self.each[usize::from(label.number)].label = Some((label, signature));
             self.expect(label.number + 1);
         }
     }
@@ -155,7 +158,8 @@ impl Arrivals {
 impl Arrival {
     /// Returns what it has gathered, the first time that this is enough.
     pub fn add(&mut self, peer: PublicKey, load: &Load, counts: Config) -> Option<Enough> {
-        let root = self.label.filter(|_| !self.is_complete && self.heard.insert(peer))?.root;
+        let root =
+            self.label.as_ref().filter(|_| !self.is_complete && self.heard.insert(peer))?.0.root;
         let enough = match load {
             Load::Whole(bytes) => {
                 (Sha256::hash(&[bytes]) == root).then(|| Enough::Whole(bytes.clone()))

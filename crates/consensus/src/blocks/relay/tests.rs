@@ -133,6 +133,17 @@ async fn a_slice_counts_only_as_its_leader_signed_it() {
 }
 
 #[tokio::test]
+async fn a_leader_cannot_have_a_relay_pass_on_a_bad_signature_under_a_label_that_it_knows() {
+    let bench = Bench::among(SIZE);
+    let [pieces, others] = [1, 2].map(|view| bench.pieces(view, 0, &bench.transfers(MANY)));
+    bench.gets(1, &pieces[1]).unwrap();
+    assert!(
+        !bench.passes_on(&Piece { signature: others[0].signature.clone(), ..pieces[0].clone() })
+    );
+    assert!(bench.passes_on(&pieces[0]));
+}
+
+#[tokio::test]
 async fn wrong_and_repeated_shards_neither_count_nor_keep_out_the_right_ones() {
     let bench = Bench::among(SIZE);
     let slice = bench.transfers(MANY);
