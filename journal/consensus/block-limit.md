@@ -41,4 +41,63 @@ The default, 32,000, leaves room for 30,000 a second behind a backlog, and stays
 
 ## The comparison
 
-Not run yet.
+**With the default, the limit drains a backlog in a quarter to two thirds of the time, and flow control is kinder to a slow joiner.** Neither then keeps P19 on small machines.
+
+### Four validators of one core
+
+`7b202091` and `d6f39aa0` ran alternately, three times each, on a quiet machine of 32 cores. Each run had six networks side by side: three cases, each with the default limit and with
+one that suits it. Each network was `scenarios/one-core/base.toml` with four validators, 5 million accounts and 3,000 transfers a second. Three began the chain, and the fourth joined blank.
+Each pair of runs had a new seed. The lab found no wrong answer, fork or lost transfer, and no joiner jumped.
+
+| Case | From block 20 on | The joiner's link | Measured for |
+|---|---|---|---|
+| Halt | One of the three is paused for 15 s. The joiner starts as it resumes | 50 Mbit/s | 60 s from then |
+| Lossy | Four times the load for 5 s, and then the joiner starts. All links lose 1% of their packets, of 1,500 bytes | 200 Mbit/s | 65 s from then |
+| Surge | Twice the load for 30 s, with six times from second 5 to 8. At 10 s one validator loses power and the joiner starts, so its vote is needed. The other is back at 30 s | 200 Mbit/s | All 75 s |
+
+A cell gives the three runs in order. A backlog is *gone* when a final block leaves under 6,000 transfers waiting, in seconds of the measured time. *Carried* is the rate from its peak until then.
+P19 allows 15 s to duty after a halt, and 10 s in the lossy case. Misses are in bold. The joiner cast about 50 votes a run on others' blocks, or 37 where it began late.
+
+| Case | Rule, limit | Carried, thousands a second | Gone, s | Finality p99, s | Largest block, thousands | Joiner on duty, s | Its late votes | The others' late votes, of about 150 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Halt | Flow control, 32,000 | 4.8, 5.0, 4.7 | 30, 26, 31 | 16.0, 13.8, 15.9 | 6.5, 6.0, 6.9 | 5.5, 14.9, **27.0** | 1, 5, 3 | 0, 0, 0 |
+| | The limit, 32,000 | 10.0, 8.8, 9.1 | 10, 8, 9 | 7.8, 5.9, 7.3 | 20, 21, 18 | **18.4, 24.0, 21.4** | 1, 2, 3 | 0, 2, 1 |
+| | Flow control, 4,000 | 4.3, 4.5, 4.5 | 37, 39, 35 | 16.2, 18.0, 15.6 | 4 | 8.4, 6.3, 2.6 | 5, 1, 1 | 0, 0, 0 |
+| | The limit, 4,000 | 4.4, 4.6, 4.5 | 37, 37, 33 | 17.6, 16.3, 14.7 | 4 | 12.2, 6.1, 6.5 | 4, 1, 3 | 0, 0, 0 |
+| Lossy | Flow control, 32,000 | 4.5, 4.8, 4.3 | 27, 20, 30 | 12.2, 9.8, 11.9 | 5.2, 5.3, 5.1 | 3.1, 1.7, 1.6 | 2, 2, 0 | 1, 3, 0 |
+| | The limit, 32,000 | 7.7, 7.9, 7.7 | 7, 7, 8 | 5.6, 5.2, 6.6 | 12, 13, 13 | 3.3, **never**, 4.4 | 2, 5, 2 | 3, 4, 3 |
+| | Flow control, 6,000 | 4.3, 4.4, 4.3 | 32, 30, 32 | 13.4, 12.7, 14.1 | 5.3, 5.1, 5.4 | 2.9, 2.0, 2.0 | 2, 1, 1 | 0, 1, 1 |
+| | The limit, 6,000 | 6.3, 6.0, 6.0 | 15, 13, 11 | 9.5, 7.6, 6.5 | 6 | **23.0, 18.6**, 2.1 | 3, 3, 0 | 4, 3, 2 |
+| Surge | Flow control, 32,000 | 6.3, 7.9, 8.5 | 52, 40, 36 | 18.3, 18.0, 14.6 | 9.1, 9.4, 12 | 2.3, 7.1, 4.7 | 0, 0, 1 | 6, 0, 1 |
+| | The limit, 32,000 | 11.1, 12.2, 11.3 | 32, 22, 24 | 12.8, 9.4, 10.1 | 24, 29, 32 | 14.2, 6.3, 11.2 | 2, 1, 3 | 3, 2, 2 |
+| | Flow control, 6,000 | 6.0, 6.4, 6.3 | 51, 52, 48 | 17.0, 21.1, 17.9 | 6 | 2.4, 7.2, 3.7 | 0, 0, 0 | 5, 1, 1 |
+| | The limit, 6,000 | 6.3, 6.5, 6.3 | 45, 50, 46 | 15.5, 22.2, 18.6 | 6 | 2.4, 7.2, 3.7 | 0, 0, 0 | 0, 0, 1 |
+
+The validator that lost power came back with its disk. With the default limit it was on duty after **10.2**, 2.1 and 2.1 s under flow control, and 0.9, 1.5 and 1.8 s under the limit alone.
+With 6,000 it took 8.7, 3.6 and 1.8 s, against 2.1, 1.7 and 1.8.
+
+- **With the default limit, the joiner missed P19 in four runs of nine, and under flow control in one.** With a suitable limit it missed in two, and under flow control in none.
+- Behind the halt, with the default, the joiner's *first* vote twice came after 19 s, ten seconds after the backlog was gone. The cause was not traced. Perhaps it works through the large blocks, where a jump would be quicker.
+- Under a suitable limit the two rules do the same after a halt and in a surge. So a setting gives the protection that flow control gave, except on lossy links.
+- On lossy links both rules have late votes, and one late vote starts the count of 30 again. In two runs flow control's joiner missed one or two votes after its 30, so luck is part of those rows.
+  Both commits still sent whole blocks over TCP.
+- The fixed term did not free flow control on lossy links. Its blocks stayed under 5,400, where the same links carried 13,000.
+
+### A burst among 201 of 300, modelled
+
+These are [the model's figures](../testing/large-set-model.md#results), of one run each, on four cores a validator at 15,000 transfers a second.
+
+| | Flow control | The limit |
+|---|--:|--:|
+| Transfers a second behind the backlog | 18,366 | 20,900 |
+| The backlog | Still there when the run ended, after 15 s | Gone after 19.9 s |
+| Vote, p50; p99, ms | 398; 504 | 434; 813 |
+
+### Why the limit stays
+
+Every payer waits behind a backlog, while a late joiner costs the chain little as long as a quorum votes. Where the joiner's vote was needed, its first came as soon under either rule: after 2.5 to 4.8 s, against 2.3 to 6.3.
+The limit is also 300 lines shorter. The price is P19 on machines or links below the recommended ones, which is [a known issue](../../docs/known-issues.md#costs-time).
+
+The scenarios that join behind a backlog on one core or a thin link now set a limit: 6,000 for `one-core/`, `rough`, `herd-halted` and `power-loss`, 4,000 for `thin-link*`, and 300 for `replacing/`.
+The first two values are those measured above. The last is calculated, and none of those scenarios was run whole with its new limit. `backlog.toml` keeps the default, since it holds a drain to a time and has no joiner on trial.
+So do `attacks/`, which a lower limit would weaken. No comparison was run with real nodes of four cores, or with the 60 validators of `one-core/`.
