@@ -46,7 +46,7 @@ def test_the_first_vote_may_wait_while_the_state_is_scarce(story: Join) -> None:
 
 @pytest.mark.parametrize("node", [1, JOINER])
 @pytest.mark.parametrize(("blocks", "is_late"), [(7, False), (12, True)])
-def test_it_is_due_once_enough_are_complete(
+def test_the_first_vote_is_due_once_enough_are_complete(
     story: Join, node: int, blocks: int, is_late: bool
 ) -> None:
     story.join()
@@ -55,13 +55,13 @@ def test_it_is_due_once_enough_are_complete(
     assert story.is_late_after(blocks) == is_late
 
 
-def test_it_may_not_wait_with_the_fill_off(story: Join) -> None:
+def test_the_first_vote_may_not_wait_with_the_fill_off(story: Join) -> None:
     story.join(fill=False)
     assert story.is_late_after(12)
 
 
 @pytest.mark.parametrize(("most", "blocks"), [(0, 12), (0.1, 40)])
-def test_it_may_not_wait_for_a_fill_that_stands_still(
+def test_the_first_vote_may_not_wait_for_a_fill_that_stands_still(
     story: Join, most: float, blocks: int
 ) -> None:
     story.fills[JOINER] = lambda height: min(height / 100, most)
@@ -78,7 +78,7 @@ def test_a_later_gain_does_not_excuse_a_long_standstill(
     assert story.is_late_after(gap + 5) == is_late
 
 
-def test_it_may_not_wait_through_a_halt(story: Join) -> None:
+def test_the_first_vote_may_not_wait_through_a_halt(story: Join) -> None:
     story.join()
     story.blocks(5, voters=[0, 1, 2])
     story.now += 20

@@ -17,5 +17,5 @@ ended, unless there is no other to ask. The status only decides the order, and n
 **What it does not cover.** A node that gives its status and then withholds the block still costs 10 s, as does one that begins to hang later in the call.
 A node that sends slowly cannot be told from a slow link. With such nodes, give the client a `timeoutMs` of 10 s for each.
 
-**The tests** are "a new client reads a block though its first three nodes hang" and "and the changes of the set" in
+**The tests** are "a new client reads a block though its first three nodes hang" and "a new client follows the set though its first three nodes hang" in
 `clients/typescript/test/faults.test.ts`. Both failed without the fix. "A node that hangs only on its status is still asked for a block" guards the fix itself.

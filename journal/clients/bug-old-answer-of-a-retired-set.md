@@ -15,7 +15,7 @@ Rust client, which also took such an answer if a clone had heard of the retireme
 
 **The cost.** Such a call now fails, or asks again.
 
-**The tests** are "nor for an old balance that the client kept while it looked for a newer one" in `clients/typescript/test/forgeries.test.ts`, and
+**The tests** are "a retired set cannot vouch for a balance kept while a newer one was sought" in `clients/typescript/test/forgeries.test.ts`, and
 `a_client_does_not_fall_back_on_an_old_answer_whose_signers_it_has_since_seen_retire` and the test after it in `crates/cli`. All three failed without the fix.
 
 A tester then saw by reading that TypeScript's fallback also hid the error `expired`. It no longer does, and the test is "an old answer does not hide that the client's trust has expired".

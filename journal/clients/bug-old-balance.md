@@ -40,5 +40,5 @@ which no honest node ever sent.
 
 **The tests.** In `crates/cli`, `forgeries::a_balance_is_verified_only_from_a_block_of_about_now`,
 `forgeries::a_block_that_a_faulty_leader_dated_ahead_does_not_pass_for_recent_when_its_time_comes` and
-`forgeries::nor_does_it_with_an_old_poll_a_changed_one_or_that_leaders_word_alone`. In `crates/ledger`, those in `poll`. In
+`forgeries::an_old_poll_a_changed_one_or_one_leaders_word_does_not_make_a_block_pass_for_recent`. In `crates/ledger`, those in `poll`. In
 `clients/typescript/test/forgeries.test.ts`, those of an answer that is dated in the future and of a block that was dated ahead.

@@ -21,5 +21,5 @@ a comma was cut in two, and its first part was shown as a bad address.
 Both clients now refuse a URL with an `@` in its path, which must be written `%40`. The command does not show a bad address
 if a later one in the list has an `@`.
 
-The tests are `nor_is_a_password_shown_whose_slash_or_comma_was_not_escaped` and "a password with a slash that is not escaped
+The tests are `a_password_whose_slash_or_comma_was_not_escaped_is_never_shown` and "a password with a slash that is not escaped
 is refused, and not shown". Both failed without the fix.

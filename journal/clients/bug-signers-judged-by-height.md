@@ -31,4 +31,4 @@ is not taken back. That includes the height in a payment that was prepared then,
 the news came is believed about its own blocks for one more trusting period.
 
 **The tests** are `nothing_that_retired_keys_said_of_a_later_height_outlasts_the_news_of_their_handover` and the one after it in `crates/cli`, and five in
-`clients/typescript/test/forgeries.test.ts`, from "nor for one that it kept, if that names a height of the next set" on. All failed without the fix.
+`clients/typescript/test/forgeries.test.ts`, from "a retired set cannot vouch for a kept balance at a height of the next set" on. All failed without the fix.

@@ -32,7 +32,7 @@ A node further down the list is heard after 3 s, and no longer only after those 
 ## And with a balance
 
 `account` and `recentAccount` timed out in the same way, and now ask in the same way, at the same cost. A developer also saw that `send` could start one more
-submission as its call ended, which it no longer does. The tests are "a new client reads an account", "and a recent account" and "a payment is not
+submission as its call ended, which it no longer does. The tests are "a new client reads an account", "a new client reads a recent account though its first three nodes hang" and "a payment is not
 submitted once its call has been ended". Each failed without its fix.
 
 `block` and `sync` had the same fault, and needed [another fix](bug-hung-nodes-kept-a-block-unread.md).

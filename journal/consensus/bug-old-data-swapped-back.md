@@ -18,4 +18,4 @@ a swap by itself. We did not add one, since it would be lost or restored togethe
 
 **The cost.** A validator that goes back counts as having lost its disk until it has voted again.
 
-**The test** is `nor_do_those_that_go_back_to_the_data_from_before_a_new_disk` in `crates/cli`. It runs both recipes as they are written.
+**The test** is `validators_that_go_back_to_the_data_from_before_a_new_disk_do_not_take_the_chain_back` in `crates/cli`. It runs both recipes as they are written.

@@ -11,4 +11,4 @@
 **The test** is `an_addition_that_would_leave_too_few_complete_validators_is_refused`, which failed without the fix.
 
 A tester then found that the first fix compared with the set in office, and so missed an addition that followed a removal in the same epoch. It now compares with the
-set just before the change. The test is `so_is_one_that_follows_a_removal_in_the_same_epoch`.
+set just before the change. The test is `an_addition_with_too_few_complete_validators_is_refused_after_a_removal_in_the_same_epoch`.

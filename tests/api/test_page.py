@@ -23,7 +23,7 @@ def page(network):
         assert [url for url in requests if not url.startswith(network.joiner)] == []
 
 
-def test_it_shows_a_finished_join_and_keeps_up(page):
+def test_the_page_shows_a_finished_join_and_keeps_up(page):
     expect(page.locator("#phases [aria-current=true]")).to_have_text("Complete")
     expect(page.locator("#duty")).to_have_text("Voting")
     expect(page.locator("#fill")).to_have_text("100.0%")
@@ -38,7 +38,7 @@ def test_it_shows_a_finished_join_and_keeps_up(page):
 @pytest.mark.parametrize(
     "byte, answer", [("ab", "Balance 1,234,567, nonce 0"), ("cd", "No such account")]
 )
-def test_it_looks_up_a_balance(page, byte, answer):
+def test_the_page_looks_up_a_balance(page, byte, answer):
     page.fill("#address", byte * 32)
     for _ in range(30):
         page.click("button")
@@ -49,7 +49,7 @@ def test_it_looks_up_a_balance(page, byte, answer):
     expect(page.locator("#answer")).to_have_text(re.compile(f"{answer},? at final height"))
 
 
-def test_it_says_when_blocks_have_stopped(page):
+def test_the_page_says_when_blocks_have_stopped(page):
     def halted(route):
         overview = route.fetch().json()
         overview["status"] |= {
@@ -64,7 +64,7 @@ def test_it_says_when_blocks_have_stopped(page):
     page.unroute_all(behavior="wait")
 
 
-def test_it_says_who_is_missing_and_when_one_more_failure_halts_the_chain(page):
+def test_the_page_says_who_is_missing_and_when_one_more_failure_halts_the_chain(page):
     def one_missing(route):
         overview = route.fetch().json()
         overview["status"] |= {"quorum_margin": 0, "next_switch": {"protocol": 9, "epoch": 70}}
@@ -85,7 +85,7 @@ def test_it_says_who_is_missing_and_when_one_more_failure_halts_the_chain(page):
     page.unroute_all(behavior="wait")
 
 
-def test_it_says_when_the_node_does_not_answer(page):
+def test_the_page_says_when_the_node_does_not_answer(page):
     expect(page.locator("#duty")).to_have_text("Voting")
     page.route("**/v1/overview", lambda route: route.abort())
     expect(page.locator("#offline")).to_be_visible()

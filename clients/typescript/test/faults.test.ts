@@ -259,7 +259,7 @@ test("a node that is stuck in the past keeps no receipt from a client whose hone
   assert.equal((await sendPastStuckNode(t, 10n, "dropped")).height, 4);
 });
 
-test("nor does it hide a rival by saying that it holds the payment", async (t) => {
+test("a stuck node does not hide a rival by saying that it holds the payment", async (t) => {
   await assert.rejects(sendPastStuckNode(t, 11n, "pending"), { name: "ConflictError", height: 4 });
 });
 
@@ -338,7 +338,7 @@ for (const ageMs of [0, 600_000]) {
   });
 }
 
-test("and a recent account", async (t) => {
+test("a new client reads a recent account though its first three nodes hang", async (t) => {
   const reply = (url: string) => {
     const nonce = url.match(/nonce=(\w+)/)?.[1];
     const attestations = nonce && [0, 1, 2].map((node) => attest(genesis, node, nonce, 2));
@@ -386,7 +386,7 @@ test("a new client reads a block though its first three nodes hang", async (t) =
   assert.equal(downloads, 1);
 });
 
-test("and the changes of the set", async (t) => {
+test("a new client follows the set though its first three nodes hang", async (t) => {
   const reply = () => ({ handovers: [] });
   await pastHungNodes(t, reply, (client, timeout) => client.sync(timeout));
 });
@@ -399,7 +399,7 @@ test("a new client reads a block though its first three nodes withhold it", asyn
   assert.equal(block.header.height, 2);
 });
 
-test("and the changes of the set though they withhold those", async (t) => {
+test("a new client follows the set though its first three nodes withhold it", async (t) => {
   const call = (client: Client, timeout: AbortController) => client.sync(timeout);
   await pastHungNodes(
     t,
@@ -409,7 +409,7 @@ test("and the changes of the set though they withhold those", async (t) => {
   );
 });
 
-test("and a block that is not final at first, though they hang", async (t) => {
+test("a new client waits for a block though its first three nodes hang", async (t) => {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
   const early = () =>
     Response.json({ code: "not_yet_available", retryable: true }, { status: 503 });

@@ -74,7 +74,7 @@ test("a retired set cannot vouch for a later balance through a header of its own
   await assert.rejects((await clientOf(() => answer)).account(customer), broken);
 });
 
-test("nor for a later deposit", async () => {
+test("a retired set cannot vouch for a later deposit", async () => {
   const madeUp = forgeBlock(genesis, gift, { ...byFounders, height: 9 }).header;
   const { header, certificate } = splice(madeUp);
   const proof = join(list([madeUp, header].map((it) => fromHex(it))), fromHex(certificate));
@@ -82,7 +82,7 @@ test("nor for a later deposit", async () => {
   await assert.rejects(client.watch([customer], 9)[Symbol.asyncIterator]().next(), broken);
 });
 
-test("nor for a block of its own, once it has been retired for the trusting period", async (t) => {
+test("a set that retired a trusting period ago cannot vouch for its own block", async (t) => {
   const own = forgeBlock(genesis, gift, { ...byFounders, height: 2 });
   const trust = new Trust(genesis);
   trust.advance(handover);
@@ -158,7 +158,7 @@ test("a retired set cannot vouch for a balance that was asked for before the cli
   assert.equal((await client.account(customer)).height, 9);
 });
 
-test("nor for an old balance that the client kept while it looked for a newer one", async () => {
+test("a retired set cannot vouch for a balance kept while a newer one was sought", async () => {
   let asked = 0;
   const fetch = async (url: unknown) => {
     if (`${url}`.includes("/handovers"))
@@ -185,7 +185,7 @@ function unaware(reply: (url: string) => unknown, url = ["http://a"]) {
   return new Client({ url, genesis, fetch });
 }
 
-test("nor for one that it kept, if that names a height of the next set", async () => {
+test("a retired set cannot vouch for a kept balance at a height of the next set", async () => {
   const client: Client = unaware(
     async (url) => {
       if (url.startsWith("http://liar"))
@@ -211,7 +211,7 @@ test("a height that retired keys made up holds back no answer once their handove
   }
 });
 
-test("nor does it hide a payment that is in a lower block", async () => {
+test("a height that retired keys made up hides no payment in a lower block", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const client: Client = unaware(async (url) => {
     if (url.includes("/accounts/"))
@@ -291,7 +291,7 @@ test("an old answer does not hide that the client's trust has expired", async (t
   await assert.rejects(client.account(customer), { code: "expired" });
 });
 
-test("nor for a receipt from before the payment was prepared", async () => {
+test("a retired set cannot vouch for a receipt from before the payment was made", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const fetch = async (url: unknown) => {
     if (`${url}`.includes("/blocks/"))
@@ -304,7 +304,7 @@ test("nor for a receipt from before the payment was prepared", async () => {
   await assert.rejects(client.send({ ...payment, unusedAt: 22 }), { name: "VerificationError" });
 });
 
-test("nor can it make up a rival of a payment, which would then be made again", async () => {
+test("a retired set cannot make up a rival and so have a payment made again", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const block = forgeBlock(genesis, { ...payment, amount: 11n }, { ...byFounders, height: 2 });
   // The next set may have retired too, and its keys can forge the headers as well.

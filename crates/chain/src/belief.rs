@@ -43,7 +43,7 @@ impl Shared {
     pub(crate) fn unproven(&self, within: &Heights) -> RangeInclusiveSet<u64> {
         let top = self.set_begins().saturating_sub(1).min(*within.end());
         let mut unproven = set_of(*within.start()..=top);
-        self.links.lock().proven().into_iter().for_each(|run| unproven.remove(run));
+        self.links.lock().proven().into_iter().for_each(|range| unproven.remove(range));
         unproven
     }
 

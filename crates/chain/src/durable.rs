@@ -2,7 +2,7 @@
 //!
 //! Syncing a file saves its bytes but not its name, which belongs to the folder.
 
-mod probe;
+mod device;
 
 use std::{
     fs::File,
@@ -10,8 +10,8 @@ use std::{
     path::Path,
 };
 
+pub use device::{check_device, is_lost};
 use kestrel_disk::Folder;
-pub use probe::{is_lost, probe};
 
 /// The contents of a small file whose reader can tell damage. One that opens but cannot be read, as
 /// over a bad sector, comes back empty, and so counts as damaged like any other.
@@ -23,7 +23,7 @@ pub fn read(file: &Path) -> io::Result<Vec<u8>> {
     if let Ok(contents) = read()? {
         return Ok(contents);
     }
-    file.parent().into_iter().try_for_each(probe)?;
+    file.parent().into_iter().try_for_each(check_device)?;
     Ok(read()?.unwrap_or_else(|error| {
         tracing::warn!(%error, file = %file.display(), "cannot read a file; check the disk");
         Vec::new()

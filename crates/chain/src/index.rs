@@ -166,8 +166,8 @@ impl TransferIndex {
         if window.is_empty() {
             return Search::NotFound { searched: Vec::new(), whole_window: true };
         }
-        let clip = |run: &RangeInclusive<u64>| {
-            *run.start().max(window.start())..=*run.end().min(window.end())
+        let clip = |range: &RangeInclusive<u64>| {
+            *range.start().max(window.start())..=*range.end().min(window.end())
         };
         let searched: Vec<_> = covered.overlapping(&window).map(clip).collect();
         Search::NotFound { whole_window: searched == [window], searched }

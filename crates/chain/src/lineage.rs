@@ -13,7 +13,7 @@ pub(crate) struct Lineage {
     /// Ascending, without a gap, and ending at the newest set.
     handovers: Vec<Handover>,
     /// The checkpoint's set, or that of genesis.
-    anchor: ValidatorSet,
+    trusted_set: ValidatorSet,
 }
 
 impl Lineage {
@@ -26,9 +26,10 @@ impl Lineage {
     ) -> Result<Self, ProofError> {
         let trust =
             checkpoint.map_or(Ok(Trust::new(genesis)), |pin| Trust::pinned(genesis, pin))?;
-        let bare = Self { anchor: trust.latest().clone(), trust, handovers: Vec::new() };
-        let (past, since): (Vec<_>, Vec<_>) =
-            saved.into_iter().partition(|handover| handover.epoch() < bare.anchor.first_epoch());
+        let bare = Self { trusted_set: trust.latest().clone(), trust, handovers: Vec::new() };
+        let (past, since): (Vec<_>, Vec<_>) = saved
+            .into_iter()
+            .partition(|handover| handover.epoch() < bare.trusted_set.first_epoch());
         Ok(bare.with_past(past).unwrap_or(bare).replay(since))
     }
 
@@ -38,21 +39,22 @@ impl Lineage {
         self
     }
 
-    /// This lineage continued back to genesis, if the verified handovers `past` lead to its anchor.
+    /// This lineage continued back to genesis, if the verified handovers `past` lead to its trusted set.
     fn with_past(&self, past: Vec<Handover>) -> Option<Self> {
         let trust = Trust::new(self.trust.genesis());
-        let whole = Self { trust, handovers: Vec::new(), anchor: self.anchor.clone() }.replay(past);
-        (*whole.latest() == self.anchor)
-            .then(|| whole.replay(self.since(self.anchor.first_epoch()).to_vec()))
+        let whole = Self { trust, handovers: Vec::new(), trusted_set: self.trusted_set.clone() }
+            .replay(past);
+        (*whole.latest() == self.trusted_set)
+            .then(|| whole.replay(self.since(self.trusted_set.first_epoch()).to_vec()))
     }
 
     /// This lineage with the verified handovers `past` in place of those before `set`, which is one of
-    /// its own. They must lead to that, and pass through the anchor.
+    /// its own. They must lead to that, and pass through the trusted set.
     pub(crate) fn with_list(&self, set: &ValidatorSet, past: Vec<Handover>) -> Option<Self> {
-        let whole = Self { anchor: set.clone(), ..self.clone() }.with_past(past)?;
-        let fits = *whole.trust.set_for(self.anchor.first_epoch())? == self.anchor
+        let whole = Self { trusted_set: set.clone(), ..self.clone() }.with_past(past)?;
+        let fits = *whole.trust.set_for(self.trusted_set.first_epoch())? == self.trusted_set
             && whole.latest() == self.latest();
-        fits.then(|| Self { anchor: self.anchor.clone(), ..whole })
+        fits.then(|| Self { trusted_set: self.trusted_set.clone(), ..whole })
     }
 
     /// Whether this lineage has another set for the epoch of `header` than that names, and a retired one.
@@ -69,8 +71,8 @@ impl Lineage {
         &self.trust
     }
 
-    pub(crate) fn anchor(&self) -> &ValidatorSet {
-        &self.anchor
+    pub(crate) fn trusted_set(&self) -> &ValidatorSet {
+        &self.trusted_set
     }
 
     pub(crate) fn latest(&self) -> &ValidatorSet {
@@ -79,13 +81,16 @@ impl Lineage {
 
     /// The lowest height at which a certificate alone is believed.
     pub(crate) fn first_height(&self) -> u64 {
-        self.trust.genesis().epochs().first(self.anchor.first_epoch())
+        self.trust.genesis().epochs().first(self.trusted_set.first_epoch())
     }
 
     /// The protocol in force at `height`.
     pub(crate) fn protocol_at(&self, height: u64) -> u32 {
         let epoch = self.trust.genesis().epochs().of(height);
-        self.trust.set_for(epoch).unwrap_or(&self.anchor).protocol_in(epoch, self.trust.genesis())
+        self.trust
+            .set_for(epoch)
+            .unwrap_or(&self.trusted_set)
+            .protocol_in(epoch, self.trust.genesis())
     }
 
     /// The handovers of `epoch` and later.

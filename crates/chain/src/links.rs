@@ -18,16 +18,16 @@ pub(crate) struct Links {
     /// The newest set.
     set: Option<Digest>,
     /// By their highest heights. No two adjoin.
-    runs: BTreeMap<u64, Run>,
+    ranges: BTreeMap<u64, Linked>,
     pins: BTreeMap<u64, Named>,
     /// The newest handover and its parent.
     handover: BTreeMap<u64, Named>,
 }
 
 /// Headers of which each is the parent of the next.
-struct Run {
+struct Linked {
     bottom: u64,
-    /// The digest of the block below the run.
+    /// The digest of the block below the range.
     parent: Digest,
     /// That of its highest block.
     digest: Digest,
@@ -38,7 +38,7 @@ struct Run {
 /// A block that is believed without a certificate of the newest set.
 struct Named {
     digest: Digest,
-    is_in_a_run: bool,
+    is_in_a_range: bool,
 }
 
 impl Links {
@@ -47,7 +47,7 @@ impl Links {
         if self.set.replace(set) == Some(set) {
             return;
         }
-        self.runs.values_mut().for_each(|run| run.certified = None);
+        self.ranges.values_mut().for_each(|range| range.certified = None);
         let named = handover.map(|it| [(it.height, it.digest()), (it.height - 1, it.parent)]);
         let named = named.into_iter().flatten();
         self.handover = named.map(|(height, digest)| (height, self.name(height, digest))).collect();
@@ -58,7 +58,10 @@ impl Links {
     }
 
     fn name(&self, height: u64, digest: Digest) -> Named {
-        Named { digest, is_in_a_run: self.runs.get(&height).is_some_and(|it| it.digest == digest) }
+        Named {
+            digest,
+            is_in_a_range: self.ranges.get(&height).is_some_and(|it| it.digest == digest),
+        }
     }
 
     /// Adds a final header, which `is_certified` if its own certificate has been checked. If its height
@@ -69,18 +72,19 @@ impl Links {
             self.join(height, header.parent, digest)?;
         }
         let named = [&mut self.pins, &mut self.handover].map(|it| it.get_mut(&height));
-        named.into_iter().flatten().for_each(|it| it.is_in_a_run = it.digest == digest);
+        named.into_iter().flatten().for_each(|it| it.is_in_a_range = it.digest == digest);
         if is_certified && self.set == Some(header.set) {
-            let (_, run) = self.runs.range_mut(height..).next().expect("it is in a run");
-            run.certified = run.certified.max(Some(height));
+            let (_, range) = self.ranges.range_mut(height..).next().expect("it is in a range");
+            range.certified = range.certified.max(Some(height));
             self.handover.clear();
         }
         Ok(())
     }
 
     fn join(&mut self, height: u64, parent: Digest, digest: Digest) -> Result<(), Conflict> {
-        let (mut top, mut run) = (height, Run { bottom: height, parent, digest, certified: None });
-        if let Some(below) = self.runs.get(&(height - 1)) {
+        let (mut top, mut range) =
+            (height, Linked { bottom: height, parent, digest, certified: None });
+        if let Some(below) = self.ranges.get(&(height - 1)) {
             if below.digest != parent {
                 return Err(Conflict {
                     height: height - 1,
@@ -88,43 +92,48 @@ impl Links {
                     other: Some(parent),
                 });
             }
-            run = Run { digest, ..*below };
+            range = Linked { digest, ..*below };
         }
-        if let Some((&its_top, above)) = self.run_of(height.saturating_add(1)) {
+        if let Some((&its_top, above)) = self.range_of(height.saturating_add(1)) {
             if above.parent != digest {
                 return Err(Conflict { height, held: above.parent, other: Some(digest) });
             }
             top = its_top;
-            run =
-                Run { digest: above.digest, certified: above.certified.max(run.certified), ..run };
+            range = Linked {
+                digest: above.digest,
+                certified: above.certified.max(range.certified),
+                ..range
+            };
         }
-        self.runs.remove(&(height - 1));
-        self.runs.insert(top, run);
+        self.ranges.remove(&(height - 1));
+        self.ranges.insert(top, range);
         Ok(())
     }
 
-    fn run_of(&self, height: u64) -> Option<(&u64, &Run)> {
-        self.runs.range(height..).next().filter(|(_, run)| run.bottom <= height)
+    fn range_of(&self, height: u64) -> Option<(&u64, &Linked)> {
+        self.ranges.range(height..).next().filter(|(_, range)| range.bottom <= height)
     }
 
     /// Whether a header of this height has been added, proven or not.
     pub(crate) fn contains(&self, height: u64) -> bool {
-        self.run_of(height).is_some()
+        self.range_of(height).is_some()
     }
 
     pub(crate) fn proves(&self, height: u64) -> bool {
-        self.run_of(height).and_then(|(&top, run)| self.highest_proven(top, run)) >= Some(height)
+        self.range_of(height).and_then(|(&top, range)| self.highest_proven(top, range))
+            >= Some(height)
     }
 
     pub(crate) fn proven(&self) -> RangeInclusiveSet<u64> {
-        let part = |(&top, run): (&u64, &Run)| Some(run.bottom..=self.highest_proven(top, run)?);
-        self.runs.iter().filter_map(part).collect()
+        let part =
+            |(&top, range): (&u64, &Linked)| Some(range.bottom..=self.highest_proven(top, range)?);
+        self.ranges.iter().filter_map(part).collect()
     }
 
-    fn highest_proven(&self, top: u64, run: &Run) -> Option<u64> {
-        let named = [&self.pins, &self.handover].map(|it| it.range(run.bottom..=top));
-        let named = named.into_iter().flatten().filter(|(_, it)| it.is_in_a_run);
-        named.map(|(&height, _)| height).max().max(run.certified)
+    fn highest_proven(&self, top: u64, range: &Linked) -> Option<u64> {
+        let named = [&self.pins, &self.handover].map(|it| it.range(range.bottom..=top));
+        let named = named.into_iter().flatten().filter(|(_, it)| it.is_in_a_range);
+        named.map(|(&height, _)| height).max().max(range.certified)
     }
 
     /// The block that is pinned at `height`.
@@ -175,8 +184,8 @@ mod tests {
             }
             let leads_up = |height: &u64| {
                 let above = *height as usize..;
-                let mut run = above.take_while(|it| added.iter().any(|(other, _)| other == it));
-                run.any(|it| it >= 4 && added.contains(&(it, true)))
+                let mut range = above.take_while(|it| added.iter().any(|(other, _)| other == it));
+                range.any(|it| it >= 4 && added.contains(&(it, true)))
             };
             prop_assert_eq!(proven(&links), Vec::from_iter((1..=12).filter(leads_up)));
         });

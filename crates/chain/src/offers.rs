@@ -11,7 +11,7 @@ use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use crate::{archive::set_of, params::RECENT};
 
-/// A run of blocks, and who else has them.
+/// A range of blocks, and who else has them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lacking {
     /// Their heights.
@@ -37,16 +37,16 @@ impl Offers {
         self.by_peer.values().flat_map(RangeInclusiveSet::iter).cloned().collect()
     }
 
-    /// `heights` in runs that have one count of offers each. `None` if peers were not asked about some.
+    /// `heights` in ranges that have one count of offers each. `None` if peers were not asked about some.
     pub(crate) fn of(&self, heights: &RangeInclusiveSet<u64>) -> Option<Vec<Lacking>> {
-        (heights.last().map(|run| *run.end()) <= self.known_to).then_some(())?;
+        (heights.last().map(|range| *range.end()) <= self.known_to).then_some(())?;
         let mut counts =
-            RangeInclusiveMap::from_iter(heights.iter().map(|run| (run.clone(), (0, 0))));
+            RangeInclusiveMap::from_iter(heights.iter().map(|range| (range.clone(), (0, 0))));
         for (peer, held) in &self.by_peer {
             let copy = usize::from(self.counted.contains(peer));
             for offer in held.iter() {
-                let raise = |(run, (offers, copies)): (&RangeInclusive<u64>, &(usize, usize))| {
-                    let both = *run.start().max(offer.start())..=*run.end().min(offer.end());
+                let raise = |(range, (offers, copies)): (&RangeInclusive<u64>, &(usize, usize))| {
+                    let both = *range.start().max(offer.start())..=*range.end().min(offer.end());
                     (both, (offers + 1, copies + copy))
                 };
                 counts.extend(Vec::from_iter(counts.overlapping(offer).map(raise)));
@@ -56,12 +56,12 @@ impl Offers {
         Some(counts.into_iter().map(lacking).collect())
     }
 
-    /// The runs from `floor` up with fewer than two copies. Peers may have yet to write the newest blocks.
+    /// The ranges from `floor` up with fewer than two copies. Peers may have yet to write the newest blocks.
     pub(crate) fn scarce_from(&self, floor: u64) -> Vec<Lacking> {
         let top = self.known_to.unwrap_or(0).saturating_sub(RECENT as u64);
-        let mut runs = self.of(&set_of(floor..=top)).unwrap_or_default();
-        runs.retain(|run| run.copies < 2);
-        runs
+        let mut ranges = self.of(&set_of(floor..=top)).unwrap_or_default();
+        ranges.retain(|range| range.copies < 2);
+        ranges
     }
 }
 
@@ -72,11 +72,13 @@ mod tests {
     #[test]
     fn offers_are_counted_for_each_height_that_the_peers_were_asked_about() {
         let held = [("a:1", vec![1..=4, 8..=40]), ("b:1", vec![3..=40])];
-        let by_peer = held.map(|(peer, runs)| (peer.parse().unwrap(), runs.into_iter().collect()));
+        let by_peer =
+            held.map(|(peer, ranges)| (peer.parse().unwrap(), ranges.into_iter().collect()));
         let counted = by_peer.clone().map(|(peer, _): (Peer, _)| peer).into();
         let offers = Offers { by_peer: by_peer.into(), counted, known_to: Some(42) };
-        let counts =
-            |runs: Vec<Lacking>| Vec::from_iter(runs.into_iter().map(|it| (it.heights, it.offers)));
+        let counts = |ranges: Vec<Lacking>| {
+            Vec::from_iter(ranges.into_iter().map(|it| (it.heights, it.offers)))
+        };
         let expected = [(2..=2, 1), (3..=4, 2), (5..=7, 1), (8..=40, 2), (41..=42, 0)];
         assert_eq!(counts(offers.of(&set_of(2..=42)).unwrap()), expected);
         assert_eq!(offers.of(&set_of(2..=43)), None);

@@ -6,7 +6,6 @@
 mod file;
 
 use std::{
-    fmt,
     fs::File,
     io::{BufWriter, Read, Seek, Write},
     path::{Path, PathBuf},
@@ -32,14 +31,9 @@ pub struct Accounts {
     source: Option<PathBuf>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("the address whose SHA-256 is {} is listed twice", hex::encode(self.0.0))]
 struct ListedTwice(Key);
-
-impl fmt::Display for ListedTwice {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the address whose SHA-256 is {} is listed twice", hex::encode(self.0.0))
-    }
-}
 
 impl Accounts {
     /// Reads an accounts file, in any order. `scratch` needs room for 40 bytes an account.

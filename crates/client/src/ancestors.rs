@@ -1,7 +1,7 @@
 //! The blocks that hashes link to one that the newest validator set has certified. No I/O.
 //!
-//! It keeps one digest for each page of headers, and all those of the last page. So reading a run of old
-//! blocks upwards fetches each header twice, and takes little memory however long the run is.
+//! It keeps one digest for each page of headers, and all those of the last page. So reading a range of old
+//! blocks upwards fetches each header twice, and takes little memory however long the range is.
 
 use std::collections::BTreeMap;
 

@@ -20,10 +20,14 @@ use crate::{
     AccountQuery, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
     ancestors::Ancestors,
     downloads::Downloads,
+    nodes::Call,
     params::{MAX_AHEAD_MS, MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
     verify::verify_proven,
     verify_account,
 };
+
+/// A height that the newest set signs.
+const NEWEST: u64 = u64::MAX;
 
 /// Asks one node or several, and checks all that they say.
 #[derive(Clone, Debug)]
@@ -109,9 +113,8 @@ impl VerifyingClient {
     ) -> Result<Verified, Error> {
         let (mut call, mut newest) = (self.nodes.call(self.retry_timeout), None);
         loop {
-            self.share_trust();
-            self.trust.check_age(unix_ms())?;
-            let mut result = self.account_from(&call.next_node().await, address, query).await;
+            let node = self.next_node(&mut call, NEWEST).await?;
+            let mut result = self.account_from(&node, address, query).await;
             // An old truth verifies too. It may also be that the chain has halted or this clock is
             // wrong, so the answer stands if no other node has a newer one.
             if let Ok(verified) = result
@@ -142,9 +145,7 @@ impl VerifyingClient {
         // A node that is behind would never reach the height of a poll that was taken anew each time.
         let mut polls = BTreeMap::new();
         loop {
-            self.share_trust();
-            self.trust.check_age(unix_ms())?;
-            let node = call.next_node().await;
+            let node = self.next_node(&mut call, NEWEST).await?;
             let poll = polls.entry(node.url().to_owned()).or_default();
             let result = self.recent_from(&node, address, min_height, nonce, poll).await;
             if let Some(result) = call.conclude(result) {
@@ -185,9 +186,7 @@ impl VerifyingClient {
         let (mut call, nonce) = (self.nodes.call(self.retry_timeout), Poll::new_nonce());
         let mut polls = BTreeMap::new();
         loop {
-            self.share_trust();
-            self.trust.check_age(unix_ms())?;
-            let node = call.next_node().await;
+            let node = self.next_node(&mut call, NEWEST).await?;
             let poll = polls.entry(node.url().to_owned()).or_default();
             let result = self.recent_block_from(&node, nonce, poll).await;
             if let Some(result) = call.conclude(result) {
@@ -222,6 +221,13 @@ impl VerifyingClient {
         let verdict = self.check_poll(poll, nonce, height);
         *kept = None;
         verdict.map(|()| block)
+    }
+
+    /// The node to ask now, unless the set of the block at `height` has expired meanwhile.
+    async fn next_node(&mut self, call: &mut Call, height: u64) -> Result<Client, Error> {
+        self.share_trust();
+        self.trust.check_age_at(height, unix_ms())?;
+        Ok(call.next_node().await)
     }
 
     fn check_poll(&self, poll: &Poll, nonce: Digest, height: u64) -> Result<(), Error> {
@@ -297,9 +303,7 @@ impl VerifyingClient {
         let (mut call, began) = (self.nodes.call(self.retry_timeout), Instant::now());
         let mut downloads = Downloads::of(height);
         loop {
-            self.share_trust();
-            self.trust.check_age_at(height, unix_ms())?;
-            let node = call.next_node().await;
+            let node = self.next_node(&mut call, height).await?;
             let (source, proven) = downloads.next(&node).await;
             let result = async {
                 let block = self.accept(&source, height, proven?).await?;
@@ -370,9 +374,7 @@ impl VerifyingClient {
     pub async fn follow_sets(&mut self) -> Result<(), Error> {
         let (nodes, mut call) = (self.nodes.clone(), self.nodes.call(self.retry_timeout));
         let first = loop {
-            self.share_trust();
-            self.trust.check_age(unix_ms())?;
-            let node = call.next_node().await;
+            let node = self.next_node(&mut call, NEWEST).await?;
             if let Some(result) = call.conclude(self.sets_from(&node).await) {
                 break result.map(|()| node)?;
             }

@@ -27,7 +27,7 @@ const TICK: Duration = Duration::from_millis(50);
 pub struct Standby {
     twins: Twins,
     stance: watch::Sender<Stance>,
-    has_rival: AtomicBool,
+    is_key_contested: AtomicBool,
     /// The latest vote that the stance does not show yet.
     signed: Mutex<Option<(u64, u64)>>,
 }
@@ -39,7 +39,7 @@ impl Standby {
         Self {
             twins: Twins::new(home.key.clone(), *home.genesis.chain_id()),
             stance: watch::Sender::new(if is_standby { Stance::Standby } else { Stance::Starting }),
-            has_rival: AtomicBool::new(false),
+            is_key_contested: AtomicBool::new(false),
             signed: Mutex::default(),
         }
     }
@@ -55,8 +55,8 @@ impl Standby {
     }
 
     /// Whether it has a twin, and neither is a standby.
-    pub fn has_rival(&self) -> bool {
-        self.has_rival.load(Relaxed)
+    pub fn is_key_contested(&self) -> bool {
+        self.is_key_contested.load(Relaxed)
     }
 
     /// Records a vote of this process.
@@ -123,14 +123,15 @@ impl Standby {
             if self.is_idle() {
                 chain.another_process_votes();
             }
-            self.report_rival(retreat == Stance::Aside, &twins);
+            self.report_contested_key(retreat == Stance::Aside, &twins);
         }
     }
 
     /// A promotion that is refused is no accident, so that raises no alarm on the standby.
-    fn report_rival(&self, means_to_sign: bool, twins: &[Twin]) {
-        let has_rival = means_to_sign && twins.iter().any(|twin| twin.stance != Stance::Standby);
-        match (self.has_rival.swap(has_rival, Relaxed), has_rival) {
+    fn report_contested_key(&self, means_to_sign: bool, twins: &[Twin]) {
+        let is_key_contested =
+            means_to_sign && twins.iter().any(|twin| twin.stance != Stance::Standby);
+        match (self.is_key_contested.swap(is_key_contested, Relaxed), is_key_contested) {
             (false, true) => error!(
                 "this validator's key is in use by another process, and only one of them signs: \
                  stop the other, or run it with --standby"

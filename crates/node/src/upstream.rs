@@ -64,9 +64,9 @@ impl Upstream {
 
     /// This node has executed the final block at `height`.
     pub fn executed(&self, height: u64) {
-        self.0.executed.send_modify(|run| {
-            let start = if run.end == height { run.start } else { height };
-            *run = start.max((height + 1).saturating_sub(KEPT))..height + 1;
+        self.0.executed.send_modify(|range| {
+            let start = if range.end == height { range.start } else { height };
+            *range = start.max((height + 1).saturating_sub(KEPT))..height + 1;
         });
     }
 
@@ -91,8 +91,12 @@ impl Upstream {
     }
 
     async fn turn_for(&self, height: u64) -> bool {
-        let mut runs = self.0.executed.subscribe();
-        if !runs.wait_for(|run| run.end > height).await.is_ok_and(|run| run.contains(&height)) {
+        let mut ranges = self.0.executed.subscribe();
+        if !ranges
+            .wait_for(|range| range.end > height)
+            .await
+            .is_ok_and(|range| range.contains(&height))
+        {
             return false;
         }
         let mut next_turn = self.0.next_turn.lock().await;

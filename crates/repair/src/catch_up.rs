@@ -1,7 +1,7 @@
 //! Whether to replay the blocks between the head and the tip, or to jump over them.
 //!
 //! A jump harms no piece, so nothing here decides whether the state survives. But if no peer has the state
-//! of the tip, all of it must be rolled, which takes minutes. So that gap is replayed, unless it cannot
+//! of the tip, all of it must be rolled, which takes minutes. So that lag is replayed, unless it cannot
 //! be or that would take longer still.
 
 mod situation;
@@ -21,8 +21,8 @@ pub use self::situation::Step;
 use self::situation::{Jumps, Situation};
 use crate::keep::{Durability, Wanted};
 use crate::params::{
-    A_TRANSFER, ASK_AGAIN, LONG_REPLAY, NEARLY_WHOLE, PROBE_TIME, PROBED_KEYS, REPORT_AFTER,
-    ROLLED_BYTES_A_SECOND, SEAL_TIME, STANDSTILL,
+    A_TRANSFER, ASK_AGAIN, LONG_REPLAY, LOOKUP_TIME, NEARLY_WHOLE, REPORT_AFTER,
+    ROLLED_BYTES_A_SECOND, SAMPLED_KEYS, SEAL_TIME, STANDSTILL,
 };
 use crate::report::Missing;
 use crate::shared::Shared;
@@ -30,7 +30,7 @@ use crate::sources::Sources;
 
 /// How far the state is behind.
 #[derive(Clone, Copy)]
-pub struct Gap<'a> {
+pub struct Lag<'a> {
     /// The height of the newest state, which may be on its way to the store.
     pub head: u64,
     /// The newest final block, which is above it.
@@ -43,7 +43,7 @@ pub struct Gap<'a> {
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
-    /// The blocks of a gap that is replayed because it may not be jumped over.
+    /// The blocks of a lag that is replayed because it may not be jumped over.
     pub wanted: Wanted,
     stay: Mutex<Option<Stay>>,
     refused: Mutex<Option<Instant>>,
@@ -58,12 +58,12 @@ struct Stay {
 }
 
 impl CatchUp {
-    pub async fn step(&self, shared: &Shared, gap: Gap<'_>) -> Step {
-        let jumps = self.jumps.lock().note(gap.head, gap.tip.height());
-        let situation = situation(shared, gap, jumps).await;
+    pub async fn step(&self, shared: &Shared, lag: Lag<'_>) -> Step {
+        let jumps = self.jumps.lock().note(lag.head, lag.tip.height());
+        let situation = situation(shared, lag, jumps).await;
         let is_stuck = self.stuck_for(shared, &situation).await >= STANDSTILL;
         self.wanted.send_modify(|wanted| {
-            *wanted = wanted.take().map(|it| gap.head + 1..=*it.end()).filter(|it| !it.is_empty());
+            *wanted = wanted.take().map(|it| lag.head + 1..=*it.end()).filter(|it| !it.is_empty());
         });
         let step = situation.step();
         if step != Step::Jump && !is_stuck && !is_rolling_faster(shared, &situation) {
@@ -71,8 +71,8 @@ impl CatchUp {
         }
         // Asking takes seconds if nobody answers, which a replay that works must not pay for.
         let is_refused = self.refused.lock().is_some_and(|at| at.elapsed() < ASK_AGAIN);
-        if is_stuck || gap.failures > 0 || !is_refused {
-            if self.may_jump(shared, &situation, gap.tip, is_stuck).await {
+        if is_stuck || lag.failures > 0 || !is_refused {
+            if self.may_jump(shared, &situation, lag.tip, is_stuck).await {
                 self.wanted.send_replace(None);
                 self.jumps.lock().futile += u32::from(shared.config.fill);
                 return Step::Jump;
@@ -140,8 +140,8 @@ impl CatchUp {
     }
 }
 
-async fn situation(shared: &Shared, gap: Gap<'_>, jumps: u32) -> Situation {
-    let (Shared { store, blocks, .. }, Gap { head, tip, failures, is_starting }) = (shared, gap);
+async fn situation(shared: &Shared, lag: Lag<'_>, jumps: u32) -> Situation {
+    let (Shared { store, blocks, .. }, Lag { head, tip, failures, is_starting }) = (shared, lag);
     let last = if tip.height() > head + 1 { blocks.block(head).await } else { None };
     Situation {
         head,
@@ -167,7 +167,7 @@ fn held(store: &Store) -> f64 {
 /// Whether a peer shows the node below the root of `tip`.
 pub(crate) async fn is_served(shared: &Shared, tip: &Block) -> bool {
     let key = tip.transfers().first().map_or(Key(tip.digest().0), |it| it.from.key());
-    match probe(shared, tip, &[key]).await {
+    match look_up(shared, tip, &[key]).await {
         Ok(_) => true,
         Err(Unavailable::Late { partial, .. }) => !partial.root().is_stub(),
         Err(_) => false,
@@ -177,12 +177,12 @@ pub(crate) async fn is_served(shared: &Shared, tip: &Block) -> bool {
 /// Whether peers have some arbitrary keys of the state after `tip`.
 async fn is_widely_held(shared: &Shared, tip: &Block) -> bool {
     let keys = successors(Some(Key(tip.digest().0)), |key| Some(Key::of(&key.0)));
-    probe(shared, tip, &Vec::from_iter(keys.take(PROBED_KEYS))).await.is_ok()
+    look_up(shared, tip, &Vec::from_iter(keys.take(SAMPLED_KEYS))).await.is_ok()
 }
 
-async fn probe(shared: &Shared, tip: &Block, keys: &[Key]) -> Result<Arc<Fragment>, Unavailable> {
+async fn look_up(shared: &Shared, tip: &Block, keys: &[Key]) -> Result<Arc<Fragment>, Unavailable> {
     let version = shared.store.bare(tip.height(), tip.header().state_root);
-    shared.syncer.load(&version, keys, Priority::Witness, Instant::now() + PROBE_TIME).await
+    shared.syncer.load(&version, keys, Priority::Witness, Instant::now() + LOOKUP_TIME).await
 }
 
 /// Whether a whole state gets to the tip sooner by a roll than by a replay. With an account fee, a roll

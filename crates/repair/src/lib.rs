@@ -5,7 +5,7 @@
 //! transfers of the blocks since, and stores the result if that has the hole's hash.
 //!
 //! The same type keeps that possible. It says which blocks must stay, fetches those that are lacking,
-//! and decides whether a gap is replayed or jumped over. A [`Server`] gives pieces to peers.
+//! and decides whether a lag is replayed or jumped over. A [`Server`] gives pieces to peers.
 //!
 //! No peer is trusted. A piece counts only under the root of its header, and the result only under the
 //! head's. So a liar costs time, and can have nothing deleted.
@@ -36,7 +36,7 @@ mod standstill;
 pub mod wire;
 
 pub use blocks::Blocks;
-pub use catch_up::{Gap, Step};
+pub use catch_up::{Lag, Step};
 pub use config::{Backups, Config};
 pub use keep::needs_blocks_above;
 pub use offline::roll_alone;

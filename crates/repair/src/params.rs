@@ -73,10 +73,10 @@ pub const A_TRANSFER: Duration = Duration::from_micros(100);
 pub const ROLLED_BYTES_A_SECOND: u64 = 10_000_000;
 /// A shorter replay is never given up for a roll.
 pub const LONG_REPLAY: Duration = Duration::from_secs(300);
-/// The longest gaps to replay, however small the blocks are. The first is just a late block or two.
-pub const BARE_GAP: u64 = 3;
-pub const PARTIAL_GAP: u64 = 16;
-pub const COMPLETE_GAP: u64 = 24;
+/// The longest lags to replay, however small the blocks are. The first is just a late block or two.
+pub const BARE_LAG: u64 = 3;
+pub const PARTIAL_LAG: u64 = 16;
+pub const COMPLETE_LAG: u64 = 24;
 /// More blocks than a crash can set back the state of a node that was voting.
 pub const BEYOND_A_CRASH: u64 = 64;
 /// With next to nothing held, a replay saves nothing.
@@ -93,9 +93,9 @@ pub const PATIENT_TRIES: u32 = 2 * REPLAY_TRIES;
 /// A jump has helped once the node has executed so many blocks in a row as they came.
 pub const KEPT_UP: u32 = 8;
 /// How long peers have to show a path under the tip.
-pub const PROBE_TIME: Duration = Duration::from_secs(2);
+pub const LOOKUP_TIME: Duration = Duration::from_secs(2);
 /// A whole state that can replay is given up only if peers have so many arbitrary keys of the tip.
-pub const PROBED_KEYS: usize = 8;
+pub const SAMPLED_KEYS: usize = 8;
 /// While a replay works, a jump that was refused is not considered again for so long.
 pub const ASK_AGAIN: Duration = Duration::from_secs(4);
 /// How long a jump waits for seals, before some blocks are replayed instead.

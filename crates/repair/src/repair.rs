@@ -9,7 +9,7 @@ use kestrel_store::Store;
 use kestrel_sync::{Syncer, Transport};
 
 use crate::blocks::Blocks;
-use crate::catch_up::{CatchUp, Gap, Step, is_served};
+use crate::catch_up::{CatchUp, Lag, Step, is_served};
 use crate::config::Config;
 use crate::keep::{Wanted, fetch, keep};
 use crate::params::STANDSTILL;
@@ -51,9 +51,9 @@ impl Repair {
         }
     }
 
-    /// What to do next about a gap. It may take some seconds to ask peers.
-    pub async fn step(&self, gap: Gap<'_>) -> Step {
-        self.catch_up.step(&self.shared, gap).await
+    /// What to do next about a lag. It may take some seconds to ask peers.
+    pub async fn step(&self, lag: Lag<'_>) -> Step {
+        self.catch_up.step(&self.shared, lag).await
     }
 
     /// Whether a peer shows anything of the state after `tip`.

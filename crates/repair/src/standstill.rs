@@ -9,8 +9,8 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::params::{
-    LEAST_GAIN_BYTES, LEAST_PACE, LONGEST_REST, LOOK_FOR_NEWER, PROBE_TIME, REPORT_A_TRICKLE_AFTER,
-    REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
+    LEAST_GAIN_BYTES, LEAST_PACE, LONGEST_REST, LOOK_FOR_NEWER, LOOKUP_TIME,
+    REPORT_A_TRICKLE_AFTER, REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
 };
 use crate::report::Missing;
 use crate::roll::{Stop, roll};
@@ -113,7 +113,7 @@ async fn is_held_by_a_peer(shared: &Shared, missing: &[Missing]) -> bool {
     let (Some(Missing::Keys(keys)), Some(head)) = (missing.first(), shared.store.head()) else {
         return false;
     };
-    let deadline = Instant::now() + PROBE_TIME;
+    let deadline = Instant::now() + LOOKUP_TIME;
     let Ok(path) = shared.syncer.load(&head, &[keys.first_key()], Priority::Query, deadline).await
     else {
         return false;

@@ -48,11 +48,6 @@ impl Freshness {
         self.until().is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
     }
 
-    /// Whether there ever was evidence in this process.
-    pub fn has_been_current(&self) -> bool {
-        self.until().is_some()
-    }
-
     /// The height of the highest verified header.
     pub fn known(&self) -> u64 {
         self.known
@@ -138,7 +133,7 @@ mod tests {
         let (mut freshness, now) = (Freshness::new(5), Instant::now());
         freshness.attested(6, now, now);
         freshness.advanced(6, now + LEASE);
-        assert!(!freshness.has_been_current());
+        assert_eq!(freshness.until(), None);
     }
 
     #[test]

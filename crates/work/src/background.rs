@@ -209,12 +209,6 @@ impl Turn<'_> {
         let excess = busy.level(now).saturating_sub(MAX_WAIT);
         busy.refund(now, excess);
     }
-
-    /// Ends the turn, and charges all the time that it has lasted.
-    pub fn charge_elapsed(self) {
-        let cost = self.began.elapsed();
-        self.charge(cost);
-    }
 }
 
 /// Through tokio, so that a simulation can move it.

@@ -57,7 +57,7 @@ impl BlockFolder {
         self.record(height)?.certificate
     }
 
-    /// The runs of `heights` that it lacks, ascending.
+    /// The ranges of `heights` that it lacks, ascending.
     pub fn gaps(&self, heights: Heights) -> Vec<Heights> {
         self.0.blocks.gaps(heights)
     }
@@ -67,8 +67,8 @@ impl BlockFolder {
         for shelf in [&self.0.blocks, &self.0.headers] {
             shelf.gaps(height + 1..=u64::MAX);
             let unchecked = || shelf.inventory().unchecked(height + 1..=u64::MAX).pop();
-            while let Some(run) = unchecked() {
-                progress(shelf.check(run)?.lowest);
+            while let Some(range) = unchecked() {
+                progress(shelf.check(range)?.lowest);
             }
         }
         Ok(())
@@ -108,8 +108,8 @@ impl BlockFolder {
         }
         let wanted = &offered | &RangeInclusiveSet::from_iter(self.0.headers.gaps(1..=top));
         let mut left: u64 = wanted.iter().map(length).sum();
-        for run in wanted.iter().rev() {
-            let (bottom, mut high) = run.clone().into_inner();
+        for range in wanted.iter().rev() {
+            let (bottom, mut high) = range.clone().into_inner();
             let mut expected = match high == top {
                 true => Some(tip.block.digest()),
                 false => self.header(high + 1).map(|above| above.parent),
@@ -123,7 +123,7 @@ impl BlockFolder {
                 expected = self.take_batch(from, batch, digest, &offered, trust)?;
             }
         }
-        Ok((trust.clone(), offered.into_iter().flat_map(|run| self.gaps(run)).collect()))
+        Ok((trust.clone(), offered.into_iter().flat_map(|range| self.gaps(range)).collect()))
     }
 
     /// Takes the `heights` from the top, whose block is `expected`, with those blocks that are `offered`.

@@ -81,10 +81,10 @@ impl Inventory {
 
     /// Whether a record at `height` or above is held.
     pub(super) fn has_any_from(&self, height: u64) -> bool {
-        self.held.last().is_some_and(|run| *run.end() >= height)
+        self.held.last().is_some_and(|range| *range.end() >= height)
     }
 
-    /// The runs of heights `within` that are held, ascending.
+    /// The ranges of heights `within` that are held, ascending.
     pub(crate) fn held(&self, within: Heights) -> Vec<Heights> {
         clip(&self.held, within)
     }
@@ -102,21 +102,22 @@ impl Inventory {
         clip(&self.doubted, within)
     }
 
-    /// The runs of over [`MAX_BARE`] blocks without a certificate, as far as they lie `within`.
+    /// The ranges of over [`MAX_BARE`] blocks without a certificate, as far as they lie `within`.
     pub(crate) fn bare(&self, within: Heights) -> Vec<Heights> {
-        clip(&self.bare.long_runs, within)
+        clip(&self.bare.long_ranges, within)
     }
 
-    /// The held blocks without a certificate that end at `top`, unless that is one of the long runs.
-    pub(crate) fn short_bare_run(&self, top: u64) -> Option<Heights> {
+    /// The held blocks without a certificate that end at `top`, unless that is one of the long ranges.
+    pub(crate) fn short_bare_range(&self, top: u64) -> Option<Heights> {
         let below = (top.saturating_sub(MAX_BARE)..=top).rev();
-        let run = below.take_while(|height| self.bare.contains(*height)).last()?..=top;
-        (length(&run) <= MAX_BARE).then_some(run)
+        let range = below.take_while(|height| self.bare.contains(*height)).last()?..=top;
+        (length(&range) <= MAX_BARE).then_some(range)
     }
 
-    /// The highest block of a held `run` that has a certificate of its own, if it is near the top.
-    pub(crate) fn highest_certified(&self, run: Heights) -> Option<u64> {
-        run.rev()
+    /// The highest block of a held `range` that has a certificate of its own, if it is near the top.
+    pub(crate) fn highest_certified(&self, range: Heights) -> Option<u64> {
+        range
+            .rev()
             .take(HEIGHTS as usize)
             .find(|height| self.holds(*height) && !self.bare.contains(*height))
     }
@@ -130,11 +131,11 @@ impl Inventory {
 
     /// The highest record that is known to be on the disk, or 0.
     pub(crate) fn highest_confirmed(&self) -> u64 {
-        let highest_in = |run: &Heights| {
-            let checked = Vec::from_iter(self.unchecked.gaps(run));
+        let highest_in = |range: &Heights| {
+            let checked = Vec::from_iter(self.unchecked.gaps(range));
             checked.iter().rev().find_map(|part| self.unsynced.gaps(part).last())
         };
-        self.held.iter().rev().find_map(highest_in).map_or(0, |run| *run.end())
+        self.held.iter().rev().find_map(highest_in).map_or(0, |range| *range.end())
     }
 
     /// Whether every block at `heights` is known to be on the disk.
@@ -147,11 +148,11 @@ impl Inventory {
 }
 
 /// The held blocks without a certificate of their own. A peer chooses which those are, so each takes
-/// one bit, and only the long runs are listed.
+/// one bit, and only the long ranges are listed.
 #[derive(Default)]
 struct Bare {
     words: BTreeMap<u64, u128>,
-    long_runs: RangeInclusiveSet<u64>,
+    long_ranges: RangeInclusiveSet<u64>,
 }
 
 impl Bare {
@@ -176,21 +177,21 @@ impl Bare {
                 }
             }
         }
-        if self.long_runs.overlaps(&heights) {
-            self.long_runs.remove(heights.clone());
+        if self.long_ranges.overlaps(&heights) {
+            self.long_ranges.remove(heights.clone());
             self.judge(heights.start().saturating_sub(1));
             self.judge(heights.end() + 1);
         }
     }
 
-    /// Lists the run around `height` if it is long, and unlists it if not.
+    /// Lists the range around `height` if it is long, and unlists it if not.
     fn judge(&mut self, height: u64) {
         let is_bare = |height: &u64| self.contains(*height);
         let bottom = (height.saturating_sub(MAX_BARE)..=height).rev().take_while(is_bare).last();
         let top = (height..=height.saturating_add(MAX_BARE)).take_while(is_bare).last();
         match bottom.zip(top).map(|(bottom, top)| bottom..=top) {
-            Some(run) if length(&run) > MAX_BARE => self.long_runs.insert(run),
-            Some(run) => self.long_runs.remove(run),
+            Some(range) if length(&range) > MAX_BARE => self.long_ranges.insert(range),
+            Some(range) => self.long_ranges.remove(range),
             None => {}
         }
     }
@@ -200,7 +201,8 @@ fn clip(set: &RangeInclusiveSet<u64>, within: Heights) -> Vec<Heights> {
     if within.is_empty() {
         return Vec::new();
     }
-    let clip = |run: &Heights| *run.start().max(within.start())..=*run.end().min(within.end());
+    let clip =
+        |range: &Heights| *range.start().max(within.start())..=*range.end().min(within.end());
     set.overlapping(&within).map(clip).collect()
 }
 
@@ -209,8 +211,8 @@ pub(crate) fn set_of(heights: Heights) -> RangeInclusiveSet<u64> {
     Some(heights).filter(|it| !it.is_empty()).into_iter().collect()
 }
 
-pub(crate) fn length(run: &Heights) -> u64 {
-    run.end() - run.start() + 1
+pub(crate) fn length(range: &Heights) -> u64 {
+    range.end() - range.start() + 1
 }
 
 #[cfg(test)]
@@ -233,8 +235,8 @@ mod tests {
                     bare.remove(first..=first + more / 4);
                     plain.remove(first..=first + more / 4);
                 }
-                let long = plain.iter().filter(|run| length(run) > MAX_BARE);
-                prop_assert!(long.eq(bare.long_runs.iter()));
+                let long = plain.iter().filter(|range| length(range) > MAX_BARE);
+                prop_assert!(long.eq(bare.long_ranges.iter()));
             }
         }
     }

@@ -69,7 +69,7 @@ impl Slot {
 
     fn decode(bytes: [u8; SLOT_SIZE]) -> Self {
         // A record has an offset and a length, so a byte that is alone is rot in an empty slot. No peer
-        // could mend that above the tip.
+        // could replace that above the tip.
         if bytes.iter().filter(|byte| **byte != 0).count() <= 1 {
             return Self::default();
         }

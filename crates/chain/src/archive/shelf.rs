@@ -150,11 +150,11 @@ impl Shelf {
         Lookup::Damaged
     }
 
-    /// The records from the top of `run` downwards, until one is missing or its file ends.
-    pub(crate) fn read_down(&self, run: Heights) -> impl Iterator<Item = Bytes> {
-        let segment = self.segment(&self.name(run.end() / HEIGHTS));
+    /// The records from the top of `range` downwards, until one is missing or its file ends.
+    pub(crate) fn read_down(&self, range: Heights) -> impl Iterator<Item = Bytes> {
+        let segment = self.segment(&self.name(range.end() / HEIGHTS));
         let file = segment.map(|segment| (segment.table(), segment));
-        in_top_file(run).rev().map_while(move |height| {
+        in_top_file(range).rev().map_while(move |height| {
             let (table, segment) = file.as_ref()?;
             segment.record(height, table.slot(height)?)
         })
@@ -166,16 +166,16 @@ impl Shelf {
         segment.unchecked_start(segment.slot(height)?, bytes)
     }
 
-    /// Reads the highest records of `run` from the disk itself, and not from the page cache. Those that
+    /// Reads the highest records of `range` from the disk itself, and not from the page cache. Those that
     /// are intact count as held from then on, and the others do not.
-    pub(crate) fn check(&self, run: Heights) -> io::Result<Checked> {
-        let (number, run) = (run.end() / HEIGHTS, in_top_file(run));
+    pub(crate) fn check(&self, range: Heights) -> io::Result<Checked> {
+        let (number, range) = (range.end() / HEIGHTS, in_top_file(range));
         self.list(number);
         let open = || Segment::new(&self.drive, self.drive.disk.open_on_device(&self.name(number)));
         let segment = open();
         let table = segment.as_ref().map(Segment::table).unwrap_or_default();
-        let mut checked = Checked { lowest: *run.end(), cost: 0, damaged: Vec::new() };
-        for height in run.clone().rev() {
+        let mut checked = Checked { lowest: *range.end(), cost: 0, damaged: Vec::new() };
+        for height in range.clone().rev() {
             checked.lowest = height;
             checked.cost += A_READ + table.slot(height).map_or(0, Slot::len).min(Record::MAX_SIZE);
             if checked.cost >= CHECK_BYTES {
@@ -183,7 +183,7 @@ impl Shelf {
             }
         }
         let mut unconfirmed = Vec::new();
-        for height in checked.lowest..=*run.end() {
+        for height in checked.lowest..=*range.end() {
             match segment.as_ref().and_then(|it| it.entry(height, &table)) {
                 Some(_) if self.inventory().confirms(height..=height) => {}
                 Some(entry) => unconfirmed.push((height, entry.is_certified)),
@@ -208,10 +208,10 @@ impl Shelf {
         self.gaps(within.clone());
         let doubted = |top| self.inventory().doubted(*within.start().max(&1)..=top).pop();
         let mut top = *within.end();
-        while let Some(run) = doubted(top) {
-            let (number, lowest) = (run.end() / HEIGHTS, self.check(run.clone())?.lowest);
+        while let Some(range) = doubted(top) {
+            let (number, lowest) = (range.end() / HEIGHTS, self.check(range.clone())?.lowest);
             for segment in self.segments(number) {
-                let (table, gaps) = (segment.table(), self.gaps(lowest..=*run.end()));
+                let (table, gaps) = (segment.table(), self.gaps(lowest..=*range.end()));
                 for entry in gaps.into_iter().flatten().filter_map(|it| segment.entry(it, &table)) {
                     self.put(&[entry])?.sync()?;
                 }
@@ -239,7 +239,7 @@ impl Shelf {
         })
     }
 
-    /// The runs of heights `within` that are not held, ascending.
+    /// The ranges of heights `within` that are not held, ascending.
     pub(crate) fn gaps(&self, within: Heights) -> Vec<Heights> {
         let unlisted: Vec<_> = self.inventory().unlisted(within.clone()).collect();
         unlisted.into_iter().for_each(|number| self.list(number));
@@ -294,7 +294,7 @@ impl Shelf {
     }
 }
 
-/// The part of `run` that is in the same file as its top.
-fn in_top_file(run: Heights) -> Heights {
-    *run.start().max(heights_of(run.end() / HEIGHTS).start())..=*run.end()
+/// The part of `range` that is in the same file as its top.
+fn in_top_file(range: Heights) -> Heights {
+    *range.start().max(heights_of(range.end() / HEIGHTS).start())..=*range.end()
 }

@@ -266,7 +266,7 @@ fn a_record_whose_sync_failed_is_a_gap_until_it_is_written_again() {
 }
 
 #[test]
-fn rot_that_the_page_cache_hides_is_found_and_mended_from_that_cache() {
+fn rot_that_the_page_cache_hides_is_found_and_repaired_from_that_cache() {
     let all = records(3);
     let (disk, archive) = reopened(&all);
     disk.rot_under_cache(FIRST, place(&disk, FIRST, 2) as usize + 9);

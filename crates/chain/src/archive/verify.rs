@@ -44,8 +44,8 @@ impl Archive {
         let kept = keep_blocks.map_or(0, |keep| newest.saturating_sub(keep)) + 1..=newest;
         self.blocks.gaps(kept.clone());
         let unchecked = || self.blocks.inventory().unchecked(kept.clone()).pop();
-        while let Some(run) = unchecked() {
-            damaged.extend(self.blocks.check(run)?.damaged);
+        while let Some(range) = unchecked() {
+            damaged.extend(self.blocks.check(range)?.damaged);
         }
         // What could not be read may hide the newest blocks.
         let top = if self.failed_reads() > 0 { u64::MAX } else { newest };

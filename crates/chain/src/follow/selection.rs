@@ -3,7 +3,7 @@
 //! One peer, the *feed*, sends each block as soon as it has it. Two announcers, drawn anew for each
 //! block, announce only the header. An announcement is an offer: if the feed is late the block is
 //! pulled from there, and a peer with a free slot becomes the new feed. Feeds that form a cycle or
-//! too long a line are late by definition, so the tree of relays mends itself without anybody
+//! too long a line are late by definition, so the tree of relays heals itself without anybody
 //! knowing its shape. A node without a feed makes every peer an announcer.
 
 #[cfg(test)]

@@ -32,9 +32,9 @@ pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> 
     }
     fill_from_backups(shared, bottom..=top, mode).await;
     let (mut wanted, mut offers) = (set_of(bottom..=top), None::<Offers>);
-    while let Some(run) = wanted.last().cloned() {
-        let Some(gap) = shared.newest_gap(run.clone()).await else {
-            wanted.remove(run);
+    while let Some(range) = wanted.last().cloned() {
+        let Some(gap) = shared.newest_gap(range.clone()).await else {
+            wanted.remove(range);
             continue;
         };
         let outcome = fill_gap(shared, gap.clone(), mode).await;

@@ -1,7 +1,7 @@
 //! Follows the hashes of parents down from the tip, and so proves old blocks and finds their headers.
 //!
 //! Each header is looked for in the files of headers, in this node's blocks, and only then at its peers.
-//! So this also makes those files for an archive that has none, and mends them. Below a header that
+//! So this also makes those files for an archive that has none, and repairs them. Below a header that
 //! nobody has, it begins again at a block that the newest set has certified, or at one that is pinned.
 
 use std::sync::Arc;
@@ -43,9 +43,9 @@ pub(crate) async fn link_own_blocks(shared: Arc<Shared>) {
         let changed = tips.wait_for(|tip| set_of(tip).is_some_and(|set| set != linked_to));
         let Some(set) = changed.await.ok().and_then(|tip| set_of(&tip)) else { return };
         let highest_unproven = |it: &Shared| {
-            it.unproven(&(it.lowest_kept()..=u64::MAX)).into_iter().rev().find_map(|run| {
-                it.archive.blocks.gaps(run.clone());
-                it.archive.blocks.inventory().held(run).pop()
+            it.unproven(&(it.lowest_kept()..=u64::MAX)).into_iter().rev().find_map(|range| {
+                it.archive.blocks.gaps(range.clone());
+                it.archive.blocks.inventory().held(range).pop()
             })
         };
         if let Some(held) = shared.blocking(highest_unproven).await {
@@ -89,10 +89,10 @@ async fn walk(shared: &Arc<Shared>, bottom: u64, mode: Mode, with_peers: bool) -
     is_whole
 }
 
-/// The highest run `within` whose headers are not proven, or not on the disk.
+/// The highest range `within` whose headers are not proven, or not on the disk.
 fn newest_gap(shared: &Shared, within: Heights) -> Option<Heights> {
     let (proven, mut gaps) = (shared.links.lock().proven(), set_of(within.clone()));
-    proven.into_iter().for_each(|run| gaps.remove(run));
+    proven.into_iter().for_each(|range| gaps.remove(range));
     let above = gaps.last().map_or(*within.start(), |gap| gap.end() + 1)..=*within.end();
     gaps.extend(shared.archive.headers.gaps(above));
     gaps.last().cloned()
@@ -219,7 +219,8 @@ fn own_certified(shared: &Shared, within: Heights) -> Option<u64> {
     let blocks = &shared.archive.blocks;
     blocks.gaps(within.clone());
     let held = blocks.inventory().held(within);
-    let highest = held.into_iter().rev().find_map(|run| blocks.inventory().highest_certified(run));
+    let highest =
+        held.into_iter().rev().find_map(|range| blocks.inventory().highest_certified(range));
     let block = shared.read_record(highest?).ok()?.block;
     let (height, lineage) = (block.height(), shared.lineage());
     // Its certificate was checked when it came, against the set that it names.

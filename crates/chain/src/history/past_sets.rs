@@ -31,7 +31,7 @@ struct Walk {
 pub(crate) async fn run(shared: Arc<Shared>) {
     let mut walks = HashMap::new();
     while !shared.lineage().reaches_genesis() {
-        ask_each_peer(&shared, shared.lineage().anchor(), &mut walks).await;
+        ask_each_peer(&shared, shared.lineage().trusted_set(), &mut walks).await;
         sleep(BACKFILL_RETRY.start).await;
     }
 }
@@ -59,7 +59,7 @@ async fn ask_each_peer(
     set: &ValidatorSet,
     walks: &mut HashMap<Peer, Walk>,
 ) -> bool {
-    let anchor = set.first_epoch();
+    let goal = set.first_epoch();
     // Each peer that is out of reach would hold up the next round for the time of a call.
     let away = shared.peers().into_iter().filter(|info| !info.connected).map(|info| info.peer);
     let (away, mut peers) = (Vec::from_iter(away), sources(shared, BACKGROUND, &[]));
@@ -70,8 +70,8 @@ async fn ask_each_peer(
     for peer in peers {
         let from_genesis = || Walk { handovers: Vec::new(), trust: Trust::new(&shared.genesis) };
         let walk = walks.remove(&peer).unwrap_or_else(from_genesis);
-        let Some(walk) = go_on(shared, &peer, walk, anchor).await else { continue };
-        if walk.trust.latest().first_epoch() < anchor {
+        let Some(walk) = go_on(shared, &peer, walk, goal).await else { continue };
+        if walk.trust.latest().first_epoch() < goal {
             walks.insert(peer, walk);
         } else if adopt(shared, set.clone(), walk.handovers).await {
             return true;
@@ -80,14 +80,14 @@ async fn ask_each_peer(
     false
 }
 
-/// Asks `peer` until the epoch `anchor` is reached or a call brings nothing. `None` if a handover does
+/// Asks `peer` until the epoch `goal` is reached or a call brings nothing. `None` if a handover does
 /// not follow.
-async fn go_on(shared: &Arc<Shared>, peer: &Peer, mut walk: Walk, anchor: u64) -> Option<Walk> {
+async fn go_on(shared: &Arc<Shared>, peer: &Peer, mut walk: Walk, goal: u64) -> Option<Walk> {
     while let epoch = walk.trust.latest().first_epoch()
-        && epoch < anchor
+        && epoch < goal
         && let Some(mut handovers) = ask(shared, peer, epoch).await
     {
-        handovers.retain(|handover| handover.epoch() < anchor);
+        handovers.retain(|handover| handover.epoch() < goal);
         if handovers.is_empty() {
             break;
         }

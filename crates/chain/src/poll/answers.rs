@@ -36,7 +36,7 @@ impl Answers {
     /// The hash at the top of the levels, if it depends on `nonce`.
     pub(super) fn signed_nonce(&self, nonce: Nonce) -> Option<Nonce> {
         self.levels.iter().try_fold(nonce, |below, level| {
-            level.chunks(below.len()).any(|listed| listed == below).then(|| hash(level))
+            level.chunks(below.len()).any(|listed| listed == below).then(|| Poll::hash(level))
         })
     }
 
@@ -112,11 +112,6 @@ pub(super) fn may_pass_on(levels: usize, is_member: bool) -> bool {
     levels + if is_member { 3 } else { 1 } <= MAX_LEVELS
 }
 
-/// The nonce on which a level is polled.
-pub(super) fn hash(level: &[u8]) -> Nonce {
-    Poll::hash(level)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -124,10 +119,10 @@ mod tests {
     #[test]
     fn answers_that_passed_two_relays_lead_only_from_the_callers_nonce() {
         let near = Bytes::from([[1; 32], [8; 32]].concat());
-        let far = Bytes::from([hash(&near), [9; 32]].concat());
+        let far = Bytes::from([Poll::hash(&near), [9; 32]].concat());
         let pass = |answers: Answers, level| Answers::decode(answers.passed_on(level));
         let answers = pass(pass(Answers::default(), far.clone()).unwrap(), near).unwrap();
-        assert_eq!(answers.signed_nonce([1; 32]), Some(hash(&far)));
+        assert_eq!(answers.signed_nonce([1; 32]), Some(Poll::hash(&far)));
         assert_eq!(answers.signed_nonce([2; 32]), None);
     }
 

@@ -367,8 +367,9 @@ async fn a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set
     assert_eq!(node.chain.handovers(0, 9), handovers_of(&forged));
     let validator = world.start(0, Options { dir, ..Options::default() });
     node.chain.allow_backfill(true);
-    let is_mended = happens(async || node.chain.handovers(0, 9) == handovers_of(&world.tips)).await;
-    assert!(is_mended, "the forged handover is served as final");
+    let is_replaced =
+        happens(async || node.chain.handovers(0, 9) == handovers_of(&world.tips)).await;
+    assert!(is_replaced, "the forged handover is served as final");
     eventually(async || !node.chain.lacks_any(1..=24).await).await;
     eventually(async || !node.chain.lacks_handovers_from(0)).await;
     drop(validator);
@@ -386,8 +387,8 @@ async fn timed_handovers_that_pass_through_a_made_up_set_are_given_up_within_20_
     let _validator = world.start(0, Options { dir, ..Options::default() });
     node.chain.allow_backfill(true);
     let is_true = async || node.chain.handovers(0, 1).first() == world.tips[8].handover().as_ref();
-    let is_mended = timeout(Duration::from_secs(20), happens(is_true)).await;
-    assert!(is_mended == Ok(true), "the forged handover is served as final");
+    let is_replaced = timeout(Duration::from_secs(20), happens(is_true)).await;
+    assert!(is_replaced == Ok(true), "the forged handover is served as final");
 }
 
 /// A node that keeps three blocks and has the forged handovers, and validators with the true ones. Those
@@ -441,8 +442,8 @@ async fn a_node_that_keeps_no_old_blocks_gives_up_forged_handovers() {
 async fn timed_a_node_that_keeps_no_old_blocks_gives_up_forged_handovers_within_20_seconds() {
     let (world, node, _validators) = started_beside_true_lists(1, 0..0).await;
     node.chain.allow_backfill(true);
-    let is_mended = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
-    assert!(is_mended == Ok(true), "the forged handover is served as final");
+    let is_replaced = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
+    assert!(is_replaced == Ok(true), "the forged handover is served as final");
 }
 
 /// Such a node, as one with the fill off, is never allowed to fetch old blocks.
@@ -463,8 +464,8 @@ async fn forged_handovers_are_given_up_though_blocks_between_them_are_lost() {
 #[tokio::test(flavor = "multi_thread")]
 async fn forged_handovers_are_given_up_though_no_peer_has_the_blocks_of_their_time() {
     let (world, node, _validators) = beside_true_lists(1, 1..22).await;
-    let is_mended = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
-    assert!(is_mended == Ok(true), "the forged handover is served as final");
+    let is_replaced = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
+    assert!(is_replaced == Ok(true), "the forged handover is served as final");
 }
 
 /// The peer has the forged list, and sends its forged blocks for the true ones. At first nobody has those.

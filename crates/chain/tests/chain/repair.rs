@@ -272,11 +272,11 @@ async fn with_failing_disk(world: &mut World) -> (Node, impl FnOnce() + use<>) {
 #[tokio::test]
 async fn a_block_whose_write_failed_is_reported_and_written_again_without_any_peer() {
     let mut world = World::new();
-    let (node, mend) = with_failing_disk(&mut world).await;
+    let (node, fix_disk) = with_failing_disk(&mut world).await;
     let tip = world.grow(1)[0].clone();
     node.chain.add(tip.block, Some(tip.certificate)).await.unwrap_err();
     assert!(missing(&node).is_some_and(|blocks| blocks > 0), "memory is not the disk");
-    mend();
+    fix_disk();
     eventually(async || missing(&node) == Some(0)).await;
     assert_eq!(verify_archive(node.dir.path(), None).unwrap().blocks, 6);
 }
@@ -284,12 +284,12 @@ async fn a_block_whose_write_failed_is_reported_and_written_again_without_any_pe
 #[tokio::test]
 async fn a_block_that_left_the_memory_unwritten_is_fetched_again() {
     let mut world = World::new();
-    let (node, mend) = with_failing_disk(&mut world).await;
+    let (node, fix_disk) = with_failing_disk(&mut world).await;
     for tip in world.grow(20).to_vec() {
         node.chain.add(tip.block, Some(tip.certificate)).await.unwrap_err();
     }
     assert_eq!(missing(&node), Some(20));
-    mend();
+    fix_disk();
     // Twelve are written from memory, and more if a write that began earlier gets through only now.
     eventually(async || missing(&node).is_some_and(|blocks| blocks <= 8)).await;
     let _source = world.start_full(0).await;
@@ -335,7 +335,7 @@ async fn a_cancelled_fetch_leaves_no_block_that_is_only_in_memory() {
 #[tokio::test]
 async fn a_node_whose_disk_keeps_refusing_a_block_says_so_and_then_must_stop() {
     let mut world = World::new();
-    let (node, _mend) = with_failing_disk(&mut world).await;
+    let (node, _fix_disk) = with_failing_disk(&mut world).await;
     assert!(!node.chain.has_failing_writes());
     let tip = world.grow(1)[0].clone();
     node.chain.add(tip.block, Some(tip.certificate)).await.unwrap_err();

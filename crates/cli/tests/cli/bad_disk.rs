@@ -1,4 +1,4 @@
-//! A node whose disk fails mends itself, stops, or says that it has fallen behind.
+//! A node whose disk fails repairs its data, stops, or says that it has fallen behind.
 
 use rustix::io::Errno;
 use serde_json::Value;

@@ -150,7 +150,7 @@ fn a_block_that_a_faulty_leader_dated_ahead_does_not_pass_for_recent_when_its_ti
 
 /// The same, where the node also has that leader's key, and the poll of an hour ago.
 #[test]
-fn nor_does_it_with_an_old_poll_a_changed_one_or_that_leaders_word_alone() {
+fn an_old_poll_a_changed_one_or_one_leaders_word_does_not_make_a_block_pass_for_recent() {
     const DATES: &[i64] = &[0, -3599, 0];
     type Lie = fn(usize, &ChainId, Digest) -> HeadAttestation;
     let lies: [Lie; 3] = [
@@ -405,7 +405,7 @@ fn a_client_does_not_fall_back_on_an_old_answer_whose_signers_it_has_since_seen_
 }
 
 #[test]
-fn nor_does_it_take_one_if_a_clone_sees_them_retire_while_it_waits() {
+fn a_client_takes_no_answer_whose_signers_a_clone_sees_retire_while_it_waits() {
     let (chain, handovers, old) = retired_founders();
     let clone = Arc::new(std::sync::OnceLock::<kestrel_client::VerifyingClient>::new());
     let waiting = clone.clone();
@@ -538,7 +538,7 @@ fn a_proxys_password_is_sent_and_never_shown() {
 }
 
 #[test]
-fn nor_is_a_password_shown_whose_slash_or_comma_was_not_escaped() {
+fn a_password_whose_slash_or_comma_was_not_escaped_is_never_shown() {
     let shell = Shell::new();
     for password in ["/hunter2", "12/hunter2", "hunter2,x", "12,hunter2,x"] {
         let output = shell.output(&format!("status --api http://localhost:{password}@127.0.0.1:1"));

@@ -22,7 +22,7 @@ static int fails(const char *call, const char *path) {
     if (!strcmp(getenv("FAILING"), "outage"))
         return is_read && strstr(path, "/data/consensus/");
     if (!strcmp(getenv("FAILING"), "folders"))
-        return is_read ? strstr(path, "/probe-") != 0 : !strcmp(call, "list") && strstr(path, "data/chain");
+        return is_read ? strstr(path, "/device-check-") != 0 : !strcmp(call, "list") && strstr(path, "data/chain");
     if (strcmp(getenv("FAILING"), call)) return 0;
     return strstr(path, "/votes.") && failures++ < atoi(getenv("FAILURES"));
 }

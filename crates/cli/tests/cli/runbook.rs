@@ -185,7 +185,7 @@ fn validators_that_are_restored_from_backups_do_not_take_the_chain_back() {
 }
 
 #[test]
-fn nor_do_those_that_go_back_to_the_data_from_before_a_new_disk() {
+fn validators_that_go_back_to_the_data_from_before_a_new_disk_do_not_take_the_chain_back() {
     let (mut shell, mut machines) = network(4, 0);
     for (node, machine) in machines.iter_mut().enumerate().skip(1) {
         let home = format!("net/node{node}");

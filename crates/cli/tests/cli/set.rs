@@ -77,7 +77,7 @@ fn an_addition_that_would_leave_too_few_complete_validators_is_refused() {
 }
 
 #[test]
-fn so_is_one_that_follows_a_removal_in_the_same_epoch() {
+fn an_addition_with_too_few_complete_validators_is_refused_after_a_removal_in_the_same_epoch() {
     let shell = Shell::new();
     let port = shell.base_port;
     shell.ok(&format!("testnet net --validators 7 --blank 5 --accounts 50000 --base-port {port}"));

@@ -15,7 +15,7 @@ use crate::{
     shell::{Shell, eventually},
 };
 
-/// Leaves a block's first transfer out, and mends the header to match.
+/// Leaves a block's first transfer out, and changes the header to match.
 fn hide_a_transfer(reply: Vec<u8>) -> Vec<u8> {
     let ProvenBlock { proof, block } = Wire::from_bytes(&reply).unwrap();
     let block =

@@ -26,7 +26,6 @@ pub struct Status {
     #[serde(default)]
     pub key_in_use_elsewhere: bool,
     /// Why it has not voted for a block since its start. Null once it has, and on a follower.
-    #[serde(default)]
     pub first_vote: Option<FirstVote>,
     /// Whether it holds the whole state.
     pub complete: bool,
@@ -36,7 +35,6 @@ pub struct Status {
     pub durable: bool,
     /// Whether it is still reading its disk after a start, or no final block has confirmed the whole state
     /// that it found there. Meanwhile `complete` is false, and `fill` is what it had saved before.
-    #[serde(default)]
     pub opening: bool,
     /// The share of the state that it holds, from 0 to 1.
     pub fill: f64,
@@ -60,7 +58,6 @@ pub struct Status {
     pub ready: bool,
     /// Whether for 10 s or more it has tried in vain to get from peers a good part of the accounts
     /// that it lacks. It is then not `ready`, although it still answers for those that it can get.
-    #[serde(default)]
     pub state_unavailable: bool,
     /// The ranges of keys and of blocks that its state needs and no disk in reach has, in words.
     #[serde(default)]
@@ -69,7 +66,6 @@ pub struct Status {
     pub lag: u64,
     /// How many final blocks it answers from whose state is not written yet. Above 1, its disk is
     /// falling behind, and at 16 or at its share of the memory it stops voting and answering.
-    #[serde(default)]
     pub unwritten_blocks: u64,
     /// How long ago this node got the newest final block. It keeps growing on a halted chain,
     /// whatever the block's timestamp. For the first block after a start, the age of that timestamp
@@ -91,33 +87,25 @@ pub struct Status {
     /// Old blocks that it will fetch, as a rule once its state is complete.
     /// `history_blocks` in its settings bounds them. It is 0 only on a node that is in touch with the
     /// chain, and has written or read every block since its start. Until then it may be null.
-    #[serde(default)]
     pub history_blocks_left: Option<u64>,
     /// What those would take of the link and the disk, if they were as large as the newest.
-    #[serde(default)]
     pub history_bytes_left: u64,
     /// How many of the blocks that it is set to keep are scarce or lost. Null until it has asked its peers.
-    #[serde(default)]
     pub history_copies: Option<HistoryCopies>,
     /// Transfers in its mempool.
     pub pending_transfers: u64,
     /// The room on the disk that holds its data. Null until it has looked.
     pub disk: Option<DiskSpace>,
     /// What is wrong with its machine, and will make it late.
-    #[serde(default)]
     pub host_warnings: Vec<HostWarning>,
     /// The chain's fees. A client that does not trust the node takes them from the genesis file.
-    #[serde(default)]
     #[schema(value_type = super::schema::Fees)]
     pub fees: Fees,
     /// The version of the build, which `kestrel --version` prints too.
-    #[serde(default)]
     pub version: String,
     /// The protocols that the build speaks.
-    #[serde(default)]
     pub protocols: Vec<u32>,
     /// The protocol in force for the next block, as far as it knows.
-    #[serde(default)]
     pub protocol: u32,
     /// The switch of protocol that is approved and still to come.
     #[schema(value_type = Option<super::schema::Switch>)]
@@ -129,13 +117,11 @@ pub struct Status {
     /// follower that reaches no validator.
     pub quorum_margin: Option<i64>,
     /// The indices in the current set of the validators that the margin leaves out. `/v1/overview` names them.
-    #[serde(default)]
     pub missing_validators: Vec<u32>,
     /// The same as `other_copies`, with this node's own. Null unless it is a validator.
     pub complete_validators: Option<u64>,
     /// How many other validators say that they hold the whole state, and can be called. Null in its
     /// first seconds.
-    #[serde(default)]
     pub other_copies: Option<u64>,
     /// How many validators of the current set may be faulty: f.
     #[serde(default)]
@@ -240,7 +226,6 @@ pub struct Overview {
     /// The nodes that it knows.
     pub peers: Vec<Peer>,
     /// The validators that the margin leaves out.
-    #[serde(default)]
     pub missing: Vec<MissingValidator>,
 }
 
@@ -275,7 +260,6 @@ pub struct VoteRecord {
     /// From its own first sight of the proposal to its vote or abstention.
     pub delay_ms: Option<u64>,
     /// Where that time went.
-    #[serde(default)]
     pub stages_ms: Stages,
     /// Why it abstained.
     pub reason: Option<String>,

@@ -60,7 +60,7 @@ pub enum TransferFate {
     },
 }
 
-/// A run of heights, with both ends.
+/// A range of heights, with both ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Heights {
     /// The lowest.

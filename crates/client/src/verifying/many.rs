@@ -1,6 +1,6 @@
 //! Many accounts at one height, so that their sum reconciles.
 
-use kestrel_ledger::{Address, unix_ms};
+use kestrel_ledger::Address;
 
 use super::VerifyingClient;
 use crate::{AccountsQuery, Client, Error, MAX_ADDRESSES, Verified, VerifyError, verify_accounts};
@@ -25,9 +25,8 @@ impl VerifyingClient {
         for some in addresses.chunks(MAX_ADDRESSES) {
             let mut call = self.nodes.call(self.retry_timeout);
             all.extend(loop {
-                self.share_trust();
-                self.trust.check_age_at(height, unix_ms())?;
-                let result = self.accounts_from(&call.next_node().await, some, height).await;
+                let node = self.next_node(&mut call, height).await?;
+                let result = self.accounts_from(&node, some, height).await;
                 if let Some(result) = call.conclude(result) {
                     break result?;
                 }

@@ -57,11 +57,6 @@ impl Switch {
 pub struct Readiness(pub(crate) Votes);
 
 impl Readiness {
-    /// The indices of those who are ready, ascending.
-    pub fn signers(&self) -> impl Iterator<Item = usize> {
-        self.0.signers.iter().map(usize::from)
-    }
-
     pub(crate) const MAX_SIZE: usize = u64::SIZE + MAX_VALIDATORS / 8 + ReadySignature::SIZE;
 }
 

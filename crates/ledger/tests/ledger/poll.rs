@@ -14,7 +14,7 @@ fn verify(chain: &Committee, poll: &Poll, height: u64) -> Result<(), PollError> 
 }
 
 #[test]
-fn it_takes_a_quorum_of_different_members_at_or_below_the_height() {
+fn a_poll_takes_a_quorum_of_different_members_at_or_below_the_height() {
     let chain = committee();
     let verdict = |members: [(usize, u64, bool); 3]| {
         let attest = |(index, height, blank)| {
@@ -30,7 +30,7 @@ fn it_takes_a_quorum_of_different_members_at_or_below_the_height() {
 }
 
 #[test]
-fn it_holds_only_for_the_askers_nonce_and_as_it_was_signed() {
+fn a_poll_holds_only_for_the_askers_nonce_and_as_it_was_signed() {
     let (chain, other) = (committee(), Digest([2; 32]));
     let on = |levels: Vec<Vec<Digest>>, nonce| {
         let attest = |index| attestation(index, chain.genesis().chain_id(), nonce, 7, index == 0);
@@ -57,7 +57,7 @@ fn it_holds_only_for_the_askers_nonce_and_as_it_was_signed() {
 }
 
 #[test]
-fn it_does_not_put_the_end_of_the_chain_before_the_handover_to_its_set() {
+fn a_poll_does_not_put_the_end_of_the_chain_before_the_handover_to_its_set() {
     let mut chain = committee();
     let mut trust = Trust::new(chain.genesis());
     enact(&mut chain, add(4));

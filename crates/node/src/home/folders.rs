@@ -52,7 +52,7 @@ fn is_lost(folder: &Path) -> bool {
         }
         fails
     };
-    let disk_works = |parent: &Path| list(parent).is_ok() && durable::probe(parent).is_ok();
+    let disk_works = |parent: &Path| list(parent).is_ok() && durable::check_device(parent).is_ok();
     (0..TRIES).all(fails) && folder.parent().is_some_and(disk_works) && fails(TRIES)
 }
 

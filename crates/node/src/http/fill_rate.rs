@@ -11,10 +11,10 @@ use crate::params::FILL_STANDS_STILL;
 type Mark = (Instant, f64);
 
 #[derive(Default)]
-pub(super) struct FillRate(Option<Run>);
+pub(super) struct FillRate(Option<Spell>);
 
 /// A fill since its beginning, a jump or a stall.
-struct Run {
+struct Spell {
     first: Mark,
     /// The last mark of the start, from which the mean is taken.
     settled: Mark,
@@ -40,18 +40,18 @@ impl FillRate {
     /// Notes the share that is held now. `None` unless it is growing.
     pub fn observe(&mut self, now: Instant, fill: f64) -> Option<Estimate> {
         let mark = (now, fill);
-        self.0.take_if(|Run { newest: (since, held), .. }| {
+        self.0.take_if(|Spell { newest: (since, held), .. }| {
             fill < *held - Self::JUMP || (fill <= *held && now > *since + FILL_STANDS_STILL)
         });
-        let run = self.0.get_or_insert(Run { first: mark, settled: mark, newest: mark });
-        let start_ends = run.first.1 + Self::START * (1.0 - run.first.1);
-        if fill > run.newest.1 {
-            if run.newest.1 <= start_ends {
-                run.settled = run.newest;
+        let spell = self.0.get_or_insert(Spell { first: mark, settled: mark, newest: mark });
+        let start_ends = spell.first.1 + Self::START * (1.0 - spell.first.1);
+        if fill > spell.newest.1 {
+            if spell.newest.1 <= start_ends {
+                spell.settled = spell.newest;
             }
-            run.newest = mark;
+            spell.newest = mark;
         }
-        let (then, before) = if fill > start_ends { run.settled } else { run.first };
+        let (then, before) = if fill > start_ends { spell.settled } else { spell.first };
         let (seconds, left) = ((now - then).as_secs_f64(), Self::work_left(fill));
         (fill > before && seconds > 0.0).then(|| Estimate {
             rate: (fill - before) / seconds,

@@ -61,16 +61,16 @@ impl Api {
 }
 
 fn history_copies(chain: &Chain) -> Option<HistoryCopies> {
-    fn blocks(runs: &[Lacking], counts: impl Fn(&&Lacking) -> bool) -> u64 {
-        let runs = runs.iter().filter(counts);
-        runs.map(|run| run.heights.end() - run.heights.start() + 1).sum()
+    fn blocks(ranges: &[Lacking], counts: impl Fn(&&Lacking) -> bool) -> u64 {
+        let ranges = ranges.iter().filter(counts);
+        ranges.map(|range| range.heights.end() - range.heights.start() + 1).sum()
     }
     let (lacking, scarce) = (chain.lacking_history()?, chain.scarce_history());
-    let not_held = blocks(&lacking, |run| run.copies < 2);
+    let not_held = blocks(&lacking, |range| range.copies < 2);
     Some(HistoryCopies {
         scarce_blocks_held: blocks(&scarce, |_| true).saturating_sub(not_held),
-        scarce_blocks_left: blocks(&lacking, |run| run.offers > 0 && run.copies < 3),
-        lost_blocks: blocks(&lacking, |run| run.offers == 0),
+        scarce_blocks_left: blocks(&lacking, |range| range.offers > 0 && range.copies < 3),
+        lost_blocks: blocks(&lacking, |range| range.offers == 0),
     })
 }
 

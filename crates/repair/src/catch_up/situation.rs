@@ -1,14 +1,14 @@
-//! Whether a replay or a jump is the better way over a gap, if peers have the state of the tip. No I/O.
+//! Whether a replay or a jump is the better way over a lag, if peers have the state of the tip. No I/O.
 //!
-//! A jump puts the node back on duty at once, whatever the gap. But the node is then incomplete
+//! A jump puts the node back on duty at once, whatever the lag. But the node is then incomplete
 //! until the fill has compared the hash of every cell with a peer's and repaired those that differ.
-//! A replay keeps the node complete, and off duty meanwhile. So a gap is replayed if that is quick.
+//! A replay keeps the node complete, and off duty meanwhile. So a lag is replayed if that is quick.
 
 use std::ops::RangeInclusive;
 
 use crate::params::{
-    A_TRANSFER, BARE_GAP, BARE_SHARE, BEYOND_A_CRASH, COMPLETE_GAP, FUTILE_JUMPS, KEPT_UP,
-    PARTIAL_GAP, PATIENT_TRIES, REPLAY_BATCH, REPLAY_TIME, REPLAY_TRIES,
+    A_TRANSFER, BARE_LAG, BARE_SHARE, BEYOND_A_CRASH, COMPLETE_LAG, FUTILE_JUMPS, KEPT_UP,
+    PARTIAL_LAG, PATIENT_TRIES, REPLAY_BATCH, REPLAY_TIME, REPLAY_TRIES,
 };
 
 /// What the decision rests on.
@@ -35,7 +35,7 @@ pub(super) struct Situation {
     pub jumps: u32,
 }
 
-/// What to do next about a gap.
+/// What to do next about a lag.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Execute these blocks.
@@ -54,7 +54,7 @@ pub(super) struct Jumps {
 }
 
 impl Jumps {
-    /// Notes a gap, and returns [`Self::futile`].
+    /// Notes a lag, and returns [`Self::futile`].
     pub fn note(&mut self, head: u64, tip: u64) -> u32 {
         let is_next = head == std::mem::replace(&mut self.head, head) + 1;
         self.kept_up = if is_next && tip == head + 1 { KEPT_UP.min(self.kept_up + 1) } else { 0 };
@@ -68,11 +68,11 @@ impl Jumps {
 impl Situation {
     /// `tip` must be above `head`.
     pub fn step(&self) -> Step {
-        let gap = self.tip - self.head;
+        let lag = self.tip - self.head;
         let longest = match self {
             // Peers have pruned the witnesses that would stand in for the disk, so it would only
             // fall further behind.
-            Self { disk_is_slow: true, .. } if gap > self.window.max(BEYOND_A_CRASH) => 0,
+            Self { disk_is_slow: true, .. } if lag > self.window.max(BEYOND_A_CRASH) => 0,
             // Were every complete node to jump after a power cut, nobody would hold the new root.
             Self { complete: true, has_next_block: true, .. } => {
                 return Step::Replay(self.head + 1..=self.head + 1);
@@ -82,17 +82,17 @@ impl Situation {
                 self.window - self.window / 4
             }
             Self { failures: REPLAY_TRIES.., .. } => 0,
-            Self { failures: 0, complete: true, .. } => COMPLETE_GAP.min(self.affordable()),
+            Self { failures: 0, complete: true, .. } => COMPLETE_LAG.min(self.affordable()),
             Self { failures: 0, held, .. } if *held >= BARE_SHARE => {
                 // The witnesses hang from the head's root, which peers must not have pruned.
-                PARTIAL_GAP.min(self.window).min(self.affordable())
+                PARTIAL_LAG.min(self.window).min(self.affordable())
             }
-            _ => BARE_GAP.min(self.window),
+            _ => BARE_LAG.min(self.window),
         };
-        if gap > longest { Step::Jump } else { self.replay() }
+        if lag > longest { Step::Jump } else { self.replay() }
     }
 
-    /// The next few blocks, however long the gap.
+    /// The next few blocks, however long the lag.
     pub fn replay(&self) -> Step {
         Step::Replay(self.head + 1..=self.tip.min(self.head + REPLAY_BATCH))
     }
@@ -101,7 +101,7 @@ impl Situation {
     /// from before its start, is running late, and its next blocks are probably executed already.
     fn affordable(&self) -> u64 {
         let blocks = REPLAY_TIME.div_duration_f64(A_TRANSFER * self.transfers as u32) as u64;
-        if self.has_next_block && !self.is_starting { u64::MAX } else { blocks.max(BARE_GAP) }
+        if self.has_next_block && !self.is_starting { u64::MAX } else { blocks.max(BARE_LAG) }
     }
 }
 
@@ -109,11 +109,11 @@ impl Situation {
 mod tests {
     use super::*;
 
-    fn behind(gap: u64, held: f64) -> Situation {
+    fn behind(lag: u64, held: f64) -> Situation {
         let (complete, has_next_block) = (held == 1.0, false);
         Situation {
             head: 100,
-            tip: 100 + gap,
+            tip: 100 + lag,
             transfers: 0,
             complete,
             held,
@@ -129,7 +129,7 @@ mod tests {
     #[test]
     fn a_node_that_jumps_do_not_help_jumps_only_before_peers_prune_its_root() {
         let slow =
-            |gap| Situation { jumps: FUTILE_JUMPS, failures: REPLAY_TRIES, ..behind(gap, 0.0) };
+            |lag| Situation { jumps: FUTILE_JUMPS, failures: REPLAY_TRIES, ..behind(lag, 0.0) };
         assert_eq!(slow(90).step(), Step::Replay(101..=106));
         assert_eq!(slow(91).step(), Step::Jump);
         assert_eq!(Situation { failures: PATIENT_TRIES, ..slow(1) }.step(), Step::Jump);
@@ -154,7 +154,7 @@ mod tests {
     #[test]
     fn few_large_blocks_are_replayed_by_a_node_that_was_away() {
         for held in [0.5, 1.0] {
-            let large = |gap| Situation { transfers: 3500, ..behind(gap, held) };
+            let large = |lag| Situation { transfers: 3500, ..behind(lag, held) };
             assert_eq!(large(4).step(), Step::Replay(101..=104));
             assert_eq!(large(5).step(), Step::Jump);
             assert_ne!(Situation { has_next_block: true, ..large(16) }.step(), Step::Jump);
@@ -175,7 +175,7 @@ mod tests {
 
     #[test]
     fn a_slow_disk_replays_for_as_long_as_peers_have_the_witnesses() {
-        let slow = |gap| Situation { has_next_block: true, disk_is_slow: true, ..behind(gap, 1.0) };
+        let slow = |lag| Situation { has_next_block: true, disk_is_slow: true, ..behind(lag, 1.0) };
         assert_eq!(slow(120).step(), Step::Replay(101..=101));
         assert_eq!(slow(121).step(), Step::Jump);
         assert_eq!(Situation { window: 5, ..slow(40) }.step(), Step::Replay(101..=101));

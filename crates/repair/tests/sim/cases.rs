@@ -250,7 +250,7 @@ fn a_node_without_the_state_keeps_the_blocks_that_an_absent_copy_needs() {
 }
 
 #[test]
-fn a_gap_is_replayed_if_nobody_has_the_state_of_the_tip() {
+fn a_lag_is_replayed_if_nobody_has_the_state_of_the_tip() {
     simulate(async {
         let mut run = Run::new(FOUR, 3);
         (0..40).for_each(|_| run.grow(10, [3]));
@@ -260,7 +260,7 @@ fn a_gap_is_replayed_if_nobody_has_the_state_of_the_tip() {
 }
 
 #[test]
-fn a_gap_is_replayed_if_peers_have_only_the_paths_of_the_tips_transfers() {
+fn a_lag_is_replayed_if_peers_have_only_the_paths_of_the_tips_transfers() {
     simulate(async {
         let mut run = Run::new(FOUR, 1);
         run.inflict(0, KILL).await;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_ledger::execute;
-use kestrel_repair::{Blocks, Gap, Repair, Step};
+use kestrel_repair::{Blocks, Lag, Repair, Step};
 use kestrel_store::{Disk, Error, Store};
 use kestrel_sync::{Misbehave, Priority, ServerConfig, Spoil, Syncer, Threads};
 use kestrel_trie::Position;
@@ -152,8 +152,8 @@ impl Node {
                 continue;
             }
             let tip = self.world.ledger.lock().block(tip);
-            let gap = Gap { head, tip: &tip, failures, is_starting: height() == at_start };
-            match self.repair.step(gap).await {
+            let lag = Lag { head, tip: &tip, failures, is_starting: height() == at_start };
+            match self.repair.step(lag).await {
                 Step::Jump => self.jump(tip.height())?,
                 Step::Replay(heights) => self.replay(heights).await?,
             }

@@ -100,7 +100,7 @@ fn a_validators_own_timeout_counts_towards_a_dead_view() {
 }
 
 #[test]
-fn its_own_timeout_counts_also_after_the_engine_has_gone_back_to_an_earlier_view() {
+fn a_validators_own_timeout_counts_after_the_engine_has_gone_back_to_an_earlier_view() {
     let (voters, mut fence) = (voters(4), Fence::new(0, round(3, 7), false));
     fence.catch_up(Epoch::new(3), false);
     (1..3).for_each(|voter| fence.hear(voter, claim(round(3, 7), round(3, 7))));

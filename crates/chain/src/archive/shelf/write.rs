@@ -130,7 +130,7 @@ impl Shelf {
             opened = Ok(self.drive.disk.create(&name)?);
             writer.named.remove(&number);
             let mut inventory = self.inventory();
-            inventory.held(heights_of(number)).into_iter().for_each(|run| inventory.doubt(run));
+            inventory.held(heights_of(number)).into_iter().for_each(|range| inventory.doubt(range));
         }
         let segment = Segment::of(&self.drive, opened?);
         self.files.lock().entry(number).or_default();

@@ -10,7 +10,7 @@ use std::{
 
 use rustix::io::Errno;
 
-/// Whether `error` is what a bad sector gives. So does a disk that is away, which [`probe`] shows.
+/// Whether `error` is what a bad sector gives. So does a disk that is away, which [`check_device`] shows.
 pub fn is_lost(error: &io::Error) -> bool {
     match Errno::from_io_error(error) {
         // From the device, or from a file system that has found a wrong checksum.
@@ -24,10 +24,10 @@ pub fn is_lost(error: &io::Error) -> bool {
 /// Fails unless the device under `folder` gives back both new bytes and old ones now. An old file may
 /// have holes, which are read without the device, and the device may have a cache for new bytes.
 ///
-/// An error that is met both before and after a probe that works is damage, and no outage.
-pub fn probe(folder: &Path) -> io::Result<()> {
+/// An error that is met both before and after a check that works is damage, and no outage.
+pub fn check_device(folder: &Path) -> io::Result<()> {
     let mut bytes: [u8; 16 << 10] = rand::random();
-    let path = folder.join(format!("probe-{:016x}", rand::random::<u64>()));
+    let path = folder.join(format!("device-check-{:016x}", rand::random::<u64>()));
     let mut file = File::options().read(true).write(true).create_new(true).open(&path)?;
     fs::remove_file(path)?;
     file.write_all(&bytes)?;
@@ -72,7 +72,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_device_that_gives_back_only_what_was_just_written_fails_the_probe() {
+    fn a_device_that_gives_back_only_what_was_just_written_fails_the_check() {
         let home = tempfile::tempdir().unwrap();
         let chain = home.path().join("data/chain");
         fs::create_dir_all(&chain).unwrap();
@@ -80,7 +80,7 @@ mod tests {
         for file in &old {
             fs::write(file, "old").unwrap();
         }
-        probe(&chain).unwrap();
+        check_device(&chain).unwrap();
         let device = chain.metadata().unwrap().dev();
         read_an_old_file(&chain, device, |path| path != old[1]).unwrap();
         read_an_old_file(&chain, device, |path| !old.iter().any(|it| it == path)).unwrap_err();
