@@ -5,7 +5,7 @@
 //! succeeded, each opens a stream with the number of bytes that it has written to TCP, and goes on there.
 //! Nothing waits for that, so where UDP is blocked the connection just stays as it is.
 //!
-//! QUIC takes over twice the CPU time for each byte, so bulk data moves only once TCP is losing packets.
+//! QUIC takes over twice the CPU time for each byte, so bulk data moves only once loss holds TCP back.
 //!
 //! TCP stays open, and its end is the connection's. So the kernel tells at once of a peer that has died.
 
@@ -32,15 +32,13 @@ use tokio::{
 
 use crate::{
     Lane,
+    loss::is_held_back,
     quic::{self, Error, Quic},
-    resent::segments_resent,
     wire::FRAME_SIZE,
 };
 
 /// With larger segments, as on loopback, TCP starts fast enough and takes far less CPU time than QUIC.
 const LARGEST_ORDINARY_SEGMENT: u32 = 9000;
-/// Bulk data moves once so many segments were sent again, if that is over one in so many bytes.
-const LOSSY: (u64, u64) = (3, 5_000_000);
 /// How often the idle TCP connection is probed, which a peer's machine resets if it has started again.
 const PROBE: Duration = Duration::from_secs(1);
 
@@ -76,7 +74,7 @@ pub struct Upgrade {
     remote: SocketAddr,
     reader: Sender<(u64, RecvStream)>,
     writer: Sender<Outgoing>,
-    /// Whether this end is to move only if TCP loses packets.
+    /// Whether this end is to move only if loss holds TCP back.
     is_bulk: bool,
 }
 
@@ -149,11 +147,6 @@ fn stays(remote: SocketAddr, error: &Error) {
     tracing::debug!(%remote, %error, "a connection stays on TCP");
 }
 
-fn is_lossy(tcp: &TcpStream, written: u64) -> bool {
-    let resent = segments_resent(tcp);
-    resent >= LOSSY.0 && resent * LOSSY.1 > written
-}
-
 impl Reader {
     pub(crate) fn socket(&self) -> &TcpStream {
         self.tcp.as_ref()
@@ -204,7 +197,7 @@ impl AsyncWrite for Writer {
             *quic = Some(outgoing);
         }
         if let Some(Outgoing { connection, is_bulk, count: count @ None, .. }) = quic
-            && (!*is_bulk || is_lossy(tcp.as_ref(), *written))
+            && (!*is_bulk || is_held_back(tcp.as_ref(), *written))
         {
             tracing::debug!(to = %connection.remote_address(), is_bulk, "a connection moves to QUIC");
             let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);

@@ -77,6 +77,7 @@ async fn large_segments_stay_on_tcp_and_so_does_bulk_data_that_loses_nothing() {
     assert!(connect(30_000, &quic).await.iter().all(|end| end.2.is_none()));
 
     let mut ends = connect(1400, &quic).await;
+    SockRef::from(ends[0].0.socket()).set_tcp_congestion(b"reno").unwrap();
     upgrade(&mut ends, Lane::Bulk);
     let [mut server, mut client] = ends;
     while server.1.quic.is_none() {
