@@ -38,6 +38,9 @@ pub(crate) fn shared_out<I: Sync, T: Send>(
     threads: usize,
     work: impl Fn(&I) -> T + Sync,
 ) -> Vec<T> {
+    if threads < 2 {
+        return items.iter().map(work).collect();
+    }
     let next = AtomicUsize::new(0);
     let take = || Some(next.fetch_add(1, Relaxed)).filter(|at| *at < items.len());
     let some = |_| Vec::from_iter(iter::from_fn(take).map(|at| (at, work(&items[at]))));

@@ -106,6 +106,7 @@ impl<'a> Gather<'a> {
         while let [piece, rest @ ..] = place.pieces
             && piece.position == place.position
         {
+            piece.root().prefetch_if_small();
             self.nodes.push(piece.root());
             place.pieces = rest;
         }

@@ -173,6 +173,13 @@ impl<'a> Node<'a> {
         (0..self.leaves.len()).for_each(|index| prefetch_index(self.leaves, index));
     }
 
+    #[inline]
+    pub(crate) fn prefetch_if_small(&self) {
+        if self.node_count() <= SMALL_NODES {
+            self.prefetch();
+        }
+    }
+
     /// For a walk that will visit most of a large fragment: prefetches the sides of this branch
     /// if they are the first on the way down to be small. The processor cannot guess such a walk.
     #[inline]
@@ -180,10 +187,7 @@ impl<'a> Node<'a> {
         if self.slots.len() > SMALL_NODES
             && let View::Branch(left, right) = self.view()
         {
-            [left, right]
-                .iter()
-                .filter(|side| side.slots.len() <= SMALL_NODES && side.sides.is_none())
-                .for_each(Self::prefetch);
+            [left, right].iter().for_each(Self::prefetch_if_small);
         }
     }
 

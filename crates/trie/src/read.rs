@@ -4,7 +4,9 @@
 
 use std::hint::select_unpredictable;
 
+use crate::cores::{shared_out, threads_for};
 use crate::leaf::{in_key_order, split};
+use crate::params::KEYS_A_PART;
 use crate::{Builder, Fragment, Key, Node, NodeId, Position, Side, Value, View};
 
 /// What a fragment says of one key.
@@ -48,10 +50,16 @@ impl Fragment {
         }
         let mut found: Vec<_> = self.revealed(keys).collect();
         let others: Vec<_> = (0..keys.len()).filter(|&at| found[at] == Lookup::Missing).collect();
-        let (keys, mut others) = (Vec::from_iter(others.iter().map(|&at| keys[at])), others.iter());
-        follow(self.root(), self.position.depth(), &keys, &mut |end, _, keys| {
-            keys.iter().zip(&mut others).for_each(|(key, &at)| found[at] = lookup(end, key));
-        });
+        let look_up = |places: &&[usize]| {
+            let (keys, mut found) = (Vec::from_iter(places.iter().map(|&at| keys[at])), Vec::new());
+            follow(self.root(), self.position.depth(), &keys, &mut |end, _, keys| {
+                found.extend(keys.iter().map(|key| lookup(end, key)));
+            });
+            found
+        };
+        let parts = Vec::from_iter(others.chunks(KEYS_A_PART));
+        let looked_up = shared_out(&parts, threads_for(others.len()), look_up);
+        others.iter().zip(looked_up.into_iter().flatten()).for_each(|(&at, it)| found[at] = it);
         found
     }
 

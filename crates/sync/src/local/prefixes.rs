@@ -14,19 +14,22 @@ const NEAR: usize = 32;
 #[derive(Clone)]
 pub(crate) struct Prefixes {
     sorted: Arc<[u64]>,
-    /// A prefix's low bits choose a word, and four bits in it. Its length is a power of two.
+    /// Each word is for a stretch of prefixes, so that sorted keys read the words in order. A prefix's
+    /// low bits choose four bits of its word.
     filter: Arc<[u64]>,
+    /// A stretch has 2 to this power prefixes.
+    stretch: u32,
 }
 
 impl Prefixes {
     pub fn of<'a>(sorted: impl Iterator<Item = &'a Key>) -> Self {
         let sorted: Arc<[u64]> = sorted.map(prefix).collect();
-        let mut filter = vec![0; (FILTER_BITS_A_KEY * sorted.len() / 64).next_power_of_two()];
-        for &prefix in sorted.iter() {
-            let (word, bits) = place(prefix, filter.len());
-            filter[word] |= bits;
-        }
-        Self { sorted, filter: filter.into() }
+        let [first, last] = [sorted.first(), sorted.last()].map(|it| *it.unwrap_or(&0));
+        let words = (FILTER_BITS_A_KEY * sorted.len() / 64).max(2) as u64;
+        let stretch = ((last - first) / words).max(1).ilog2();
+        let mut filter = vec![0; ((last - first) >> stretch) as usize + 1];
+        sorted.iter().for_each(|it| filter[((it - first) >> stretch) as usize] |= bits(*it));
+        Self { sorted, filter: filter.into(), stretch }
     }
 
     pub fn len(&self) -> usize {
@@ -58,9 +61,10 @@ impl Prefixes {
     /// Says whether prefixes are among these. It must be asked in ascending order.
     fn finder(&self) -> impl FnMut(u64) -> bool {
         let (mut rest, filter) = (&self.sorted[..], &self.filter[..]);
+        let (first, stretch) = (*rest.first().unwrap_or(&0), self.stretch);
         move |wanted| {
-            let (word, bits) = place(wanted, filter.len());
-            filter[word] & bits == bits && {
+            let word = filter.get((wanted.wrapping_sub(first) >> stretch) as usize);
+            word.is_some_and(|word| word & bits(wanted) == bits(wanted)) && {
                 let near = rest.get(..NEAR).filter(|near| near[NEAR - 1] >= wanted);
                 rest = &rest[near.unwrap_or(rest).partition_point(|it| *it < wanted)..];
                 rest.first() == Some(&wanted)
@@ -73,7 +77,7 @@ fn prefix(key: &Key) -> u64 {
     u64::from_be_bytes(key.0.as_chunks().0[0])
 }
 
-fn place(prefix: u64, words: usize) -> (usize, u64) {
-    let bit = |number: u32| 1 << ((prefix >> (6 * number)) % 64);
-    ((prefix >> 24) as usize & (words - 1), bit(0) | bit(1) | bit(2) | bit(3))
+#[inline]
+fn bits(prefix: u64) -> u64 {
+    (0..4).fold(0, |bits, number| bits | 1 << ((prefix >> (6 * number)) % 64))
 }
