@@ -43,7 +43,7 @@ day, and 14 GB in a month.
 A review found that the first rest could miss a wake. A validator learns that it can vote again by executing a proposal
 of the same eight views, but kept trying only those after the 64th view, and there might be none. The test with a
 validator that abstains failed so in two runs of three on a busy machine. All eight views now count, and
-`so_they_do_if_it_has_abstained_since_the_first_view` fails without that.
+`views_rest_and_go_on_beside_a_validator_that_has_abstained_since_the_first_view` fails without that.
 
 The test of 500 views once hung, as did one of 40 runs of its beginning. There a validator had restarted with a block
 notarized, and was made unable to execute it. With another down, that is two faults, and no view can end. The tests now

@@ -37,7 +37,7 @@ leap waits for the same blocks, and an engine starts only from a synced tip.
 
 **Cost.** A newcomer whose tip passes the end of an epoch just while it looks for skipped blocks now starts its engine before it leaps, and not after.
 
-**Test.** `so_does_one_that_is_removed_and_added_again_meanwhile`, in the same file. Without the fix the chain, which needs that validator,
+**Test.** `a_validator_that_cannot_archive_old_blocks_keeps_them_while_removed_and_added_again`, in the same file. Without the fix the chain, which needs that validator,
 halted at the end of the epoch without it. The tester's script is lost, and the run with real nodes has not been repeated.
 
 ## What remains

@@ -23,7 +23,7 @@ elsewhere](bug-voted-blocks-deleted.md).
 **Cost.** It writes marshal's private metadata, so a new release of the engine may break it. The tests would show that.
 
 **Tests.** `a_joiner_of_an_old_chain_that_restarts_before_its_first_blocks_votes_at_once` and
-`so_does_one_that_had_not_yet_marked_the_epoch`, in `crates/consensus/tests/cluster/halts.rs`. Without the fix neither
+`a_joiner_of_an_old_chain_that_restarts_before_marking_its_epoch_votes_at_once`, in `crates/consensus/tests/cluster/halts.rs`. Without the fix neither
 ends.
 
 **Who found it.** The audit of `59d6e77`.

@@ -31,7 +31,7 @@ describe("a real network", () => {
   before(() => network.start());
   after(() => network.stop());
 
-  test("it waits out the start, a dead node and retryable refusals", async () => {
+  test("a client waits out the start, a dead node and retryable refusals", async () => {
     const { height } = await network.client().account(address, { minHeight: 1 });
     let refusals = 0;
     const counting: typeof fetch = async (url, init) => {
@@ -169,7 +169,7 @@ describe("a real network", () => {
     await assert.rejects(gap, { code: "timeout", mayBePaid: true, message: /same one again/ });
   });
 
-  test("it rejects a list of accounts that is changed, short, or of another height", async () => {
+  test("a client rejects a list of accounts that is changed, short, or of another height", async () => {
     const { height } = await network.client().account(address, { minHeight: 2 });
     const addresses = [address, stranger(99)];
     const ask = (fetch: typeof globalThis.fetch) =>
@@ -185,7 +185,7 @@ describe("a real network", () => {
     );
   });
 
-  test("it believes neither a false loss nor a false finality", async () => {
+  test("a client believes neither a false loss nor a false finality", async () => {
     const lost = lying("/transfers/", () => ({ status: "dropped", reason: "conflict" }));
     const transfer = await network.client().prepare(spender(3), address, 1n);
     const { height } = await network.client({ fetch: lost }).send(transfer);
@@ -197,7 +197,7 @@ describe("a real network", () => {
     await assert.rejects(network.client({ fetch: emptied }).block(height), /not the block's/);
   });
 
-  test("it gets past nodes that lie, or that swallow a transfer and call it pending", async () => {
+  test("a client gets past nodes that lie, or that swallow a transfer and call it pending", async () => {
     const url = [network.url(0), network.url(1)];
     const first =
       (liar: typeof fetch): typeof fetch =>
@@ -239,7 +239,7 @@ describe("a real network", () => {
     }
   });
 
-  test("it tells its caller's mistakes from lies", async () => {
+  test("a client tells its caller's mistakes from lies", async () => {
     const client = network.client();
     const { genesis } = network;
     const payment = await client.prepare(spender(9), address, 1n);
@@ -266,7 +266,7 @@ describe("a real network", () => {
     await assert.rejects(garbled.account(address), { name: "VerificationError" });
   });
 
-  test("it rejects a changed balance", async () => {
+  test("a client rejects a changed balance", async () => {
     await assert.rejects(
       askLiar((it) => ({ ...it, balance: "1" })),
       /differs from its proof/,
@@ -279,7 +279,7 @@ describe("a real network", () => {
     await assert.rejects(askLiar(raise, spender(9).address), /does not lead to the state root/);
   });
 
-  test("it rejects a stub read as absence", async () => {
+  test("a client rejects a stub read as absence", async () => {
     const absent = (it: AccountAnswer, path: string) => {
       return { ...it, exists: false, balance: "0", nonce: "0", proof: { ...it.proof, path } };
     };
@@ -298,7 +298,7 @@ describe("a real network", () => {
     await assert.rejects(network.client({ fetch: elsewhere }).account(address), /ends in a stub/);
   });
 
-  test("it rejects a certificate short of a quorum", async () => {
+  test("a client rejects a certificate short of a quorum", async () => {
     const { set } = network.client().checkpoint;
     const signedBy = (signers: number) =>
       forge(network.genesis, address, { height: 2, set, signers });
@@ -316,7 +316,7 @@ describe("a real network", () => {
     );
   });
 
-  test("it follows changes of the set, from genesis and from a checkpoint", async () => {
+  test("a client follows changes of the set, from genesis and from a checkpoint", async () => {
     const client = network.client();
     const reach = async (serial: number) => {
       for (let height = 0; client.checkpoint.set.serial < serial;) {
@@ -342,7 +342,7 @@ describe("a real network", () => {
     await assert.rejects(network.client({ fetch: skipping }).account(address), /unknown/);
   });
 
-  test("it rejects a certificate from a retired set", async () => {
+  test("a client rejects a certificate from a retired set", async () => {
     const { set } = network.client().checkpoint;
     let height = 1000;
     const retired = lying("/accounts/", () => {

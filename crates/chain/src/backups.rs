@@ -59,7 +59,7 @@ impl Backups {
             (BlockFolder::open(dir).ok().map(Arc::new), RangeInclusiveSet::new());
         if let Some(folder) = &folder {
             let top = folder.height();
-            let known = before.clone().filter(|it| it.iter().all(|run| *run.end() <= top));
+            let known = before.clone().filter(|it| it.iter().all(|range| *range.end() <= top));
             held = set_of(1..=u64::MAX);
             for unknown in known.unwrap_or_default().gaps(&(1..=u64::MAX)) {
                 folder.gaps(unknown).into_iter().for_each(|gap| held.remove(gap));

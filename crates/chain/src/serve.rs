@@ -25,7 +25,7 @@ use crate::{
     undecided::nonce_to_sign,
     wire::{
         BLOCK_BYTES, BLOCKS, HANDOVER_BYTES, HEAD, HEADER_BYTES, HEADERS, HELD, HeadReply,
-        HeadRequest, MAX_BLOCKS, MAX_HANDOVERS, MAX_HEADERS, MAX_RUNS, Nonce, Slot, Span, Want,
+        HeadRequest, MAX_BLOCKS, MAX_HANDOVERS, MAX_HEADERS, MAX_RANGES, Nonce, Slot, Span, Want,
     },
 };
 
@@ -98,15 +98,15 @@ fn read_headers(shared: &Shared, span: Span) -> Vec<Bytes> {
     first_within(headers, MAX_HEADERS, HEADER_BYTES, Bytes::len)
 }
 
-/// The highest runs of blocks in `span` that this node serves. `None` until it knows.
+/// The highest ranges of blocks in `span` that this node serves. `None` until it knows.
 fn held(shared: &Shared, span: Span) -> Option<Bytes> {
     let kept = span.bottom.max(shared.lowest_kept())..=span.top.min(shared.height());
-    let mut runs = shared.backups.held(span.bottom..=*kept.end());
+    let mut ranges = shared.backups.held(span.bottom..=*kept.end());
     let inventory = shared.archive.blocks.inventory();
-    runs.extend(inventory.held(kept.clone()));
-    let runs = Vec::from_iter(runs).into_iter().rev().take(MAX_RUNS);
+    ranges.extend(inventory.held(kept.clone()));
+    let ranges = Vec::from_iter(ranges).into_iter().rev().take(MAX_RANGES);
     let is_listed = inventory.unlisted(kept).next().is_none();
-    is_listed.then(|| encode_list(runs.map(|run| Span::from(run).encode())))
+    is_listed.then(|| encode_list(ranges.map(|range| Span::from(range).encode())))
 }
 
 impl Server {

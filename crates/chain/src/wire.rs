@@ -25,8 +25,8 @@ pub(crate) const BLOCK_BYTES: usize = 1 << 20;
 /// The same for headers.
 pub(crate) const MAX_HEADERS: usize = 1024;
 pub(crate) const HEADER_BYTES: usize = 512 << 10;
-/// The most runs of heights in a reply.
-pub(crate) const MAX_RUNS: usize = 256;
+/// The most ranges of heights in a reply.
+pub(crate) const MAX_RANGES: usize = 256;
 
 const MAX_RECORDS_SIZE: usize = BLOCK_BYTES + Record::MAX_SIZE + 4 * MAX_BLOCKS + 8;
 const MAX_HEAD_SIZE: usize = 4 * HANDOVER_BYTES;
@@ -39,7 +39,7 @@ pub(crate) const HEADERS: ServiceId = ServiceId::new("headers")
     .max_request(16)
     .max_reply(HEADER_BYTES + Header::MAX_SIZE + 4 * MAX_HEADERS + 4);
 pub(crate) const HELD: ServiceId =
-    ServiceId::new("held").max_request(16).max_reply(20 * MAX_RUNS + 4).cost_us(50);
+    ServiceId::new("held").max_request(16).max_reply(20 * MAX_RANGES + 4).cost_us(50);
 
 /// Asks for a peer's newest certified header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use crate::{
     offers::Offers,
     params::{BACKFILL_RETRY, SURVEY_PERIOD, SURVEY_TRIES},
     shared::Shared,
-    wire::{HELD, MAX_RUNS, Span},
+    wire::{HELD, MAX_RANGES, Span},
 };
 
 /// Keeps the offers fresh, and soon asks about a new gap.
@@ -59,7 +59,7 @@ async fn ask(shared: &Shared, peer: &Peer) -> Option<RangeInclusiveSet<u64>> {
     let top = shared.height();
     let request = Span { top, bottom: shared.lowest_kept() }.encode();
     let reply = shared.network.call_within(peer, HELD, Lane::Urgent, request, SURVEY_PERIOD).await;
-    let spans = decode_list(reply.ok()?, MAX_RUNS).ok()?.into_iter().map(Span::decode);
+    let spans = decode_list(reply.ok()?, MAX_RANGES).ok()?.into_iter().map(Span::decode);
     let is_possible = |span: &Span| span.bottom <= span.top && span.top <= top;
     spans.map(|span| span.ok().filter(is_possible).map(Span::heights)).collect()
 }

@@ -49,8 +49,8 @@ impl Args {
         let stop = self.follow.then(stop_request).transpose()?;
         let work = kestrel_work::blocking(move || {
             Urgency::Background.adopt();
-            Run::new(&self.home, &self.folder, genesis)
-                .and_then(|mut run| if self.follow { run.follow() } else { run.once() })
+            Copier::new(&self.home, &self.folder, genesis)
+                .and_then(|mut copier| if self.follow { copier.follow() } else { copier.once() })
                 .with_context(|| format!("cannot back up to {}", self.folder.display()))
         });
         tokio::select! {
@@ -61,7 +61,7 @@ impl Args {
     }
 }
 
-struct Run<'a> {
+struct Copier<'a> {
     home: &'a Path,
     genesis: Genesis,
     folder: Folder,
@@ -71,7 +71,7 @@ struct Run<'a> {
     progress: Progress,
 }
 
-impl<'a> Run<'a> {
+impl<'a> Copier<'a> {
     fn new(home: &'a Path, to: &Path, genesis: Genesis) -> Result<Self> {
         anyhow::ensure!(state_dir(home).is_dir(), "the node has no state: start it first");
         let (folder, mut progress) = (Folder::to_write(to, &genesis)?, Progress::new());
@@ -164,8 +164,8 @@ impl<'a> Run<'a> {
         };
         self.folder.set_height(self.top)?;
         self.prune(&mut pieces)?;
-        if let Some(run) = damaged.last() {
-            eprintln!("warning: the node's block {} is damaged, and was left out", run.end());
+        if let Some(range) = damaged.last() {
+            eprintln!("warning: the node's block {} is damaged, and was left out", range.end());
         }
         let blocks = super::describe_blocks(&self.blocks, self.top);
         say!("{} has the state at height {}, and {blocks}", self.folder.path.display(), self.top);

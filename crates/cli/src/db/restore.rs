@@ -103,8 +103,8 @@ impl Args {
             (genesis, checkpoint),
             |left| progress.tell(format_args!("verifying blocks, {left} left")),
         )?;
-        if let Some(run) = damaged.last().filter(|_| !self.force) {
-            bail!("block {} is damaged: use another copy, or --force to leave it out", run.end());
+        if let Some(range) = damaged.last().filter(|_| !self.force) {
+            bail!("block {} is damaged: use another copy, or --force to leave it out", range.end());
         }
         let chain = Restored { blocks: blocks.clone(), genesis: genesis.clone(), top };
         tokio::runtime::Runtime::new()?.block_on(roll(home, chain, pieces, &mut progress))?;

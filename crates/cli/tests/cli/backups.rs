@@ -154,7 +154,7 @@ fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_f
 }
 
 #[test]
-fn bad_input_changes_nothing_and_a_second_backup_mends_the_first() {
+fn bad_input_changes_nothing_and_a_second_backup_repairs_the_first() {
     let (shell, other) =
         (Shell::with_testnet("--followers 1"), Shell::with_testnet("--seed other"));
     let nodes = start_validators(&shell);

@@ -142,7 +142,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_three_in_four_whose_blocks_are_late_or_fail() {
+    fn three_leaders_in_four_whose_blocks_are_late_or_fail_do_not_shrink_the_next() {
         let mut chain = Chain::costing(5);
         for _ in 0..10 {
             chain.drain(1);

@@ -162,7 +162,7 @@ fn a_timeout_behind_the_fence_is_not_vouched_for_after_recovering() {
 }
 
 #[test]
-fn it_remembers_what_it_voted_for_in_the_newest_rounds() {
+fn the_guard_remembers_what_it_voted_for_in_the_newest_rounds() {
     let (bench, last) = (Bench::new().fenced_at(0), 5 + ROUNDS_KEPT as u64);
     (5..last).for_each(|view| bench.execute(view, 0));
     assert!(!bench.guard.read().has_notarized(round(5)));
@@ -177,7 +177,7 @@ fn it_remembers_what_it_voted_for_in_the_newest_rounds() {
 }
 
 #[test]
-fn it_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
+fn the_guard_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
     let (bench, peer) = (Bench::new(), node_key(1).mesh().public_key());
     assert!(bench.guard.read().wants_answer(&peer, round(7)));
     let bench = bench.fenced_at(7);
@@ -219,7 +219,7 @@ fn without_its_connections_it_only_times_out_the_view_that_it_was_in() {
 }
 
 #[test]
-fn it_is_blank_only_on_an_empty_disk() {
+fn the_guard_is_blank_only_on_an_empty_disk() {
     let is_blank = |blank: bool| {
         let blank = blank.then(|| marks(tempfile::tempdir().unwrap().path()));
         Guard::new(node_key(0).mesh().public_key(), round(0), blank, Instant::now())

@@ -85,7 +85,7 @@ async fn views_come_to_rest_beside_one_that_abstains_and_go_on_when_it_recovers(
 
 /// The first rest is then the 64th view without finality, the earliest that it can be.
 #[tokio::test]
-async fn so_they_do_if_it_has_abstained_since_the_first_view() {
+async fn views_rest_and_go_on_beside_a_validator_that_has_abstained_since_the_first_view() {
     let mut network = Network::new(4, 0, 1000);
     network.rest_share = FOR_EVER;
     abstain(&network, [2], true);
@@ -216,7 +216,7 @@ async fn a_joiner_of_an_old_chain_that_restarts_before_its_first_blocks_votes_at
 }
 
 #[tokio::test]
-async fn so_does_one_that_had_not_yet_marked_the_epoch() {
+async fn a_joiner_of_an_old_chain_that_restarts_before_marking_its_epoch_votes_at_once() {
     restart_after_a_leap(false).await;
 }
 
@@ -346,7 +346,7 @@ async fn a_validator_that_cannot_archive_some_old_blocks_keeps_them_and_votes_in
 }
 
 #[tokio::test]
-async fn so_does_one_that_is_removed_and_added_again_meanwhile() {
+async fn a_validator_that_cannot_archive_old_blocks_keeps_them_while_removed_and_added_again() {
     let mut network = Network::new(5, 0, 20);
     network.behaviour(0).archive_sticks_at.store(1, SeqCst);
     network.behaviour(0).is_uninformed.store(true, SeqCst);

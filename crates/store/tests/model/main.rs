@@ -60,7 +60,7 @@ fn restarts_with_other_settings_that_crash_or_take_steps_lose_nothing() {
 }
 
 #[test]
-fn such_restarts_on_a_rotting_disk_give_nothing_wrong() {
+fn restarts_with_other_settings_on_a_rotting_disk_give_nothing_wrong() {
     run(Faults { crashes: true, full_disk: true, rot: true, restarts: true, jumps: false });
 }
 

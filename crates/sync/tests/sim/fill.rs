@@ -320,7 +320,7 @@ fn the_last_complete_node_completes_again_after_a_jump() {
 
 /// Neither peer can rebuild a subtree for it, so it has to put their paths together.
 #[test]
-fn so_does_one_whose_peers_each_executed_half_of_the_blocks() {
+fn a_node_completes_after_a_jump_from_peers_that_each_executed_half_of_the_blocks() {
     simulate(async {
         let world = world(200_000, 1);
         let node = join(&world, 25_000_000);

@@ -89,12 +89,12 @@ fn a_peer_that_claims_to_be_the_only_idle_one_makes_no_witness_late() {
 }
 
 #[test]
-fn nor_does_one_that_is_by_far_the_nearest() {
+fn a_lying_peer_that_is_by_far_the_nearest_makes_no_witness_late() {
     Case { demand: 0, liars_ms: 1, ..SMALL }.assert_in_time();
 }
 
 #[test]
-fn nor_do_five_that_are() {
+fn five_lying_peers_that_are_by_far_the_nearest_make_no_witness_late() {
     Case { liars: 5, liars_ms: 1, ..SMALL }.assert_in_time();
 }
 
