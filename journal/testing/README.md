@@ -14,7 +14,7 @@
 - [The gate runs its stages side by side, and goes on after a failure](overlapping-the-gate.md). `cargo xtask test` builds once, runs what only computes, then the simulator, then the tests with sockets, and last the fault runs.
 - [Planted bugs](planted-bugs.md). For every promise we keep at least one planted bug, a small edit that breaks it.
 - [Simulating the kernel, so that the node needs no seams](simulator.md). The simulator runs the unchanged `kestrel` program and answers its system calls, in place of replacing clocks, threads, sockets and files in the source.
-- [What was left to delete, and what the ambiguous words now mean](what-was-left-to-delete.md). A search of the chain, the command, the client, the ledger and the repair for code to delete found about 50 lines, so the size of the code is now set by its features.
+- [What was left to delete, and what the ambiguous words now mean](what-was-left-to-delete.md). A search of the chain, the command, the client, the ledger and the repair for code to delete saved only 25 lines, so the size of the code is now set by its features.
 
 ## Bugs
 

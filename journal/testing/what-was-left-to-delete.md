@@ -1,12 +1,12 @@
 # What was left to delete, and what the ambiguous words now mean
 
-A search of the chain, the command, the client, the ledger and the repair for code to delete found about 50 lines, so the size of the code is now set by its features.
+A search of the chain, the command, the client, the ledger and the repair for code to delete saved only 25 lines, so the size of the code is now set by its features.
 
 ## The problem
 
 The redesigns were to leave fewer shipped lines than the 71,746 of `385e602`, counting comments and blank lines, and leaving out tests,
-the lab, the filler and whatever only a test feature compiles. At `ccc1104d` there were 71,902. That figure also leaves out two things that
-`385e602` did not have and that no release contains: `crates/sim`, and the feature `hollow`. With those two it is about 4,900 higher.
+the lab, the filler and whatever only a test feature compiles. At `ccc1104d` there were 71,830. That figure also leaves out two things that
+`385e602` did not have and that no release contains: `crates/sim`, and the feature `hollow`. With those two it was 76,712.
 
 ## What each search found
 
