@@ -6,22 +6,25 @@
 
 - [Telling a leader the backlog before sending it](announcing-backlogs.md). A validator tells each coming leader how many transfers it has waiting, some turns before it sends any.
 - [Catching up with a backlog](backlog.md). A leader accepts only a few blocks' worth of forwarded transfers, builds its block early, and sizes a burst by how fast the quorum votes.
-- [Credit, lanes and a queue for each client](credit-and-lanes.md). A node feeds one leader at a time, against that leader's credit, from one queue for each client.
+- [Credit, lanes and a queue for each client](credit-and-lanes.md). A node feeds one leader at a time, against that leader's credit, from one queue for each client's address.
 - [Fees](fees.md). Genesis fixes two fees: one for every transfer, and one more for a transfer that creates an account.
-- [A transfer keeps its place](keeping-a-place.md). When a leader receives a second copy of a transfer, it keeps that transfer for longer, but leaves it at the same place in its queue.
-- [A mempool for 30,000 transfers a second, and a fair backlog](mempool-backlog.md). A leader shares its block among the nodes that forward transfers to it, in proportion to their backlogs.
-- [Getting transfers to the leaders](mempool-forwarding.md). The node that accepts a transfer is responsible for it until it is final.
 - [Transfers that never apply](mempool-junk.md). Junk is transfers that will never apply.
 - [Checking transfers](signatures.md). Signatures of transfers are checked in batches, under the rules of ZIP 215.
-- [Why 300 one-core validators do not drain a backlog](slow-leaders.md). A node no longer offers a leader transfers that the leader has no room for.
 
 ## Bugs
 
 - [A stranger could have every validator forward its junk](bug-adopting-junk.md). A node adopts a peer's transfer only if it would apply after its sender's others, with all fees.
-- [One client's junk delayed the others for as long as it was sent](bug-junk-delays-other-clients.md). For an hour after a node has parked much junk, it forwards only a window of each client's transfers.
 - [A later equal payment replaced one that was parked](bug-parked-payment-replaced.md). A parked transfer now keeps its signature if an equal one is sent to the same node.
 - [Clients that resent kept the chain below its load](bug-resending-sustains-a-backlog.md). Behind a backlog, a node looks at only 4,096 more transfers a second, and refuses the rest with 429 before it hashes them.
 - [A stranger could keep a busy sender out of every block](bug-squatting-on-a-sender.md). A leader drops nothing from one peer because of what another sent.
 - [Of two transfers with one nonce, the later won half of the time](bug-the-later-rival-won.md). Transfers of one sender with one nonce, which are called rivals, keep their order of arrival, and a node forwards only the first of them.
 - [Valid transfers stayed parked](bug-valid-transfers-stayed-parked.md). A recheck judges a sender's parked rivals too, and wakes the first that applies.
 - [A few bytes woke all the junk that a node had parked](bug-waking-parked-junk.md). Parked transfers wake a few at a time, and only those that become final wake more.
+
+## Replaced
+
+- [One client's junk delayed the others for as long as it was sent](bug-junk-delays-other-clients.md). For an hour after a node has parked much junk, it forwards only a window of each client's transfers.
+- [A transfer keeps its place](keeping-a-place.md). When a leader receives a second copy of a transfer, it keeps that transfer for longer, but leaves it at the same place in its queue.
+- [A mempool for 30,000 transfers a second, and a fair backlog](mempool-backlog.md). A leader shares its block among the nodes that forward transfers to it, in proportion to their backlogs.
+- [Getting transfers to the leaders](mempool-forwarding.md). The node that accepts a transfer is responsible for it until it is final.
+- [Why 300 one-core validators do not drain a backlog](slow-leaders.md). A node no longer offers a leader transfers that the leader has no room for.

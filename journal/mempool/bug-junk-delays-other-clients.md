@@ -1,5 +1,7 @@
 # One client's junk delayed the others for as long as it was sent
 
+> **Replaced.** The design that this entry describes is gone, or most of it. See [Credit, lanes and a queue for each client](credit-and-lanes.md).
+
 - **Decision.** For an hour after a node has parked much junk, it forwards only a *window* of each client's transfers.
   Only transfers that become final widen that window.
 - **Main figure.** Beside 4,000 new junk transfers a second, every batch of 20 payments took 5 to 7 s. One now takes

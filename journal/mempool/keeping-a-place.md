@@ -1,5 +1,7 @@
 # A transfer keeps its place
 
+> **Replaced.** The design that this entry describes is gone, or most of it. See [Credit, lanes and a queue for each client](credit-and-lanes.md).
+
 - **Decision.** When a leader receives a second copy of a transfer, it keeps that transfer for longer, but leaves it at
   the same place in its queue.
 - **Main figure.** Among 300 validators behind a backlog, the 99th percentile from sending to final fell from 64 s to

@@ -1,5 +1,7 @@
 # A mempool for 30,000 transfers a second, and a fair backlog
 
+> **Replaced.** The design that this entry describes is gone, or most of it. See [Credit, lanes and a queue for each client](credit-and-lanes.md).
+
 - **Decision.** A leader shares its block among the nodes that forward transfers to it, in proportion to their backlogs.
   A vote checks signatures on all cores, without taking the mempool's lock.
 - **Main figure.** Behind a backlog, a busy sender waited 14.3 s where the rest waited 5.4 s. Now both wait about 6 s

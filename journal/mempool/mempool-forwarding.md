@@ -1,5 +1,7 @@
 # Getting transfers to the leaders
 
+> **Replaced.** The design that this entry describes is gone, or most of it. See [Credit, lanes and a queue for each client](credit-and-lanes.md).
+
 - **Decision.** The node that accepts a transfer is responsible for it until it is final. It sends the transfer to the
   next two leaders that will really propose. There is no gossip.
 - **Main figure.** With 300 validators, of which 99 are down, 99% of transfers are final within 1,807 ms, for 3.6 copies

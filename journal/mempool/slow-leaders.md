@@ -1,5 +1,7 @@
 # Why 300 one-core validators do not drain a backlog
 
+> **Replaced.** The design that this entry describes is gone, or most of it. See [Credit, lanes and a queue for each client](credit-and-lanes.md).
+
 - **Decision.** A node no longer offers a leader transfers that the leader has no room for. That removes a part of the
   leader's load. The larger cause, that a slow leader cannot read its block's accounts in time, is **not fixed**.
 - **Main figure.** Among 300 simulated validators whose clients resend, a leader was sent 119,000 transfers for its turn

@@ -1,6 +1,6 @@
 //! Judges transfers by their accounts, and so chooses those of a block.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use kestrel_ledger::{Account, Address, Fees, Touched, Transfer};
 use kestrel_trie::{Fragment, Key, Lookup};
@@ -10,6 +10,8 @@ use kestrel_trie::{Fragment, Key, Lookup};
 pub(crate) struct Accounts {
     pub height: u64,
     pub known: HashMap<Address, Account>,
+    /// Recipients that are known to have no account there. They are read only for adoption.
+    pub absent: HashSet<Address>,
     pub fees: Fees,
 }
 

@@ -3,7 +3,7 @@
 //! The peer forwards what it adopts as if its own clients had sent it, through a further peer if it
 //! must. The first node still answers for those transfers, and hands them over until they are final.
 
-use std::{collections::HashSet, sync::atomic::Ordering::Relaxed, time::Instant};
+use std::{sync::atomic::Ordering::Relaxed, time::Instant};
 
 use bytes::Bytes;
 use kestrel_net::{Caller, Lane, Network, address_block};
@@ -17,7 +17,6 @@ use crate::{
     Mempool,
     mempool::identify,
     params::{CALL_TIMEOUT, DETOUR_TICK},
-    pool::Client,
     route::Detour,
     wire::{ADOPT, HandedOver},
 };
@@ -69,24 +68,24 @@ impl Mempool {
             let _ = new.map(|change| mempool.add_own_change(change));
 
             let (mut batch, pool) = (identify(&transfers), mempool.0.pool.lock());
-            // Nothing that is parked here wakes by this, or two nodes could keep junk alive for ever.
-            let mut seen = HashSet::new();
-            batch.retain(|(id, it)| {
-                !pool.outbox.holds(id) && !pool.history.is_void(it) && seen.insert(*id)
-            });
-            batch.truncate(pool.outbox.adoption_room(origin));
+            let has_room = pool.outbox.adoption_room(origin) > 0;
+            batch
+                .retain(|(id, it)| has_room && !pool.outbox.holds(id) && !pool.history.is_void(it));
             batch
         };
-        let mut batch = ingress.work(sort_out).await;
+        let batch = ingress.work(sort_out).await;
         let transfers = Vec::from_iter(batch.iter().map(|(_, transfer)| *transfer));
-        let Ok(accounts) = self.prefilter(ingress, &transfers).await else { return };
-        let Self(shared) = self.clone();
+        if self.prefilter(ingress, &transfers).await.is_err() {
+            return;
+        }
+        let has_fee = self.0.genesis.fees().account > 0;
+        let recipients = transfers.iter().filter(|_| has_fee).map(|it| it.to).collect();
+        let (accounts, Self(shared)) =
+            (self.accounts_of(&transfers, recipients).await, self.clone());
         let keep = move || {
             if shared.signatures.all_hold(&transfers) {
                 let pool = &mut *shared.pool.lock();
-                batch.retain(|(_, transfer)| !accounts.refutes(transfer));
-                batch.truncate(pool.outbox.adoption_room(origin));
-                let _ = pool.outbox.add(Client::Peer(origin), &batch, &accounts, &pool.history);
+                pool.outbox.adopt(origin, batch, &accounts, &pool.history);
                 shared.work.notify_one();
             }
         };

@@ -14,7 +14,8 @@ use std::{
     thread,
 };
 
-use kestrel_ledger::Transfer;
+use kestrel_ledger::{Address, Transfer};
+use kestrel_trie::Lookup;
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
@@ -86,15 +87,24 @@ impl Mempool {
         }
     }
 
-    /// The accounts of the senders.
     async fn senders_of(&self, transfers: &[Transfer]) -> Accounts {
+        self.accounts_of(transfers, HashSet::new()).await
+    }
+
+    /// The accounts of the senders, and which of the `recipients` have none.
+    pub(super) async fn accounts_of(
+        &self,
+        transfers: &[Transfer],
+        mut recipients: HashSet<Address>,
+    ) -> Accounts {
         let senders: HashSet<_> = transfers.iter().map(|transfer| transfer.from).collect();
-        let wanted = Vec::from_iter(senders);
+        let wanted = Vec::from_iter(senders.union(&recipients).copied());
         let read = async {
-            let host = self.0.host.get().filter(|_| !wanted.is_empty())?.upgrade()?;
+            let host = self.0.host.get().filter(|_| !senders.is_empty())?.upgrade()?;
             let (height, state) = host.accounts(&wanted).await?;
-            let known = wanted.iter().filter_map(|it| Some((*it, account(&state, it)?))).collect();
-            Some(Accounts { height, known, fees: self.0.genesis.fees() })
+            let known = senders.iter().filter_map(|it| Some((*it, account(&state, it)?))).collect();
+            recipients.retain(|it| state.get(&it.key()) == Lookup::Absent);
+            Some(Accounts { height, known, absent: recipients, fees: self.0.genesis.fees() })
         };
         read.await.unwrap_or_default()
     }

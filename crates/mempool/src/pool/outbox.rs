@@ -8,6 +8,7 @@
 //! one. Of *rivals*, which have one sender and one nonce, only the first leaves this node, since no
 //! other node would know which that was.
 
+mod adoption;
 mod parking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map};
@@ -21,7 +22,7 @@ use super::{
 };
 use crate::{
     Config, Dropped, Fate, Full,
-    params::{ADOPTED, ADOPTED_ROOMS, CLAIM_MARGIN, MERIT_BLOCKS, OF_FREE_ROOM, STUCK_BLOCKS},
+    params::{CLAIM_MARGIN, MERIT_BLOCKS, OF_FREE_ROOM, STUCK_BLOCKS},
     recent::Recent,
     select::Accounts,
 };
@@ -97,6 +98,7 @@ pub(crate) struct Outbox {
     /// The entries that have had a turn, each between the time for its next recheck and that of the turn.
     watched: VecDeque<(u64, TransferId, u64)>,
     dropped: Recent<TransferId, Dropped>,
+    penalty: adoption::Penalty,
     last_position: u64,
     clock: u64,
 }
@@ -111,6 +113,7 @@ impl Outbox {
             absent: BTreeSet::new(),
             watched: VecDeque::new(),
             dropped: Recent::new(config.remembered / 4),
+            penalty: adoption::Penalty::default(),
             last_position: 0,
             clock: 0,
             config,
@@ -161,18 +164,6 @@ impl Outbox {
             self.place(id, Some(client), false);
         }
         true
-    }
-
-    /// How many more transfers may be adopted from this peer. Anyone can claim to be one.
-    pub fn adoption_room(&self, origin: Origin) -> usize {
-        let others = self.queues.iter().filter(|(client, queue)| {
-            matches!(client, Client::Peer(it) if *it != origin) && !queue.ids.is_empty()
-        });
-        let (peers, held) = others.fold((1, 0), |(n, held), (_, it)| (n + 1, held + it.ids.len()));
-        // Peers that came early hold more than a share, until their transfers leave.
-        let share = (ADOPTED / peers).max(1).min((ADOPTED_ROOMS * ADOPTED).saturating_sub(held));
-        let spare = (self.config.capacity / 2).saturating_sub(self.queued());
-        share.saturating_sub(self.queued_for(Client::Peer(origin))).min(spare)
     }
 
     /// Takes on a batch of distinct transfers with good signatures: all of it, or nothing. Those that
@@ -262,6 +253,7 @@ impl Outbox {
     /// Removes what a final block settled, and wakes what it may have unblocked.
     pub fn on_final(&mut self, transfers: &[Identified], has_skipped: bool) {
         self.clock += 1;
+        self.penalty.on_final(self.clock);
         self.queues.retain(|_, queue| {
             queue.merit -= queue.merit.div_ceil(MERIT_BLOCKS);
             queue.merit > 0 || !queue.ids.is_empty()
@@ -337,6 +329,7 @@ impl Outbox {
         }
         let (client, position, from) = (entry.client, entry.position, entry.transfer.from);
         if is_parked {
+            self.penalty.parked += usize::from(matches!(client, Client::Peer(_)));
             self.parked.insert((clock, position), *id);
             self.senders.entry(from).or_default().parked += 1;
         } else {

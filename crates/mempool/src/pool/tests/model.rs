@@ -64,7 +64,7 @@ impl Model {
         let (from, height) = (sent.1.from, self.pool.history.height);
         let known = self.random.random_bool(0.5).then(|| (from, self.state()[&from]));
         let known = known.into_iter().collect();
-        let read = self.pool.learn(Accounts { height, known, fees: FEES });
+        let read = self.pool.learn(Accounts { height, known, fees: FEES, ..Accounts::default() });
         if self.pool.add_own(0, &[sent], &read).is_ok() && !self.held.contains(&sent) {
             self.held.push(sent);
         }

@@ -1,0 +1,82 @@
+//! Transfers that this node takes on for a peer that cannot reach the leaders.
+//!
+//! Anyone can claim to be such a peer, and its junk would count against this node at the leaders. So a
+//! transfer is adopted only if it would apply after its sender's others, and into a small room, which is
+//! tiny once adopted transfers have turned into junk. Nothing that is parked here wakes by being handed
+//! over, or two nodes could keep it alive for ever.
+
+use foldhash::HashMap;
+use kestrel_ledger::{Account, Address, Transfer};
+
+use super::{Client, History, Identified, Origin, Outbox};
+use crate::{
+    params::{ADOPTED, ADOPTED_AFTER_JUNK, ADOPTED_ROOMS, JUNK_PENALTY_BLOCKS},
+    select::Accounts,
+};
+
+/// The adopted transfers that were parked since the last block, and until when the room is tiny.
+#[derive(Default)]
+pub(super) struct Penalty {
+    pub parked: usize,
+    until: u64,
+}
+
+impl Penalty {
+    pub fn on_final(&mut self, clock: u64) {
+        if std::mem::take(&mut self.parked) >= ADOPTED_AFTER_JUNK {
+            self.until = clock + JUNK_PENALTY_BLOCKS;
+        }
+    }
+}
+
+impl Outbox {
+    /// How many more transfers may be adopted from this peer.
+    pub fn adoption_room(&self, origin: Origin) -> usize {
+        let room = if self.clock < self.penalty.until { ADOPTED_AFTER_JUNK } else { ADOPTED };
+        let others = self.queues.iter().filter(|(client, queue)| {
+            matches!(client, Client::Peer(it) if *it != origin) && !queue.ids.is_empty()
+        });
+        let (peers, held) = others.fold((1, 0), |(n, held), (_, it)| (n + 1, held + it.ids.len()));
+        // Peers that came early hold more than a share, until their transfers leave.
+        let share = (room / peers).max(1).min((ADOPTED_ROOMS * room).saturating_sub(held));
+        let spare = (self.config.capacity / 2).saturating_sub(self.queued());
+        share.saturating_sub(self.queued_for(Client::Peer(origin))).min(spare)
+    }
+
+    /// Takes on those of a peer's transfers that would apply, as far as there is room.
+    pub fn adopt(
+        &mut self,
+        origin: Origin,
+        mut batch: Vec<Identified>,
+        accounts: &Accounts,
+        history: &History,
+    ) {
+        batch.sort_by_key(|(_, transfer)| transfer.nonce);
+        let mut senders = HashMap::default();
+        batch.retain(|(id, it)| {
+            let sender = senders.entry(it.from);
+            let sender = sender.or_insert_with(|| self.after_queued(&it.from, accounts, history));
+            let rest =
+                sender.filter(|_| !self.holds(id)).and_then(|held| after(held, it, accounts));
+            rest.inspect(|rest| *sender = Some(*rest)).is_some()
+        });
+        batch.truncate(self.adoption_room(origin));
+        let _ = self.add(Client::Peer(origin), &batch, accounts, history);
+    }
+
+    /// A sender's account once its queued transfers have applied, as far as they do.
+    fn after_queued(&self, from: &Address, read: &Accounts, history: &History) -> Option<Account> {
+        let mut sender = *read.known.get(from)?;
+        sender.nonce = history.next_nonce(from).unwrap_or(0).max(sender.nonce);
+        let ids = self.senders.get(from).into_iter().flat_map(|it| &it.by_nonce);
+        let queued = ids.map(|(_, id)| &self.entries[id]).filter(|entry| !entry.is_parked);
+        Some(queued.fold(sender, |sender, it| after(sender, &it.transfer, read).unwrap_or(sender)))
+    }
+}
+
+/// The sender's account after this transfer, if that applies.
+fn after(sender: Account, transfer: &Transfer, accounts: &Accounts) -> Option<Account> {
+    let cost = accounts.fees.cost(transfer.amount, accounts.absent.contains(&transfer.to))?;
+    let (balance, nonce) = (sender.balance.checked_sub(cost)?, sender.nonce.checked_add(1)?);
+    (transfer.nonce == sender.nonce).then_some(Account { balance, nonce })
+}
