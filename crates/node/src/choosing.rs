@@ -74,23 +74,19 @@ pub async fn choose(
         }
         Ok((parent, chosen))
     };
-    let chosen = tokio::select! {
+    tokio::select! {
         chosen = sift => chosen,
         never = choosing.take(taken).then(|()| std::future::pending()) => never,
-    };
-    // What was chosen for a parent that lost may fail without being junk.
-    if let Some(draft) = Arc::into_inner(choosing.draft).filter(|_| slot.sent.is_empty()) {
-        tokio::task::spawn_blocking(move || draft.into_inner().finish());
     }
-    chosen
 }
 
 impl Choosing<'_> {
-    /// Takes a batch at intervals and at the cut, and behind a backlog as soon as the last is read.
+    /// Takes a batch at intervals and at the cut, and behind a backlog so that one always waits to be read.
     async fn take(&self, taken: UnboundedSender<Batch>) {
         let Slot { cut, deadline, is_jammed, .. } = self.slot;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (readers, mut size) = (Arc::new(Semaphore::new(MOST_READS)), FIRST_BATCH);
+        let mut before = std::future::ready(()).boxed().shared();
         loop {
             let reader = tokio::select! {
                 biased;
@@ -124,7 +120,7 @@ impl Choosing<'_> {
             size = (GROWTH * size).min(cores * BATCH_A_CORE).min(LARGEST_BATCH);
             tokio::select! {
                 () = sleep_until(began + TAKE_INTERVAL) => {}
-                () = reading, if has_more => {}
+                () = std::mem::replace(&mut before, reading), if has_more => {}
                 () = self.time_is_up(if is_cut { *deadline } else { *cut }) => {}
             }
         }

@@ -125,7 +125,8 @@ impl Builder {
             sent: outgoing.sent.iter().take(limit).copied().collect(),
             limit: outgoing.room(limit),
             cut,
-            deadline: cut.max(asked + timing.reading()),
+            // Behind a backlog the head start also counts the time by which this node's reading trailed others.
+            deadline: cut.max(asked + timing.reading()).max(due - timing.reading()),
             slices,
             is_jammed: Box::new(move || stream.is_unconfirmed_for(patience)),
         };

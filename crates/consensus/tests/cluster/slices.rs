@@ -2,7 +2,10 @@
 
 use std::{collections::HashSet, sync::atomic::Ordering::SeqCst};
 
-use kestrel_consensus::adversary::{Behaviour, Plan};
+use kestrel_consensus::{
+    Abstention,
+    adversary::{Behaviour, Plan},
+};
 use kestrel_ledger::Block;
 
 use crate::{UNHURRIED, byzantine::is_by, network::Network, record::Log};
@@ -89,6 +92,17 @@ async fn a_validator_that_was_sent_other_slices_votes_only_for_the_proposed_bloc
     let has_all_votes =
         |log: &Log, block: &Block| (1..4).all(|node| log.voted_at(node, block.height()));
     network.until("its block", |log| has_final(log, 0, |block| has_all_votes(log, block))).await;
+}
+
+#[tokio::test]
+async fn slices_that_do_not_make_the_proposed_commitment_are_not_taken_for_its_block() {
+    let (network, _) = attacked(Behaviour::FalseCommitment, 4, 5);
+    let kept_one =
+        |node| network.behaviour(node).voted.lock().iter().any(|block| is_by(block.header(), 0));
+    let gave_up = |log: &Log, node| log.abstentions.contains(&(node, Abstention::NoBlock));
+    network.until("all to give up", |log| (1..4).all(|it| gave_up(log, it) || kept_one(it))).await;
+    network.blocks(5).await;
+    assert!(!(1..4).any(kept_one));
 }
 
 #[tokio::test]

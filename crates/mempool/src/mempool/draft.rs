@@ -57,9 +57,6 @@ impl Draft {
         }
         chosen
     }
-
-    /// Ends the turn.
-    pub fn finish(self) {}
 }
 
 impl Drop for Draft {

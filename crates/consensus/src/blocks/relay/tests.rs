@@ -165,6 +165,22 @@ async fn wrong_and_repeated_shards_neither_count_nor_keep_out_the_right_ones() {
 }
 
 #[tokio::test]
+async fn junk_that_a_relay_passed_on_for_other_views_does_not_silence_it() {
+    let bench = Bench::among(SIZE);
+    let slice = bench.transfers(MANY);
+    for (relay, piece) in bench.pieces(1, 0, &slice).iter().enumerate().take(3) {
+        for (view, number) in
+            [2, 3].into_iter().flat_map(|view| (0..MAX_SLICES).map(move |it| (view, it)))
+        {
+            bench.gets(relay, &bench.pieces(view, number, &bench.transfers(1))[0]).unwrap();
+        }
+        bench.gets(relay, piece).unwrap();
+    }
+    assert_eq!(bench.lacks(1), 0);
+    assert_eq!(bench.stream(1).slice(0).await, Some(&slice));
+}
+
+#[tokio::test]
 async fn a_missed_slice_is_asked_for_and_given_once_by_whoever_has_it() {
     let [short, holder] = [SIZE; 2].map(Bench::among);
     let Slice::Transfers(transfers, _) = short.transfers(3) else { unreachable!() };
