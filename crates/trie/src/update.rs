@@ -71,13 +71,10 @@ fn updated(before: &Fragment, changes: &[Leaf]) -> Option<Fragment> {
 fn apply(waves: &mut Waves, node: Node<'_>, depth: usize, changes: &[Leaf]) -> Option<Wave> {
     Some(match node.view() {
         _ if changes.is_empty() => waves.push(node),
-        View::Branch(..) if changes.len() == 1 && node.sides.is_none() => {
-            let at_end =
-                |waves: &mut Waves, end: Node<'_>, depth| apply(waves, end, depth, changes);
-            waves.push_path(node, depth, &changes[0].key, at_end)?
-        }
         View::Branch(left, right) => {
-            node.look_ahead();
+            if changes.len() > 1 {
+                node.look_ahead();
+            }
             let (left_changes, right_changes) = split(changes, depth);
             let left = apply(waves, left, depth + 1, left_changes)?;
             let right = apply(waves, right, depth + 1, right_changes)?;

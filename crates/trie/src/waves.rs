@@ -4,14 +4,12 @@
 //! branch is in the wave after its later child's, so no node of a wave needs another of it.
 //! Nodes leave this module only once all are hashed.
 
-use std::hint::select_unpredictable;
-
 use crate::grouped::grouped;
 use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
 use crate::node::Slot;
 use crate::params::MAX_WAITING_BRANCHES;
-use crate::{Builder, Checked, Fragment, Hash, Key, Leaf, Node, Position, Side, View};
+use crate::{Builder, Checked, Fragment, Hash, Key, Leaf, Node, Position};
 
 /// A subtree's hash is known once so many waves are done.
 #[derive(Clone, Copy)]
@@ -24,14 +22,12 @@ pub(crate) struct Waves {
     leaves: Vec<(u32, u32)>,
     /// The wave and the slot of each that waits.
     branches: Vec<(u32, u32)>,
-    /// Kept from path to path, to spare allocations.
-    path: Vec<usize>,
 }
 
 impl Waves {
     pub fn new(position: Position, nodes: usize, leaves: usize) -> Self {
         let builder = Builder::with_capacity(position, nodes, leaves);
-        Self { builder, leaves: Vec::new(), branches: Vec::new(), path: Vec::new() }
+        Self { builder, leaves: Vec::new(), branches: Vec::new() }
     }
 
     pub fn reserve(&mut self, nodes: usize, leaves: usize) {
@@ -78,50 +74,8 @@ impl Waves {
         let wave = left.0.max(right.0);
         self.branches.push((wave, self.builder.slots.len() as u32));
         self.builder.push_branch(Hash::EMPTY);
-        self.hash_if_many(Wave(wave + 1))
-    }
-
-    /// Pushes `node`, which is at `depth` and in one array, with what `replace` pushes in place of the
-    /// end of the path of `key`. Most of a large update is such paths, and a walk would guess half of
-    /// their turns wrong. So all is copied, and the branches on the path are then put right.
-    pub fn push_path(
-        &mut self,
-        node: Node<'_>,
-        depth: usize,
-        key: &Key,
-        replace: impl FnOnce(&mut Self, Node<'_>, usize) -> Option<Wave>,
-    ) -> Option<Wave> {
-        // How many nodes and leaves come before the subtree `end`.
-        let (mut end, mut before, mut above) = (node, (0, 0), std::mem::take(&mut self.path));
-        while let View::Branch(left, right) = end.view() {
-            let is_left = key.side(depth + above.len()) == Side::Left;
-            above.push(before.0 + end.slots.len() - 1);
-            let past_left = (before.0 + left.slots.len(), before.1 + left.leaves.len());
-            (end, before) = select_unpredictable(is_left, (left, before), (right, past_left));
-        }
-        let start = self.builder.slots.len();
-        self.builder.slots.extend_from_slice(&node.slots[..before.0]);
-        self.builder.leaves.extend_from_slice(&node.leaves[..before.1]);
-        let Wave(mut wave) = replace(self, end, depth + above.len())?;
-        let (nodes, leaves) = self.builder.slots.last().map(|new| (new.nodes, new.leaves))?;
-        let more = (nodes - 1, leaves - end.slot().leaves);
-        self.builder.slots.extend_from_slice(&node.slots[before.0 + 1..]);
-        self.builder.leaves.extend_from_slice(&node.leaves[before.1 + end.leaves.len()..]);
-        for at in above.drain(..).rev().map(|at| start + at + more.0 as usize) {
-            let branch = &mut self.builder.slots[at];
-            (branch.nodes, branch.leaves) = (branch.nodes + more.0, branch.leaves + more.1);
-            self.branches.push((wave, at as u32));
-            wave += 1;
-        }
-        self.path = above;
-        Some(self.hash_if_many(Wave(wave)))
-    }
-
-    /// Returns the `wave` of the top subtree afterwards.
-    #[inline]
-    fn hash_if_many(&mut self, wave: Wave) -> Wave {
         if self.branches.len() < MAX_WAITING_BRANCHES {
-            return wave;
+            return Wave(wave + 1);
         }
         self.hash();
         Wave(0)
