@@ -10,12 +10,10 @@
 - [The fill's pace](fill-pace.md). The fill, a joiner's background download of the state, has no fixed rate.
 - [Measuring the link's queue with probes](fill-probes.md). The fill, a joiner's background download, limits its requests in flight (its window) by the queue on its link.
 - [The fill](fill.md). The fill, which downloads the rest of the state in the background, keeps no record of its progress.
-- [The memory for the next block is mapped before the block comes](fresh-memory.md). After each block, a thread of low priority writes to the two arrays that a block twice as large would need.
 - [A herd of validators](herds.md). When many validators join at once (a herd), each reply says how much its server has been sending.
 - [A wiped validator keeps its checkpoint, and a new one needs one word](joining-an-old-chain.md). A node writes its own checkpoint to `trust/` as well as to `data/`, so a wipe no longer stops it on a chain that is older than the trusting period.
 - [Keeping all that was verified](keeping-verified-state.md). A node never drops verified state to save disk space or CPU time.
 - [Peers that lure](luring-peers.md). A joiner treats a peer's claim to be idle as no better than the median claim.
-- [Mapping the memory of every block ahead, and not only that of a large one](mapping-every-block.md). All the large arrays that a vote needs are written to beforehand by a thread of low priority, for every block.
 - [What hints cost one core](one-core-cost.md). We accept that hints and reading ahead cost a small machine CPU time and memory.
 - [One core, in the order of urgency](one-core.md). A node runs its work on separate threads by urgency: votes first, then answers, then storing, then background work.
 - [A connection for queries, and the time left](query-lane.md). Queries and the fill's probes use a third connection to each peer, so a query's reply never waits behind a witness.
@@ -44,6 +42,8 @@
 
 - [Whole cells ahead of a block](cells-ahead.md). Ahead of a block, a joiner fetches only the paths of that block's keys.
 - [Hints from two blocks ahead](early-hints.md). The leader after next also sends hints, which list the keys that its own block and the one before will touch.
+- [The memory for the next block is mapped before the block comes](fresh-memory.md). After each block, a thread of low priority writes to the two arrays that a block twice as large would need.
 - [Hints](hints.md). The next leader sends hints, which list the keys that it is reading for its block.
 - [Kestrel's own size](kestrel-scale.md). To test at the real size on one machine, the full nodes compute most of their 1.5 billion accounts from a seed.
+- [Mapping the memory of every block ahead, and not only that of a large one](mapping-every-block.md). All the large arrays that a vote needs are written to beforehand by a thread of low priority, for every block.
 - [Asking for a witness before the block is here](witness-by-name.md). A joiner asked for a block's witness, the state needed to execute it, by the block's name, at the first sight of its proposal.

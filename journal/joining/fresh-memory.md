@@ -1,5 +1,7 @@
 # The memory for the next block is mapped before the block comes
 
+> **Replaced.** See [What a block costs the state layer](../state/block-cost.md).
+
 - **Decision.** After each block, a thread of low priority writes to the two arrays that a block twice as large would
   need. The kernel has then mapped that memory before a vote needs it.
 - **Main figure.** The first write to memory took 2.5 ms for each MB on our virtual machines, so a block that was larger

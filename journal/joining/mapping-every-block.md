@@ -1,5 +1,7 @@
 # Mapping the memory of every block ahead, and not only that of a large one
 
+> **Replaced.** See [What a block costs the state layer](../state/block-cost.md).
+
 - **Decision.** All the large arrays that a vote needs are written to beforehand by a thread of low priority, for every
   block. Before, only an unusually large block got such arrays, and the threads that help with it got none.
 - **Main figure.** While the heap grows as a joiner's does, the most fresh memory that one vote touched fell from 123 MB

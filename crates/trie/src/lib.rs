@@ -29,7 +29,8 @@
 //! ```
 //!
 //! Most callers need no more than that. The rest is for a store: [`Node`] walks a fragment,
-//! [`Builder`] and [`HashingBuilder`] assemble one, [`Verifier`] checks many at once by their [`Fringe`]s, [`Encoder`]
+//! [`Builder`] and [`HashingBuilder`] assemble one, [`Verifier`] checks many at once by their [`Fringe`]s and
+//! [`PathVerifier`] by their encodings, [`Encoder`]
 //! encodes without hashing, and [`stream::root`] hashes a trie too large for memory.
 //! `kestrel-store` keeps versions of this trie on disk, and `kestrel-sync` fetches it from peers.
 
