@@ -30,7 +30,7 @@ fn apply(store: &Store, block: u32) -> impl PartialEq + std::fmt::Debug + use<> 
     while store.maintain().unwrap() {}
     let parts = (0..12).map(|depth| {
         let top = next.subtree(Position::of(&keys[depth], depth), Limit::Levels(5)).unwrap();
-        (next.export(top.as_ref().unwrap().id(), 3000).unwrap().unwrap(), top)
+        (next.export(top.as_ref().unwrap().id(), 3000).unwrap(), top)
     });
     (next.root(), witness, parts.collect::<Vec<_>>())
 }

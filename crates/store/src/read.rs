@@ -6,6 +6,7 @@
 pub(crate) mod audit;
 mod cache;
 pub(crate) mod cells;
+pub(crate) mod export;
 pub(crate) mod extract;
 pub(crate) mod held;
 pub(crate) mod missing;

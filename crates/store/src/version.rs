@@ -13,7 +13,7 @@ use crate::error::Result;
 use crate::params::WITNESSES_A_VERSION;
 use crate::read::cells::Cells;
 use crate::read::region::Region;
-use crate::read::{extract, held};
+use crate::read::{export, extract, held};
 use crate::selection::Limit;
 use crate::share::Share;
 use crate::tree::Snapshot;
@@ -132,14 +132,14 @@ impl Version {
         Ok(Some(extract::limited(all.root(), position, limit)))
     }
 
-    /// The encoding of the subtree `id` within [`Limit::Leaves`], several times as fast as by
-    /// [`Version::subtree`]. `None` unless this version is final, has that node, and holds all of it.
+    /// The subtree `id` within [`Limit::Leaves`], as its stored bytes. `None` unless this version is final,
+    /// has that node above or at its cells, and holds all of it. [`Version::subtree`] may then still do.
     ///
-    /// Only checksums vouch for these bytes. They are for a peer, who will hash them.
+    /// Only checksums vouch for these bytes. They are for a peer's [`verify_export`](crate::verify_export).
     pub fn export(&self, id: NodeId, most_leaves: usize) -> Result<Option<Vec<u8>>> {
         let trusted_from = self.0.cells.trusted_from.load(Relaxed);
         let stored = self.snapshot().filter(|stored| *stored.sequence >= trusted_from);
-        Ok(stored.and_then(|stored| extract::export(&self.0.cells, &stored, id, most_leaves)))
+        Ok(stored.and_then(|stored| export::export(&self.0.cells, &stored, id, most_leaves)))
     }
 
     /// The subtree at `position`, for comparing it with another store's. `None` until this version

@@ -2,6 +2,7 @@
 //!
 //! Nothing else in this crate makes a [`Fragment`] from a reply.
 
+use kestrel_store::verify_export;
 use kestrel_trie::{Fragment, Fringe, Hole, Key, Leaf, Node, NodeId, PathVerifier, Position, View};
 
 use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
@@ -122,33 +123,24 @@ pub(crate) fn subtree(body: Body, id: NodeId, old: Option<Old>) -> Result<Fragme
             let fragment = Fragment::verify_next(&mut bytes, id, MAX_NODES_A_CHUNK);
             fragment.ok().filter(|_| bytes.is_empty()).ok_or(Failure::Lie)
         }
+        (Body::Cells(bytes), _) => {
+            verify_export(&bytes, id, MAX_LEAVES, MAX_NODES_A_CHUNK / 2).ok_or(Failure::Lie)
+        }
         (Body::Leaves(bytes), Some(Old { same, leaves: old })) => {
             // Nothing is ever deleted, so the parts are the old leaves with the new laid over.
             let mut leaves = wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)?;
             leaves.extend(old);
             leaves.sort_by_key(|leaf| leaf.key);
             leaves.dedup_by_key(|leaf| leaf.key);
-            // Two made-up keys can ask for 500 nodes. Real ones like them come as a fragment.
-            if 2 * branches(&leaves, id.position) > MAX_NODES_A_LEAF * leaves.len() {
+            let fringe = Fringe { leaves: &leaves, stubs: &same };
+            // Two made-up keys can ask for 500 nodes. Real ones like them come with the whole subtree.
+            if 2 * fringe.branches_among_leaves(id.position) > MAX_NODES_A_LEAF * leaves.len() {
                 return Err(Failure::Mismatch);
             }
-            let fringe = Fringe { leaves: &leaves, stubs: &same };
             Fragment::from_fringe(id.position, fringe).ok_or(Failure::Lie)
         }
         (other, _) => Err(unexpected(other)),
     }
-}
-
-/// How many branches the subtree of these leaves has, without building it.
-fn branches(sorted: &[Leaf], position: Position) -> usize {
-    let forks = sorted.windows(2).filter_map(|pair| {
-        let differences = pair[0].key.0.iter().zip(&pair[1].key.0).map(|(a, b)| a ^ b);
-        let (byte, bits) = differences.enumerate().find(|(_, bits)| *bits != 0)?;
-        Some(8 * byte + bits.leading_zeros() as usize + 1)
-    });
-    // Each pair of neighbours adds the branches below where the pair before it parted.
-    let mut reached = position.depth();
-    forks.map(|depth| depth.saturating_sub(std::mem::replace(&mut reached, depth))).sum()
 }
 
 fn unexpected(body: Body) -> Failure {
@@ -185,7 +177,6 @@ mod tests {
             let mut twins = old[..count].to_vec();
             twins.iter_mut().for_each(|twin| twin.key.0[31] ^= 1);
             let all = Fragment::from_leaves(Position::ROOT, &[&old[..], &twins].concat()).unwrap();
-            assert_eq!(2 * branches(all.leaves(), Position::ROOT) + 1, all.root().node_count());
             let old = Old { same: Vec::new(), leaves: old.clone() };
             subtree(Body::Leaves(wire::encode_leaves(twins.iter())), all.id(), Some(old)).err()
         };

@@ -42,6 +42,15 @@ impl Fringe<'_> {
         [Self { leaves: leaves.0, stubs: stubs.0 }, Self { leaves: leaves.1, stubs: stubs.1 }]
     }
 
+    /// How many branches its leaves alone make below `position`, without building them. Two keys that
+    /// were made to be alike ask for hundreds.
+    pub fn branches_among_leaves(&self, position: Position) -> usize {
+        let forks = self.leaves.windows(2).map(|pair| pair[0].key.shared_bits(&pair[1].key) + 1);
+        // Each pair of neighbours adds the branches below where the pair before it parted.
+        let mut reached = position.depth();
+        forks.map(|depth| depth.saturating_sub(std::mem::replace(&mut reached, depth))).sum()
+    }
+
     /// Whether everything is in order, distinct, and below `position`.
     pub fn is_valid_at(&self, position: Position) -> bool {
         let is_stub = |id: &NodeId| position.contains(&id.position) && id.hash != Hash::EMPTY;

@@ -30,15 +30,13 @@
 //!
 //! Most callers need no more than that. The rest is for a store: [`Node`] walks a fragment,
 //! [`Builder`] and [`HashingBuilder`] assemble one, [`Verifier`] checks many at once by their [`Fringe`]s and
-//! [`PathVerifier`] by their encodings, [`Encoder`]
-//! encodes without hashing, and [`stream::root`] hashes a trie too large for memory.
+//! [`PathVerifier`] by their encodings, and [`stream::root`] hashes a trie too large for memory.
 //! `kestrel-store` keeps versions of this trie on disk, and `kestrel-sync` fetches it from peers.
 
 mod builder;
 mod codec;
 mod cores;
 mod decode;
-mod encoder;
 mod forest;
 mod fragment;
 mod fringe;
@@ -60,7 +58,6 @@ mod waves;
 pub use builder::Builder;
 pub use codec::{Malformed, VerifyError};
 pub use cores::{side_by_side, threads_for};
-pub use encoder::Encoder;
 pub use forest::{Checked, Forest, Verifier};
 pub use fragment::Fragment;
 pub use fringe::Fringe;

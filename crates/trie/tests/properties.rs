@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use kestrel_trie::stream::{self, Unsorted};
 use kestrel_trie::{
-    Encoder, Fragment, Fringe, Hash, Key, Leaf, Lookup, NodeId, PathVerifier, Position, Value,
-    Verifier, VerifyError, View,
+    Fragment, Fringe, Hash, Key, Leaf, Lookup, NodeId, PathVerifier, Position, Value, Verifier,
+    VerifyError, View,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -86,10 +86,10 @@ fn a_trie_too_large_to_be_hashed_at_once_has_the_same_root() {
 
 proptest! {
     #[test]
-    fn a_fringe_gives_the_fragment_and_its_bytes(all in leaves(80), read in vec(key(), 0..6)) {
-        let (full, mut encoder) = (both(&all).0, Encoder::default());
-        encoder.push_leaves(full.leaves(), 0);
-        prop_assert_eq!(encoder.finish(), full.encode());
+    fn a_fringe_gives_the_fragment_and_its_size(all in leaves(80), read in vec(key(), 0..6)) {
+        let full = both(&all).0;
+        let branches = Fringe { leaves: full.leaves(), stubs: &[] }.branches_among_leaves(Position::ROOT);
+        prop_assert_eq!(2 * branches + 1, full.root().node_count());
         let proof = full.prove(Position::ROOT, &read).unwrap();
         // The stubs hide the leaves that the proof leaves out.
         let fringe = Fringe { leaves: full.leaves(), stubs: &proof.stubs() };

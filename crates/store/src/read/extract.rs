@@ -12,9 +12,7 @@
 //!   c   d
 //! ```
 
-use kestrel_trie::{
-    Builder, Encoder, Fragment, Hash, HashingBuilder, Key, Leaf, Node, NodeId, Position, View,
-};
+use kestrel_trie::{Builder, Fragment, Hash, HashingBuilder, Key, Node, Position, View};
 
 use super::cells::Cells;
 use crate::params::MAX_ENTRY_BYTES;
@@ -36,7 +34,7 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragmen
     };
     let part = |position, keys: &[Key], (): &()| {
         snapshot.prefetch(keys);
-        let plan = &mut |cursor: Cursor<'_>| Plan::new(cursor, Selection::Keys(keys), usize::MAX);
+        let plan = &mut |cursor: Cursor<'_>| Plan::new(cursor, Selection::Keys(keys));
         let plan = snapshot.root().seek(position, Reach::Current, plan);
         let builder = HashingBuilder::with_capacity(position, NODES_A_KEY * keys.len(), keys.len());
         plan.expect("a part begins below branches without masks").assemble(cells, builder)
@@ -46,8 +44,7 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragmen
 
 /// The paths of sorted `keys` down to the cells, which are stubs.
 pub(crate) fn above_cells(snapshot: &Snapshot, keys: &[Key]) -> Fragment {
-    let Plan { steps, cell_refs, .. } =
-        Plan::new(snapshot.root(), Selection::Keys(keys), usize::MAX);
+    let Plan { steps, cell_refs, .. } = Plan::new(snapshot.root(), Selection::Keys(keys));
     let builder = HashingBuilder::with_capacity(Position::ROOT, 0, 0);
     let mut assembly = Assembly { builder, steps: steps.into_iter(), open: Vec::new() };
     for cell_ref in cell_refs {
@@ -67,7 +64,7 @@ pub(crate) fn time_bare_reads(
     keys: &[Key],
 ) -> std::time::Duration {
     use kestrel_trie::{side_by_side, threads_for};
-    let cell_refs = Plan::new(snapshot.root(), Selection::Keys(keys), usize::MAX).cell_refs;
+    let cell_refs = Plan::new(snapshot.root(), Selection::Keys(keys)).cell_refs;
     let parts = cell_refs.chunks(cell_refs.len().div_ceil(threads_for(keys.len())).max(1));
     let began = std::time::Instant::now();
     side_by_side(parts, |cell_refs| cells.read_and_discard(cell_refs));
@@ -85,7 +82,7 @@ pub(crate) fn subtree(
     let plan = snapshot.root().seek(position, Reach::Current, &mut |cursor| {
         let is_above = cursor.position != position;
         let limit = if is_above { Limit::Leaves(usize::MAX) } else { limit };
-        (cursor.position, Plan::new(cursor, Selection::Limit(limit), usize::MAX))
+        (cursor.position, Plan::new(cursor, Selection::Limit(limit)))
     });
     let (top, plan) = plan?;
     let left_out = plan.left_out;
@@ -124,58 +121,10 @@ pub(crate) fn limited(node: Node<'_>, position: Position, limit: Limit) -> Fragm
     builder.finish()
 }
 
-/// The encoding of the subtree `id`, from the left until at least `most` leaves are in. Nothing is
-/// hashed. `None` if there is no such node, or it has a hole.
-pub(crate) fn export(
-    cells: &Cells,
-    snapshot: &Snapshot,
-    id: NodeId,
-    most: usize,
-) -> Option<Vec<u8>> {
-    let plan = |most_cells| {
-        snapshot.root().seek(id.position, Reach::Current, &mut |cursor| {
-            let is_it = cursor.id() == id && cursor.missing() == Share::NONE;
-            is_it.then(|| Plan::new(cursor, Selection::Limit(Limit::Leaves(most)), most_cells))
-        })
-    };
-    let Some(mut whole) = plan(usize::MAX).flatten() else {
-        // It may be inside a cell.
-        let is_it = |found: &Fragment| found.id() == id && found.root().is_whole();
-        let found = subtree(cells, snapshot, id.position, Limit::Leaves(most.max(256)));
-        return found.map(|(found, _)| found).filter(is_it).map(|found| found.encode());
-    };
-    let (mut leaves, mut ends, mut is_sound) = (Vec::<Leaf>::new(), vec![0], true);
-    cells.decoded(&whole.cell_refs, &mut |_, cell| {
-        if leaves.len() < most {
-            is_sound &= cell.is_some();
-            leaves.extend_from_slice(cell.map_or(&[], |cell| &cell.leaves));
-            ends.push(leaves.len());
-        }
-    });
-    // The plan could only guess how many cells it would take.
-    if ends.len() - 1 < whole.cell_refs.len() {
-        whole = plan(ends.len() - 1).flatten().expect("a snapshot does not change");
-    }
-    let (mut encoder, mut number) = (Encoder::default(), 0);
-    for step in whole.steps {
-        match step {
-            Step::Branch => encoder.push_branch(),
-            Step::Hash(hash) => encoder.push_hash(hash),
-            Step::Cell(_) => {
-                let depth = whole.cell_refs[number].id.position.depth();
-                encoder.push_leaves(&leaves[ends[number]..ends[number + 1]], depth);
-                number += 1;
-            }
-        }
-    }
-    is_sound.then(|| encoder.finish())
-}
-
 /// The nodes of a fragment in pre-order, down to the cells that have yet to be read.
 struct Plan<'k> {
     steps: Vec<Step<'k>>,
     cell_refs: Vec<CellRef>,
-    most_cells: usize,
     /// The cells and holes so far have at least so many leaves and stubs, stale ones included.
     taken: usize,
     /// The stubs that stand for what was not wanted.
@@ -194,9 +143,8 @@ impl Step<'_> {
 }
 
 impl<'k> Plan<'k> {
-    fn new(cursor: Cursor<'_>, selection: Selection<'k>, most_cells: usize) -> Self {
-        let mut plan =
-            Self { steps: Vec::new(), cell_refs: Vec::new(), most_cells, taken: 0, left_out: 0 };
+    fn new(cursor: Cursor<'_>, selection: Selection<'k>) -> Self {
+        let mut plan = Self { steps: Vec::new(), cell_refs: Vec::new(), taken: 0, left_out: 0 };
         plan.add(cursor, selection);
         plan
     }
@@ -207,7 +155,7 @@ impl<'k> Plan<'k> {
             Selection::Limit(Limit::Leaves(most)) => (self.taken >= most, false),
             Selection::Limit(Limit::Levels(levels)) => (false, levels == 0),
         };
-        if is_spent || self.cell_refs.len() == self.most_cells {
+        if is_spent {
             let hash = cursor.hash();
             self.left_out += usize::from(hash != Hash::EMPTY);
             return self.steps.push(Step::Hash(hash));

@@ -128,7 +128,7 @@ fn run(seed: u64, rot: bool, lag: Option<Lag>) -> [u64; 5] {
     }
     let id = NodeId::root(truth.full.hash());
     if let Some(bytes) = store.head().unwrap().export(id, usize::MAX).unwrap() {
-        Fragment::verify(&bytes, id).unwrap();
+        kestrel_store::verify_export(&bytes, id, usize::MAX, usize::MAX).unwrap();
     } else {
         assert!(truth.full.leaves().is_empty(), "it never exports again")
     }

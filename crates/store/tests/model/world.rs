@@ -415,7 +415,8 @@ impl World {
         if let Some(truth) = truth {
             let most = [30, usize::MAX][keys[2].0[0] as usize % 2];
             if let Some(bytes) = version.export(truth.id(), most).unwrap() {
-                let sent = Fragment::verify(&bytes, truth.id()).unwrap();
+                let sent = kestrel_store::verify_export(&bytes, truth.id(), usize::MAX, usize::MAX)
+                    .unwrap();
                 assert!(truth.leaves().starts_with(sent.leaves()));
                 assert!(sent.leaves().len() >= most.min(truth.leaves().len()));
             }

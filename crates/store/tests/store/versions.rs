@@ -60,7 +60,13 @@ fn an_export_is_the_subtree_or_nothing() {
     for depth in 0..14 {
         let position = Position::of(&leaf(0, 0).key, depth);
         let subtree = head.subtree(position, ALL).unwrap().unwrap();
-        assert_eq!(head.export(subtree.id(), usize::MAX).unwrap(), Some(subtree.encode()));
+        let id = subtree.id();
+        let sent = head.export(id, usize::MAX).unwrap();
+        let sent = sent
+            .map(|bytes| kestrel_store::verify_export(&bytes, id, usize::MAX, usize::MAX).unwrap());
+        // The inside of a cell is not exported.
+        let is_above_cells = head.region(position).unwrap().held(id.hash).is_some();
+        assert_eq!(sent, is_above_cells.then_some(subtree));
         assert_eq!(head.export(NodeId { position, hash: Hash([9; 32]) }, 100).unwrap(), None);
     }
     let joiner = blank();

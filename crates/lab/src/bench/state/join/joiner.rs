@@ -9,8 +9,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use kestrel_store::{Config, Store};
-use kestrel_trie::{Fragment, Key, NodeId, Position};
+use kestrel_store::{Config, Store, verify_export};
+use kestrel_trie::{Key, NodeId, Position};
 
 use super::super::{
     Figures,
@@ -161,7 +161,8 @@ impl Joiner {
             let position = Position::of(&Key(key[..].try_into()?), self.chunk_depth);
             let (path, bytes) = (verify_paths(&wire.expect()?)?, wire.expect()?);
             let hash = path.node(position).context("a path misses its chunk")?.hash();
-            let chunk = Fragment::verify(&bytes, NodeId { position, hash })?;
+            let chunk = verify_export(&bytes, NodeId { position, hash }, usize::MAX, usize::MAX);
+            let chunk = chunk.context("a chunk is wrong")?;
             self.store.import(&[&path, &chunk])?;
             self.chunks.fetch_add(1, Relaxed);
             self.bytes.fetch_add(bytes.len() as u64, Relaxed);
