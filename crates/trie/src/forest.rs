@@ -16,6 +16,7 @@ use std::hint::select_unpredictable;
 use crate::grouped::grouped;
 use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
+use crate::node::{Slot, Slots};
 use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
 
 /// Nodes are numbered: this one, then the ends, and then the branches from the deepest up.
@@ -214,6 +215,34 @@ impl Forest {
         (node as usize).checked_sub(self.ends.len()).map(|branch| self.branches[branch])
     }
 
+    /// All nodes of its only subtree, which has this `top`. The sizes go from the bottom up, and then the
+    /// places from the top down, so these loops take no turns either.
+    fn into_fragment(self, position: Position, top: u32) -> Fragment {
+        let Self { hashes, ends, branches, leaves, .. } = self;
+        let mut sizes = Vec::with_capacity(hashes.len());
+        sizes.push([1, 0, 0]);
+        let is_leaf = ends[1..].iter().map(|end| u32::from(end.leaf != NO_LEAF));
+        sizes.extend(is_leaf.map(|is_leaf| [1, is_leaf, 1 - is_leaf]));
+        for children in &branches {
+            let [left, right] = children.map(|child| sizes[child as usize]);
+            sizes.push([left[0] + right[0] + 1, left[1] + right[1], left[2] + right[2]]);
+        }
+        let slot = |node: u32| {
+            let [nodes, leaves, stubs] = sizes[node as usize];
+            Slot { hash: hashes[node as usize], nodes, leaves, stubs }
+        };
+        // The top is last, so it is the one slot that is not written again.
+        let mut own = vec![slot(top); slot(top).nodes as usize];
+        let mut places = vec![own.len() as u32 - 1; hashes.len()];
+        for (branch, &[left, right]) in branches.iter().enumerate().rev() {
+            let right_at = places[ends.len() + branch] - 1;
+            for (child, at) in [(left, right_at - slot(right).nodes), (right, right_at)] {
+                (own[at as usize], places[child as usize]) = (slot(child), at);
+            }
+        }
+        Fragment { position, slots: Slots { own, sides: None }, leaves }
+    }
+
     /// Pushes a leaf as it is, and any other node as its hash.
     #[inline]
     fn push_end(&self, builder: &mut Builder, node: u32) {
@@ -268,6 +297,8 @@ impl Fragment {
     pub fn from_fringe(position: Position, fringe: Fringe<'_>) -> Option<Self> {
         let mut verifier = Verifier::with_capacity(fringe.leaves.len() + fringe.stubs.len());
         let number = verifier.read(fringe, NodeId { position, hash: Hash::EMPTY })?;
-        verifier.finish().unchecked(number).map(|(tree, _)| tree.to_fragment())
+        let forest = verifier.finish();
+        let top = forest.unchecked(number)?.0.top;
+        Some(forest.into_fragment(position, top))
     }
 }
