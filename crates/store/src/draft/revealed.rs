@@ -1,6 +1,6 @@
 //! What the fragments of a change know at one position, as a walk goes down the trie.
 
-use kestrel_trie::{Fragment, Hash, Node, Position, Side, View};
+use kestrel_trie::{Fragment, Fringe, Hash, Node, Position, Side, View};
 use smallvec::SmallVec;
 
 /// A node of the paths that a block touched, as it was before the block and as it is after it.
@@ -76,6 +76,12 @@ impl<'a> Revealed<'a> {
             View::Branch(left, right) => Some([left.hash(), right.hash()]),
             _ => None,
         }
+    }
+
+    /// The hash of a node that has just these leaves, if there are no stubs on either side.
+    pub fn hash_of_whole(&self, Fringe { leaves, stubs }: Fringe<'_>) -> Option<Hash> {
+        let mut whole = self.others.iter().filter(|node| node.is_whole() && stubs.is_empty());
+        whole.find(|node| node.leaves() == leaves).map(Node::hash)
     }
 
     /// The block's node here, if the block turned the one hash into the other.

@@ -32,6 +32,7 @@ use crate::config::Config;
 use crate::error::Result;
 use crate::files::{Extent, Files, Lifetime};
 use crate::log::record::{Address, Batch, Change, Content};
+use crate::params::LEAVES_WORTH_FINDING;
 use crate::share::Share;
 
 /// Complete cells that an earlier draft of the same change has put in a heap already.
@@ -111,9 +112,8 @@ impl<'a> Rewriter<'a> {
         }
         let (positions, fringes) = (<[_; 2]>::from(position.children()), fringe.split(position));
         let hashes = revealed.children_of(hash).or_else(|| {
-            let (left, right) =
-                hash_of(positions[0], fringes[0]).zip(hash_of(positions[1], fringes[1]))?;
-            (Hash::of_branch(&left, &right) == hash).then_some([left, right])
+            let hashes = hashes_below(position, fringe, revealed);
+            hashes.filter(|[left, right]| Hash::of_branch(left, right) == hash)
         });
         // The old cell was wrong although its checksum was right, as after the loss of a file.
         let Some(hashes) = hashes else { return self.hole(id) };
@@ -221,4 +221,26 @@ fn add_node(new: &mut Cell, position: Position, node: Node<'_>) {
 
 fn hash_of(position: Position, fringe: Fringe<'_>) -> Option<Hash> {
     Fragment::from_fringe(position, fringe).map(|subtree| subtree.hash())
+}
+
+/// The hashes of the children of the branch that has this fringe. A chunk that hangs below a cell is in
+/// that cell's new fringe, and is not hashed again for each level between them.
+fn hashes_below(
+    position: Position,
+    fringe: Fringe<'_>,
+    revealed: &Revealed<'_>,
+) -> Option<[Hash; 2]> {
+    let (positions, fringes) = (<[_; 2]>::from(position.children()), fringe.split(position));
+    let revealed = revealed.split(position);
+    let [left, right] = [0, 1].map(|side| {
+        let (position, fringe, revealed) = (positions[side], fringes[side], &revealed[side]);
+        if fringe.leaves.len() < LEAVES_WORTH_FINDING || fringe.uncover(position).0.is_some() {
+            return hash_of(position, fringe);
+        }
+        revealed.hash_of_whole(fringe).or_else(|| {
+            let [left, right] = hashes_below(position, fringe, revealed)?;
+            Some(Hash::of_branch(&left, &right))
+        })
+    });
+    Some([left?, right?])
 }
