@@ -17,7 +17,8 @@ use kestrel_limit::{ConcurrencyLimiter, FairShare, LeakyBucket, Permit, Quota, T
 use kestrel_work::Throttle;
 
 use crate::params::serve::{
-    BURST, CEILING, LEAST_SHARE, LEAST_WAIT, MAX_OPEN, MAX_OPEN_A_CALLER, MOST_PASSED_ON,
+    BURST, CEILING, LEAST_SHARE, LEAST_WAIT, MAX_OPEN, MAX_OPEN_A_CALLER, MAX_OPEN_A_FILL,
+    MOST_PASSED_ON,
 };
 use crate::wire::Purpose;
 
@@ -91,8 +92,9 @@ impl Budget {
         self.share = self.throttle.share(now);
         let deposit = self.seconds(estimate, payer.purpose);
         let Account { rate, open, .. } = self.account(payer);
-        let is_admitted = open.held_by(payer.caller) < MAX_OPEN_A_CALLER
-            && rate.admits(now, payer.caller, deposit);
+        let most = if payer.purpose == Purpose::Fill { MAX_OPEN_A_FILL } else { MAX_OPEN_A_CALLER };
+        let is_admitted =
+            open.held_by(payer.caller) < most && rate.admits(now, payer.caller, deposit);
         let open = is_admitted.then(|| open.acquire(payer.caller, 1, ())).flatten();
         let open = open.ok_or_else(|| rate.retry_after(now, payer.caller).max(LEAST_WAIT))?;
         rate.charge(now, payer.caller, deposit, 1);
