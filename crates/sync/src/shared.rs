@@ -33,10 +33,11 @@ pub(crate) struct Shared {
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
     pub cold_queries: Mutex<LeakyBucket>,
-    /// For keys that are loaded as [`Priority::Query`]. A limit of its own,
-    /// so that neither kind of query can use up the other's.
+    /// For keys that are loaded as [`Priority::Query`], and for the node's own samples. Each has its own
+    /// limit, so that no kind of query can use up another's.
     pub cold_loads: Mutex<LeakyBucket>,
-    /// What one key adds to either.
+    pub cold_samples: Mutex<LeakyBucket>,
+    /// What one key adds to any of them.
     cold_key: Duration,
 }
 
@@ -57,11 +58,12 @@ impl Shared {
             stats: Mutex::default(),
             cold_queries: Mutex::default(),
             cold_loads: Mutex::default(),
+            cold_samples: Mutex::default(),
             cold_key: Duration::from_secs(1) / config.cold_queries_a_second.max(1),
         })
     }
 
-    /// Counts so many keys against one of the two limits on queries, unless that is used up or
+    /// Counts so many keys against one of the limits on queries, unless that is used up or
     /// there is no room to store what they would fetch.
     pub fn admit_cold(&self, limit: &Mutex<LeakyBucket>, keys: usize) -> bool {
         let (now, cost) = (Instant::now().into_std(), self.cold_key * keys as u32);

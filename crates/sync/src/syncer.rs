@@ -3,9 +3,11 @@
 use std::io;
 use std::sync::Arc;
 
+use kestrel_limit::LeakyBucket;
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId, Update};
 use kestrel_work::Pause;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -94,12 +96,37 @@ impl Syncer {
         deadline: Instant,
         enter: impl Fn(Phase),
     ) -> Result<Arc<Fragment>, Unavailable> {
-        if priority == Priority::Query
-            && !self.shared.store.is_complete()
-            && !self.shared.admit_cold(&self.shared.cold_loads, keys.len())
-        {
-            return Err(Unavailable::Overloaded);
+        if priority == Priority::Query {
+            self.admit(&self.shared.cold_loads, keys)?;
         }
+        self.load_admitted(version, keys, priority, deadline, enter).await
+    }
+
+    /// [`Self::load`] as a query of the node's own. Clients' queries cannot use up its allowance.
+    pub async fn sample(
+        &self,
+        version: &Version,
+        keys: &[Key],
+        deadline: Instant,
+    ) -> Result<Arc<Fragment>, Unavailable> {
+        self.admit(&self.shared.cold_samples, keys)?;
+        self.load_admitted(version, keys, Priority::Query, deadline, |_| {}).await
+    }
+
+    fn admit(&self, limit: &Mutex<LeakyBucket>, keys: &[Key]) -> Result<(), Unavailable> {
+        let is_admitted =
+            self.shared.store.is_complete() || self.shared.admit_cold(limit, keys.len());
+        is_admitted.then_some(()).ok_or(Unavailable::Overloaded)
+    }
+
+    async fn load_admitted(
+        &self,
+        version: &Version,
+        keys: &[Key],
+        priority: Priority,
+        deadline: Instant,
+        enter: impl Fn(Phase),
+    ) -> Result<Arc<Fragment>, Unavailable> {
         let load = self.prepare(version.clone(), priority, deadline);
         match load.run(keys.to_vec(), true, enter).await.map_err(Unavailable::Store)? {
             (proof, 0) => Ok(proof),
