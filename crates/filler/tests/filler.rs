@@ -30,7 +30,12 @@ fn apply(store: &Store, block: u32) -> impl PartialEq + std::fmt::Debug + use<> 
     while store.maintain().unwrap() {}
     let parts = (0..12).map(|depth| {
         let top = next.subtree(Position::of(&keys[depth], depth), Limit::Levels(5)).unwrap();
-        (next.export(top.as_ref().unwrap().id(), 3000).unwrap(), top)
+        let id = top.as_ref().unwrap().id();
+        let sent = match next.export(id, 3000).unwrap() {
+            Some(bytes) => kestrel_store::verify_export(&bytes, id, usize::MAX, usize::MAX),
+            None => next.subtree(id.position, Limit::Leaves(3000)).unwrap(),
+        };
+        (sent.unwrap(), top)
     });
     (next.root(), witness, parts.collect::<Vec<_>>())
 }

@@ -1,5 +1,7 @@
 //! The window of versions, and what can be read from them.
 
+use kestrel_store::verify_export;
+
 use super::*;
 
 #[test]
@@ -62,8 +64,7 @@ fn an_export_is_the_subtree_or_nothing() {
         let subtree = head.subtree(position, ALL).unwrap().unwrap();
         let id = subtree.id();
         let sent = head.export(id, usize::MAX).unwrap();
-        let sent = sent
-            .map(|bytes| kestrel_store::verify_export(&bytes, id, usize::MAX, usize::MAX).unwrap());
+        let sent = sent.map(|bytes| verify_export(&bytes, id, usize::MAX, usize::MAX).unwrap());
         // The inside of a cell is not exported.
         let is_above_cells = head.region(position).unwrap().held(id.hash).is_some();
         assert_eq!(sent, is_above_cells.then_some(subtree));
@@ -77,6 +78,34 @@ fn an_export_is_the_subtree_or_nothing() {
     for depth in 1..12 {
         let id = head.subtree(Position::of(&leaf(0, 0).key, depth), ALL).unwrap().unwrap().id();
         assert_eq!(joiner.head().unwrap().export(id, usize::MAX).unwrap(), None);
+    }
+}
+
+#[test]
+fn an_export_is_believed_only_if_it_is_true_and_within_the_bounds() {
+    let head = commit(&loaded(300), 3);
+    let id = NodeId::root(head.root());
+    let bytes = head.export(id, 100).unwrap().unwrap();
+    let sent = verify_export(&bytes, id, 300, 900).unwrap();
+    assert!((100..130).contains(&sent.leaves().len()) && !sent.root().is_whole());
+    assert_eq!(verify_export(&bytes, id, 99, 900), None);
+    assert_eq!(verify_export(&bytes, id, 300, 99), None);
+    for at in 0..bytes.len() {
+        let mut wrong = bytes.clone();
+        wrong[at] ^= 1 << (at % 8);
+        assert!(verify_export(&wrong, id, 300, 900).is_none_or(|believed| believed == sent));
+        assert_eq!(verify_export(&bytes[..at], id, 300, 900), None);
+    }
+}
+
+#[test]
+fn an_export_is_hardly_longer_than_a_fragment_however_many_edits_wait() {
+    let store = loaded(5000);
+    for _ in 0..40 {
+        let head = commit(&store, 100);
+        let sent = head.export(NodeId::root(head.root()), usize::MAX).unwrap().unwrap();
+        let fragment = head.subtree(Position::ROOT, ALL).unwrap().unwrap().encode();
+        assert!(100 * sent.len() < 104 * fragment.len(), "{} {}", sent.len(), fragment.len());
     }
 }
 

@@ -147,7 +147,7 @@ impl Request {
                 put_id(&mut out, id);
                 match shape {
                     Shape::Levels(levels) => out.put_slice(&[0, *levels as u8]),
-                    Shape::Leaves => out.put_u8(4),
+                    Shape::Leaves => out.put_u8(1),
                     Shape::Compare(fingerprints) => {
                         out.put_u8(3);
                         fingerprints.encode_into(id.position, &mut out);
@@ -272,10 +272,9 @@ fn get_shape(top: Position, bytes: &mut &[u8]) -> Result<Shape, WireError> {
             levels @ 1..=MAX_LEVELS => Ok(Shape::Levels(levels)),
             _ => Err(WireError::Malformed("no such number of levels")),
         },
+        1 => Ok(Shape::Leaves),
         2 => Ok(Shape::Changes(Parts::decode(top, bytes)?, Digest::decode(bytes)?)),
         3 => Ok(Shape::Compare(Fingerprints::decode(top, bytes)?)),
-        // With 1, the first release asked for leaves. It would take cells for a lie.
-        4 => Ok(Shape::Leaves),
         _ => Err(WireError::Malformed("unknown shape")),
     }
 }

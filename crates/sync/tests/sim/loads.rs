@@ -256,6 +256,21 @@ fn a_flood_of_queries_is_refused_and_costs_no_vote() {
 }
 
 #[test]
+fn a_flood_of_lists_leaves_the_nodes_own_samples_their_allowance() {
+    simulate(async {
+        let world = world(3);
+        let joiner = join(&world).await;
+        let (head, deadline) = (joiner.store.head().unwrap(), Instant::now() + SECOND);
+        let keys: Vec<_> = (0..1500).map(|_| world.chain.random_key()).collect();
+        let list = || joiner.syncer.load(&head, &keys, Priority::Query, deadline);
+        let (first, second, sample) =
+            tokio::join!(biased; list(), list(), joiner.syncer.sample(&head, &keys, deadline));
+        assert!(first.is_ok() && matches!(second, Err(Unavailable::Overloaded)));
+        assert!(sample.is_ok());
+    });
+}
+
+#[test]
 fn every_path_that_a_flood_of_queries_fetched_survives_a_clean_stop() {
     simulate(async {
         let world = world(3);
