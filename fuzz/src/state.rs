@@ -109,7 +109,7 @@ fn replies() -> Target {
         Body::Leaves(wire::encode_leaves(new.iter())),
         Body::Refused(Refusal::Pruned { oldest: 5, newest: 125 }),
         Body::Refused(Refusal::Busy { retry_after: Duration::from_millis(300) }),
-        Body::Cells(head.export(STATE.id(), 30).unwrap().unwrap().into()),
+        Body::Export(head.export(STATE.id(), 30).unwrap().unwrap().into()),
     ];
     let seeds = bodies.map(|body| Reply {
         complete: true,
@@ -128,9 +128,9 @@ fn replies() -> Target {
         }
         is_canonical(bytes, Some(reply.encode()))
     })
-    // In cells, each of 64 stubs and each pair of leaves can ask for 250 branches.
+    // In an export, each stub and each pair of leaves can ask for 250 branches.
     .with_earned(|bytes| match Reply::decode(Bytes::copy_from_slice(bytes)) {
-        Ok(Reply { body: Body::Cells(cells), .. }) => (4 << 20) + 1024 * cells.len(),
+        Ok(Reply { body: Body::Export(data), .. }) => 1024 * data.len(),
         _ => 0,
     })
 }

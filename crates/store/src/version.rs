@@ -132,7 +132,7 @@ impl Version {
         Ok(Some(extract::limited(all.root(), position, limit)))
     }
 
-    /// The subtree `id` within [`Limit::Leaves`], as its stored bytes. `None` unless this version is final,
+    /// The subtree `id` within [`Limit::Leaves`], with nothing hashed. `None` unless this version is final,
     /// has that node above or at its cells, and holds all of it. [`Version::subtree`] may then still do.
     ///
     /// Only checksums vouch for these bytes. They are for a peer's [`verify_export`](crate::verify_export).

@@ -123,7 +123,7 @@ pub(crate) fn subtree(body: Body, id: NodeId, old: Option<Old>) -> Result<Fragme
             let fragment = Fragment::verify_next(&mut bytes, id, MAX_NODES_A_CHUNK);
             fragment.ok().filter(|_| bytes.is_empty()).ok_or(Failure::Lie)
         }
-        (Body::Cells(bytes), _) => {
+        (Body::Export(bytes), _) => {
             verify_export(&bytes, id, MAX_LEAVES, MAX_NODES_A_CHUNK / 2).ok_or(Failure::Lie)
         }
         (Body::Leaves(bytes), Some(Old { same, leaves: old })) => {

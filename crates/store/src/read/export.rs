@@ -1,25 +1,26 @@
-//! A complete subtree as its stored bytes, for a peer that will hash it.
+//! A complete subtree as a flat list of its leaves, for a peer that will hash it.
 //!
-//! An *export* is a list of parts that lie side by side, from the subtree's first key on. Each is its
-//! depth (1 byte), a length (2, big-endian), and so many bytes of a [cell](crate::cell)'s edits. The
-//! sender checks each cell's checksum, and decodes next to none. The receiver cuts cells of its own.
+//! An *export* has no branches, so neither end walks a tree for it, and nothing in it depends on the size
+//! of either's cells. Each key leaves out the first bytes that it shares with the key before.
+//! `docs/sync.md` gives the bytes.
 
 use bytes::{Buf, BufMut};
-use kestrel_trie::{Fragment, Fringe, Hash, NodeId, Position};
+use kestrel_trie::{Fragment, Hash, Key, NodeId, Position, Value};
 
-use super::cells::{Cells, decode};
-use crate::cell::{Cell, Editor, checked_body};
-use crate::params::{BASE_BYTES_A_SENT_EDIT, MAX_ENTRY_BYTES};
+use super::cells::Cells;
+use crate::cell::{Cell, leaf_at};
+use crate::params::MAX_ENTRY_BYTES;
+use crate::run::take_hash;
 use crate::share::Share;
 use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 
-/// Only keys that were made to be alike have deeper cells. This also bounds the stubs of an export.
-const DEEPEST_PART: usize = 64;
-/// A leaf in such a cell, without a value.
-const LEAST_LEAF_BYTES: usize = 33 - DEEPEST_PART / 8;
+/// A leaf's first byte is this for each byte of its key that is left out, plus the length of its value.
+const A_SHARED_BYTE: u8 = Value::MAX_LEN as u8 + 1;
+const MOST_SHARED_BYTES: usize = 6;
+const STUB: u8 = 255;
 
 /// The subtree `id`, from the left until at least `most` leaves are in, and then stubs. `None` if there
-/// is no such node above or at the cells, or it has a hole, a damaged cell or one that is too deep.
+/// is no such node above or at the cells, or it has a hole or a damaged cell.
 pub(crate) fn export(
     cells: &Cells,
     snapshot: &Snapshot,
@@ -29,92 +30,82 @@ pub(crate) fn export(
     let (mut cell_refs, mut left_over) = (Vec::new(), most);
     snapshot.root().seek(id.position, Reach::Current, &mut |cursor| {
         let is_it = cursor.id() == id && cursor.missing() == Share::NONE;
-        is_it.then(|| list_cells(cursor, &mut left_over, &mut cell_refs))?
+        is_it.then(|| list_cells(cursor, &mut left_over, &mut cell_refs))
     })??;
 
-    let bytes: usize = cell_refs.iter().map(CellRef::bytes).sum();
-    let must_count = bytes / LEAST_LEAF_BYTES >= most;
-    let (mut out, mut cell) = (Vec::with_capacity(bytes), Cell::default());
-    let (mut leaves, mut next, mut is_sound) = (0, Some(id.position), true);
-    cells.stored(&cell_refs, &mut |number, base| {
-        if leaves >= most {
-            return true;
-        }
-        let cell_ref @ CellRef { id: NodeId { position, .. }, edits, .. } = &cell_refs[number];
-        let is_added = base.and_then(|base| {
-            if must_count || base.len() <= BASE_BYTES_A_SENT_EDIT * edits.len() {
-                decode(cell_ref, base, &mut cell)?;
-                leaves += cell.leaves.len();
-                put_fringe(&mut out, *position, cell.fringe());
-            } else {
-                let body = checked_body(base)?;
-                put_part(&mut out, *position, |out| {
-                    out.extend_from_slice(body);
-                    out.extend_from_slice(edits);
-                });
+    let mut out = Vec::with_capacity(cell_refs.iter().map(CellRef::bytes).sum());
+    let (mut before, mut leaves, mut last, mut is_sound) = (id.position.first_key(), 0, None, true);
+    cells.decoded(&cell_refs, &mut |number, cell| {
+        if leaves < most {
+            (last, is_sound) = (Some(number), is_sound && cell.is_some());
+            for leaf in cell.into_iter().flat_map(|cell| &cell.leaves) {
+                let shared = (before.shared_bits(&leaf.key) / 8).min(MOST_SHARED_BYTES);
+                out.push(A_SHARED_BYTE * shared as u8 + leaf.value.as_bytes().len() as u8);
+                out.extend_from_slice(&leaf.key.0[shared..]);
+                out.extend_from_slice(leaf.value.as_bytes());
+                (before, leaves) = (leaf.key, leaves + 1);
             }
-            Some(())
-        });
-        (next, is_sound) = (position.next(), is_sound && is_added.is_some());
-        is_added.is_some()
+        }
     });
-    while let Some(position) = next.filter(|next| id.position.contains(next)) {
-        let stub = snapshot.root().seek(position, Reach::Current, &mut |cursor| cursor.id())?;
-        let stubs = Vec::from_iter((stub.hash != Hash::EMPTY).then_some(stub));
-        put_fringe(&mut out, position, Fringe { leaves: &[], stubs: &stubs });
-        next = position.next();
+    let rest = std::iter::successors(cell_refs[last?].id.position.next(), Position::next);
+    for position in rest.take_while(|it| id.position.contains(it)) {
+        let hash = snapshot.root().seek(position, Reach::Current, &mut |cursor| cursor.hash())?;
+        if hash != Hash::EMPTY {
+            out.put_slice(&[STUB, position.depth() as u8]);
+            out.put_slice(position.prefix());
+            out.put_slice(&hash.0);
+        }
     }
     is_sound.then_some(out)
 }
 
 /// Adds the cells from `cursor` down, until they surely have the leaves that are `left_over`.
-fn list_cells(cursor: Cursor<'_>, left_over: &mut usize, found: &mut Vec<CellRef>) -> Option<()> {
-    if *left_over == 0 {
-        return Some(());
+fn list_cells(cursor: Cursor<'_>, left_over: &mut usize, found: &mut Vec<CellRef>) {
+    if *left_over > 0 {
+        cursor.open(|_, shape| match shape {
+            Shape::Branch { children, .. } => {
+                children.into_iter().for_each(|child| list_cells(child, left_over, found));
+            }
+            Shape::Cell(cell) => {
+                *left_over = left_over.saturating_sub(cell.base_bytes() / MAX_ENTRY_BYTES);
+                found.push(cell.cell_ref());
+            }
+        });
     }
-    cursor.open(|cursor, shape| match shape {
-        Shape::Branch { .. } if cursor.position.depth() >= DEEPEST_PART => None,
-        Shape::Branch { children, .. } => {
-            children.into_iter().try_for_each(|child| list_cells(child, left_over, found))
-        }
-        Shape::Cell(cell) => {
-            *left_over = left_over.saturating_sub(cell.base_bytes() / MAX_ENTRY_BYTES);
-            found.push(cell.cell_ref());
-            (cursor.position.depth() <= DEEPEST_PART).then_some(())
-        }
-    })
-}
-
-fn put_fringe(out: &mut Vec<u8>, position: Position, fringe: Fringe<'_>) {
-    put_part(out, position, |out| Editor::new(position, out).all(fringe));
-}
-
-fn put_part(out: &mut Vec<u8>, position: Position, put_edits: impl FnOnce(&mut Vec<u8>)) {
-    out.put_slice(&[position.depth() as u8, 0, 0]);
-    let start = out.len();
-    put_edits(out);
-    let length = u16::try_from(out.len() - start).expect("a cell is divided before 32 KB");
-    out[start - 2..start].copy_from_slice(&length.to_be_bytes());
 }
 
 /// Reads what [`Version::export`](crate::Version::export) gave a stranger, and hashes it. `None` unless
 /// it is the subtree `trusted`, with at most so many leaves and so many branches among those.
 pub fn verify_export(
-    mut bytes: &[u8],
+    bytes: &[u8],
     trusted: NodeId,
     most_leaves: usize,
     most_branches: usize,
 ) -> Option<Fragment> {
-    let (mut all, mut part, mut next) = (Cell::default(), Cell::default(), Some(trusted.position));
-    all.leaves.reserve(most_leaves.min(bytes.len() / 32));
-    while !bytes.is_empty() {
-        let depth = Some(usize::from(bytes.get_u8())).filter(|depth| *depth <= DEEPEST_PART)?;
-        let (position, length) = (Position::of(&next?.first_key(), depth), bytes.try_get_u16());
-        part.decode(position, &[], bytes.split_off(..length.ok()?.into())?)?;
-        all.extend(part.fringe());
-        (all.leaves.len() <= most_leaves && all.stubs.len() <= DEEPEST_PART).then_some(())?;
-        next = position.next();
-    }
+    let all = decode(bytes, trusted.position.first_key(), most_leaves)?;
     (all.fringe().branches_among_leaves(trusted.position) <= most_branches).then_some(())?;
     Fragment::from_fringe(trusted.position, all.fringe()).filter(|it| it.id() == trusted)
+}
+
+fn decode(mut bytes: &[u8], mut before: Key, most_leaves: usize) -> Option<Cell> {
+    let (mut all, mut padded) = (Cell::default(), [0; 64]);
+    all.leaves.reserve(most_leaves.min(bytes.len() / 32));
+    while let Some(&kind) = bytes.split_off_first() {
+        if kind == STUB && all.stubs.len() < Position::MAX_DEPTH {
+            let depth = usize::from(bytes.try_get_u8().ok()?);
+            let position = Position::from_prefix(bytes.split_off(..depth.div_ceil(8))?, depth)?;
+            all.stubs.push(NodeId { position, hash: take_hash(&mut bytes)? });
+            continue;
+        }
+        let (shared, length) = (usize::from(kind / A_SHARED_BYTE), kind % A_SHARED_BYTE);
+        (shared <= MOST_SHARED_BYTES && all.leaves.len() < most_leaves).then_some(())?;
+        let next = bytes.first_chunk().unwrap_or_else(|| {
+            padded[..bytes.len()].copy_from_slice(bytes);
+            &padded
+        });
+        let leaf = leaf_at(next, &before, shared, length)?;
+        (before, bytes) = (leaf.key, bytes.get(32 - shared + usize::from(length)..)?);
+        all.leaves.push(leaf);
+    }
+    Some(all)
 }

@@ -99,13 +99,13 @@ fn an_export_is_believed_only_if_it_is_true_and_within_the_bounds() {
 }
 
 #[test]
-fn an_export_is_hardly_longer_than_a_fragment_however_many_edits_wait() {
+fn an_export_is_shorter_than_a_fragment_however_many_edits_wait() {
     let store = loaded(5000);
-    for _ in 0..40 {
-        let head = commit(&store, 100);
+    for _ in 0..10 {
+        let head = commit(&store, 400);
         let sent = head.export(NodeId::root(head.root()), usize::MAX).unwrap().unwrap();
         let fragment = head.subtree(Position::ROOT, ALL).unwrap().unwrap().encode();
-        assert!(100 * sent.len() < 104 * fragment.len(), "{} {}", sent.len(), fragment.len());
+        assert!(sent.len() < fragment.len(), "{} {}", sent.len(), fragment.len());
     }
 }
 

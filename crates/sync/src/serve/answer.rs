@@ -198,7 +198,7 @@ fn without_hashing(version: &Version, id: NodeId, shape: &Shape) -> Result<Optio
     let held = region.as_ref().and_then(|region| region.held(id.hash));
     Ok(match (shape, region) {
         (Shape::Levels(_), _) => None,
-        (Shape::Leaves, _) => version.export(id, CHUNK)?.map(|it| Body::Cells(it.into())),
+        (Shape::Leaves, _) => version.export(id, CHUNK)?.map(|it| Body::Export(it.into())),
         (_, None) => Some(Body::Refused(Refusal::Busy { retry_after: UNTIL_WRITTEN })),
         _ if held.is_none() => None,
         (Shape::Compare(theirs), Some(region)) => {

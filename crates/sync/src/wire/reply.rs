@@ -15,7 +15,7 @@ const BUSY: u8 = 4;
 const NOT_HELD: u8 = 5;
 const NOT_UNDERSTOOD: u8 = 6;
 const DIFFERENCES: u8 = 7;
-const CELLS: u8 = 8;
+const EXPORT: u8 = 8;
 
 /// A reply. Everything in it is a claim.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +52,7 @@ pub enum Body {
     /// Back to back, one for each thing asked: a fragment or [`NOT_HELD`](super::NOT_HELD).
     Fragments(Bytes),
     /// What [`Version::export`](kestrel_store::Version::export) makes of a subtree.
-    Cells(Bytes),
+    Export(Bytes),
     /// What [`encode_leaves`] makes of the leaves that a digest lacks.
     Leaves(Bytes),
     /// What [`Fingerprints::compare`](super::Fingerprints::compare) makes.
@@ -91,10 +91,10 @@ pub enum Refusal {
 pub struct HeldMap(pub [u8; 32]);
 
 impl Body {
-    /// Its fragments, cells, leaves or differences, unchecked.
+    /// Its fragments, export, leaves or differences, unchecked.
     pub fn data(&self) -> &[u8] {
         match self {
-            Self::Fragments(bytes) | Self::Cells(bytes) => bytes,
+            Self::Fragments(bytes) | Self::Export(bytes) => bytes,
             Self::Leaves(bytes) | Self::Differences(bytes) => bytes,
             Self::Status(_) | Self::Refused(_) => &[],
         }
@@ -146,7 +146,7 @@ impl Reply {
         match &self.body {
             Body::Status(held) => tagged(STATUS, &held.0),
             Body::Fragments(bytes) => tagged(FRAGMENTS, bytes),
-            Body::Cells(bytes) => tagged(CELLS, bytes),
+            Body::Export(bytes) => tagged(EXPORT, bytes),
             Body::Leaves(bytes) => tagged(LEAVES, bytes),
             Body::Differences(bytes) => tagged(DIFFERENCES, bytes),
             Body::Refused(Refusal::NotHeld) => tagged(NOT_HELD, &[]),
@@ -175,7 +175,7 @@ impl Reply {
         let body = match bytes.try_get_u8()? {
             STATUS => Body::Status(HeldMap(get_padded(bytes, 32)?)),
             FRAGMENTS => Body::Fragments(std::mem::take(bytes)),
-            CELLS => Body::Cells(std::mem::take(bytes)),
+            EXPORT => Body::Export(std::mem::take(bytes)),
             LEAVES => Body::Leaves(std::mem::take(bytes)),
             DIFFERENCES => Body::Differences(std::mem::take(bytes)),
             PRUNED => Body::Refused(Refusal::Pruned {

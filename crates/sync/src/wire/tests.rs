@@ -43,7 +43,7 @@ fn replies() -> Vec<Reply> {
         Body::Refused(Refusal::NotHeld),
         Body::Refused(Refusal::NotUnderstood),
         Body::Differences(Bytes::from_static(&[0x80])),
-        Body::Cells(Bytes::from_static(&[4, 0, 0])),
+        Body::Export(Bytes::from_static(&[4, 0, 0])),
     ];
     let (took, demand) = (Duration::from_millis(9), Demand { rate: 7, shared: true });
     bodies.map(|body| Reply { complete: true, took, demand, body }).into()

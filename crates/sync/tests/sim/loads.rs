@@ -261,7 +261,7 @@ fn a_flood_of_lists_leaves_the_nodes_own_samples_their_allowance() {
         let world = world(3);
         let joiner = join(&world).await;
         let (head, deadline) = (joiner.store.head().unwrap(), Instant::now() + SECOND);
-        let keys: Vec<_> = (0..1500).map(|_| world.chain.random_key()).collect();
+        let keys: Vec<_> = (0..2500).map(|_| world.chain.random_key()).collect();
         let list = || joiner.syncer.load(&head, &keys, Priority::Query, deadline);
         let (first, second, sample) =
             tokio::join!(biased; list(), list(), joiner.syncer.sample(&head, &keys, deadline));
