@@ -102,14 +102,12 @@ fn requests() -> Target {
 
 fn replies() -> Target {
     let (old, new) = STATE.leaves()[..6].split_at(4);
-    let head = fixture::store(MemoryDisk::new()).head().unwrap();
     let bodies = [
         Body::Status(HeldMap([0xf0; 32])),
         Body::Fragments(fixture::proof().encode().into()),
         Body::Leaves(wire::encode_leaves(new.iter())),
         Body::Refused(Refusal::Pruned { oldest: 5, newest: 125 }),
         Body::Refused(Refusal::Busy { retry_after: Duration::from_millis(300) }),
-        Body::Export(head.export(STATE.id(), 30).unwrap().unwrap().into()),
     ];
     let seeds = bodies.map(|body| Reply {
         complete: true,
@@ -127,11 +125,6 @@ fn replies() -> Target {
             assert_eq!(fragment.id(), hole.id);
         }
         is_canonical(bytes, Some(reply.encode()))
-    })
-    // In an export, each stub and each pair of leaves can ask for 250 branches.
-    .with_earned(|bytes| match Reply::decode(Bytes::copy_from_slice(bytes)) {
-        Ok(Reply { body: Body::Export(data), .. }) => 1024 * data.len(),
-        _ => 0,
     })
 }
 
