@@ -126,6 +126,11 @@ fn replies() -> Target {
         }
         is_canonical(bytes, Some(reply.encode()))
     })
+    // In an export, each stub and each pair of leaves can ask for 250 branches.
+    .with_earned(|bytes| match Reply::decode(Bytes::copy_from_slice(bytes)) {
+        Ok(Reply { body: Body::Export(data), .. }) => 1024 * data.len(),
+        _ => 0,
+    })
 }
 
 fn requests_for_pieces() -> Target {

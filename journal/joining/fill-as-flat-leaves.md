@@ -1,6 +1,6 @@
-# The fill as stored bytes
+# The fill as flat leaves
 
-A server sends its cells as they lie on its disk, the joiner hashes them once, and each peer has a window in bytes.
+A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
 
 ## The problem
 
