@@ -7,6 +7,7 @@
 - [Attacking hints, the size rule and the mempool's shares](attacking-the-pipeline.md). A hostile review made eight attacks that took capacity from the chain or from a joining node, and we removed the cause of each.
 - [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
+- [The fill as flat leaves](fill-as-flat-leaves.md). A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
 - [The fill's pace](fill-pace.md). The fill, a joiner's background download of the state, has no fixed rate.
 - [Measuring the link's queue with probes](fill-probes.md). The fill, a joiner's background download, limits its requests in flight (its window) by the queue on its link.
 - [The fill](fill.md). The fill, which downloads the rest of the state in the background, keeps no record of its progress.
