@@ -40,6 +40,8 @@ struct Case {
     followers: usize,
     /// Every so many blocks, a leader takes transfers and then leaves them all out.
     censor_every: u64,
+    /// So many more addresses tell every leader of the longest backlog, and send nothing.
+    liars: u8,
     /// The most transfers in a block.
     block_limit: usize,
     /// No block is made for so many seconds at the start.
@@ -247,6 +249,9 @@ fn run(case: Case) -> Figures {
                     if from < validators {
                         pool.inbox.announce(Some(origin), backlog, pool.history.clock);
                     }
+                    for liar in (0..case.liars).map(|liar| [10, 0, 0, liar].into()) {
+                        pool.inbox.announce(Some(liar), u32::MAX as usize, pool.history.clock);
+                    }
                     *offered.entry(turn.round).or_default() += batch.len();
                     let (status, taken) = match round > turn.round {
                         true => (TurnStatus::Over, 0),
@@ -341,6 +346,7 @@ fn plain(validators: usize, rate: u64, seconds: u64) -> Case {
         down: 0,
         followers: 0,
         censor_every,
+        liars: 0,
         block_limit,
         halt: 0,
         busiest_entries: usize::MAX,
@@ -387,6 +393,14 @@ fn behind_a_backlog_no_transfer_loses_its_place_for_a_nonce_that_waits_at_anothe
     let case = Case { block_limit: 1500, halt: 25, ..plain(50, 1000, 60) };
     // The first transfer of all waits for 26.5 s.
     assert!(run(case).worst_ms < 30_000);
+}
+
+#[test]
+fn backlogs_that_are_claimed_and_never_sent_do_not_hold_back_a_busy_node() {
+    let case = Case { block_limit: 1000, busiest_entries: 1, senders: 30, ..plain(50, 700, 15) };
+    for (liars, worst_ms) in [(1, 2500), (16, 3000)] {
+        assert!(run(Case { liars, ..case }).worst_ms < worst_ms);
+    }
 }
 
 #[test]

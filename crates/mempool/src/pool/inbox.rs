@@ -22,8 +22,8 @@ use super::{
 use crate::{
     Round,
     params::{
-        ANNOUNCED_BLOCKS, LANE_SHARES, LEAST_WANTED, MIN_BATCH, MIN_SHARE, MOST_LANES,
-        REFUSED_TO_A_CREDIT, REFUSED_TURNS, RELAYED_BLOCKS, WINDOW,
+        ANNOUNCED_BLOCKS, CREDIT_A_SUPPLIED, LANE_SHARES, LEAST_WANTED, MIN_BATCH, MIN_SHARE,
+        MOST_LANES, REFUSED_TO_A_CREDIT, REFUSED_TURNS, RELAYED_BLOCKS, WINDOW,
     },
 };
 
@@ -100,15 +100,17 @@ pub(crate) struct Inbox {
     /// The most transfers that this node would put in a block, and the most that it may ever want.
     pub limit: usize,
     most: usize,
-    /// How much of the block the draft has filled.
+    /// How much of the block the draft has filled, and whether it last got less than it asked for.
     filled: usize,
+    has_run_dry: bool,
 }
 
 impl Inbox {
     /// One that holds about `capacity` transfers at most.
     pub fn new(capacity: usize) -> Self {
         let most = capacity / (2 * LANE_SHARES);
-        Self { lanes: BTreeMap::new(), held: HashSet::default(), limit: most, most, filled: 0 }
+        let (lanes, held, filled, has_run_dry) = Default::default();
+        Self { lanes, held, limit: most, most, filled, has_run_dry }
     }
 
     fn peers(&self) -> impl Iterator<Item = &Lane> {
@@ -157,7 +159,16 @@ impl Inbox {
         let weights = others.map(|(_, lane)| lane.weight()).chain([weight]);
         let shares = Shares::of(weights.clone());
         let offered: usize = weights.map(|it| it.min(shares.part(it, whole))).sum();
-        (shares.part(weight, whole) * whole / offered.max(whole).max(1)).max(MIN_SHARE)
+        let claimed = shares.part(weight, whole) * whole / offered.max(whole).max(1);
+        claimed.max(self.earned(source, whole)).max(MIN_SHARE)
+    }
+
+    /// While the draft runs dry, the part of `whole` that a peer has so far supplied of the block. The others'
+    /// backlogs may be lies, whose credit goes unused. It grows by steps, since they may only be further away.
+    fn earned(&self, source: Source, whole: usize) -> usize {
+        let lane = self.lanes.get(&source).filter(|_| self.has_run_dry);
+        let supplied = lane.map_or(0, |it| it.taken.saturating_sub(it.refused));
+        (whole * supplied / self.filled.max(supplied).max(1)).min(CREDIT_A_SUPPLIED * supplied)
     }
 
     /// That of a peer which says that it has this `backlog`.
@@ -288,7 +299,7 @@ impl Inbox {
             }
         });
         lanes.into_iter().zip(clocks).for_each(|((_, lane), clock)| lane.time = clock.time);
-        self.filled += taken.len();
+        (self.filled, self.has_run_dry) = (self.filled + taken.len(), taken.len() < most);
         taken
     }
 
