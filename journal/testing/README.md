@@ -31,6 +31,7 @@
 - [Five of nine new planted bugs passed the tests](bug-planted-bugs-unseen.md). Six tests were added or sharpened, one for each path on which a planted bug went unseen.
 - [The test of taken ports raced other tests](bug-port-test-race.md). The test takes each of the three ports from another node, and so never needs a port that it has closed.
 - [Four planted records that the checker passed](bug-records-that-the-checker-passed.md). The checker passed a late return to duty, a stalled fill, a lost block and a fork.
+- [Bug: the simulator took a replaced block for one that was never synced](bug-replaced-block-counted-as-unsynced.md). A vote's block may be gone from the disk, if it was synced and a final block of its height has been synced since.
 - [The checker took any rotten disk for one that had been complete](bug-rotten-disk-counted-as-whole.md). `duty` is not asked of a node if no disk in its reach has ever held the whole state.
 - [A scenario ended before its node could be complete](bug-scenario-ended-before-the-fill.md). `silent-census` ended as soon as its returning validator worked, but the checker asks every node to be complete in the end.
 - [Four tests of consensus failed if the machine stalled at one moment](bug-stranded-block-timed-out.md). They need a block that is notarized and not final, and one stall could keep that from happening.

@@ -130,10 +130,16 @@ impl Client<'_> {
         machine.log(format_args!("{vote:?}"));
         let seen = self.seen(now(), vote);
         record.votes.push(seen);
-        if let Some((height, root)) = vote.height.zip(vote.state_root)
-            && !record.has_damage(*index)
-            && !machine.disk.borrow().synced_files().any(|file| holds_header(file, height, root))
-        {
+        let Some((height, root)) = vote.height.zip(vote.state_root) else { return };
+        let disk = machine.disk.borrow();
+        let is_synced = |root| disk.synced_files().any(|file| holds_header(file, height, root));
+        // While a vote waits for its own sync, a rival may become final and replace its block.
+        let was_replaced = || {
+            let rival = record.finals.iter().find(|it| it.what.height == height);
+            rival.is_some_and(|it| is_synced(it.what.state_root))
+                && disk.deleted_files().any(|file| holds_header(file, height, root))
+        };
+        if !record.has_damage(*index) && !is_synced(root) && !was_replaced() {
             record.breach("synced-first", format!("no synced file has the block of {seen:?}"));
         }
     }

@@ -217,6 +217,13 @@ impl Disk {
         files.into_iter().rev().map(|(_, id)| self.inodes[id].file.synced())
     }
 
+    /// What was synced of each file that has since been deleted.
+    pub fn deleted_files(&self) -> impl Iterator<Item = &[u8]> {
+        let deleted =
+            (0..self.inodes.len()).rev().filter(|id| self.places_of(*id).next().is_none());
+        deleted.map(|id| self.inodes[id].file.synced())
+    }
+
     fn check_removal(&self, id: Id, is_folder: bool) -> Result<()> {
         match (self.inodes[id].is_folder(), is_folder) {
             (true, false) => Err(Errno::ISDIR),
