@@ -14,6 +14,8 @@
 ## Bugs
 
 - [A stranger could have every validator forward its junk](bug-adopting-junk.md). A node adopts a peer's transfer only if it would apply after its sender's others, with all fees.
+- [Bug: backlogs that were only claimed held a leader's credit](bug-claimed-backlogs-held-the-credit.md). While a draft runs dry, a peer also gets credit for the part of the block that it has really supplied.
+- [Bug: a block that came early ended the turn before its own](bug-early-block-ended-the-turn-before.md). The pool ignores a valid block for a later round than the first whose proposal is still to come.
 - [A later equal payment replaced one that was parked](bug-parked-payment-replaced.md). A parked transfer now keeps its signature if an equal one is sent to the same node.
 - [Clients that resent kept the chain below its load](bug-resending-sustains-a-backlog.md). Behind a backlog, a node looks at only 4,096 more transfers a second, and refuses the rest with 429 before it hashes them.
 - [A stranger could keep a busy sender out of every block](bug-squatting-on-a-sender.md). A leader drops nothing from one peer because of what another sent.
