@@ -46,7 +46,7 @@ def candidate(node: int) -> dict:
 class Story:
     """Four validators and a block a second. The joiner has yet to be started."""
 
-    def __init__(self, fees: dict | None = None) -> None:
+    def __init__(self, fees: dict | None = None, block_limit: int = 32_000) -> None:
         self.now, self.view, self.lines, self.up = 0.0, 0, [], set()
         self.stamps_ahead = 0
         #: What each payment costs its sender beyond its amount.
@@ -58,6 +58,7 @@ class Story:
             "governance": {"threshold": 1, "keys": ["00" * 32]},
             "validators": [candidate(node) for node in NODES],
             "fees": fees or {},
+            "block_limit": block_limit,
         }
         self.genesis = Genesis(fields)
         self.head = self.genesis.header()

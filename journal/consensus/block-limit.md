@@ -25,8 +25,9 @@ The other rule could not shrink a block below about 2,000 transfers by what it m
 The measure is the time from a proposal's first sight to its notarization. Scaling a block by that underestimates what fits, since part of the time is fixed, so every
 sample is safe to use, and the best of four is taken against faulty leaders. Four things were needed beside it:
 
-- A small block that was in time is no sample, unless it allows more than the others do. Otherwise an idle chain would need three blocks to reach its limit. To let it repeat the present size
-  would be simpler, but then one faulty leader's empty blocks would keep a size that fails.
+- Small blocks that were in time set no limit by themselves. Otherwise an idle chain would need three blocks to reach its limit. To let one repeat the present size
+  would be simpler, but then one faulty leader's empty blocks would keep a size that fails. At first they were no samples at all. A review found that on a chain of under 2,000 transfers a block,
+  one failed proposal then cut the next block to 250.
 - Up to 2,000 transfers a block may take two block times. Otherwise slow links or syncs alone would shrink it to the least size, 250, and gain nothing.
 - A failed proposal counts as if it had taken 6 s. With the 3 s after which it is given up, a chain that needs 5 ms a transfer still failed views after 24 of them in the unit test's model.
 - A block that never arrives gives no sample, so from the fourth timeout in a row each halves the size.

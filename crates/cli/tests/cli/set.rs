@@ -152,7 +152,8 @@ fn the_governors_change_the_limit_on_blocks() {
     let (shell, _machines) = network(4, 0);
     let list = || shell.ok("validator list --home net/node0");
     assert!(list().contains("block limit: 32000 transfers"));
-    shell.fails(&format!("validator block-limit 65536 {GOVERNORS}"), "from 1 to 65535");
+    let refused = shell.output(&format!("validator block-limit 65536 {GOVERNORS}"));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("from 1 to 65535"));
     shell.ok(&format!("validator block-limit 1 {GOVERNORS}"));
     eventually(|| shell.validators(0)["current"]["block_limit"] == 1);
     assert!(list().contains("block limit: 1 transfers"));

@@ -22,10 +22,18 @@ const LEAST: usize = 250;
 #[derive(Debug)]
 pub(crate) struct BlockSize {
     timing: Timing,
-    /// The sizes that the latest proposals suggest.
-    samples: BTreeMap<Round, usize>,
+    /// Those of the latest proposals.
+    samples: BTreeMap<Round, Sample>,
     /// Views that have timed out since a block last reached this node.
     timeouts: usize,
+}
+
+#[derive(Debug)]
+struct Sample {
+    /// The size that it suggests.
+    size: usize,
+    /// A small block that was in time, and far from full, does not show that a large one would be late.
+    limits: bool,
 }
 
 impl BlockSize {
@@ -45,7 +53,8 @@ impl BlockSize {
         if (self.timing.block..self.timing.halt()).contains(&took) {
             self.timeouts += 1;
             if self.timeouts >= SAMPLES {
-                self.samples = [(Round::zero(), self.limit() / 2)].into();
+                let half = Sample { size: self.limit() / 2, limits: true };
+                self.samples = [(Round::zero(), half)].into();
             }
         }
     }
@@ -56,10 +65,8 @@ impl BlockSize {
         let fitting = transfers as f64 * self.timing.block.div_duration_f64(took);
         let size = (fitting as usize).max(SMALL.min((2.0 * fitting) as usize));
         let was_too_large = transfers > size.max(LEAST);
-        // A small block that was in time does not show that a large one would not be.
-        if transfers >= SMALL || was_too_large || size > self.limit() {
-            self.samples.insert(round, size);
-        }
+        let limits = was_too_large || transfers >= SMALL.min(self.limit() / 2);
+        self.samples.insert(round, Sample { size, limits });
         if self.samples.len() > SAMPLES {
             self.samples.pop_first();
         }
@@ -67,7 +74,8 @@ impl BlockSize {
 
     /// The most transfers for a block that is begun now.
     pub fn limit(&self) -> usize {
-        self.samples.values().max().map_or(MAX_TRANSFERS, |size| LEAST.max(*size))
+        let best = self.samples.values().map(|it| it.size).fold(LEAST, usize::max);
+        if self.samples.values().any(|it| it.limits) { best } else { MAX_TRANSFERS }
     }
 }
 
@@ -149,6 +157,18 @@ mod tests {
             for (transfers, seconds) in [(SMALL, 2), (SMALL, 9), (LIMIT, 9)] {
                 chain.propose(transfers, seconds);
                 assert_eq!(chain.limit(), LIMIT);
+            }
+        }
+    }
+
+    #[test]
+    fn three_such_leaders_in_four_do_not_lower_a_light_load_either() {
+        let mut chain = Chain::costing(5);
+        for _ in 0..10 {
+            chain.propose(1000, 0);
+            for _ in 0..3 {
+                chain.propose(LEAST + 1, 9);
+                assert!(chain.limit() > 4000);
             }
         }
     }
