@@ -446,7 +446,7 @@ test("a path is refused by its shape if it has more nodes than one key's can", (
 
 test("a block with more transfers than one can hold is refused before they are read", () => {
   const block = forgeBlock(genesis, gift, { ...byFounders, height: 2 });
-  block.transfers = Array(40_001).fill(block.transfers[0]);
+  block.transfers = Array(65_536).fill(block.transfers[0]);
   assert.throws(() => verifyBlock(new Trust(genesis), 2, block), /too many transfers/);
 });
 
