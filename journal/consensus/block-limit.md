@@ -84,6 +84,14 @@ With 6,000 it took 8.7, 3.6 and 1.8 s, against 2.1, 1.7 and 1.8.
   Both commits still sent whole blocks over TCP.
 - The fixed term did not free flow control on lossy links. Its blocks stayed under 5,400, where the same links carried 13,000.
 
+### Why the joiner is late behind a halt
+
+We repeated the halt with streamed blocks, 2 million accounts and the build for tests, on seven shared cores. The joiner voted after 1.6 s, and then spent 15 s on the first large block. It was not on duty within the 35 s of that run, too few for 30 votes after such a delay.
+Its log shows no jump. Nothing weighs a jump again while a replay waits for a witness that keeps coming, and the witnesses of the next blocks share the link meanwhile.
+
+The commit "weigh a jump again while a replay waits for its witness" did that at each new tip, and the next commit removes it. In one run the joiner was on duty after 14.3 s and 77 MB, which is 12 s of its link, but it still made no jump.
+By reading, the lag that is replayed is counted in blocks, up to 16 once a hundredth of the state is held, and a jump would not stop the executions that are under way. A remedy needs both: a lag that is counted in bytes of witness, and a jump that ends those executions.
+
 ### A burst among 201 of 300, modelled
 
 These are [the model's figures](../testing/large-set-model.md#results), of one run each, on four cores a validator at 15,000 transfers a second.
