@@ -15,7 +15,7 @@
 - [Paying for the disk](paying-for-the-disk.md). A caller that is not a validator is charged for the time that the disk takes to read its paths.
 - [Paying for work as it is done](paying-for-work.md). A request for state is charged step by step, on the thread that does the work.
 - [A flood of queries costs packets](query-floods.md). Queries for accounts can also go over HTTP/2, and the API lets only 128 new connections wait.
-- [Connections between validators begin on TCP, and move to QUIC](quic.md). Both ports dial by TCP as before, and then carry their bytes by QUIC with a window of our own, except for a fill that loses nothing.
+- [Connections between validators begin on TCP, and move to QUIC](quic.md). Both ports dial by TCP, and then carry their bytes by QUIC with a window of our own; only the fill stays on TCP where that is as fast.
 - [Sockets for state traffic](state-sockets.md). State travels over plain HTTP/2, apart from the validators' own connections.
 - [The tuning of consensus, the state port and the sync at `07caa5fc`](tuning-at-07caa5fc.md). Every threshold of these heuristics at that commit, of which the manual keeps only the outline.
 - [Two limiters for every port](two-limiters.md). One rate limiter and one concurrency limiter, in the crate `limit`, guard all three ports.

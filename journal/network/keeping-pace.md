@@ -54,13 +54,26 @@ of which pieces take 0.8, forwarded transfers 0.35 and witnesses about 1.2. Each
 
 That last row was run before two small changes: the one for [the lone liar](#what-liars-gain), and the limit of 0.85 MB a second below.
 
-**The pause is not settled.** With the first step alone, the joiner voted on time from about 2 s after it, in one run. With all steps, five runs
+**The pause, on a starved machine.** With the first step alone, the joiner voted on time from about 2 s after it, in one run. With all steps, five runs
 came on duty after 1.9 s, 17.4 s, not within 67 s, 3.1 s and 30.4 s. The machine's load average was over 300, and in the third run even the full
 validators' votes took 1.6 s at p99. In the three of them that we traced, the joiner was back at the tip within 12 s. But the joins before the pause
 had more late votes than in the first run, so the later steps may cost something on 50 Mbit/s. That needs runs on a quiet machine.
 
 In simulation, a witness of 20,000 keys takes 1.32 s on 20 Mbit/s and 12.7 s on 2 Mbit/s, within 4% of its bytes alone. The first one,
 which measures the link, takes 1.4 s, and 17 to 35 s.
+
+**The pause, on four cores of its own.** Duty takes 30 votes in a row, so one late vote puts it off by up to 30 s. With enough cores, no run
+missed 10 s. All had the scenario's last wait shortened by 59 s, except the first.
+
+| Build | Duty after the pause, s |
+|---|---|
+| `07caa5fc` | 3.0, 2.8, 4.6, 2.3 |
+| No grace while the link is idle, and longer dials and pings on a jammed one | 8.6, 7.8, 1.8 |
+| The same at `17e0a768`, with blocks in slices | 8.1, 9.9, 5.5 |
+| That with an MTU of 1,500, and so on [QUIC](quic.md) | 2.2, 2.3 |
+
+The grace had been the suspect. Denying it on an idle link gained nothing and may have cost seconds, so that was taken back. The longer dials and
+pings stay, on a busy link only. That last form has passed only its unit tests.
 
 ## Wrong guesses
 
@@ -90,6 +103,6 @@ On a jammed link a drip counts as pace until the queue drains. The last two are 
 ## What remains
 
 - A node that is behind still receives a block about three times: in pieces that come too late, and from the service `head`.
-- These waits stay fixed. Their messages are short, so only a queue of over a second breaks them: dials (1 s on the mesh, 3 s on the
-  state port), the handshake (3 s), probes (1.5 s) and polls. A call to a leader has 3 s, by when its turn is over.
+- These waits stay fixed. Their messages are short, so only a queue of over a second breaks them: the mesh's
+  handshake (3 s), probes (1.5 s) and polls. A call to a leader has 3 s, by when its turn is over.
 - A connection that brings no byte for 3 s is replaced. That happened 17 times in the run of 164 s.

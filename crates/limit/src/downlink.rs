@@ -11,8 +11,8 @@
 //! halved whenever connections fail the last test together, or a reply that was arriving is given up.
 //! Neither excuses the reply that caused it, so another peer gets to show that the link is faster.
 //!
-//! On a link that overflows, TCP shares too unevenly for the second test. Such a link is *jammed*: it is
-//! busy, and most pings wait in its queue, which no minority of peers can feign. The second test is then
+//! On a link that overflows, TCP shares too unevenly for the second test. Such a link is *jammed*: most
+//! pings wait in its queue, which no minority of peers can feign. The second test is then
 //! left out, and a connection that fails another has some grace, in proportion to that wait. So have
 //! [short exchanges](Downlink::allow).
 
@@ -113,12 +113,8 @@ impl Default for Link {
 }
 
 impl Link {
-    /// By how much most recent pings were slower than their connections' best. An idle link has no
-    /// queue: those pings met one that has drained, or waited for a core.
+    /// By how much most recent pings were slower than their connections' best.
     fn queue(&self, now: Instant) -> Duration {
-        if self.total.at(now) <= SHARE * self.capacity.min(self.peak) {
-            return Duration::ZERO;
-        }
         let recent = self.pings.iter().filter(|(_, at)| now < *at + PING_COUNTS);
         let median =
             (recent.clone().count() / 2).checked_sub(1).and_then(|n| recent.clone().nth(n));
@@ -140,9 +136,12 @@ impl Downlink {
         Flow { link: self.clone(), own: Arc::default() }
     }
 
-    /// The `patience` for a dial or a ping, lengthened by the wait in this link's queue.
+    /// The `patience` for a dial or a ping, lengthened by the wait in this link's queue. An idle link has
+    /// none: its pings met one that has drained, or waited for a core.
     pub fn allow(&self, now: Instant, patience: Duration) -> Duration {
-        patience + self.0.lock().grace(now)
+        let link = self.0.lock();
+        let is_busy = link.total.at(now) > SHARE * link.capacity.min(link.peak);
+        patience + link.grace(now) * u32::from(is_busy)
     }
 }
 

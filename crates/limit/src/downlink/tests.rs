@@ -118,9 +118,9 @@ async fn on_a_jammed_link_a_reply_or_a_dial_may_be_as_much_later_as_the_queue_ex
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_pings_excuse_nothing_on_a_link_that_is_idle() {
+async fn on_a_link_that_has_fallen_idle_slow_pings_excuse_a_reply_and_no_dial() {
     let ((link, flow), began) = (after_slow_pings().await, Instant::now());
     flow.late(SECOND).await;
-    assert_eq!(began.elapsed(), SECOND);
+    assert_eq!(began.elapsed().as_millis(), 1800);
     assert_eq!(link.allow(Instant::now().into_std(), SECOND), SECOND);
 }
