@@ -39,7 +39,10 @@ fn pay(key: &str, run: &str) -> String {
 
 impl Office {
     fn open() -> Self {
-        let mut shell = Shell::with_testnet("");
+        Self::on(Shell::with_testnet(""))
+    }
+
+    fn on(mut shell: Shell) -> Self {
         let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
         shell.await_status("net/node0", |status| status["ready"] == true && status["height"] != 0);
         shell.variables = vec![("KESTREL_HOME", "net/node0".into())];
@@ -236,4 +239,17 @@ fn the_library_says_of_each_payment_whether_it_can_still_happen() {
     let outcomes = send_all(&payments).unwrap();
     use Sent::{Never, Paid};
     assert!(matches!(outcomes[..], [Paid(_), Never { .. }, Paid(_), Paid(_)]), "{outcomes:?}");
+}
+
+#[test]
+fn a_payroll_is_paid_through_nodes_that_hold_fewer_transfers_of_a_sender() {
+    let shell = Shell::with_testnet("");
+    for file in [0, 1, 2, 3].map(|node| format!("net/node{node}/config.toml")) {
+        let config = shell.read(&file);
+        assert!(config.contains("#max_per_sender"));
+        shell.write(&file, config.replace("#max_per_sender", "max_per_sender = 7 #"));
+    }
+    let mut office = Office::on(shell);
+    let results = office.shell.ok(&pay(KEY, "run"));
+    office.has_paid_each_row_once(&results, 0);
 }

@@ -7,15 +7,16 @@ use tokio::{task::JoinSet, time::Instant};
 
 use super::{Payment, Receipt, Sent, Settlement};
 use crate::{
-    AccountQuery, ApiError, Client, Error, InvalidPayment, MAX_BATCH, RejectCode, VerifyError,
-    VerifyingClient, params::PAYMENTS_IN_FLIGHT,
+    AccountQuery, ApiError, Client, Error, ErrorCode, InvalidPayment, MAX_BATCH, RejectCode,
+    VerifyError, VerifyingClient, params::PAYMENTS_IN_FLIGHT,
 };
 
 impl VerifyingClient {
     /// Hands a payment to a node, which proves nothing. Only [`Self::send`] tells if it is paid.
     pub async fn submit(&self, payment: &Payment) -> Result<(), Error> {
         self.check(&[*payment])?;
-        self.hand_over(&[payment.transfer], || Err(Error::Rejected(RejectCode::StaleNonce))).await
+        let if_used = || Err(Error::Rejected(RejectCode::StaleNonce));
+        self.hand_over(&[payment.transfer], if_used).await.map(drop)
     }
 
     /// Sends a payment, again with each block, until the chain has settled it.
@@ -81,13 +82,20 @@ impl VerifyingClient {
         let mut deadline = Instant::now() + self.retry_timeout;
         // The highest nonce that a node has been given, and should still hold.
         let (mut given, mut round, mut offers) = (None, 0, JoinSet::new());
+        let mut window = PAYMENTS_IN_FLIGHT;
         while let Some(&first) = open.front() {
-            let window = open.iter().take(PAYMENTS_IN_FLIGHT).map(|it| it.transfer);
-            let new = Vec::from_iter(window.filter(|it| Some(it.nonce) > given));
-            for batch in new.chunks(MAX_BATCH) {
-                self.hand_over(batch, || Ok(())).await?;
+            // The window halves while a node has no room for it, and doubles as payments are settled.
+            loop {
+                let within = open.iter().take(window).map(|it| it.transfer);
+                let new = within.filter(|it| Some(it.nonce) > given).take(MAX_BATCH);
+                let batch = Vec::from_iter(new);
+                let Some(last) = batch.last() else { break };
+                if self.hand_over(&batch, || Ok(())).await? {
+                    given = Some(last.nonce);
+                } else {
+                    window = window.min(open.len()).div_ceil(2);
+                }
             }
-            given = new.last().map(|it| it.nonce).or(given);
 
             let min_height = Some(self.unused_at(&first, seen).saturating_add(1));
             let query = AccountQuery { min_height, ..AccountQuery::default() };
@@ -114,13 +122,15 @@ impl VerifyingClient {
                     unused_at = block.height();
                 }
                 deadline = Instant::now() + self.retry_timeout;
+                window = PAYMENTS_IN_FLIGHT.min(2 * window);
             } else if Instant::now() > deadline {
                 return Err(ApiError::not_yet("the payment is not final yet").into());
             } else {
                 // A node can accept a transfer and drop it unnoticed, so each gets the first in turn.
                 (given, round) = (None, round + 1);
                 let node = self.nodes.nth(round);
-                let batch = Vec::from_iter(open.iter().take(MAX_BATCH).map(|it| it.transfer));
+                let batch = open.iter().take(MAX_BATCH.min(window)).map(|it| it.transfer);
+                let batch = Vec::from_iter(batch);
                 offers.spawn(async move { node.submit(&batch).await });
             }
             seen = Some((sender.height, signers));
@@ -141,17 +151,25 @@ impl VerifyingClient {
         Ok(())
     }
 
-    /// `if_used` is the result if a node says that a nonce is used.
+    /// False if a node has no room for so many. `if_used` is the result if a node says that a nonce is used.
     async fn hand_over(
         &self,
         batch: &[Transfer],
         if_used: fn() -> Result<(), Error>,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
+        let is_full = |error: &Error| {
+            matches!(error.code(), Some(ErrorCode::SenderFull | ErrorCode::MempoolFull))
+        };
         let submit = |node: Client| async move {
-            node.submit(batch).await?.rejected.iter().try_for_each(|it| match it.code {
+            let answer = match node.submit(batch).await {
+                Err(error) if batch.len() > 1 && is_full(&error) => return Ok(false),
+                answer => answer?,
+            };
+            answer.rejected.iter().try_for_each(|it| match it.code {
                 RejectCode::StaleNonce => if_used(),
                 _ => Err(VerifyError::FalseRejection.into()),
-            })
+            })?;
+            Ok(true)
         };
         self.nodes.ask(self.retry_timeout, submit).await
     }
