@@ -10,7 +10,7 @@ mod name;
 mod snapshot;
 mod unopened;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -25,7 +25,7 @@ pub use self::snapshot::snapshot;
 pub(crate) use self::unopened::or_unopened;
 use crate::config::Config;
 use crate::error::{Error, Result};
-use crate::params::MAX_STRIPE_LEVELS;
+use crate::params::{LEAST_CHUNK_BYTES, MAX_STRIPE_LEVELS};
 
 /// A run or a heap. While a clone of its `Arc` lives, it stays on the disk.
 pub(crate) struct CellFile {
@@ -130,14 +130,19 @@ pub(crate) struct Files {
     pub freed_bytes: AtomicU64,
 }
 
+/// A range of keys, a kind of cell, and a number that tells apart the chunks that are written at once.
+type Stripe = (Position, Lifetime, usize);
+
 #[derive(Default)]
 struct List {
     files: BTreeMap<Name, Arc<CellFile>>,
     /// The size of them all.
     bytes: u64,
     last_number: u32,
-    /// The numbers of the heaps that take new cells, by the range of keys and the kind of cell.
-    open_heaps: BTreeMap<(Position, Lifetime), u32>,
+    /// The numbers of the heaps that take new cells.
+    open_heaps: BTreeMap<Stripe, u32>,
+    /// Those to which a chunk is being written.
+    taken: BTreeSet<Stripe>,
     /// Every [`Name::Synced`] that is on the disk.
     synced: Vec<Name>,
 }
@@ -204,7 +209,8 @@ impl Files {
     /// other's writes.
     ///
     /// A heap stays until its last cell has been replaced or merged, and until then the others take
-    /// their room twice. So a large store keeps a heap open for each of several ranges.
+    /// their room twice. So a large store keeps a heap open for each of several ranges. The kernel lets
+    /// one thread at a time write to a file, so chunks that come together go to different heaps.
     pub fn append(
         &self,
         cells: &[u8],
@@ -215,8 +221,12 @@ impl Files {
         let mut list = self.list.lock();
         let heaps = (list.bytes / config.heap_bytes() / 4).max(1);
         let depth = heaps.ilog2().min(MAX_STRIPE_LEVELS) as usize;
-        let stripe =
-            (position.ancestor(if position.depth() >= depth { depth } else { 0 }), lifetime);
+        let range = position.ancestor(if position.depth() >= depth { depth } else { 0 });
+        let is_chunk = lifetime == Lifetime::Long && cells.len() >= LEAST_CHUNK_BYTES;
+        let mut stripe = (range, lifetime, 0);
+        while is_chunk && list.taken.contains(&stripe) {
+            stripe.2 += 1;
+        }
         let with_room = |number: &u32| {
             let heap = list.files.get(&Name::Heap(*number))?;
             (heap.bytes() < config.heap_bytes() && !heap.is_rotten())
@@ -232,8 +242,13 @@ impl Files {
         };
         let offset = heap.bytes.fetch_add(cells.len() as u64, Relaxed);
         list.bytes += cells.len() as u64;
+        list.taken.extend(is_chunk.then_some(stripe));
         drop(list);
-        self.write(&*heap.handle, offset, cells).inspect_err(|_| self.close_heaps())?;
+        let written = self.write(&*heap.handle, offset, cells);
+        if is_chunk {
+            self.list.lock().taken.remove(&stripe);
+        }
+        written.inspect_err(|_| self.close_heaps())?;
         let end = u32::try_from(offset + cells.len() as u64).expect("a heap has under 4 GB");
         let (length, checksum) = (cells.len() as u32, XxHash3_64::oneshot(cells));
         Ok(Extent { heap, span: Span { heap: number, offset: end - length, length, checksum } })
@@ -338,5 +353,27 @@ impl List {
         let file = CellFile::new(name, handle);
         self.bytes += file.bytes();
         self.files.entry(name).insert_entry(file).get().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn a_chunk_gets_a_heap_of_its_own_only_while_another_is_being_written() {
+        let files = Files::new(Arc::new(MemoryDisk::new()), &[]);
+        let heap = |bytes| {
+            let cells = vec![1; bytes];
+            let extent = files.append(&cells, Position::ROOT, Lifetime::Long, &Config::default());
+            extent.unwrap().span.heap
+        };
+        let first = heap(LEAST_CHUNK_BYTES);
+        assert_eq!(heap(LEAST_CHUNK_BYTES), first);
+        files.list.lock().taken.insert((Position::ROOT, Lifetime::Long, 0));
+        let second = heap(LEAST_CHUNK_BYTES);
+        assert_ne!(second, first);
+        assert_eq!([heap(LEAST_CHUNK_BYTES), heap(100)], [second, first]);
     }
 }
