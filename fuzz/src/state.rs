@@ -102,12 +102,14 @@ fn requests() -> Target {
 
 fn replies() -> Target {
     let (old, new) = STATE.leaves()[..6].split_at(4);
+    let head = fixture::store(MemoryDisk::new()).head().unwrap();
     let bodies = [
         Body::Status(HeldMap([0xf0; 32])),
         Body::Fragments(fixture::proof().encode().into()),
         Body::Leaves(wire::encode_leaves(new.iter())),
         Body::Refused(Refusal::Pruned { oldest: 5, newest: 125 }),
         Body::Refused(Refusal::Busy { retry_after: Duration::from_millis(300) }),
+        Body::Export(head.export(STATE.id(), 30).unwrap().unwrap().into()),
     ];
     let seeds = bodies.map(|body| Reply {
         complete: true,
