@@ -16,8 +16,7 @@ use std::hint::select_unpredictable;
 use crate::grouped::grouped;
 use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
-use crate::node::Slot;
-use crate::params::MAX_ENDS_A_FOREST;
+use crate::node::{Slot, Slots};
 use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
 
 /// Nodes are numbered: this one, then the ends, and then the branches from the deepest up.
@@ -216,15 +215,15 @@ impl Forest {
         (node as usize).checked_sub(self.ends.len()).map(|branch| self.branches[branch])
     }
 
-    /// Pushes its only subtree, which has this `top`. The sizes go from the bottom up, and then the
+    /// All nodes of its only subtree, which has this `top`. The sizes go from the bottom up, and then the
     /// places from the top down, so these loops take no turns either.
-    fn push_all(&self, builder: &mut Builder, top: u32) {
+    fn into_fragment(self, position: Position, top: u32) -> Fragment {
         let Self { hashes, ends, branches, leaves, .. } = self;
         let mut sizes = Vec::with_capacity(hashes.len());
         sizes.push([1, 0, 0]);
         let is_leaf = ends[1..].iter().map(|end| u32::from(end.leaf != NO_LEAF));
         sizes.extend(is_leaf.map(|is_leaf| [1, is_leaf, 1 - is_leaf]));
-        for children in branches {
+        for children in &branches {
             let [left, right] = children.map(|child| sizes[child as usize]);
             sizes.push([left[0] + right[0] + 1, left[1] + right[1], left[2] + right[2]]);
         }
@@ -233,8 +232,7 @@ impl Forest {
             Slot { hash: hashes[node as usize], nodes, leaves, stubs }
         };
         // The top is last, so it is the one slot that is not written again.
-        let own = &mut builder.slots;
-        own.resize(own.len() + slot(top).nodes as usize, slot(top));
+        let mut own = vec![slot(top); slot(top).nodes as usize];
         let mut places = vec![own.len() as u32 - 1; hashes.len()];
         for (branch, &[left, right]) in branches.iter().enumerate().rev() {
             let right_at = places[ends.len() + branch] - 1;
@@ -242,7 +240,7 @@ impl Forest {
                 (own[at as usize], places[child as usize]) = (slot(child), at);
             }
         }
-        builder.leaves.extend_from_slice(leaves);
+        Fragment { position, slots: Slots { own, sides: None }, leaves }
     }
 
     /// Pushes a leaf as it is, and any other node as its hash.
@@ -297,27 +295,10 @@ impl Checked<'_> {
 impl Fragment {
     /// The subtree at `position` that has this fringe. `None` unless it is valid there.
     pub fn from_fringe(position: Position, fringe: Fringe<'_>) -> Option<Self> {
-        fringe.is_valid_at(position).then_some(())?;
-        let nodes = 3 * (fringe.leaves.len() + fringe.stubs.len()) + 1;
-        let mut builder = Builder::with_capacity(position, nodes, fringe.leaves.len());
-        push_fringe(&mut builder, position, fringe)?;
-        Some(builder.finish())
+        let mut verifier = Verifier::with_capacity(fringe.leaves.len() + fringe.stubs.len());
+        let number = verifier.read(fringe, NodeId { position, hash: Hash::EMPTY })?;
+        let forest = verifier.finish();
+        let top = forest.unchecked(number)?.0.top;
+        Some(forest.into_fragment(position, top))
     }
-}
-
-fn push_fringe(builder: &mut Builder, position: Position, fringe: Fringe<'_>) -> Option<()> {
-    let ends = fringe.leaves.len() + fringe.stubs.len();
-    if ends > MAX_ENDS_A_FOREST && fringe.uncover(position).0.is_none() {
-        let ([left, right], children) = (fringe.split(position), position.children());
-        push_fringe(builder, children.0, left)?;
-        push_fringe(builder, children.1, right)?;
-        let (left, right) = builder.top_two();
-        builder.push_branch(Hash::of_branch(&left.hash, &right.hash));
-        return Some(());
-    }
-    let mut verifier = Verifier::with_capacity(ends);
-    let number = verifier.read(fringe, NodeId { position, hash: Hash::EMPTY })?;
-    let forest = verifier.finish();
-    forest.push_all(builder, forest.unchecked(number)?.0.top);
-    Some(())
 }

@@ -16,6 +16,3 @@ pub(crate) const KEYS_A_THREAD: usize = 1500;
 pub(crate) const MAX_WAITING_BRANCHES: usize = 2048;
 /// Fewer nodes are hashed faster one by one.
 pub(crate) const MIN_HASHES_AT_ONCE: usize = 6;
-
-/// A subtree with more leaves and stubs is hashed in parts, each of which fits the processor's cache.
-pub(crate) const MAX_ENDS_A_FOREST: usize = 1024;
