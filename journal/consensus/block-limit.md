@@ -95,6 +95,7 @@ By reading, the lag that is replayed is counted in blocks, up to 16 once a hundr
 ### A burst among 201 of 300, modelled
 
 These are [the model's figures](../testing/large-set-model.md#results), of one run each, on four cores a validator at 15,000 transfers a second.
+`7b202091` is older than the model, so this flow control was probably the earlier one, without the fixed term. The busy host lengthened the nodes' work by 8 and 14%.
 
 | | Flow control | The limit |
 |---|--:|--:|
