@@ -3,7 +3,7 @@
 A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
 
 Serving takes 1.1 ms of CPU a MB where it took 2.5, and importing about 6.3 where it took 8.6. **Both miss their aims of 1 and 5,
-and so does a fill of 1.5 billion accounts,** which ran at 192 MB a second and needs 480.
+and so does a fill of 1.5 billion accounts,** which ran at 192 MB a second and needs 480. After one more change, 94 million ran at 505.
 
 ## The problem
 
@@ -56,6 +56,19 @@ The last three leave out reading the leaves, which takes 0.2. SHA-256 itself tak
 Each sound peer may have 32 chunks in flight, as before. Beyond that it may have the bytes that it has lately delivered in two round trips, up to
 256 chunks. A fixed large window would have let a slow peer queue seconds of chunks, whose roots grow old meanwhile. The whole window
 may now reach 160 MB in place of 40.
+
+Whole nodes, with 94 million computed accounts, 500 transfers a second and round trips of 50 to 150 ms, shared 11 cores at a load average of 14 to 26.
+Each row is one run, and its rate is from a tenth of the state to nine tenths.
+
+| Link | Heaps written at once | MB a second | Complete, s | The storing threads, ms a MB |
+|---|---|--:|--:|--:|
+| 1 Gbit/s | one | 122 | 32.2 | 7.9 |
+| 10 Gbit/s | one | 410 | 13.0 | 8.5 |
+| 10 Gbit/s | [several](#at-the-real-size) | 505 | 11.6 | 8.4 |
+
+The profile of the second row shows threads spinning on a lock of the kernel's, and that of the third shows none. In those two the lab counted one
+vote as not on time, and so gave no time to duty. We did not find out which: the record has every vote from the first until the joiner was complete within 0.13 s.
+A first try, at a load average of 60 and with stored cells, made 25 MB a second, since the fill's threads have a low priority.
 
 ## At the real size
 
