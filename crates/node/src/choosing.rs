@@ -2,7 +2,7 @@
 //!
 //! From the arrival of the parent until the *cut*, it takes what is new in its mempool, reads the accounts,
 //! and hands those transfers that apply to consensus, which sends them on. A batch that has not been read
-//! in time is left to the next leader, and none is taken while the link is behind. So a slow disk, peer or
+//! in time is left to the next leader, and no more is taken than the link carries. So a slow disk, peer or
 //! link makes a block smaller, and hardly later.
 
 use std::sync::Arc;
@@ -83,7 +83,7 @@ pub async fn choose(
 impl Choosing<'_> {
     /// Takes a batch at intervals and at the cut, and behind a backlog so that one always waits to be read.
     async fn take(&self, taken: UnboundedSender<Batch>) {
-        let Slot { cut, deadline, is_jammed, .. } = self.slot;
+        let Slot { cut, deadline, limit, allowed, .. } = self.slot;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (readers, mut size) = (Arc::new(Semaphore::new(MOST_READS)), FIRST_BATCH);
         let mut before = std::future::ready(()).boxed().shared();
@@ -96,7 +96,8 @@ impl Choosing<'_> {
             let began = Instant::now();
             let [is_cut, is_over] =
                 [cut, deadline].map(|at| self.parent.peek().is_some() && began.into_std() >= *at);
-            let most = if is_jammed() { 0 } else { size.min(self.room.load(Relaxed)) };
+            let room = self.room.load(Relaxed);
+            let most = size.min(room).min(allowed().saturating_sub(limit - room));
             let (draft, state) = (self.draft.clone(), self.state.clone());
             let (keys, candidates) = blocking(move || {
                 let candidates = draft.lock().take(most);

@@ -11,7 +11,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use commonware_consensus::types::Round;
@@ -19,7 +19,7 @@ use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
 use commonware_parallel::{Rayon, Strategy};
 use commonware_runtime::IoBuf;
-use kestrel_ledger::{Block, Genesis, NodeKey};
+use kestrel_ledger::{Block, Genesis, NodeKey, Transfer};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::{
@@ -31,10 +31,11 @@ use super::{
     pieces::{Audience, Cut, Load, Loads, Message, Piece},
     slices::{Label, MAX_SLICES, Slice, join},
     stream::{Enough, Stream},
+    uplink::Uplink,
 };
 use crate::{
     error::{Error, Part},
-    params::{RELAY_VIEWS, TICK},
+    params::{RELAY_VIEWS, TICK, Timing},
     progress::Progress,
     roster::Roster,
     transport::{
@@ -50,8 +51,8 @@ pub(crate) struct Relay<S = Outlet> {
     key: PrivateKey,
     genesis: Genesis,
     strategy: Rayon,
-    /// How long pieces may take before more are asked for.
-    patience: Duration,
+    timing: Timing,
+    uplink: Mutex<Uplink>,
     opened: UnboundedSender<Arc<Stream>>,
     streams: Mutex<BTreeMap<Round, Arc<Stream>>>,
     /// Each peer's latest messages for rounds that are not near yet.
@@ -71,10 +72,10 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         key: &NodeKey,
         genesis: Genesis,
         strategy: Rayon,
-        patience: Duration,
+        timing: Timing,
     ) -> (Self, UnboundedReceiver<Arc<Stream>>) {
         let ((opened, announced), (streams, early)) = (unbounded_channel(), Default::default());
-        let key = key.mesh().clone();
+        let (key, uplink) = (key.mesh().clone(), Uplink::new(timing).into());
         (
             Self {
                 outlet,
@@ -83,7 +84,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
                 key,
                 genesis,
                 strategy,
-                patience,
+                timing,
+                uplink,
                 opened,
                 streams,
                 early,
@@ -107,7 +109,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         };
         let look_after = async {
             loop {
-                sleep(TICK.min(self.patience / 2)).await;
+                sleep(TICK.min(self.timing.pieces() / 2)).await;
                 self.tick();
             }
         };
@@ -154,10 +156,13 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
                 self.send(Recipients::One(peer.clone()), message(load, Some(audience)));
             }
         }
-        // The quickest third shows that this node's own link has carried it.
-        let spare = to.len() - to.len().div_ceil(3);
-        stream.arrivals.lock().each[usize::from(number)].unconfirmed =
-            Some((Instant::now(), to.into_iter().collect(), spare));
+        let transfers = size as usize / Transfer::SIZE;
+        self.uplink.lock().sent((stream.round, number), transfers, to, Instant::now());
+    }
+
+    /// The most transfers that this node should have chosen by now in its turn, for the sake of its link.
+    pub fn allows(&self, round: Round) -> usize {
+        self.uplink.lock().allows(round, Instant::now())
     }
 
     /// Waits for the block that the leader of `round` has sent. It need not be the one that it proposed.
@@ -197,9 +202,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
                 }
             }
             Message::Got(_, number) => {
-                let mut arrivals = stream.arrivals.lock();
-                let arrival = arrivals.each.get_mut(usize::from(number)).ok_or(Invalid)?;
-                arrival.unconfirmed.iter_mut().for_each(|(_, awaited, _)| _ = awaited.remove(peer));
+                self.uplink.lock().confirm((round, number), peer, Instant::now())
             }
         }
         Ok(())
@@ -286,7 +289,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
                 peers[..likely].shuffle(&mut rand::rng());
                 peers
             };
-            for (peer, numbers) in stream.wants(self.patience, likely_first) {
+            for (peer, numbers) in stream.wants(self.timing.pieces(), likely_first) {
                 self.send(Recipients::One(peer), Message::Want(stream.round, numbers).encode());
             }
         }

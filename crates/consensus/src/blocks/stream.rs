@@ -60,8 +60,6 @@ pub(super) struct Arrival {
     asked: HashSet<PublicKey>,
     /// This node's own piece for those who ask, and who has had it.
     pub passed: Option<(IoBuf, HashSet<PublicKey>)>,
-    /// At the leader: when it was sent, who has not confirmed it, and how many of them need not.
-    pub unconfirmed: Option<(Instant, HashSet<PublicKey>, usize)>,
 }
 
 /// All that it takes to rebuild a slice.
@@ -127,13 +125,6 @@ impl Stream {
             *tries += 1;
         }
         wants
-    }
-
-    /// Whether a slice of this node's own has been on its way for so long.
-    pub fn is_unconfirmed_for(&self, time: Duration) -> bool {
-        let arrivals = self.arrivals.lock();
-        let mut sent = arrivals.each.iter().filter_map(|it| it.unconfirmed.as_ref());
-        sent.any(|(at, awaited, spare)| awaited.len() > *spare && at.elapsed() > time)
     }
 }
 

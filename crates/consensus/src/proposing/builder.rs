@@ -111,12 +111,13 @@ impl Builder {
         let mut outgoing = self.outgoing.lock().await;
         outgoing.take_if(|it| it.stream.round != context.round);
         let stream = blocks.relay.open(&self.roster, context.round);
-        let outgoing = outgoing.get_or_insert(Outgoing::new(blocks.relay.clone(), stream.clone()));
+        let outgoing = outgoing.get_or_insert(Outgoing::new(blocks.relay.clone(), stream));
 
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = schedule.lock().due(parent.height(), asked);
         let cut = due.checked_sub(schedule.lock().head_start()).map_or(asked, |cut| cut.max(asked));
-        let (limit, patience) = (self.reviews.block_limit(&self.roster), timing.confirmation());
+        let limit = self.reviews.block_limit(&self.roster);
+        let (relay, round, sent) = (blocks.relay.clone(), context.round, outgoing.sent.len());
         let ((slices, chosen), named) = (unbounded_channel(), context.parent);
         let slot = Slot {
             context,
@@ -128,7 +129,7 @@ impl Builder {
             // Behind a backlog the head start also counts the time by which this node's reading trailed others.
             deadline: cut.max(asked + timing.reading()).max(due - timing.reading()),
             slices,
-            is_jammed: Box::new(move || stream.is_unconfirmed_for(patience)),
+            allowed: Box::new(move || relay.allows(round).saturating_sub(sent)),
         };
         let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
         let send = outgoing.send_all(chosen, named, timing.slices()).map(Ok);

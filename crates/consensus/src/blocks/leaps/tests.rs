@@ -66,7 +66,7 @@ fn with_stalled_marshal(
             &key,
             genesis.clone(),
             strategy.clone(),
-            Duration::ZERO,
+            Timing { block: config.block_time },
         );
         let parts = Parts {
             me,

@@ -1,6 +1,6 @@
 //! One relay, against others that lie.
 
-use std::num::NonZero;
+use std::{num::NonZero, time::Duration};
 
 use commonware_cryptography::Signer;
 use commonware_parallel::Sequential;
@@ -13,8 +13,9 @@ use kestrel_trie::Hash;
 use tokio::sync::watch;
 
 use super::*;
-use crate::{coding::shard_counts, params::Timing, transport::channel::Tap};
+use crate::{coding::shard_counts, transport::channel::Tap};
 
+const TIMING: Timing = Timing { block: Duration::from_secs(1) };
 const SIZE: usize = 7;
 /// So many transfers do not travel whole in any set.
 const MANY: usize = 2400;
@@ -36,11 +37,11 @@ impl Bench {
         let sent = Arc::<Mutex<Vec<_>>>::default();
         let record = sent.clone();
         let outlet = Tap::new(move |message| record.lock().push(message));
-        let routes = Routes::new(connected, 0, Timing { block: Duration::from_secs(1) }).into();
+        let routes = Routes::new(connected, 0, TIMING).into();
         let (genesis, strategy) =
             (committee.genesis().clone(), Rayon::new(NonZero::<usize>::MIN).unwrap());
         let (relay, _) =
-            Relay::new(outlet, routes, progress, &node_key(0), genesis, strategy, Duration::ZERO);
+            Relay::new(outlet, routes, progress, &node_key(0), genesis, strategy, TIMING);
         Self { relay, roster, sent }
     }
 
@@ -205,19 +206,17 @@ async fn a_missed_slice_is_asked_for_and_given_once_by_whoever_has_it() {
 }
 
 #[tokio::test]
-async fn a_leaders_link_counts_as_slow_until_a_third_of_the_relays_have_its_slice() {
+async fn what_relays_confirm_lets_a_leader_send_more() {
     let bench = Bench::among(SIZE);
     let view =
         (1..).find(|view| Some(bench.roster.turn(*view).leader) == bench.roster.me()).unwrap();
     let stream = bench.stream(view);
+    let at_first = bench.relay.allows(stream.round);
     bench.relay.spread(&stream, 0, bench.relay.cut(&stream, bench.transfers(MANY)).await);
-    sleep(Duration::from_millis(1)).await;
-    let relays = bench.relay.relays(&stream, 0);
-    let is_slow_after = |relay: usize| {
-        bench.relay.receive(&relays[relay], Message::Got(stream.round, 0).encode()).unwrap();
-        stream.is_unconfirmed_for(Duration::ZERO)
-    };
-    assert_eq!([0, 0, 1].map(is_slow_after), [true, true, false]);
+    for relay in bench.relay.relays(&stream, 0) {
+        bench.relay.receive(&relay, Message::Got(stream.round, 0).encode()).unwrap();
+    }
+    assert!(bench.relay.allows(stream.round) >= at_first + MANY);
 }
 
 #[test]

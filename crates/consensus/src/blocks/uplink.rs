@@ -1,0 +1,129 @@
+//! How many transfers a leader's link can carry in its turn. No I/O.
+//!
+//! What has been sent cannot be taken back, and every vote waits behind it. So a leader has no more on
+//! its way than a *window*, which follows from how soon its relays have confirmed earlier slices.
+
+use std::{collections::HashSet, time::Instant};
+
+use commonware_consensus::types::Round;
+use commonware_cryptography::ed25519::PublicKey;
+
+use crate::params::Timing;
+
+/// In transfers, which any link carries before a view times out.
+const LEAST_WINDOW: usize = 512;
+/// A window is at most so many times a slice that has been confirmed.
+const GROWTH: f64 = 8.0;
+
+pub(super) struct Uplink {
+    timing: Timing,
+    window: usize,
+    /// The latest turn, the transfers that have been confirmed in it, and its other slices.
+    round: Round,
+    confirmed: usize,
+    unconfirmed: Vec<Sent>,
+}
+
+struct Sent {
+    number: u8,
+    transfers: usize,
+    at: Instant,
+    awaited: HashSet<PublicKey>,
+    /// So many need not confirm it. The quickest third shows that this node's own link has carried it.
+    spare: usize,
+}
+
+impl Uplink {
+    pub fn new(timing: Timing) -> Self {
+        Self {
+            timing,
+            window: LEAST_WINDOW,
+            round: Round::zero(),
+            confirmed: 0,
+            unconfirmed: Vec::new(),
+        }
+    }
+
+    /// The most transfers that the turn in `round` should have in all by `now`.
+    pub fn allows(&mut self, round: Round, now: Instant) -> usize {
+        if std::mem::replace(&mut self.round, round) != round {
+            self.confirmed = 0;
+            if !std::mem::take(&mut self.unconfirmed).is_empty() {
+                self.window = LEAST_WINDOW;
+            }
+        }
+        let is_behind = self.unconfirmed.iter().any(|it| now - it.at > self.timing.confirmation());
+        if is_behind { 0 } else { self.confirmed + self.window }
+    }
+
+    pub fn sent(
+        &mut self,
+        (round, number): (Round, u8),
+        transfers: usize,
+        to: Vec<PublicKey>,
+        at: Instant,
+    ) {
+        if round == self.round {
+            let spare = to.len() - to.len().div_ceil(3);
+            self.unconfirmed.push(Sent {
+                number,
+                transfers,
+                at,
+                awaited: to.into_iter().collect(),
+                spare,
+            });
+        }
+    }
+
+    pub fn confirm(&mut self, (round, number): (Round, u8), peer: &PublicKey, now: Instant) {
+        let completes = |it: &mut Sent| {
+            (self.round, it.number) == (round, number)
+                && it.awaited.remove(peer)
+                && it.awaited.len() <= it.spare
+        };
+        let Some(sent) = self.unconfirmed.extract_if(.., completes).next() else { return };
+        let took = now - sent.at;
+        let in_a_block =
+            sent.transfers as f64 * self.timing.block.div_duration_f64(took).min(GROWTH);
+        // A small slice that was in time does not show that a large one would not be.
+        let least = if took > self.timing.confirmation() { LEAST_WINDOW } else { self.window };
+        self.window = least.max(in_a_block as usize);
+        self.confirmed += sent.transfers;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use commonware_cryptography::{Signer, ed25519::PrivateKey};
+    use kestrel_ledger::engine::round;
+
+    use super::*;
+
+    #[test]
+    fn a_turn_gets_what_a_third_of_the_relays_have_shown_the_link_to_carry() {
+        let (start, mut link) =
+            (Instant::now(), Uplink::new(Timing { block: Duration::from_secs(1) }));
+        let at = |ms| start + Duration::from_millis(ms);
+        let relays = Vec::from_iter((0..6).map(|seed| PrivateKey::from_seed(seed).public_key()));
+        let [first, second, third] = [1, 5, 9].map(|view| round(0, view));
+        assert_eq!(link.allows(first, at(0)), LEAST_WINDOW);
+
+        link.sent((first, 0), 500, relays.clone(), at(0));
+        let allowed = [0, 0, 1].map(|relay| {
+            link.confirm((first, 0), &relays[relay], at(100));
+            link.allows(first, at(100))
+        });
+        assert_eq!(allowed, [LEAST_WINDOW, LEAST_WINDOW, 500 + 4000]);
+
+        assert_eq!(link.allows(second, at(4000)), 4000);
+        link.sent((second, 0), 4000, relays.clone(), at(4000));
+        assert_eq!(link.allows(second, at(4400)), 0);
+        relays.iter().for_each(|relay| link.confirm((second, 0), relay, at(6000)));
+        assert_eq!(link.allows(third, at(8000)), 2000);
+
+        link.sent((third, 0), 2000, relays, at(8000));
+        assert_eq!(link.allows(round(0, 13), at(12_000)), LEAST_WINDOW);
+    }
+}
