@@ -98,13 +98,14 @@ impl Choosing<'_> {
                 [cut, deadline].map(|at| self.parent.peek().is_some() && began.into_std() >= *at);
             let room = self.room.load(Relaxed);
             let most = size.min(room).min(allowed().saturating_sub(limit - room));
+            let waits_for_link = most < size.min(room);
             let (draft, state) = (self.draft.clone(), self.state.clone());
             let (keys, candidates) = blocking(move || {
                 let candidates = draft.lock().take(most);
                 (keys(&candidates), candidates)
             })
             .await;
-            let has_more = most > 0 && candidates.len() == most;
+            let has_more = room > 0 && candidates.len() == most;
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
                 state.read_ahead(keys).await;
@@ -121,7 +122,8 @@ impl Choosing<'_> {
             size = (GROWTH * size).min(cores * BATCH_A_CORE).min(LARGEST_BATCH);
             tokio::select! {
                 () = sleep_until(began + TAKE_INTERVAL) => {}
-                () = std::mem::replace(&mut before, reading), if has_more => {}
+                () = std::mem::replace(&mut before, reading), if has_more && !waits_for_link => {}
+                () = sleep(TAKE_INTERVAL / 8), if has_more && waits_for_link => {}
                 () = self.time_is_up(if is_cut { *deadline } else { *cut }) => {}
             }
         }

@@ -12,6 +12,8 @@ use crate::params::Timing;
 
 /// In transfers, which any link carries before a view times out.
 const LEAST_WINDOW: usize = 512;
+/// Until a slice has been late. In a large set most turns are a process's first, and must not begin slowly.
+const FIRST_WINDOW: usize = 8192;
 /// A window is at most so many times a slice that has been confirmed.
 const GROWTH: f64 = 8.0;
 
@@ -37,7 +39,7 @@ impl Uplink {
     pub fn new(timing: Timing) -> Self {
         Self {
             timing,
-            window: LEAST_WINDOW,
+            window: FIRST_WINDOW,
             round: Round::zero(),
             confirmed: 0,
             unconfirmed: Vec::new(),
@@ -108,16 +110,16 @@ mod tests {
         let at = |ms| start + Duration::from_millis(ms);
         let relays = Vec::from_iter((0..6).map(|seed| PrivateKey::from_seed(seed).public_key()));
         let [first, second, third] = [1, 5, 9].map(|view| round(0, view));
-        assert_eq!(link.allows(first, at(0)), LEAST_WINDOW);
+        assert_eq!(link.allows(first, at(0)), FIRST_WINDOW);
 
-        link.sent((first, 0), 500, relays.clone(), at(0));
+        link.sent((first, 0), 2000, relays.clone(), at(0));
         let allowed = [0, 0, 1].map(|relay| {
             link.confirm((first, 0), &relays[relay], at(100));
             link.allows(first, at(100))
         });
-        assert_eq!(allowed, [LEAST_WINDOW, LEAST_WINDOW, 500 + 4000]);
+        assert_eq!(allowed, [FIRST_WINDOW, FIRST_WINDOW, 2000 + 16_000]);
 
-        assert_eq!(link.allows(second, at(4000)), 4000);
+        assert_eq!(link.allows(second, at(4000)), 16_000);
         link.sent((second, 0), 4000, relays.clone(), at(4000));
         assert_eq!(link.allows(second, at(4400)), 0);
         relays.iter().for_each(|relay| link.confirm((second, 0), relay, at(6000)));
