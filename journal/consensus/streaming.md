@@ -53,6 +53,7 @@ The machine was overloaded by other work throughout (load average 35 to 400 on 3
 | The mempool's credit and the quicker state layer's code, at the same modelled costs (another seed) | 23,315 | 14.1 | |
 | One batch always waits to be read, and a backlog is taken until 0.2 s before the block is due | 24,042 | 12.2 | 3% |
 | A window for the link that begins at 512 (not kept) | 18,768 | not in 25 | 12% |
+| The window begins at 8,192, and a leader that waits for it goes on taking (kept) | 22,781 | 14.0 | 2% |
 
 So streaming drains more slowly here. After a full block, a leader with slow cores has executed its parent only at 360 to 570 ms, and makes a small block.
 Early hints had let it read for that block a second before.
@@ -74,5 +75,6 @@ needed before about 965. So up to seven in a row cost nothing, by calculation. I
 **A leader that only stops when a slice is late can halt a chain.** On links of 8 Mbit/s, with 3,000 transfers a second offered, four validators made no block in 25 s. Before, they made 0.36 a second.
 Behind a backlog a leader had sent a full block within 0.3 s, and every vote waited behind it. Views then lasted so long that the rule for a block's size took them for a halt, and learnt nothing.
 With a window that began at 512, the same run made 0.34 blocks a second, but carried 164 transfers a second against 681 before. At 600 a second, which those links carry, payments were final in 859 ms against 1,134.
+With the window that was kept it made 0.30 blocks and 161 transfers a second, with one gap of 12 s. Why it carries so much less than before is not known. The mempool's forwarding changed in between, and shares those links.
 
 **A relay passed on a signature that it had not checked,** if it already knew the label. A faulty leader could so have had honest relays shut out. Reading the code found it.
