@@ -28,3 +28,11 @@ It took 1,688 s, beside other work, at a load average of 100 to 490. All 86 faul
 
 The scenarios `herd-22-*` are written for one question: does a joiner that fills a real disk vote on time on large blocks, and do its servers?
 They have not been run. Four validators on one machine [still miss the real size's limits](real-size-after-streaming.md), and more machines would only repeat that.
+
+## `40f65fb0`
+
+It took 1,399 s on 24 cores. All 86 fault runs passed, and two stages failed:
+
+- A test of mending failed by chance, which showed [a bug of the fill](../joining/bug-offers-starved-the-sweep.md).
+- The fuzzer `store_frame` found that 109 bytes took 435 KB. The new verifier made room for 64 leaves in each cell, also in empty ones. It now goes by each cell's bytes, and the fuzzer's limit is unchanged.
+  A run of `f5e9efc7` failed in the same way, and was stopped after 25 fault runs had passed.
