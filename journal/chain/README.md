@@ -25,25 +25,20 @@
 - [A bad sector in the archive was never repaired, and could end every start](bug-bad-sector-in-the-archive.md). Only a wrong checksum made a block count as missing, but a failing disk returns an error and no wrong bytes.
 - [A set's last block was archived before its handover](bug-block-archived-before-its-handover.md). A few seconds of failed syncs at a change of the set, and then a restart, halted the chain for good with no disk lost.
 - [One failed write left a follower with a hole that it did not report](bug-failed-write-of-a-block.md). A block whose write had failed counted as held while it was in memory, and then left the memory unnoticed.
-- [A node with the fill off kept forged handovers](bug-forged-handovers-with-the-fill-off.md). Replaced by header-file.
 - [On a full disk, `history_blocks` no longer freed room](bug-full-disk-kept-old-blocks.md). The fix for missed blocks moved the deletion of old blocks behind the store's first write, which ends a start on a full disk.
 - [A hidden final block made old answers pass for current ones](bug-hidden-finality.md). A validator vouches for its tip only if no block above it can be final on its own vote, whether this process cast that vote or an earlier one.
-- [The history took the room that the state needed](bug-history-took-the-room-of-the-state.md). Replaced by replacing-machines.
 - [A stranger served history without its certificates](bug-history-without-certificates.md). A peer could pass on the true old blocks and leave out their certificates.
 - [After a power cut, the index of transfers came back late](bug-index-after-a-power-cut.md). The files of the index were never synced, so a power cut could take many of them, and making them again took longer than the 5 s that are promised.
 - [On busy cores, a restarted node was slow to find its transfers again](bug-index-on-busy-cores.md). After a start, the first 128 blocks that the index lacks are indexed at the priority of answers.
 - [Anyone could sign for the address of all zeros](bug-keys-of-small-order.md). One fixed signature holds for each of 14 addresses, so a stranger could spend from them, or govern as one.
 - [Five strangers stopped a follower's download of old blocks](bug-liars-in-turn.md). Five followers that sent junk in turn kept a follower from ever asking a validator for old blocks.
-- [A complete validator waited for blocks that had been dropped](bug-missed-blocks-dropped.md). A validator whose replay fails now jumps once others are further on, and it fetches the blocks that its state needs whatever `history_blocks` says.
 - [A node from a checkpoint said that there were no earlier handovers](bug-no-earlier-handovers.md). It answered with an empty list, so a client with an older checkpoint could verify none of its answers and called it a liar.
-- [A node fetched no old blocks while nobody supplied the state](bug-no-history-while-the-state-is-lost.md). Replaced by replacing-machines.
 - [Two seconds of read errors hid every block of the newest file](bug-outage-emptied-the-archive.md). A write that met a read error copied the file's readable blocks to a new file, and in an outage there were none.
 - [A slow fetch of the past handovers started again from nothing](bug-past-handovers-start-again.md). A node that starts from a checkpoint threw away the earlier handovers that it had verified, every 30 s and whenever a call failed.
 - [`history_blocks` deleted blocks that a power cut made the state need again](bug-pruned-before-the-state-was-synced.md). A node kept the blocks above its state as written, and not as synced.
 - [`history_blocks` never deleted a replaced file of blocks](bug-replaced-files-never-pruned.md). A file of 1,024 blocks that had a bad sector stayed on the disk for ever, however short the history was.
 - [A reply that ended in junk made unwritten blocks count as held](bug-reply-that-ends-in-junk.md). The good blocks of a reply were kept in memory before its last record was checked.
 - [An old balance passed for recent on the poll of a retired set](bug-retired-sets-poll.md). Validators that were cut off at their set's last block still attested that nothing came after it.
-- [Rot in an empty slot passed for a block](bug-rot-in-an-empty-slot.md). Replaced by header-file.
 - [Rot in an old block was never noticed](bug-rot-in-old-blocks.md). Nothing read an old block again, so a damaged one was lost with the other copy while every check passed.
 - [The runbook let the last copy of a block be removed](bug-runbook-removes-last-block.md). The runbook took a node that serves block 1 to hold the whole history, and its recipe for a new disk did not ask about history at all.
 - [Whoever carried a candidate's file could take the seat](bug-stolen-seat.md). Anyone could put its own vote key under a real node's name, and no command showed it.
@@ -53,6 +48,11 @@
 ## Replaced
 
 - [One lost block cut off all older history](bug-below-a-lost-block.md). Replaced by header-file.
+- [A node with the fill off kept forged handovers](bug-forged-handovers-with-the-fill-off.md). Every node now compares its handovers with those of its peers, whether or not its state is complete.
 - [Three ways round the checks of a forged history](bug-forgery-past-the-checks.md). Replaced by header-file.
 - [A node that had stopped over a forgery served it again at each start](bug-forgery-served-at-each-start.md). A node that finds a safety violation now marks its disk, and exits with 3 at every start until the operator deletes the mark.
+- [The history took the room that the state needed](bug-history-took-the-room-of-the-state.md). While its state is incomplete, a node now fetches old blocks only until half of the free room is gone.
+- [A complete validator waited for blocks that had been dropped](bug-missed-blocks-dropped.md). A validator whose replay fails now jumps once others are further on, and it fetches the blocks that its state needs whatever `history_blocks` says.
+- [A node fetched no old blocks while nobody supplied the state](bug-no-history-while-the-state-is-lost.md). A node whose fill has gained nothing for 20 s now fetches and checks its history, and stops as soon as the fill moves again.
+- [Rot in an empty slot passed for a block](bug-rot-in-an-empty-slot.md). A slot of the archive in which only one byte is set now counts as empty.
 - [Three things that retired keys can still do](bug-what-retired-keys-can-still-do.md). Replaced by header-file.

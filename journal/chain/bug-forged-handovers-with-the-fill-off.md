@@ -1,6 +1,6 @@
 # A node with the fill off kept forged handovers
 
-Replaced by [header-file](header-file.md).
+> **Replaced.** See [header-file](header-file.md).
 
 **Every node now compares its handovers with those of its peers, whether or not its state is complete.** Before, a node with `fill = false`
 kept a list that retired keys had forged, and served it as final, although its peers had the true one.

@@ -1,6 +1,6 @@
 # The history took the room that the state needed
 
-Replaced by [replacing-machines](../recovery/replacing-machines.md).
+> **Replaced.** See [replacing-machines](../recovery/replacing-machines.md).
 
 **While its state is incomplete, a node now fetches old blocks only until half of the free room is gone.** That is half of the most that was free since its fill began to stand still.
 

@@ -1,5 +1,7 @@
 # A complete validator waited for blocks that had been dropped
 
+> **Replaced.** The rules for keeping blocks and for jumping are now those of [One way to recover](../recovery/one-way-to-recover.md).
+
 A validator whose replay fails now jumps once others are further on, and it fetches the blocks that its state needs
 whatever `history_blocks` says. Before, the last complete validator and the joiners could wait for each other for ever.
 A node that lags or repairs now keeps more blocks than `history_blocks`.

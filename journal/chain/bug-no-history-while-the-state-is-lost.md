@@ -1,6 +1,6 @@
 # A node fetched no old blocks while nobody supplied the state
 
-Replaced by [replacing-machines](../recovery/replacing-machines.md).
+> **Replaced.** See [replacing-machines](../recovery/replacing-machines.md).
 
 **A node whose fill has gained nothing for 20 s now fetches and checks its history**, and stops as soon as the fill moves again.
 

@@ -1,6 +1,6 @@
 # Rot in an empty slot passed for a block
 
-Replaced by [header-file](header-file.md).
+> **Replaced.** See [header-file](header-file.md).
 
 **A slot of the archive in which only one byte is set now counts as empty.** Before, one rotten bit above the tip made
 `kestrel db verify` report hundreds of missing blocks that had never existed.

@@ -17,7 +17,6 @@
 - [A node notices that its data is a copy](restored-data.md). Each start records the birth time of a new file beside the blocks, and of one beside the votes.
 - [A second reading of the relays, the early review and the store's deltas](second-reading.md). A reviewer who had written none of it read the code of collectors and relays, witnesses by name, the first store's deltas and the rate limits.
 - [One guard for every signature](signing-guard.md). The rule for signing sits where the key is.
-- [Draining a backlog at the slowest validator's pace](slow-start.md). A block may hold three times the mean of the recent blocks, and more only while every vote comes early.
 - [A slower validator still votes](slow-votes.md). A validator that is slower than the quorum still casts its vote.
 - [Streaming the block](streaming.md). The leader sends its transfers in signed slices while it builds, and validators read and execute beside it.
 - [What each of 300 validators does for a block of 15,000 transfers](three-hundred-at-full-load.md). We worked out what each of 300 validators sends and computes for a block of 15,000 transfers.
@@ -27,15 +26,11 @@
 
 ## Bugs
 
-- [The runbook called an old backup as safe as an empty disk](bug-backup-called-safe.md). Replaced by restored-data.
 - [A crash at the first block made every validator count as blank](bug-blank-after-a-crash-at-the-first-block.md). No disk was lost, and the chain halted for good.
-- [A crash, a rollback and an upgrade made a sound validator count as blank](bug-blank-after-a-rollback.md). Replaced by vote-log.
 - [Validators that had lost only their handovers counted as blank](bug-blank-after-lost-handovers.md). They had all their blocks and votes, and the chain halted for good.
 - [Newcomers that crashed just after their first vote were blank again](bug-blank-after-the-first-vote.md). If they had made their set's first block, that set never voted again.
-- [Blocks grew to 22 times the load behind a backlog](bug-blocks-grow-behind-a-backlog.md). A backlog's size has no say in that of a block.
 - [A checkpoint above all blocks that are left keeps a chain halted](bug-checkpoint-above-all-blocks.md). Validators whose checkpoint names a set of which no node has a block stay blank, though their disks are sound.
 - [A new checkpoint made a sound disk count as blank](bug-checkpoint-made-a-disk-blank.md). A validator whose blocks all lay below the set of its checkpoint marked its disk as blank.
-- [Validators with damaged votes skipped a new set's first block](bug-damaged-votes-in-a-new-set.md). Replaced by newcomers.
 - [A power cut just after an epoch was marked halted the chain](bug-epoch-marked-early.md). A validator marks an epoch, and starts its engine, only once the last block of the epoch before is synced in its archive.
 - [A failed sync of the votes ended the node with a crash](bug-failed-sync-aborts.md). An error of the disk under `data/consensus` gave a panic, a backtrace and signal 6.
 - [A full disk was reported as an unreadable store of blocks](bug-full-disk-under-another-name.md). A validator that started on a full disk could end with `consensus cannot read its store of blocks`.
@@ -47,37 +42,42 @@
 - [A chain that had been halted for ten minutes did not start again](bug-long-halt-never-ends.md). A validator asks each peer for at most 16 old certificates a second, and does not pass them on.
 - [Lost votes were excused by a tip that was only in memory](bug-lost-votes-excused-by-a-tip-in-memory.md). A start overlooks the loss of a final view's votes only once the archive has synced the tip that shows that view to be final.
 - [An old block holds back the next epoch](bug-old-block-holds-back-the-next-epoch.md). A block that the archive cannot take holds back a leap, but not the next epoch of a validator that is running.
-- [The runbook swapped old data back in without marking it](bug-old-data-swapped-back.md). Replaced by restored-data.
 - [A file of old blocks that could not be deleted ended every start](bug-old-file-that-cannot-be-deleted.md). With `history_blocks`, the failure to delete an old file was reported as the failure to write a new block.
-- [A start during a disk's outage marked the disk as blank, and three halted the chain](bug-outage-marked-disks-blank.md). Replaced by header-file.
-- [On an old chain, a joiner that restarted early hung for minutes](bug-restart-after-a-leap.md). Replaced by vote-log.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
-- [A set that had shrunk still began again from its handover](bug-shrunk-set-began-again.md). Replaced by newcomers.
-- [Slow syncs keep a validator off duty](bug-slow-syncs-keep-off-duty.md). Replaced by vote-log.
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.
-- [A rollback before the first block hid the loss of all blocks](bug-stale-no-block-yet.md). Replaced by newcomers.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A validator whose vote log was gone did not count as blank](bug-vote-log-that-is-gone.md). With a mark of a vote above the tip and no log, a start now counts those votes as lost, as it did for a log of junk.
 - [Voters deleted the only copies of a final block](bug-voted-blocks-deleted.md). A validator syncs every block to `data/chain/voted/` before it votes.
 - [One undecided validator kept a bare quorum from voting](bug-waiting-for-a-poll.md). A validator that may not vote yet asks every member for its attestation, every 3.5 s.
-- [A wiped set began again from its handover](bug-wiped-set-began-again.md). Replaced by newcomers.
 
 ## Replaced
 
 - [One rule for a block's size](block-size-rule.md). Each of the last four proposals suggests a size: its own size, scaled by how soon it arrived, was executed and was notarized.
 - [How large a block to propose](block-size.md). A leader limits its block to what it can execute in good time, leaves out the parent block's transfers, and halves the limit whenever the chain stalls.
+- [The runbook called an old backup as safe as an empty disk](bug-backup-called-safe.md). The runbook now has a recipe that marks a backup as blank before the node starts on it.
 - [A restored backup lost its mark of a blank disk if its state went back to genesis](bug-backup-lost-its-mark-at-genesis.md). Replaced by restored-data.
 - [One bad inode among the files of consensus ended every start](bug-bad-inode-in-the-votes.md). Replaced by vote-log.
+- [A crash, a rollback and an upgrade made a sound validator count as blank](bug-blank-after-a-rollback.md). The two files of a view's votes then disagreed, which a start took for damage.
+- [Blocks grew to 22 times the load behind a backlog](bug-blocks-grow-behind-a-backlog.md). A backlog's size has no say in that of a block.
 - [Damaged blocks cost a validator its votes, and two forked the chain](bug-damaged-blocks-cost-the-votes.md). Replaced by vote-log.
+- [Validators with damaged votes skipped a new set's first block](bug-damaged-votes-in-a-new-set.md). A validator that had lost both copies of some votes marked its disk as blank.
 - [The consensus engine panics on a damaged file](bug-engine-panics-on-damage.md). Replaced by vote-log.
 - [Lost votes passed for a view that had none](bug-foreign-page-beside-an-empty-file.md). If one file of a view held another view's page and the other was empty, a start dropped both and did not mark the disk as blank.
 - [A validator took back votes that were lost for good](bug-lost-votes-taken-back.md). Replaced by vote-log.
+- [The runbook swapped old data back in without marking it](bug-old-data-swapped-back.md). "Replace a disk" told the operator to swap `data.old` back in if the new disk did not become whole.
 - [An old disk error made a start take damage for a failing disk](bug-old-disk-error-hid-damage.md). Replaced by vote-log.
+- [A start during a disk's outage marked the disk as blank, and three halted the chain](bug-outage-marked-disks-blank.md). A node that could read none of its blocks took its disk for wiped, and kept that mark.
 - [One refused `open` cost a validator its votes, and two forked the chain](bug-passing-error-cost-the-votes.md). Replaced by vote-log.
+- [On an old chain, a joiner that restarted early hung for minutes](bug-restart-after-a-leap.md). At its start, consensus cuts the range of epochs that its store of recent blocks must search to the newest 17, and deletes the files of older ones.
+- [A set that had shrunk still began again from its handover](bug-shrunk-set-began-again.md). The fix for wiped sets allowed as many blank old members as the old set could lose.
+- [Slow syncs keep a validator off duty](bug-slow-syncs-keep-off-duty.md). The promises say that a complete node with a slow disk stays on duty.
+- [A rollback before the first block hid the loss of all blocks](bug-stale-no-block-yet.md). A founder notes that it has no block yet, and an earlier build never removes that note.
 - [Votes that could not be read for a while were given up](bug-unreadable-votes-given-up.md). Replaced by vote-log.
 - [Votes that had been taken back made up for a later loss](bug-votes-taken-back-twice.md). Replaced by vote-log.
+- [A wiped set began again from its handover](bug-wiped-set-began-again.md). A new set may still be mostly blank, but no longer if n - 2f members of the old set are blank in it.
 - [Wrong bytes in a journal cost a validator its votes, and two forked the chain](bug-wrong-bytes-in-the-votes.md). Replaced by vote-log.
 - [A start believed the wrong one of a view's two files of votes](bug-wrong-file-of-votes-believed.md). Replaced by vote-log.
 - [A header that names an earlier root](earlier-root.md). A block's header names the state root after its own transfers.
 - [Flow control for blocks](flow-control.md). Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least.
 - [The leader reads ahead](reading-ahead.md). A leader reads the accounts of waiting transfers from two turns before its own.
+- [Draining a backlog at the slowest validator's pace](slow-start.md). A block may hold three times the mean of the recent blocks, and more only while every vote comes early.

@@ -1,6 +1,6 @@
 # The runbook called an old backup as safe as an empty disk
 
-Replaced by [restored-data](restored-data.md).
+> **Replaced.** See [restored-data](restored-data.md).
 
 The runbook now has [a recipe](../../docs/disasters.md#restore-a-backup) that marks a backup as blank before the node starts on it.
 

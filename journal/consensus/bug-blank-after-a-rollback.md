@@ -1,6 +1,6 @@
 # A crash, a rollback and an upgrade made a sound validator count as blank
 
-Replaced by [vote-log](vote-log.md).
+> **Replaced.** See [vote-log](vote-log.md).
 
 The two files of a view's votes then disagreed, which a start took for damage. It now recognises that case, unless a `finalize` is at stake.
 

@@ -1,5 +1,7 @@
 # Blocks grew to 22 times the load behind a backlog
 
+> **Replaced.** Blocks no longer grow by steps, and `assured_load` is gone. See [One limit on blocks](block-limit.md).
+
 - **Decision.** A backlog's size has no say in that of a block. Against the will of any one validator, blocks grow by a
   fifth every 21 blocks, above a floor that the operator sets as `assured_load`.
 - **Main figure.** After a halt that left 200,000 transfers waiting, a joiner on 50 Mbit/s was on duty in 1.2 to 1.7 s.

@@ -1,6 +1,6 @@
 # Validators with damaged votes skipped a new set's first block
 
-Replaced by [newcomers](newcomers.md).
+> **Replaced.** See [newcomers](newcomers.md).
 
 A validator that had [lost both copies of some votes](bug-wrong-bytes-in-the-votes.md) marked its disk as blank. In a set that had
 made no block, that mark had no effect. Such a validator now asks of every set what the others ask only of one that has made a block.

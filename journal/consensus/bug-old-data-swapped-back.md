@@ -1,6 +1,6 @@
 # The runbook swapped old data back in without marking it
 
-Replaced by [restored-data](restored-data.md).
+> **Replaced.** See [restored-data](restored-data.md).
 
 **"Replace a disk" told the operator to swap `data.old` back in if the new disk did not become whole.** The node had voted since, so that was an
 unmarked backup. [A recipe](../../docs/disasters.md#go-back-to-the-old-data) now marks it as blank first.

@@ -1,6 +1,6 @@
 # A start during a disk's outage marked the disk as blank, and three halted the chain
 
-Replaced by [header-file](../chain/header-file.md).
+> **Replaced.** See [header-file](../chain/header-file.md).
 
 A node that could read none of its blocks took its disk for wiped, and kept that mark. Such a start now fails, and
 changes nothing.

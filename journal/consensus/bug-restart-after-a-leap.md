@@ -1,6 +1,6 @@
 # On an old chain, a joiner that restarted early hung for minutes
 
-Replaced by [vote-log](vote-log.md).
+> **Replaced.** See [vote-log](vote-log.md).
 
 - **Decision.** At its start, consensus cuts the range of epochs that its store of recent blocks must search to the
   newest 17, and deletes the files of older ones.

@@ -1,6 +1,6 @@
 # A set that had shrunk still began again from its handover
 
-Replaced by [newcomers](newcomers.md).
+> **Replaced.** See [newcomers](newcomers.md).
 
 **[The fix for wiped sets](bug-wiped-set-began-again.md) allowed as many blank old members as the old set could lose.** A smaller set can
 lose fewer, so the tally now takes the smaller of the two numbers.

@@ -1,6 +1,6 @@
 # Slow syncs keep a validator off duty
 
-Replaced by [vote-log](vote-log.md).
+> **Replaced.** See [vote-log](vote-log.md).
 
 The promises say that a complete node with a slow disk stays on duty. With syncs of 120 ms, a validator cast 1 vote of 43 on
 time. It now waits for five syncs in a row in each view, and not eight, and cast 81 of 85. Slower syncs are still open.

@@ -1,6 +1,6 @@
 # A rollback before the first block hid the loss of all blocks
 
-Replaced by [newcomers](newcomers.md).
+> **Replaced.** See [newcomers](newcomers.md).
 
 **A founder notes [that it has no block yet](bug-blank-after-a-crash-at-the-first-block.md), and an earlier build never removes that note.**
 If the node then lost all its blocks just before it was upgraded again, it did not count as blank. A start now believes the note only if the

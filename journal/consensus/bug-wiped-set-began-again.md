@@ -1,6 +1,6 @@
 # A wiped set began again from its handover
 
-Replaced by [newcomers](newcomers.md).
+> **Replaced.** See [newcomers](newcomers.md).
 
 A new set may still be mostly blank, but no longer if n - 2f members of the old set are blank in it. Those are no newcomers: they have
 lost their disks, and more of them than any promise allows.

@@ -1,5 +1,7 @@
 # Draining a backlog at the slowest validator's pace
 
+> **Replaced.** See [One limit on blocks](block-limit.md), and for forwarding [Credit, lanes and a queue for each client](../mempool/credit-and-lanes.md).
+
 - **Decision.** A block may hold three times the mean of the recent blocks, and more only while every vote comes early.
   A leader is sent its share of a backlog once, and not while a block is on its way to it.
 - **Main figure.** After a halt, a validator on a link of 50 Mbit/s was off duty for 35 s. It is now on duty within 5 s

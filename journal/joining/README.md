@@ -4,7 +4,6 @@
 
 ## Entries
 
-- [Attacking hints, the size rule and the mempool's shares](attacking-the-pipeline.md). A hostile review made eight attacks that took capacity from the chain or from a joining node, and we removed the cause of each.
 - [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
 - [The fill as flat leaves](fill-as-flat-leaves.md). A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
@@ -15,7 +14,6 @@
 - [A wiped validator keeps its checkpoint, and a new one needs one word](joining-an-old-chain.md). A node writes its own checkpoint to `trust/` as well as to `data/`, so a wipe no longer stops it on a chain that is older than the trusting period.
 - [Keeping all that was verified](keeping-verified-state.md). A node never drops verified state to save disk space or CPU time.
 - [Peers that lure](luring-peers.md). A joiner treats a peer's claim to be idle as no better than the median claim.
-- [What hints cost one core](one-core-cost.md). We accept that hints and reading ahead cost a small machine CPU time and memory.
 - [One core, in the order of urgency](one-core.md). A node runs its work on separate threads by urgency: votes first, then answers, then storing, then background work.
 - [A connection for queries, and the time left](query-lane.md). Queries and the fill's probes use a third connection to each peer, so a query's reply never waits behind a witness.
 - [The refill after a jump](refill.md). A node that has jumped to a newer root repairs its old state by sending a compact digest of its old leaves.
@@ -42,10 +40,12 @@
 
 ## Replaced
 
+- [Attacking hints, the size rule and the mempool's shares](attacking-the-pipeline.md). A hostile review made eight attacks that took capacity from the chain or from a joining node, and we removed the cause of each.
 - [Whole cells ahead of a block](cells-ahead.md). Ahead of a block, a joiner fetches only the paths of that block's keys.
 - [Hints from two blocks ahead](early-hints.md). The leader after next also sends hints, which list the keys that its own block and the one before will touch.
 - [The memory for the next block is mapped before the block comes](fresh-memory.md). After each block, a thread of low priority writes to the two arrays that a block twice as large would need.
 - [Hints](hints.md). The next leader sends hints, which list the keys that it is reading for its block.
 - [Kestrel's own size](kestrel-scale.md). To test at the real size on one machine, the full nodes compute most of their 1.5 billion accounts from a seed.
 - [Mapping the memory of every block ahead, and not only that of a large one](mapping-every-block.md). All the large arrays that a vote needs are written to beforehand by a thread of low priority, for every block.
+- [What hints cost one core](one-core-cost.md). We accept that hints and reading ahead cost a small machine CPU time and memory.
 - [Asking for a witness before the block is here](witness-by-name.md). A joiner asked for a block's witness, the state needed to execute it, by the block's name, at the first sight of its proposal.

@@ -1,5 +1,7 @@
 # Attacking hints, the size rule and the mempool's shares
 
+> **Replaced.** The three designs that were attacked are gone. See [Streaming the block](../consensus/streaming.md), [One limit on blocks](../consensus/block-limit.md) and [Credit, lanes and a queue for each client](../mempool/credit-and-lanes.md).
+
 - **Decision.** A hostile review made eight attacks that took capacity from the chain or from a joining node, and we
   removed the cause of each. Most had the same form: a rule adapted to a measurement that the attacker could influence.
   No attack gave a wrong answer or lost data.

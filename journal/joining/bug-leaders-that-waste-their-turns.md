@@ -1,5 +1,7 @@
 # Leaders that waste their turns keep a joiner off duty
 
+> **Partly replaced.** These runs had hints, which have since given way to [slices](../consensus/streaming.md).
+
 - **Decision.** We change nothing. Neither skipping such leaders nor ignoring their hints put the joiner on duty, and
   empty blocks get round any rule for whom to skip.
 - **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s.

@@ -1,5 +1,7 @@
 # What hints cost one core
 
+> **Replaced.** Hints are gone. See [Streaming the block](../consensus/streaming.md).
+
 - **Decision.** We accept that [hints](hints.md) and reading ahead cost a small machine CPU time and memory. We made
   that cost smaller, but did not remove it. A vote no longer waits for a low-priority thread that is reading its keys,
   and reads them itself.

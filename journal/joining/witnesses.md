@@ -5,7 +5,7 @@
   split among several peers, and a late part is asked of another. Bad peers are asked last, and are never banned.
 - **Main figure.** With five lying peers and one honest peer 150 ms away, a joiner was voting after 2.3 s and cast all
   33 votes on time.
-- **Status.** Current. Since [hints](hints.md), most of a witness is fetched before its block exists. The shedding of
+- **Status.** Current. Since [hints](hints.md), and now with [slices](../consensus/streaming.md), most of a witness is fetched before its block exists. The shedding of
   queries was [removed](one-core.md).
 
 ## The problem

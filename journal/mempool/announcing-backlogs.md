@@ -1,5 +1,7 @@
 # Telling a leader the backlog before sending it
 
+> **Partly replaced.** Backlogs are still announced, but a leader now answers with credit. See [Credit, lanes and a queue for each client](credit-and-lanes.md).
+
 - **Decision.** A validator tells each coming leader how many transfers it has waiting, some turns before it sends any.
   The leader remembers that, and so knows every node's share before the first transfer arrives.
 - **Main figure.** Among 300 simulated validators with a backlog of 96,000 transfers, a leader was sent 68,000 for its

@@ -1,5 +1,7 @@
 # Catching up with a backlog
 
+> **Replaced.** See [One limit on blocks](../consensus/block-limit.md) and [Credit, lanes and a queue for each client](credit-and-lanes.md).
+
 - **Decision.** A leader accepts only a few blocks' worth of forwarded transfers, builds its block early, and sizes a
   burst by how fast the quorum votes.
 - **Main figure.** Under an overload of 12,000 transfers a second on one-core machines, the chain went from 0.56 blocks

@@ -3,7 +3,7 @@
 - **Decision.** Parked transfers wake a few at a time, and only those that become final wake more.
 - **Main figure.** Under the attack, payments took 8 to 21 s. The first now takes 7 s, and the later ones 1 s.
 - **Status.** Fixed for junk that is parked. [A later fix](bug-junk-delays-other-clients.md) holds back new junk too, but
-  its first wave still queues ahead of a node's busy clients, which is [a known issue](../../docs/known-issues.md#known-issues).
+  its first wave still queued ahead of a node's busy clients, which [a queue for each client](credit-and-lanes.md) has since ended.
 
 **How it showed.** In the audit of `59d6e77`, a stranger with 19 units of money sent a node 300,000 transfers that
 lacked their first nonce. It then sent one of each account again, twenty times a second, which is 55 KB a second. Honest

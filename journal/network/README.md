@@ -23,7 +23,6 @@
 ## Bugs
 
 - [Clients of the API took the places that followers need for their polls](bug-clients-took-followers-places.md). How it showed.
-- [A clock that was ahead for a moment cut two validators apart](bug-clock-ahead-for-a-moment.md). Replaced by vote-log.
 - [A validator behind NAT counted in the margin](bug-closed-state-port.md). Validators call each other's state ports in turn.
 - [One stranger could make a validator dial it until it crashed](bug-dialling-without-end.md). A node greets at most four learned addresses a second, in equal parts by who named them.
 - [The stream of events said nothing of the blocks that a node skipped](bug-events-silent-on-a-jump.md). After a jump, `/v1/events` went on at the new height with no sign.
@@ -33,5 +32,9 @@
 - [The API served heads of over 64 KiB](bug-heads-over-the-limit.md). Requests with heads of 70 and 100 KB got 200, though the API's limit is 64 KiB.
 - [Idle connections crashed a validator that had a low limit on files](bug-idle-connections.md). The API and the state port may each use a quarter of the limit on open files, and handshakes at the mesh port a sixteenth.
 - [Polls do not pass a long line of followers](bug-long-line-of-followers.md). The fifth follower in a line cannot answer a client's poll, and the sixth is never current.
-- [The mesh did not get BBR](bug-mesh-without-bbr.md). Replaced by ordinary-hosts.
 - [One address could shut all others out of a port](bug-work-that-could-not-wait.md). At the state port every call passes the rate limit on its own, also in a connection's first bytes.
+
+## Replaced
+
+- [A clock that was ahead for a moment cut two validators apart](bug-clock-ahead-for-a-moment.md). Every reading of the wall clock that the engine or the mesh takes is compared with the one before, and consensus starts again if the clock has gone back.
+- [The mesh did not get BBR](bug-mesh-without-bbr.md). The kernel settings in `deploy/` make BBR the host's default, and a node warns of any other default.

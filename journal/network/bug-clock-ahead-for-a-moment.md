@@ -1,6 +1,6 @@
 # A clock that was ahead for a moment cut two validators apart
 
-Replaced by [vote-log](../consensus/vote-log.md).
+> **Replaced.** See [vote-log](../consensus/vote-log.md).
 
 - **Decision.** Every reading of the wall clock that the engine or the mesh takes is compared with the one before, and
   consensus starts again if the clock has gone back. It used to look only every 200 ms.

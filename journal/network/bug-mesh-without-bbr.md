@@ -1,6 +1,6 @@
 # The mesh did not get BBR
 
-Replaced by [ordinary-hosts](ordinary-hosts.md).
+> **Replaced.** See [ordinary-hosts](ordinary-hosts.md).
 
 - **Decision.** The kernel settings in `deploy/` make BBR the host's default, and a node warns of any other default.
 - **Main figure.** With 0.1% of packets lost, the audit's chain carried 1,900 to 2,800 of 15,000 transfers a second under

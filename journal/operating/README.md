@@ -41,7 +41,6 @@
 - [A key's rotation moved the validator's mesh address](bug-rotation-moved-the-mesh-address.md). `kestrel validator replace` now refuses to give a node a new key together with another mesh address, where nothing listens.
 - [After a rollback and a second upgrade, a node called its own state expired](bug-second-upgrade-expired.md). The node preferred a copy of its checkpoint that the earlier build does not renew.
 - [A signature that could not be written destroyed the earlier ones](bug-sign-emptied-its-file.md). `kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.
-- [A node with a snapshot said `complete`, and refused every query](bug-snapshot-complete-but-refusing.md). Replaced by recovery-in-the-node.
 - [A snapshot that could not catch up counted as a copy](bug-snapshot-counted-as-a-copy.md). A validator whose state is over 30 blocks old no longer counts in `complete_validators`.
 - [`validator checkpoint --stale` could print an old time without a word](bug-stale-checkpoint-not-dated.md). If no node answered for an account within 2 s, the checkpoint kept the time that the command had started from, or took that of the set's first block.
 - [Under load, a stalled fill raised no alert](bug-stalled-fill-raised-no-alert.md). `KestrelFillStalled` needed a share of the state that did not change at all for ten minutes.
@@ -53,3 +52,7 @@
 - [Behind the proxy, one client's unread blocks kept blocks from all others](bug-unread-blocks-behind-the-proxy.md). `deploy/nginx.conf` turned buffering off for every route.
 - [An upgrade went on while the last node was still reading its state](bug-upgrade-outran-the-opening.md). The recipe waited only until the restarted validator voted.
 - [A warning that could not be printed aborted the command](bug-warning-on-a-full-disk.md). `kestrel watch` and `kestrel balance` aborted if their first node was down and their log was on a full disk.
+
+## Replaced
+
+- [A node with a snapshot said `complete`, and refused every query](bug-snapshot-complete-but-refusing.md). A node that has a state above height 0 and no block at all no longer says `complete` in its status.

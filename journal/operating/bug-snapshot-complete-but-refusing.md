@@ -1,6 +1,6 @@
 # A node with a snapshot said `complete`, and refused every query
 
-Replaced by [recovery-in-the-node](../recovery/recovery-in-the-node.md).
+> **Replaced.** See [recovery-in-the-node](../recovery/recovery-in-the-node.md).
 
 A node that has a state above height 0 and no block at all no longer says `complete` in its status.
 

@@ -17,33 +17,31 @@
 
 ## Bugs
 
-- [One bad inode among the files of the state ends every start](bug-bad-inode-in-the-state.md). Replaced by one-way-to-recover.
 - [A copy that nobody synced](bug-copy-never-synced.md). At its start, a node now syncs each file system that has its state, its blocks or its checkpoint.
 - [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
-- [A deleted segment of the log was not replaced](bug-deleted-segment.md). Replaced by seals.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
-- [Synced frames went into a segment that a copy had replaced](bug-frames-went-into-a-replaced-segment.md). Replaced by seals.
 - [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
 - [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
-- [Rot under the page cache](bug-rot-under-the-page-cache.md). Replaced by seals.
 - [A rotten file of the state stayed while the chain was idle](bug-rotten-file-stays-on-an-idle-chain.md). A node that had found rot in its log or in the hashes of a run did not replace that file unless blocks had transfers.
 - [A snapshot could hold no accounts](bug-snapshot-without-accounts.md). `kestrel db snapshot` reported success on a node that was still filling.
-- [Validators that are wiped in turn lose the state, and nothing said so](bug-validators-wiped-in-turn.md). Replaced by replacing-machines.
 
 ## Replaced
 
 - [A node never went back to an anchor that its peers could complete](bug-anchor-refused-for-good.md). Replaced by one-way-to-recover.
+- [One bad inode among the files of the state ends every start](bug-bad-inode-in-the-state.md). This bug is open.
 - [One bad sector kept a node from starting, or took it off duty](bug-bad-sector-taken-for-outage.md). Replaced by seals.
 - [The last good copy was dropped from the page cache](bug-cached-copy-dropped.md). Replaced by seals.
 - [Cached frames vouched for a torn one](bug-cached-frames-vouched-for-a-torn-one.md). Replaced by seals.
 - [Cells that skipped blocks had changed were lost](bug-changed-cells-lost-after-a-jump.md). Replaced by one-way-to-recover.
 - [A `db` command made a rewind in the place of the node](bug-db-command-made-the-rewind.md). Replaced by one-way-to-recover.
+- [A deleted segment of the log was not replaced](bug-deleted-segment.md). A segment of the state's log that is deleted under a running node now counts as damaged, so the node begins a new one and writes its state anew.
 - [Pooling failed on holes in which many leaves differ](bug-digest-hid-a-leaf.md). Replaced by one-way-to-recover.
 - [Each `db verify` wrote one more copy of the state](bug-each-verify-wrote-a-copy.md). `kestrel db verify` now writes the state anew only once for a damaged segment of the log.
 - [A passing error was taken for a rotten anchor](bug-error-taken-for-a-rotten-anchor.md). Replaced by one-way-to-recover.
 - [The first state of a later anchor was deleted](bug-first-state-of-a-later-anchor.md). Replaced by one-way-to-recover.
 - [Four bugs that came with the fixes for rot under the page cache](bug-four-after-the-cached-copy.md). Replaced by seals.
+- [Synced frames went into a segment that a copy had replaced](bug-frames-went-into-a-replaced-segment.md). A damaged segment of the state's log is now closed and measured under one lock, and an empty one is given up.
 - [An error in saving a hint failed a start](bug-hint-failed-a-start.md). Replaced by seals.
 - [A power cut and a few damaged cells lost the state](bug-jump-after-a-power-cut.md). After a power cut, a complete validator no longer takes the archive's last root as its head unless f + 1 others are complete there.
 - [A jump could not be undone](bug-jump-could-not-be-undone.md). Replaced by one-way-to-recover.
@@ -73,6 +71,7 @@
 - [The runbook let a node roll back while it kept an older state](bug-rollback-beside-an-anchor.md). Replaced by one-way-to-recover.
 - [Rot in the log of a partly held state left accounts unavailable](bug-rot-after-a-jump.md). Replaced by one-way-to-recover.
 - [One rotten byte on each validator lost the whole state](bug-rot-on-every-disk.md). Replaced by seals, but for the crown.
+- [Rot under the page cache](bug-rot-under-the-page-cache.md). The scrub and `kestrel db verify` now compare the device with the page cache, and write anew from the cache what the device has lost.
 - [After a jump, a salvage fetched the state beside the fill](bug-salvage-beside-the-fill.md). Replaced by one-way-to-recover.
 - [A salvage fetched each account twice from every peer that held it](bug-salvage-fetched-accounts-many-times.md). Replaced by one-way-to-recover.
 - [A newer file could not be set aside while a state is kept for a bad sector](bug-second-fault-while-a-state-is-kept.md). Replaced by one-way-to-recover.
@@ -84,5 +83,6 @@
 - [A kept state was put back although it had new bad sectors](bug-state-put-back-with-new-damage.md). Replaced by one-way-to-recover.
 - [A kept state was put back although the blocks since were gone](bug-state-put-back-without-its-blocks.md). Replaced by one-way-to-recover.
 - [One sender with many payees kept its range from being recovered](bug-too-many-payees.md). Replaced by one-way-to-recover.
+- [Validators that are wiped in turn lose the state, and nothing said so](bug-validators-wiped-in-turn.md). A validator votes long before it holds the state, so wiping each as soon as the last one votes can destroy every copy.
 - [`db verify` said `sound` of a rotten disk while a rewind was due](bug-verify-before-a-rewind.md). Replaced by one-way-to-recover.
 - [Weak sectors made a node put its old state back again and again](bug-weak-sectors-restart-the-node.md). Replaced by one-way-to-recover.

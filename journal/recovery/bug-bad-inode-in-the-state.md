@@ -1,6 +1,6 @@
 # One bad inode among the files of the state ends every start
 
-Replaced by [one-way-to-recover](one-way-to-recover.md).
+> **Replaced.** See [one-way-to-recover](one-way-to-recover.md).
 
 This bug is open. It keeps one node off duty, and loses nothing.
 

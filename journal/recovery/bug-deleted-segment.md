@@ -1,6 +1,6 @@
 # A deleted segment of the log was not replaced
 
-Replaced by [seals](seals.md).
+> **Replaced.** See [seals](seals.md).
 
 **A segment of the state's log that is deleted under a running node now counts as damaged, so the node begins a new one and writes its state anew.**
 Before, it went on appending to the deleted file, and had no head at its next start.

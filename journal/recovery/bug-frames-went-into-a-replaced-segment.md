@@ -1,6 +1,6 @@
 # Synced frames went into a segment that a copy had replaced
 
-Replaced by [seals](seals.md).
+> **Replaced.** See [seals](seals.md).
 
 **A damaged segment of the state's log is now closed and measured under one lock, and an empty one is given up.** Before, blocks that had been synced could be lost at the next start.
 

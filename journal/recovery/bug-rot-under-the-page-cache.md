@@ -1,6 +1,6 @@
 # Rot under the page cache
 
-Replaced by [seals](seals.md).
+> **Replaced.** See [seals](seals.md).
 
 **The scrub and `kestrel db verify` now compare the device with the page cache, and write anew from the cache what the device has lost.**
 Before, they read only the cache, and so called a rotten state sound until the next boot, unless it was larger than memory.

@@ -1,6 +1,6 @@
 # Validators that are wiped in turn lose the state, and nothing said so
 
-Replaced by [replacing-machines](replacing-machines.md).
+> **Replaced.** See [replacing-machines](replacing-machines.md).
 
 A validator votes long before it holds the state, so wiping each as soon as the last one votes can destroy every copy.
 No code can prevent that while joiners vote early, and it stays a known issue. The status, a metric and an alert now
