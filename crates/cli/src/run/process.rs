@@ -1,4 +1,4 @@
-//! Settings of the whole process, to be made before it has threads.
+//! Settings of the whole process, to be made before it has threads, and its end.
 
 use std::{ffi::c_long, io, os::fd::RawFd, panic};
 
@@ -45,9 +45,17 @@ pub fn log_panics() {
         match Error::lack_of_threads(panic.payload_as_str().unwrap_or_default()) {
             Some(error) => {
                 super::logging::end_with(format!("error: {error}"));
-                std::process::exit(1)
+                exit(1)
             }
             None => super::logging::report_panic(panic),
         }
     }));
+}
+
+/// Other threads may still be at work, so the exit handlers of C libraries must not run. That of
+/// `aws-lc` has a thread abort the process if it asks for random bytes afterwards.
+///
+/// Standard output is written line by line, and needs no flush.
+pub fn exit(code: u8) -> ! {
+    signal_hook::low_level::exit(code.into())
 }

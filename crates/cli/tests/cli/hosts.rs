@@ -66,6 +66,19 @@ fn on_ordinary_packets_both_ports_move_to_quic_and_a_needed_validator_comes_back
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(height + 2));
 }
 
+/// The handler of `aws-lc` aborts only if a thread is dialling just then. This one always does.
+#[test]
+fn no_exit_handler_runs_beside_the_threads_of_a_node_or_a_command() {
+    let mut shell = Shell::with_testnet("");
+    let handler = "void abort(void); __attribute__((destructor)) void end(void) { abort(); }";
+    preload(&mut shell, handler);
+    let node = shell.start_node("net/node0", "");
+    shell.await_status("net/node0", |_| true);
+    shell.ok("status --home net/node0");
+    assert_eq!(shell.output("run --home net/node0").status.code(), Some(1));
+    assert_eq!(node.stop(Signal::TERM).code(), Some(0));
+}
+
 #[test]
 fn a_node_warns_when_its_peers_are_faster_than_its_disk() {
     warns_behind(Gate::on_reads, "slow_reads");
