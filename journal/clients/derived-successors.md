@@ -18,6 +18,6 @@ The message is still hashed into the signature's secret, so no two messages shar
 
 **The cost.** A run must read the blocks in which the key has paid since the loss, [except through its own record](payroll.md#what-went-with-it). If every node has dropped them, it says that the payment may or may not be paid, which is true.
 
-**What no rule can cover.** A successor that an earlier release signed is random. It is still taken from beside the record that it was made with, and cannot be recognized from any other.
+**Files of earlier releases.** A successor that one of those signed is random, and cannot be recognized. Such a file [stops at any equal payment](bug-random-successor-paid-twice.md).
 
 **The test** is `copies_of_a_lost_payments_file_pay_once_whatever_their_keys_and_records`: three copies of the file, the key and the record, two of them at once, between equal payments.

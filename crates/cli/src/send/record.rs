@@ -83,12 +83,6 @@ impl Record {
         }))
     }
 
-    /// The payment that an earlier release signed in place of `lost`, with random bytes.
-    pub fn successor_of(&self, lost: &Saved) -> Result<Option<Saved>> {
-        let name = hex::encode(&lost.first.transfer.signature.0[..16]);
-        read(&self.path.with_added_extension(format!("instead-of-{name}")))
-    }
-
     /// Whether the record is of another payment with this one's id, which is paid in its place.
     pub fn holds_paid_twin(&self, saved: &Saved) -> bool {
         let Ok(Some((Saved { first: last, .. }, _))) = self.load() else { return false };

@@ -3,6 +3,9 @@
 //! If a payment in such a file loses its nonce, a *successor* is derived from it. Successors take the
 //! nonces after the file's highest, in the order of the losses, even if those are used: a copy of the
 //! file may have paid the same bytes with them. So all copies try the same bytes in the same order.
+//!
+//! Earlier releases signed anew with random bytes, which no copy can tell from an equal payment. So
+//! the successors in their files pass through every nonce, and stop at the first equal payment.
 
 use std::{collections::VecDeque, iter::once, path::PathBuf};
 
@@ -63,6 +66,9 @@ pub struct Saved {
     pub checkpoint: Option<Checkpoint>,
     /// No nonce from this one up to theirs went to a successor, as the key's earlier commands saw.
     pub no_successor_from: Option<u64>,
+    /// False if an earlier release began their file.
+    #[serde(default)]
+    pub knows_successors: bool,
     /// Their file of `--once`, if that is still there.
     #[serde(skip)]
     pub file: Option<PathBuf>,

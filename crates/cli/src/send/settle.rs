@@ -36,13 +36,14 @@ impl Payer {
         // Asked first, since nobody has looked for the block of a nonce that is used only after a failure.
         let deferrable = if can_defer { self.next_nonce(0).await.unwrap_or(0) } else { 0 };
         let (total, mut next) = (saved.rows().count(), saved.last_nonce() + 1);
+        let knows_successors = saved.knows_successors;
         let (mut open, mut earlier) = (saved.unpaid(), None);
         open.retain(|row| row.outcome().is_none());
         while !open.is_empty() {
             let payments = Vec::from_iter(open.iter().map(|row| row.payment()));
             let settled = |outcome: Settlement| {
                 let row = open.pop_front()?;
-                if !outcome.paid && next < used {
+                if !outcome.paid && next < used && (knows_successors || !outcome.has_same_id) {
                     row.sign_anew(&self.key, &chain, next, outcome.height);
                     next += 1;
                     open.push_back(row);

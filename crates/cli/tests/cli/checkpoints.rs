@@ -226,14 +226,11 @@ fn copies_of_a_lost_payments_file_pay_once_whatever_their_keys_and_records() {
     let friend = shell.ok("keygen friend.key");
     let genesis: Genesis = read_json(&shell.path("net/genesis.json")).unwrap();
     let key = Secret::read(&shell.path("net/spenders/0.key")).unwrap().account_key();
-    let lose = |nonce| {
-        let transfer = key.unique_transfer(genesis.chain_id(), friend.parse().unwrap(), 300, nonce);
-        Payment { transfer, unused_at: 0 }
-    };
-    let lost = lose(0);
-    for machine in 0..4 {
+    let transfer = key.unique_transfer(genesis.chain_id(), friend.parse().unwrap(), 300, 0);
+    let lost = json!({"transfer": transfer, "unused_at": 0, "knows_successors": true});
+    for machine in 0..3 {
         fs::copy(shell.path("net/spenders/0.key"), shell.path(&format!("key{machine}"))).unwrap();
-        shell.write(&format!("invoice{machine}"), json!(lost).to_string());
+        shell.write(&format!("invoice{machine}"), lost.to_string());
     }
     let send = |machine: usize| format!("send --key key{machine} --to {friend} --amount 300");
     let once = |machine: usize| {
@@ -250,12 +247,29 @@ fn copies_of_a_lost_payments_file_pay_once_whatever_their_keys_and_records() {
     shell.ok(&format!("{} --nonce 3", send(0)));
     assert_eq!([once(2), once(2)], receipts);
 
-    // An earlier release kept its successor, whose signature is random, beside the record.
-    let (old, paid) = (lose(1), shell.json("invoice2"));
-    shell.write("invoice3", json!(old).to_string());
-    let name = format!("record.instead-of-{}", hex::encode(&old.transfer.signature.0[..16]));
-    shell.write(&name, paid.to_string());
-    shell.ok(&format!("{} --once invoice3 --record record", send(3)));
-
     shell.ok(&format!("{} --nonce 4", send(0)));
+}
+
+#[test]
+fn an_older_copy_of_a_file_that_385e602_has_signed_anew_pays_nothing() {
+    let (mut shell, _nodes) = old_chain();
+    shell.variables = vec![("KESTREL_HOME", "net/node0".into())];
+    let friend = shell.ok("keygen friend.key");
+    let send = |rest: &str| format!("send --key net/spenders/0.key --to {friend} --amount {rest}");
+    let genesis: Genesis = read_json(&shell.path("net/genesis.json")).unwrap();
+    let key = Secret::read(&shell.path("net/spenders/0.key")).unwrap().account_key();
+    for (file, nonce) in [("older", 0), ("also-older", 0), ("invoice", 2), ("rival", 2)] {
+        let transfer = key.unique_transfer(genesis.chain_id(), friend.parse().unwrap(), 300, nonce);
+        shell.write(file, json!(Payment { transfer, unused_at: 0 }).to_string());
+    }
+    for rest in ["1", "2", "300 --once invoice", "3"] {
+        shell.ok(&send(rest));
+    }
+
+    for rest in ["older --record other", "older --record third", "also-older", "rival"] {
+        let output = shell.output(&send(&format!("300 --once {rest}")));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("equal payment with nonce 2"), "{said}");
+    }
+    shell.ok(&send("300 --once new --nonce 4"));
 }
