@@ -22,6 +22,7 @@ All were reasoned, and only the last was built.
 | **That field, bound into the validators' handshake** | Such a validator cannot connect. The error does not name the field |
 
 Only a voter applies the rule. A client or a follower believes a certificate, so neither needs the field.
+A later rule, [the fee for an empty account](../recovery/deriving-account-fees.md#the-rule-of-protocol-2), binds all who execute blocks, but only on chains that began with protocol 1.
 
 ## What followed from it
 

@@ -1,7 +1,7 @@
 # Who paid the fee for a new account is derived, and not stored
 
 - **Decision.** A roll works out from the recipients' accounts which transfers made them. No digest, file or message has
-  a bitmap. In return, a new chain with an account fee may have no empty account in its genesis.
+  a bitmap. In return, a new chain with an account fee may have no empty account in its genesis, and protocol 2 charges the fee for those of older chains.
 - **Main figure.** On such a chain, rolling one range over 600 full blocks takes 22.7 s instead of 3.6 s.
 
 ## The problem
@@ -68,9 +68,42 @@ We first expected that the alternatives are always few. They are not: every acco
 a hole has one hash, which says nothing about which guess is wrong. To ask older pieces about every doubt on the chain, and not
 only those that bear on a hole, lost on reasoning: it is one request for each new account.
 
+## Why no roll can do better
+
+Take one block in which n senders in the left half of the keys each pay one of n recipients in the right half. Any subset of the recipients was empty in genesis, and the
+rest were absent. The left half survives from before the block, and the right half from after it. That is within the fault model.
+
+The block's transfers and all surviving accounts are the same bytes for all 2^n subsets, and each subset gives other balances to the senders. Only hashes differ: that of the right half
+before, that of the left half after, and those above them. Each depends on all n bits. So finding the subset is finding a preimage of SHA-256 among 2^n candidates.
+
+| Idea | Why it does not help |
+|---|---|
+| Conservation | Fees are burned, and no header has the supply. With it, we would know the subset's size only |
+| Check guesses by small subtrees, so that they add up | The only certified hashes inside a lost range were lost with it |
+| Roll back, and use the root of each height | A root depends on the earlier bits through the senders, and on the later ones through the recipients. The example has one block |
+| A bitmap beside the block, or a list of empty accounts made at the upgrade | It is a third kind of data that must survive, beside cells and blocks. A node that joins later cannot make it, and it says nothing of the blocks of `385e602` |
+| Put the bits in the header | Every client of such a chain would refuse those blocks |
+| Have the first payment raise an empty account's nonce | Its owner's signed transfers would become invalid |
+| **Charge the fee for an empty account too** | It removes the difference that the lost bit made |
+
+All but the last were only reasoned.
+
+## The rule of protocol 2
+
+The fee is due if the recipient's balance and nonce are both 0, whether or not the trie has its key. That is just what a later copy shows once the transfers are taken off, so no answer is in doubt
+and nothing is guessed. An account that was emptied has a nonce, so only those of an older genesis are affected. The price is one fee for each, which its first payer did not owe before.
+
+Execution and the roll ask the chain for the protocol of each block. The mempool and the clients reckon with the fee under either protocol. That is never too little, so nothing that they
+accept just before the switch can spoil a block after it.
+
+`from_protocol_2_on_a_roll_needs_no_older_piece_of_an_empty_account` is the example above, with 2,000 accounts. Under the old rule it was still at work when we stopped it after 150 s.
+From seed 1,000 on, half of the random storms have empty accounts beside any fee. Seeds 1,000 to 1,799 passed at their first run.
+`an_empty_account_costs_the_fee_from_the_switch_on_for_votes_replays_and_restores` takes real nodes across the switch.
+
 ## What remains
 
-With 40 doubts in a hole of 300,000 accounts, the guesses reach about three empty accounts (reasoned). If there are more,
-and no disk has a piece of them from before their payments, the node names the payers' keys as missing, and deletes
+Blocks of protocol 1 cannot change, so the older pieces and the guesses stay for them. To delete those would lose states that can be had today.
+
+With 40 doubts in a hole of 300,000 accounts, the guesses reach about three empty accounts (reasoned). If a range's last copy is from before the switch, its senders paid more than that between the two,
+and no disk has a piece of those from before their payments, the node names the payers' keys as missing, and deletes
 nothing. Any old snapshot settles all of them, and so does the state of genesis. A replay from a whole state is not affected.
-No test shows this case.

@@ -121,7 +121,7 @@ export class Client {
       new Set(orders.map((it) => addressToHex(it.to))),
       options,
     );
-    return cost + account * BigInt(recipients.filter((it) => !it.exists).length);
+    return cost + account * BigInt(recipients.filter((it) => !it.balance && !it.nonce).length);
   }
 
   /**

@@ -22,7 +22,7 @@ export interface Genesis {
 export interface Fees {
   /** For every transfer. */
   transfer: bigint;
-  /** In addition, for a transfer to an address that has no account yet. */
+  /** In addition, for a transfer to an address that has no account yet, or an empty one. */
   account: bigint;
 }
 

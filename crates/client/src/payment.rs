@@ -125,7 +125,8 @@ impl VerifyingClient {
         if self.trust().genesis().fees().account > 0 {
             let recipients = Vec::from_iter(BTreeSet::from_iter(rows.iter().map(|row| row.0)));
             let accounts = self.accounts(&recipients).await?;
-            new_accounts = accounts.iter().filter(|it| it.account.is_none()).count();
+            new_accounts =
+                accounts.iter().filter(|it| it.account.unwrap_or_default().is_empty()).count();
         }
         Ok(self.total(rows, new_accounts))
     }

@@ -12,7 +12,7 @@ mod transfer;
 pub use account::{Account, MalformedAccount, Rejection};
 pub use address::{Address, AddressError};
 pub use execute::{ExecuteError, Touched, execute, keys};
-pub use fees::Fees;
+pub use fees::{Fees, Tariff};
 pub use key::AccountKey;
 pub use population::Population;
 pub use signatures::{all_signed, badly_signed};

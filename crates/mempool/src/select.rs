@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use kestrel_ledger::{Account, Address, Fees, Touched, Transfer};
+use kestrel_ledger::{Account, Address, Fees, Tariff, Touched, Transfer};
 use kestrel_trie::{Fragment, Key, Lookup};
 
 /// Some senders' accounts at a final height.
@@ -10,7 +10,7 @@ use kestrel_trie::{Fragment, Key, Lookup};
 pub(crate) struct Accounts {
     pub height: u64,
     pub known: HashMap<Address, Account>,
-    /// Recipients that are known to have no account there. They are read only for adoption.
+    /// Recipients that are known to cost the account fee there. They are read only for adoption.
     pub absent: HashSet<Address>,
     pub fees: Fees,
 }
@@ -29,13 +29,14 @@ impl Accounts {
 
 /// What the transfers that were chosen so far have made of their accounts.
 pub(crate) struct Selection {
-    fees: Fees,
+    /// The newest protocol's, also before a switch, since no earlier one charges more.
+    fees: Tariff,
     changed: foldhash::HashMap<Key, Account>,
 }
 
 impl Selection {
     pub fn new(fees: Fees) -> Self {
-        Self { fees, changed: Default::default() }
+        Self { fees: fees.into(), changed: Default::default() }
     }
 
     /// Those of `candidates` that apply, in order, after `parent` and those. So the result always executes.

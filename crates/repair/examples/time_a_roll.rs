@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use kestrel_ledger::testing::Committee;
-use kestrel_ledger::{Account, Address, Block, Fees, Header, Signature, Transfer};
+use kestrel_ledger::{Account, Address, Block, Fees, Header, PROTOCOL, Signature, Transfer};
 use kestrel_repair::{Blocks, Config, Repair};
 use kestrel_store::Store;
 use kestrel_sync::{Contact, Lane, Syncer, Transport, Unreachable};
@@ -33,6 +33,10 @@ struct Chain {
 impl Blocks for Chain {
     fn synced_height(&self) -> u64 {
         self.blocks.len() as u64
+    }
+
+    fn protocol(&self, _: u64) -> u32 {
+        PROTOCOL
     }
 
     async fn root(&self, height: u64) -> Option<Hash> {
@@ -89,7 +93,9 @@ fn pay(accounts: &mut Vec<Option<Account>>, founders: usize, fees: Fees) -> Tran
     }
     let (nonce, signature) = (accounts[from].unwrap_or_default().nonce, Signature([0; 64]));
     let transfer = Transfer { from: address(from), to: address(to), amount: 7, nonce, signature };
-    fees.apply(&transfer, accounts, [from, to]).expect("the founders are rich");
+    fees.in_protocol(PROTOCOL)
+        .apply(&transfer, accounts, [from, to])
+        .expect("the founders are rich");
     transfer
 }
 

@@ -13,6 +13,9 @@ pub trait Blocks: Send + Sync + 'static {
     /// The highest block that would survive a power cut. Genesis is 0.
     fn synced_height(&self) -> u64;
 
+    /// The protocol of the block at `height`.
+    fn protocol(&self, height: u64) -> u32;
+
     /// The state root in the header at `height`, from this node's disk or else from peers.
     async fn root(&self, height: u64) -> Option<Hash>;
 

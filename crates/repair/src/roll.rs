@@ -3,7 +3,7 @@
 //! A hole that fits a chunk is rebuilt and stored. Of a larger one, a first sweep stores only the hashes of
 //! its chunks, which are then holes of their own. On a chain with an account fee, the sweeps go on until
 //! they agree on who has paid it. If a hash is still wrong, older pieces are asked about the answers that
-//! are in doubt, and the rest of those are guessed.
+//! protocol 1 leaves in doubt, and the rest of those are guessed.
 
 mod attempt;
 mod chunk;

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use kestrel_chain::{BlockFolder, save_own_checkpoint};
-use kestrel_ledger::{Block, Checkpoint, Genesis, unix_ms};
+use kestrel_ledger::{Block, Checkpoint, Trust, unix_ms};
 use kestrel_node::home::{
     BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, TRUST_DIR, checkpoints,
 };
@@ -106,7 +106,7 @@ impl Args {
         if let Some(range) = damaged.last().filter(|_| !self.force) {
             bail!("block {} is damaged: use another copy, or --force to leave it out", range.end());
         }
-        let chain = Restored { blocks: blocks.clone(), genesis: genesis.clone(), top };
+        let chain = Restored { blocks: blocks.clone(), trust: trust.clone(), top };
         tokio::runtime::Runtime::new()?.block_on(roll(home, chain, pieces, &mut progress))?;
 
         if self.abandon_above.is_none() {
@@ -130,7 +130,7 @@ async fn roll(
 ) -> Result<()> {
     let (store, top) = (super::open(home)?, chain.top);
     store.set_synced_blocks(top);
-    let root = super::root_at(&chain.blocks, &chain.genesis, top);
+    let root = super::root_at(&chain.blocks, &home.genesis, top);
     store.jump(top, root.context("the last block does not read back: check the disk")?)?;
     let config = kestrel_repair::Config {
         fees: home.genesis.fees(),
@@ -166,7 +166,7 @@ async fn roll(
 /// The verified blocks in the home.
 struct Restored {
     blocks: Arc<BlockFolder>,
-    genesis: Genesis,
+    trust: Trust,
     top: u64,
 }
 
@@ -176,8 +176,13 @@ impl kestrel_repair::Blocks for Restored {
         self.top
     }
 
+    fn protocol(&self, height: u64) -> u32 {
+        let genesis = self.trust.genesis();
+        self.trust.checkpoint_at(height).set.protocol_in(genesis.epochs().of(height), genesis)
+    }
+
     async fn root(&self, height: u64) -> Option<Hash> {
-        super::root_at(&self.blocks, &self.genesis, height)
+        super::root_at(&self.blocks, self.trust.genesis(), height)
     }
 
     async fn block(&self, height: u64) -> Option<Arc<Block>> {

@@ -1,7 +1,7 @@
 //! Fees on a running chain.
 
 use kestrel_client::{Client, TransferFate};
-use kestrel_ledger::Genesis;
+use kestrel_ledger::{Fees, Genesis};
 use kestrel_node::home::Secret;
 use serde_json::Value;
 
@@ -82,4 +82,55 @@ fn fees_are_part_of_the_chain_id_and_must_be_payable() {
     let flags = format!("--validators 4 --accounts 9 --account-fee {}", u64::MAX);
     shell.fails(&format!("testnet dear {flags}"), "the fees leave nothing");
     assert!(!shell.path("dear/node0").exists() && !shell.path("home").exists());
+}
+
+/// A chain as `385e602` made it, with an account fee of 50 beside the accounts in `accounts.csv`.
+fn found_in_protocol_1(shell: &Shell) {
+    let (flags, port) = ("--accounts-file accounts.csv --epoch-blocks 4", shell.base_port);
+    shell.ok(&format!("testnet net --validators 4 {flags} --base-port {port}"));
+    let mut file = shell.json("net/genesis.json");
+    (file["protocol"], file["block_limit"]) = (Value::Null, Value::Null);
+    let free: Genesis = serde_json::from_value(file).unwrap();
+    let genesis = free.with_fees(Fees { transfer: 0, account: 50 });
+    let identity = serde_json::json!({"format": 2, "chain_id": genesis.chain_id()});
+    for home in (0..4).map(|node| format!("net/node{node}")) {
+        shell.write(&format!("{home}/genesis.json"), serde_json::to_string(&genesis).unwrap());
+        shell.write(&format!("{home}/data/identity.json"), identity.to_string());
+    }
+}
+
+#[test]
+fn an_empty_account_costs_the_fee_from_the_switch_on_for_votes_replays_and_restores() {
+    let shell = Shell::new();
+    let [rich, early, late] = ["rich", "early", "late"].map(|it| shell.ok(&format!("keygen {it}")));
+    shell.write("accounts.csv", format!("address,balance\n{rich},500\n{early},0\n{late},0\n"));
+    found_in_protocol_1(&shell);
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(0));
+    let balance = |node: u16| {
+        let answer = shell.ok(&format!("balance {rich} --json --home net/node{node}"));
+        answer.parse::<Value>().unwrap()["balance"].take()
+    };
+    let send = |to, amount| format!("send --home net/node0 --key rich --to {to} --amount {amount}");
+    shell.ok(&send(&early, 1));
+    assert_eq!(balance(0), "499");
+
+    let epoch = shell.validators(0)["epoch"].as_u64().unwrap() + 3;
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!(
+        "validator switch --home net/node0 --protocol 2 --epoch {epoch} {keys} --force"
+    ));
+    shell.await_status("net/node0", |status| status["protocol"] == 2);
+    shell.fails(&send(&late, 450), "holds only 499");
+    (0..2).for_each(|_| _ = shell.ok(&send(&late, 1)));
+    assert_eq!(balance(0), "447");
+
+    let height = shell.get(0, "/v1/status").1["height"].as_u64();
+    let last = shell.start_node("net/node3", "");
+    shell.await_status("net/node3", |it| it["durable"] == true && it["height"].as_u64() > height);
+    assert_eq!(balance(3), "447");
+    drop(last);
+    shell.ok("db backup --home net/node0 kept");
+    std::fs::remove_dir_all(shell.path("net/node3/data")).unwrap();
+    shell.ok("db restore --home net/node3 kept");
 }

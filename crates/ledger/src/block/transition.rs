@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Hash, Update};
 
-use crate::{Digest, ExecuteError, Fees, Header, Transfer, block::body_digest, execute};
+use crate::{Digest, ExecuteError, Header, Tariff, Transfer, block::body_digest, execute};
 
 /// The root that some transfers lead to from another root.
 ///
@@ -30,7 +30,7 @@ impl Transition {
     pub fn compute(
         before: impl Into<Arc<Fragment>>,
         transfers: &[Transfer],
-        fees: Fees,
+        fees: impl Into<Tariff>,
     ) -> Result<(Self, Update), ExecuteError> {
         let update = execute(before, transfers, fees)?;
         let (from, to) = (update.before().hash(), update.after().hash());
@@ -63,6 +63,7 @@ mod tests {
     use kestrel_trie::{Leaf, NodeId, Position};
 
     use super::*;
+    use crate::Fees;
     use crate::{Account, Address, Block, ChainId, testing::account_key};
 
     #[test]

@@ -43,6 +43,11 @@ pub enum Rejection {
 pub struct MalformedAccount;
 
 impl Account {
+    /// Whether it has never held anything. Only a genesis can have such an account.
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
     /// The sender's account after `transfer`, whose `cost` is from [`crate::Fees::cost`].
     /// Signatures are checked elsewhere.
     pub fn debit(self, transfer: &Transfer, cost: Option<u64>) -> Result<Self, Rejection> {

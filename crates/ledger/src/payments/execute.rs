@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Holes, Key, Leaf, Lookup, Position, Update};
 
-use crate::{Account, Fees, MalformedAccount, Rejection, Transfer};
+use crate::{Account, MalformedAccount, Rejection, Tariff, Transfer};
 
 /// Why no new root was computed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,9 +39,9 @@ pub fn keys(transfers: &[Transfer]) -> Vec<Key> {
 pub fn execute(
     before: impl Into<Arc<Fragment>>,
     transfers: &[Transfer],
-    fees: Fees,
+    fees: impl Into<Tariff>,
 ) -> Result<Update, ExecuteError> {
-    let before = before.into();
+    let (before, fees) = (before.into(), fees.into());
     assert_eq!(before.id().position, Position::ROOT, "a block applies to a whole state");
     let Touched { keys, places } = Touched::by(transfers);
     #[cfg(feature = "hollow")]

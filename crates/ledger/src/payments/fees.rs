@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Rejection, Transfer, decimal};
+use crate::{Account, PROTOCOL, Rejection, Transfer, decimal};
 
 /// A chain's fees, which genesis fixes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Fees {
     /// For every transfer.
     #[serde(with = "decimal")]
     pub transfer: u64,
-    /// In addition, for a transfer to an address that has no account yet.
+    /// In addition, for a transfer to an address that has no account yet, or an empty one.
     #[serde(with = "decimal")]
     pub account: u64,
 }
@@ -35,6 +35,28 @@ impl Fees {
         amount.checked_add(self.transfer)?.checked_add(if makes_account { self.account } else { 0 })
     }
 
+    /// These fees as `protocol` charges them.
+    pub fn in_protocol(self, protocol: u32) -> Tariff {
+        Tariff { fees: self, spares_empty: protocol == 1 }
+    }
+}
+
+/// A chain's fees under one protocol. Bare [`Fees`] stand for the newest.
+#[derive(Clone, Copy, Debug)]
+pub struct Tariff {
+    fees: Fees,
+    /// Whether a transfer to an [empty account](Account::is_empty) costs no account fee. Then neither
+    /// its block nor any later state of its recipient shows what it cost.
+    pub spares_empty: bool,
+}
+
+impl From<Fees> for Tariff {
+    fn from(fees: Fees) -> Self {
+        fees.in_protocol(PROTOCOL)
+    }
+}
+
+impl Tariff {
     /// Applies `transfer` to the accounts at places `from` and `to`, where `None` is an account
     /// that does not exist. After an error nothing has changed.
     pub fn apply(
@@ -43,7 +65,8 @@ impl Fees {
         accounts: &mut [Option<Account>],
         [from, to]: [usize; 2],
     ) -> Result<(), Rejection> {
-        let cost = self.cost(transfer.amount, accounts[to].is_none());
+        let is_new = accounts[to].is_none_or(|it| it.is_empty() && !self.spares_empty);
+        let cost = self.fees.cost(transfer.amount, is_new);
         let sender = accounts[from].unwrap_or_default().debit(transfer, cost)?;
         let recipient = if to == from { sender } else { accounts[to].unwrap_or_default() };
         let recipient = recipient.credit(transfer.amount)?;

@@ -15,7 +15,6 @@ use std::{
 };
 
 use kestrel_ledger::{Address, Transfer};
-use kestrel_trie::Lookup;
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
@@ -103,7 +102,7 @@ impl Mempool {
             let host = self.0.host.get().filter(|_| !senders.is_empty())?.upgrade()?;
             let (height, state) = host.accounts(&wanted).await?;
             let known = senders.iter().filter_map(|it| Some((*it, account(&state, it)?))).collect();
-            recipients.retain(|it| state.get(&it.key()) == Lookup::Absent);
+            recipients.retain(|it| account(&state, it).is_some_and(|it| it.is_empty()));
             Some(Accounts { height, known, absent: recipients, fees: self.0.genesis.fees() })
         };
         read.await.unwrap_or_default()

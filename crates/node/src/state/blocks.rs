@@ -17,6 +17,10 @@ impl Blocks for ChainBlocks {
         self.0.synced_height()
     }
 
+    fn protocol(&self, height: u64) -> u32 {
+        self.0.protocol_at(height)
+    }
+
     async fn root(&self, height: u64) -> Option<Hash> {
         Some(self.0.header(height).await.ok()?.state_root)
     }

@@ -7,8 +7,8 @@
 //! Those transfers may have paid the fee themselves. Each answer depends only on later ones, so asking
 //! again until none changes ends at the truth. The hole's hash has the last word.
 //!
-//! Older chains may have empty accounts in their genesis, and of those nothing is left either. So an
-//! answer from a later copy stays in doubt if such an account would make it wrong.
+//! Older chains may have empty accounts in their genesis, and of those nothing is left either. Protocol 1
+//! charged no fee for them, so there an answer from a later copy stays in doubt if one would make it wrong.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +21,8 @@ use super::sum::{Effect, Place};
 #[derive(Default)]
 pub(crate) struct NewAccounts {
     pub fee: u64,
+    /// The highest block of protocol 1 that has been read.
+    pub spares_empty_until: u64,
     blocks: BTreeMap<u64, Bitmap>,
     /// The transfers whose answers are in doubt.
     pub doubted: BTreeMap<u64, Bitmap>,
@@ -84,8 +86,10 @@ impl NewAccounts {
             return;
         }
         let undone = &effects[..effects.partition_point(|effect| effect.first.height <= height)];
+        let spares_empty = place.height <= self.spares_empty_until;
+        let held = held.filter(|it| spares_empty || !it.is_empty());
         let Some(held) = held else { return self.answer(place, true, false) };
-        if undone.is_empty() && held == Account::default() {
+        if held.is_empty() {
             return self.refute(place);
         }
         let sent: u64 = undone.iter().map(|effect| effect.nonce).sum();
@@ -95,7 +99,7 @@ impl NewAccounts {
         // the next would take a round for each.
         let is_new = may_be_new && left <= 0;
         let may_be_overcharged = may_be_new && left % fee == 0 && left / fee <= sent.into();
-        self.answer(place, is_new, is_new || may_be_overcharged);
+        self.answer(place, is_new, spares_empty && (is_new || may_be_overcharged));
     }
 
     /// Takes note that the recipient of this transfer had an account before it.

@@ -35,6 +35,10 @@ impl Blocks for NodeBlocks {
         self.own(|archive| archive.synced_height())
     }
 
+    fn protocol(&self, height: u64) -> u32 {
+        self.world.setup.protocol(height)
+    }
+
     async fn root(&self, height: u64) -> Option<Hash> {
         let has =
             |archive: &Archive| archive.headers.contains(&height) || archive.seems_to_have(height);

@@ -24,6 +24,7 @@ const FOUR: Setup = Setup {
     accounts: 2000,
     least_balance: 1,
     fees: Fees { transfer: 3, account: 50 },
+    switch_at: u64::MAX,
     store: STORE,
     roll_bytes: 1 << 20,
     history: u64::MAX,
@@ -185,6 +186,41 @@ fn a_roll_guesses_which_recipients_were_empty_if_no_piece_is_older_than_their_pa
                 run.world.machine(node).backup = run.backup(height, keys);
             }
             assert!(run.settle().await, "seed {seed}");
+        });
+    }
+}
+
+/// Half of the keys are left only as at the switch, and the others only as at the tip. Dozens of those were
+/// empty until the first half paid them, which no guess would find.
+#[test]
+fn from_protocol_2_on_a_roll_needs_no_older_piece_of_an_empty_account() {
+    for seed in 0..4 {
+        simulate(async {
+            let roll_bytes = [1 << 20, 512 << 20][seed as usize % 2];
+            let setup =
+                Setup { seed, nodes: 2, least_balance: 0, switch_at: 4, roll_bytes, ..FOUR };
+            let mut run = Run::new(setup, 2);
+            run.pay(20, 100, 0..2).await;
+            run.inflict_on(0..2, &[WIPE_STATE]).await;
+            let (left, right) = Position::ROOT.children();
+            run.world.machine(0).backup = run.backup(3, left);
+            run.world.machine(1).backup = run.backup(run.world.tip(), right);
+            assert!(run.settle().await, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_roll_charges_for_empty_accounts_only_from_the_switch_to_protocol_2_on() {
+    for roll_bytes in [64 << 10, 512 << 20] {
+        simulate(async {
+            let setup = Setup { nodes: 1, least_balance: 0, switch_at: 10, roll_bytes, ..FOUR };
+            let mut run = Run::new(setup, 1);
+            run.pay(20, 100, 0..1).await;
+            run.inflict(0, WIPE_STATE).await;
+            run.world.machine(0).backup = run.backup(0, Position::ROOT);
+            assert!(run.settle().await);
+            assert!(run.report(0).rolled_accounts > FOUR.accounts as u64);
         });
     }
 }

@@ -10,6 +10,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::world::Setup;
+
 type Table = BTreeMap<Key, Account>;
 
 static ANY_HEADER: LazyLock<Header> =
@@ -17,6 +19,7 @@ static ANY_HEADER: LazyLock<Header> =
 
 pub struct Ledger {
     fees: Fees,
+    switch_at: u64,
     rng: ChaCha8Rng,
     /// In the order in which they got their accounts.
     addresses: Vec<Address>,
@@ -24,7 +27,8 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(seed: u64, accounts: usize, least: u64, fees: Fees) -> Self {
+    pub fn new(setup: &Setup) -> Self {
+        let Setup { seed, accounts, least_balance: least, fees, switch_at, .. } = *setup;
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let addresses = Vec::from_iter((0..accounts).map(|_| Address(rng.random())));
         let balances = [least, least + 2 * fees.account, 500, 100_000, 100_000];
@@ -33,7 +37,7 @@ impl Ledger {
             (address.key(), Account { balance, nonce: 0 })
         };
         let table = addresses.iter().enumerate().map(account).collect();
-        let mut ledger = Self { fees, rng, addresses, heights: Vec::new() };
+        let mut ledger = Self { fees, switch_at, rng, addresses, heights: Vec::new() };
         ledger.push(Vec::new(), table);
         ledger
     }
@@ -79,7 +83,9 @@ impl Ledger {
     fn pay(&mut self, table: &mut Table) -> Option<Transfer> {
         let (from, is_new) = (self.any_address(), self.rng.random_bool(0.3));
         let to = if is_new { Address(self.rng.random()) } else { self.any_address() };
-        let fee = self.fees.transfer + if is_new { self.fees.account } else { 0 };
+        let is_due =
+            is_new || self.tip() + 1 >= self.switch_at && table[&to.key()] == Account::default();
+        let fee = self.fees.transfer + if is_due { self.fees.account } else { 0 };
         let Account { balance, nonce } = table[&from.key()];
         let most = balance.checked_sub(fee).filter(|most| *most > 0)?.min(1 << 20);
         let amount = if self.rng.random_bool(0.2) { most } else { self.rng.random_range(1..=most) };

@@ -193,7 +193,9 @@ impl Node {
             else {
                 break;
             };
-            let update = execute(witness, block.transfers(), self.world.setup.fees).unwrap();
+            let setup = &self.world.setup;
+            let fees = setup.fees.in_protocol(setup.protocol(block.height()));
+            let update = execute(witness, block.transfers(), fees).unwrap();
             let next = self.syncer.stage(&head, update)?;
             assert_eq!(next.root(), block.header().state_root, "a node computed a wrong root");
             self.store.finalize(&next)?;

@@ -34,13 +34,16 @@ fn draw_setup(seed: u64, rng: &mut ChaCha8Rng) -> Setup {
     let (nodes, accounts) = (pick(rng, &[4, 4, 4, 5, 6, 7]), pick(rng, &[1, 30, 150, 150, 400]));
     let liars = rng.random_range(0..=(nodes - 1) / 3);
     let fees = Fees { transfer: pick(rng, &[0, 3]), account: pick(rng, &[0, 0, 1, 50]) };
+    // The lower seeds keep the chains on which they catch the planted bugs.
+    let switch_at = if seed >= 1000 && seed.is_multiple_of(2) { 0 } else { 20 };
     Setup {
         seed,
         nodes,
         liars,
         accounts,
-        least_balance: u64::from(fees.account > 0),
+        least_balance: u64::from(fees.account > 0 && switch_at > 0),
         fees,
+        switch_at,
         store: kestrel_store::Config {
             retain: pick(rng, &[2, 4, 30]),
             memory_bytes: pick(rng, &[1 << 20, 1 << 30]),

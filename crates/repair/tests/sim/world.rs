@@ -29,10 +29,18 @@ pub struct Setup {
     /// In genesis.
     pub least_balance: u64,
     pub fees: Fees,
+    /// The first height of protocol 2.
+    pub switch_at: u64,
     pub store: kestrel_store::Config,
     pub roll_bytes: usize,
     /// How many blocks nodes keep that nothing else needs.
     pub history: u64,
+}
+
+impl Setup {
+    pub fn protocol(&self, height: u64) -> u32 {
+        if height < self.switch_at { 1 } else { 2 }
+    }
 }
 
 pub struct World {
@@ -105,8 +113,7 @@ pub struct Process {
 
 impl World {
     pub fn new(setup: Setup) -> Self {
-        let ledger =
-            Mutex::new(Ledger::new(setup.seed, setup.accounts, setup.least_balance, setup.fees));
+        let ledger = Mutex::new(Ledger::new(&setup));
         let rng = Mutex::new(ChaCha8Rng::seed_from_u64(!setup.seed));
         let machines = (0..setup.nodes).map(|_| Mutex::default()).collect();
         let (is_recoverable, trace, counts, failure) = Default::default();
