@@ -5,8 +5,8 @@ use std::time::Duration;
 use kestrel_trie::Hole;
 
 use crate::params::lookup::{
-    A_MEGABYTE, KEYS_A_REQUEST, MANY_KEYS, MAX_REQUESTS_A_PEER, MAX_STRIPES, MIN_KEYS,
-    MIN_KEYS_AHEAD, MIN_STRIPES_FOR_MANY, SERVER_SECONDS_A_KEY,
+    A_MEGABYTE, KEYS_A_REQUEST, MAX_REQUESTS_A_PEER, MAX_STRIPES, MIN_KEYS, MIN_KEYS_AHEAD,
+    ROUND_TRIPS_A_CALL, SERVER_SECONDS_A_KEY,
 };
 use crate::peers::Choice;
 use crate::priority::Priority;
@@ -53,10 +53,10 @@ pub(super) fn choose(mut choices: Vec<Choice>, keys: usize, priority: Priority) 
     let expected = |stripes: &usize| {
         let farthest = choices[..*stripes].iter().map(distance).max();
         let share = keys as f64 / *stripes as f64;
-        farthest.unwrap_or_default() + Duration::from_secs_f64(share * SERVER_SECONDS_A_KEY)
+        ROUND_TRIPS_A_CALL * farthest.unwrap_or_default()
+            + Duration::from_secs_f64(share * SERVER_SECONDS_A_KEY)
     };
-    let fewest = if keys > MANY_KEYS { MIN_STRIPES_FOR_MANY } else { 1 };
-    let stripes = (fewest.min(choices.len()).max(1)..=choices.len()).min_by_key(expected);
+    let stripes = (1..=choices.len()).min_by_key(expected);
     choices.truncate(stripes.unwrap_or(0));
     choices
 }
@@ -91,9 +91,8 @@ mod tests {
     use super::*;
     use crate::peers::PeerId;
 
-    #[test]
-    fn a_near_peer_is_passed_over_only_if_it_is_far_busier() {
-        let choice = |peer, millis, crowding| Choice {
+    fn choice(peer: u64, millis: u64, crowding: f64) -> Choice {
+        Choice {
             peer: PeerId(peer),
             rank: 0,
             delivers: true,
@@ -102,7 +101,18 @@ mod tests {
             round_trip: Duration::from_millis(millis),
             crowding,
             jitter: 1.0,
-        };
+        }
+    }
+
+    #[test]
+    fn a_far_peer_gets_a_stripe_only_if_that_is_worth_its_lost_packets() {
+        let peers = vec![choice(0, 50, 0.0), choice(1, 55, 0.0), choice(2, 150, 0.0)];
+        let stripes = |keys| choose(peers.clone(), keys, Priority::Witness).len();
+        assert_eq!([1000, 30_000, 130_000].map(stripes), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_near_peer_is_passed_over_only_if_it_is_far_busier() {
         let first = |near| {
             choose(vec![choice(0, 1, near), choice(1, 50, 3.0)], 1, Priority::Witness)[0].peer
         };

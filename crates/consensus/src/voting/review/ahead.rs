@@ -16,10 +16,10 @@ use crate::{
     error::{Error, Part},
 };
 
-/// So many transfers are read together, and so many such batches at once. That keeps a disk or a link
-/// busy, and little of it outlasts a view.
+/// So many transfers are read together, and so many such batches at once. With fewer, slices would wait
+/// for the round trips of those before them.
 const BATCH: usize = 4096;
-const READ_AT_ONCE: usize = 3;
+const READ_AT_ONCE: usize = 8;
 
 impl Reviews {
     /// Follows each stream until its view ends.
