@@ -165,6 +165,10 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         self.uplink.lock().allows(round, Instant::now())
     }
 
+    pub fn link_limit(&self) -> usize {
+        self.uplink.lock().limit()
+    }
+
     /// Waits for the block that the leader of `round` has sent. It need not be the one that it proposed.
     pub async fn gather(&self, roster: &Roster, round: Round) -> Option<Block> {
         let stream = self.open(roster, round);

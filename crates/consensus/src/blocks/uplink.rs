@@ -58,6 +58,11 @@ impl Uplink {
         if is_behind { 0 } else { self.confirmed + self.window }
     }
 
+    /// The most transfers that it is worth being sent for a turn. They come by the same link.
+    pub fn limit(&self) -> usize {
+        if self.window < FIRST_WINDOW { self.window } else { usize::MAX }
+    }
+
     pub fn sent(
         &mut self,
         (round, number): (Round, u8),
@@ -87,8 +92,9 @@ impl Uplink {
         let took = now - sent.at;
         let in_a_block =
             sent.transfers as f64 * self.timing.block.div_duration_f64(took).min(GROWTH);
-        // A small slice that was in time does not show that a large one would not be.
-        let least = if took > self.timing.confirmation() { LEAST_WINDOW } else { self.window };
+        // A small slice that was in time does not show that a large one would not be. Nor does one
+        // that lost a packet show that the link is slow.
+        let least = if took > 2 * self.timing.confirmation() { LEAST_WINDOW } else { self.window };
         self.window = least.max(in_a_block as usize);
         self.confirmed += sent.transfers;
     }
@@ -119,11 +125,13 @@ mod tests {
         });
         assert_eq!(allowed, [FIRST_WINDOW, FIRST_WINDOW, 2000 + 16_000]);
 
-        assert_eq!(link.allows(second, at(4000)), 16_000);
+        link.sent((first, 1), 256, relays.clone(), at(100));
+        relays.iter().for_each(|relay| link.confirm((first, 1), relay, at(550)));
+        assert_eq!((link.allows(second, at(4000)), link.limit()), (16_000, usize::MAX));
         link.sent((second, 0), 4000, relays.clone(), at(4000));
         assert_eq!(link.allows(second, at(4400)), 0);
         relays.iter().for_each(|relay| link.confirm((second, 0), relay, at(6000)));
-        assert_eq!(link.allows(third, at(8000)), 2000);
+        assert_eq!((link.allows(third, at(8000)), link.limit()), (2000, 2000));
 
         link.sent((third, 0), 2000, relays, at(8000));
         assert_eq!(link.allows(round(0, 13), at(12_000)), LEAST_WINDOW);
