@@ -59,8 +59,7 @@ struct Stay {
 
 impl CatchUp {
     pub async fn step(&self, shared: &Shared, lag: Lag<'_>) -> Step {
-        let jumps = self.jumps.lock().note(lag.head, lag.tip.height());
-        let situation = situation(shared, lag, jumps).await;
+        let situation = situation(shared, lag, &self.jumps).await;
         let is_stuck = self.stuck_for(shared, &situation).await >= STANDSTILL;
         self.wanted.send_modify(|wanted| {
             *wanted = wanted.take().map(|it| lag.head + 1..=*it.end()).filter(|it| !it.is_empty());
@@ -74,7 +73,9 @@ impl CatchUp {
         if is_stuck || lag.failures > 0 || !is_refused {
             if self.may_jump(shared, &situation, lag.tip, is_stuck).await {
                 self.wanted.send_replace(None);
-                self.jumps.lock().futile += u32::from(shared.config.fill);
+                if shared.config.fill {
+                    self.jumps.lock().add(situation.transfers);
+                }
                 return Step::Jump;
             }
             *self.refused.lock() = Some(Instant::now());
@@ -140,17 +141,21 @@ impl CatchUp {
     }
 }
 
-async fn situation(shared: &Shared, lag: Lag<'_>, jumps: u32) -> Situation {
+async fn situation(shared: &Shared, lag: Lag<'_>, jumps: &Mutex<Jumps>) -> Situation {
     let (Shared { store, blocks, .. }, Lag { head, tip, failures, is_starting }) = (shared, lag);
-    let last = if tip.height() > head + 1 { blocks.block(head).await } else { None };
+    let has_next_block =
+        tip.height() == head + 1 || blocks.highest_lacking(head + 1..=head + 1).await.is_none();
+    let other = if has_next_block { tip.height() - 1 } else { head };
+    let last = if tip.height() > head + 1 { blocks.block(other).await } else { None };
+    let transfers = tip.transfers().len().max(last.map_or(0, |it| it.transfers().len()));
+    let jumps = jumps.lock().note(head, tip.height(), transfers);
     Situation {
         head,
         tip: tip.height(),
-        transfers: tip.transfers().len().max(last.map_or(0, |it| it.transfers().len())),
+        transfers,
         complete: store.is_complete() || store.saved().complete,
         held: held(store),
-        has_next_block: tip.height() == head + 1
-            || blocks.highest_lacking(head + 1..=head + 1).await.is_none(),
+        has_next_block,
         disk_is_slow: shared.syncer.is_disk_slow(),
         window: shared.config.retain,
         failures,

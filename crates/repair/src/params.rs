@@ -77,6 +77,8 @@ pub const LONG_REPLAY: Duration = Duration::from_secs(300);
 pub const BARE_LAG: u64 = 3;
 pub const PARTIAL_LAG: u64 = 16;
 pub const COMPLETE_LAG: u64 = 24;
+/// A running node replays this however large they are. Beyond it, it refuses queries.
+pub const LATE_LAG: u64 = 2;
 /// More blocks than a crash can set back the state of a node that was voting.
 pub const BEYOND_A_CRASH: u64 = 64;
 /// With next to nothing held, a replay saves nothing.
@@ -90,6 +92,8 @@ pub const REPLAY_TRIES: u32 = 3;
 /// After so many jumps in a row that left the node behind, it needs this many failed replays for another.
 pub const FUTILE_JUMPS: u32 = 2;
 pub const PATIENT_TRIES: u32 = 2 * REPLAY_TRIES;
+/// Or blocks must have shrunk to this share, as they do when a backlog is gone.
+pub const SHRUNK: f64 = 2.0 / 3.0;
 /// A jump has helped once the node has executed so many blocks in a row as they came.
 pub const KEPT_UP: u32 = 8;
 /// How long peers have to show a path under the tip.

@@ -190,8 +190,9 @@ impl<T: Transport> Driver<T> {
         if !is_complete {
             self.refresh(now);
         }
-        self.lookups.abandon(|priority, waiter| {
-            waiter.is_closed() && (is_complete || priority == Priority::Ahead)
+        self.lookups.abandon(|priority, height, waiter| {
+            let is_past = || self.shared.store.heights().is_some_and(|kept| height < *kept.end());
+            waiter.is_closed() && (is_complete || priority == Priority::Ahead || is_past())
         });
         if is_complete {
             self.lookups.yield_to_busy_peers(now, &mut self.peers);

@@ -84,9 +84,10 @@ impl<W> Lookups<W> {
     }
 
     /// Ends the jobs whose waiters have gone and whose results are `useless` without them.
-    pub fn abandon(&mut self, useless: impl Fn(Priority, &W) -> bool) {
-        let is_useless =
-            |job: &Job<W>| job.waiter().is_some_and(|waiter| useless(job.priority, waiter));
+    pub fn abandon(&mut self, useless: impl Fn(Priority, u64, &W) -> bool) {
+        let is_useless = |job: &Job<W>| {
+            job.waiter().is_some_and(|waiter| useless(job.priority, job.target.height, waiter))
+        };
         for (_, job) in self.jobs.extract_if(.., |_, job| is_useless(job)) {
             job.cancel(&mut self.actions);
         }

@@ -151,7 +151,15 @@ impl State {
         // From further behind they would be forgotten before their block came up.
         let is_near = |head: &Version| head.height() + BARE_GAP >= self.tip_height();
         let Some(head) = self.head().filter(is_near) else { return };
-        self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE).await;
+        self.until_a_jump(self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE)).await;
+    }
+
+    async fn until_a_jump<T>(&self, load: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.jumped.notified() => None,
+            loaded = load => Some(loaded),
+        }
     }
 
     /// The state after a block that this node or a quorum has found valid, executing whichever of
@@ -207,7 +215,7 @@ impl State {
         let (keys, block) = blocking(move || (block.keys(), block)).await;
         let (deadline, phase) = (began + PATIENCE, |phase| enter(stage_of(phase)));
         let load = self.syncer.load_in_phases(&parent, &keys, Priority::Witness, deadline, phase);
-        let before = load.await?;
+        let before = self.until_a_jump(load).await.ok_or(Missing::Overtaken)??;
         enter(Stage::Hashing);
         blocking(move || {
             let fees = tariff(&self.chain, &block);

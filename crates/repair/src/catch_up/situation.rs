@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use crate::params::{
     A_TRANSFER, BARE_LAG, BARE_SHARE, BEYOND_A_CRASH, COMPLETE_LAG, FUTILE_JUMPS, KEPT_UP,
-    PARTIAL_LAG, PATIENT_TRIES, REPLAY_BATCH, REPLAY_TIME, REPLAY_TRIES,
+    LATE_LAG, PARTIAL_LAG, PATIENT_TRIES, REPLAY_BATCH, REPLAY_TIME, REPLAY_TRIES, SHRUNK,
 };
 
 /// What the decision rests on.
@@ -16,7 +16,7 @@ use crate::params::{
 pub(super) struct Situation {
     pub head: u64,
     pub tip: u64,
-    /// How many transfers the tip or the head has, whichever has more. It stands for those between.
+    /// How many transfers the tip or the last block that was held before it has, whichever has more.
     pub transfers: usize,
     pub complete: bool,
     /// The share of the state that is held.
@@ -31,7 +31,7 @@ pub(super) struct Situation {
     pub failures: u32,
     /// Whether the head has not moved since the start.
     pub is_starting: bool,
-    /// [`Jumps::futile`].
+    /// As [`Jumps::note`] says.
     pub jumps: u32,
 }
 
@@ -48,20 +48,30 @@ pub enum Step {
 #[derive(Default)]
 pub(super) struct Jumps {
     /// How many there have been since the node last kept up with the chain.
-    pub futile: u32,
+    futile: u32,
+    /// The smallest blocks that one of those did not help with.
+    transfers: Option<usize>,
     head: u64,
     kept_up: u32,
 }
 
 impl Jumps {
-    /// Notes a lag, and returns [`Self::futile`].
-    pub fn note(&mut self, head: u64, tip: u64) -> u32 {
+    /// Notes a jump over blocks of so many `transfers`.
+    pub fn add(&mut self, transfers: usize) {
+        self.futile += 1;
+        self.transfers = Some(self.transfers.map_or(transfers, |least| least.min(transfers)));
+    }
+
+    /// Notes a lag, and returns how many jumps were futile with blocks of about this size or less.
+    pub fn note(&mut self, head: u64, tip: u64, transfers: usize) -> u32 {
         let is_next = head == std::mem::replace(&mut self.head, head) + 1;
         self.kept_up = if is_next && tip == head + 1 { KEPT_UP.min(self.kept_up + 1) } else { 0 };
         if self.kept_up == KEPT_UP {
-            self.futile = 0;
+            (self.futile, self.transfers) = (0, None);
         }
-        self.futile
+        let has_shrunk =
+            self.transfers.is_some_and(|then| (transfers as f64) < SHRUNK * then as f64);
+        if has_shrunk { 0 } else { self.futile }
     }
 }
 
@@ -87,7 +97,7 @@ impl Situation {
                 // The witnesses hang from the head's root, which peers must not have pruned.
                 PARTIAL_LAG.min(self.window).min(self.affordable())
             }
-            _ => BARE_LAG.min(self.window),
+            _ => BARE_LAG.min(self.window).min(self.affordable()),
         };
         if lag > longest { Step::Jump } else { self.replay() }
     }
@@ -98,10 +108,14 @@ impl Situation {
     }
 
     /// How many blocks can be replayed in good time. A node that has the next one, and not just
-    /// from before its start, is running late, and its next blocks are probably executed already.
+    /// from before its start, is running late, and waits only for the witnesses of what it does not hold.
     fn affordable(&self) -> u64 {
-        let blocks = REPLAY_TIME.div_duration_f64(A_TRANSFER * self.transfers as u32) as u64;
-        if self.has_next_block && !self.is_starting { u64::MAX } else { blocks.max(BARE_LAG) }
+        let blocks = REPLAY_TIME.div_duration_f64(A_TRANSFER * self.transfers as u32);
+        if self.has_next_block && !self.is_starting {
+            LATE_LAG.max((blocks / (1.0 - self.held)) as u64)
+        } else {
+            BARE_LAG.max(blocks as u64)
+        }
     }
 }
 
@@ -138,8 +152,17 @@ mod tests {
     #[test]
     fn a_moment_at_the_tip_does_not_show_that_a_jump_has_helped() {
         let mut jumps = Jumps { futile: 2, ..Jumps::default() };
-        assert!((100..150).all(|head| jumps.note(head, head + 1 + head % 4 / 3) == 2));
-        assert_eq!((150..160).map(|head| jumps.note(head, head + 1)).min(), Some(0));
+        assert!((100..150).all(|head| jumps.note(head, head + 1 + head % 4 / 3, 0) == 2));
+        assert_eq!((150..160).map(|head| jumps.note(head, head + 1, 0)).min(), Some(0));
+    }
+
+    #[test]
+    fn futile_jumps_are_tried_once_more_whenever_blocks_are_far_smaller_than_at_any_of_them() {
+        let mut jumps = Jumps::default();
+        [30_000, 20_000].into_iter().for_each(|transfers| jumps.add(transfers));
+        assert_eq!([15_000, 3000].map(|transfers| jumps.note(100, 110, transfers)), [2, 0]);
+        [3000, 30_000].into_iter().for_each(|transfers| jumps.add(transfers));
+        assert_eq!(jumps.note(110, 120, 3000), 4);
     }
 
     #[test]
@@ -157,13 +180,23 @@ mod tests {
             let large = |lag| Situation { transfers: 3500, ..behind(lag, held) };
             assert_eq!(large(4).step(), Step::Replay(101..=104));
             assert_eq!(large(5).step(), Step::Jump);
-            assert_ne!(Situation { has_next_block: true, ..large(16) }.step(), Step::Jump);
+        }
+    }
+
+    #[test]
+    fn a_node_that_runs_late_jumps_by_the_witnesses_that_it_would_have_to_fetch() {
+        let cases = [(3500, 0.5, 8), (3500, 0.9, 16), (32_000, 0.0, 2), (32_000, 0.99, 16)];
+        for (transfers, held, longest) in cases {
+            let late = |lag| Situation { transfers, has_next_block: true, ..behind(lag, held) };
+            assert_ne!(late(longest).step(), Step::Jump);
+            assert_eq!(late(longest + 1).step(), Step::Jump);
         }
     }
 
     #[test]
     fn a_block_that_a_crash_left_unwritten_does_not_make_a_joiner_replay_its_absence() {
-        let late = Situation { transfers: 3000, has_next_block: true, ..behind(14, 0.5) };
+        let late = Situation { transfers: 3000, has_next_block: true, ..behind(14, 0.9) };
+        assert_ne!(late.step(), Step::Jump);
         assert_eq!(Situation { is_starting: true, ..late }.step(), Step::Jump);
     }
 

@@ -26,8 +26,8 @@ pub(super) struct Job<W> {
     pub priority: Priority,
     pub started: Instant,
     pub keys: usize,
+    pub target: Target,
     id: u64,
-    target: Target,
     /// `None` for a trial, and once it has been told.
     waiter: Option<W>,
     /// No call is made after this. Those in flight may still bring something worth keeping.
