@@ -14,7 +14,7 @@ use crate::params::Timing;
 const LEAST_WINDOW: usize = 512;
 /// Until a slice has been late. In a large set most turns are a process's first, and must not begin slowly.
 const FIRST_WINDOW: usize = 8192;
-/// A window is at most so many times a slice that has been confirmed.
+/// A window is at most so many times what has been confirmed in one round trip.
 const GROWTH: f64 = 8.0;
 
 pub(super) struct Uplink {
@@ -30,6 +30,8 @@ struct Sent {
     number: u8,
     transfers: usize,
     at: Instant,
+    /// What had been confirmed by then. All that is confirmed since has shared the link with it.
+    confirmed: usize,
     awaited: HashSet<PublicKey>,
     /// So many need not confirm it. The quickest third shows that this node's own link has carried it.
     spare: usize,
@@ -76,6 +78,7 @@ impl Uplink {
                 number,
                 transfers,
                 at,
+                confirmed: self.confirmed,
                 awaited: to.into_iter().collect(),
                 spare,
             });
@@ -89,14 +92,13 @@ impl Uplink {
                 && it.awaited.len() <= it.spare
         };
         let Some(sent) = self.unconfirmed.extract_if(.., completes).next() else { return };
-        let took = now - sent.at;
-        let in_a_block =
-            sent.transfers as f64 * self.timing.block.div_duration_f64(took).min(GROWTH);
+        self.confirmed += sent.transfers;
+        let (took, carried) = (now - sent.at, self.confirmed - sent.confirmed);
+        let in_a_block = carried as f64 * self.timing.block.div_duration_f64(took).min(GROWTH);
         // A small slice that was in time does not show that a large one would not be. Nor does one
         // that lost a packet show that the link is slow.
         let least = if took > 2 * self.timing.confirmation() { LEAST_WINDOW } else { self.window };
         self.window = least.max(in_a_block as usize);
-        self.confirmed += sent.transfers;
     }
 }
 
@@ -130,7 +132,10 @@ mod tests {
         assert_eq!((link.allows(second, at(4000)), link.limit()), (16_000, usize::MAX));
         link.sent((second, 0), 4000, relays.clone(), at(4000));
         assert_eq!(link.allows(second, at(4400)), 0);
-        relays.iter().for_each(|relay| link.confirm((second, 0), relay, at(6000)));
+        link.sent((second, 1), 0, relays.clone(), at(4000));
+        for number in [0, 1] {
+            relays.iter().for_each(|relay| link.confirm((second, number), relay, at(6000)));
+        }
         assert_eq!((link.allows(third, at(8000)), link.limit()), (2000, 2000));
 
         link.sent((third, 0), 2000, relays, at(8000));
