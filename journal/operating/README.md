@@ -39,6 +39,7 @@
 - [A reset on a full disk, and a snapshot in the wrong folder](bug-reset-on-a-full-disk.md). `kestrel db reset` now writes no file unless the format changes, and no other `db` command makes `data/state`.
 - [A restored validator was called a follower](bug-restored-validator-called-follower.md). `kestrel status` now says `role follower` only if the node is ready, or validators have told it who is signing in the set that it knows.
 - [The runbook let a machine go that had the only copy of a handover](bug-retired-with-the-only-handover.md). The runbook now keeps a leaving machine until the new set has built on the old set's last block.
+- [A backup vouched for blocks that had rotted](bug-rot-in-old-backups.md). `db backup` said `every block` from the files' tables alone, and never mended a block below its oldest piece.
 - [A key's rotation moved the validator's mesh address](bug-rotation-moved-the-mesh-address.md). `kestrel validator replace` now refuses to give a node a new key together with another mesh address, where nothing listens.
 - [After a rollback and a second upgrade, a node called its own state expired](bug-second-upgrade-expired.md). The node preferred a copy of its checkpoint that the earlier build does not renew.
 - [A signature that could not be written destroyed the earlier ones](bug-sign-emptied-its-file.md). `kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.

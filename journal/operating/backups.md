@@ -49,6 +49,10 @@ A restore reads and rebuilds everything twice, because the store takes a chunk o
 By arithmetic, one sweep into a bulk load would halve it, and a cached table would save another eighth. Neither was built: both change the store or the roll for a command
 that is seldom run. At this rate 1.5 billion accounts take 75 minutes of CPU, on at most eight threads.
 
+A later profile of a restore of 8 million accounts, in the debug build on a busy machine, took 18 s and 29 s of CPU, against 2.7 s of CPU for the backup. About a third went to
+decoding a seal's whole table, and sifting its cells, for each chunk: `Position::children` 11%, `Table::decode` 8%, and smaller parts. Nothing was changed. A cache of tables would have to be bounded,
+and must not keep a replaced piece's files open.
+
 On four validators with 2 million accounts and 3,000 transfers a second, 70 backups went to one folder, each from a random node and with a random time limit.
 35 were killed. Each of seven restores in between verified. The pieces took 85 to 88 MB at those moments, in up to 7 folders. In an earlier run, killed runs once left 173 MB, which is the second state.
 A folder on a disk of 125 MB failed six times with `No space left`, restored its last height, and went on once the disk was enlarged. A restore that was killed kept the node from starting, and worked when run again.
@@ -62,5 +66,6 @@ A folder on a disk of 125 MB failed six times with `No space left`, restored its
 
 ## What stays open
 
-- A later run does not read old history again. Rot there shows only in a restore, or when a node serves the block. Delete that file of blocks, and the next run takes it again if the node has it.
-- Nodes that share one folder each count as a copy of its blocks.
+- Rot in old history [is found and mended in turn](bug-rot-in-old-backups.md). Until then a node that serves the folder counts as a copy of that block, unless it has tried to read it.
+- Nodes that share one folder each count as a copy of its blocks, so `safe-to-wipe` can pass with one copy left in place of two. Offers would have to name their folder.
+  A lock on the folder was not built: over NFS it needs write access, which a node need not have.

@@ -62,16 +62,21 @@ impl BlockFolder {
         self.0.blocks.gaps(heights)
     }
 
-    /// Reads the blocks above `height` from the device, and syncs them. Damaged ones become gaps.
-    pub fn check_above(&self, height: u64, mut progress: impl FnMut(u64)) -> io::Result<()> {
+    /// How many of its blocks at `heights` have been neither written nor checked since it was opened.
+    pub fn unchecked(&self, heights: Heights) -> u64 {
+        self.gaps(heights.clone());
+        self.0.blocks.inventory().unchecked(heights).iter().map(length).sum()
+    }
+
+    /// Reads a few of those, or of such headers, from the device, and syncs them. Damaged ones become
+    /// gaps. False if none was left.
+    pub fn check_some(&self, heights: Heights) -> io::Result<bool> {
         for shelf in [&self.0.blocks, &self.0.headers] {
-            shelf.gaps(height + 1..=u64::MAX);
-            let unchecked = || shelf.inventory().unchecked(height + 1..=u64::MAX).pop();
-            while let Some(range) = unchecked() {
-                progress(shelf.check(range)?.lowest);
-            }
+            shelf.gaps(heights.clone());
+            let Some(range) = shelf.inventory().unchecked(heights.clone()).pop() else { continue };
+            return shelf.check(range).map(|_| true);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Takes what it lacks of the blocks at `heights` and of all headers and handovers up to their end.

@@ -4,7 +4,7 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     thread::sleep,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
@@ -17,10 +17,13 @@ use kestrel_node::home::{
 use kestrel_store::Backup;
 use kestrel_work::Urgency;
 
-use super::folder::{Folder, Progress, is_reached};
+use super::{
+    folder::{Folder, Progress, is_reached},
+    scrub::Scrub,
+};
 use crate::signals::stop_request;
 
-/// `--follow` takes new pieces after so many blocks, which bounds what a restore has to roll over.
+/// `--follow` begins anew after so many blocks, which bounds what a restore has to roll over.
 const RENEW_AFTER: u64 = 3600;
 /// And after so many, while the folder lacks some of the state.
 const RETRY_AFTER: u64 = 30;
@@ -68,38 +71,62 @@ struct Copier<'a> {
     blocks: BlockFolder,
     /// The newest block that has been taken.
     top: u64,
+    scrub: Scrub,
     progress: Progress,
 }
 
 impl<'a> Copier<'a> {
     fn new(home: &'a Path, to: &Path, genesis: Genesis) -> Result<Self> {
         anyhow::ensure!(state_dir(home).is_dir(), "the node has no state: start it first");
-        let (folder, mut progress) = (Folder::to_write(to, &genesis)?, Progress::new());
-        let (blocks, top) = (BlockFolder::open(&to.join(BACKED_UP_BLOCKS))?, folder.height()?);
-        // The pieces need these blocks, and a run that was cut short may not have synced its own.
-        let pieces = Backup::open(&to.join(BACKED_UP_PIECES))?.pieces();
-        let oldest = pieces.iter().map(|it| it.height()).min().min(top).unwrap_or(0);
-        blocks.check_above(oldest, |at| progress.tell(format_args!("checking block {at}")))?;
-        Ok(Self { home, genesis, folder, blocks, top: top.unwrap_or(0), progress })
+        let folder = Folder::to_write(to, &genesis)?;
+        let top = folder.height()?.unwrap_or(0);
+        let (blocks, scrub) = open_blocks(home, &folder, top)?;
+        let mut copier =
+            Self { home, genesis, folder, blocks, top, scrub, progress: Progress::new() };
+        // A run that was cut short may not have synced its blocks.
+        while !copier.scrub.is_past_the_newest() {
+            copier.scrub_some()?;
+        }
+        Ok(copier)
+    }
+
+    fn scrub_some(&mut self) -> Result<()> {
+        self.scrub.go_on(&self.blocks, &self.folder, &mut self.progress)
     }
 
     fn once(&mut self) -> Result<()> {
+        while !self.scrub.is_done() {
+            self.take_blocks()?;
+            self.scrub_some()?;
+        }
         let Err(share) = self.take_state()? else { return Ok(()) };
         bail!(lack(share))
     }
 
     fn follow(&mut self) -> Result<()> {
-        let (mut oldest, mut due) = (None, 0);
+        let (mut oldest, mut began, mut due) = (None, None, 0);
         loop {
             let mut step = || {
                 self.take_blocks()?;
-                if oldest.take_if(|it| !self.usable().contains(it)).is_some() || self.top >= due {
+                let since = *began.get_or_insert(self.top);
+                if self.top >= since + RENEW_AFTER && self.scrub.is_done() {
+                    (self.blocks, self.scrub) = open_blocks(self.home, &self.folder, since)?;
+                    (began, due) = (Some(self.top), 0);
+                }
+                self.scrub_some()?;
+                let is_due = self.top >= due && (self.scrub.is_done() || oldest.is_none());
+                if oldest.take_if(|it| !self.usable().contains(it)).is_some() || is_due {
                     let taken = self.take_state()?;
                     oldest = taken.inspect_err(|it| eprintln!("warning: {}", lack(*it))).ok();
-                    due = self.top + if oldest.is_some() { RENEW_AFTER } else { RETRY_AFTER };
+                    if oldest.is_none() {
+                        due = self.top + RETRY_AFTER;
+                    } else if self.scrub.is_done() {
+                        due = u64::MAX;
+                    }
                 }
                 oldest.map_or(Ok(()), |_| self.folder.set_height(self.top))
             };
+            let next = Instant::now() + BLOCK_TIME;
             // As after a wipe, until the node has fetched the headers.
             step().or_else(|error| match error.downcast_ref() {
                 Some(CopyError::Unlinked(_) | CopyError::NoTop(_)) => {
@@ -108,7 +135,7 @@ impl<'a> Copier<'a> {
                 }
                 _ => Err(error),
             })?;
-            sleep(BLOCK_TIME);
+            sleep(next.saturating_duration_since(Instant::now()));
         }
     }
 
@@ -176,6 +203,20 @@ impl<'a> Copier<'a> {
         let Some(_lock) = self.folder.without_readers()? else { return Ok(()) };
         Ok(pieces.prune(self.folder.height()?)?)
     }
+}
+
+/// The folder's blocks, with none taken to be sound, and a pass over them. The last was at the height `since`.
+fn open_blocks(home: &Path, folder: &Folder, since: u64) -> Result<(BlockFolder, Scrub)> {
+    let pieces = Backup::open(&folder.path.join(BACKED_UP_PIECES))?.pieces();
+    let oldest = pieces.iter().map(|it| it.height()).min().min(folder.height()?).unwrap_or(0);
+    let source = BlockFolder::open(&chain_dir(home))?;
+    let top = source.height();
+    let droppable = read_config(home)?.chain.history_blocks.map(|kept| {
+        let dropped = source.gaps(1..=top).into_iter().find(|gap| *gap.start() == 1);
+        (dropped.map_or(1, |gap| gap.end() + 1), top.saturating_sub(kept.get()))
+    });
+    let scrub = Scrub::new(oldest, droppable, folder.turn()?, top.saturating_sub(since));
+    Ok((BlockFolder::open(&folder.path.join(BACKED_UP_BLOCKS))?, scrub))
 }
 
 fn lack(share: f64) -> String {

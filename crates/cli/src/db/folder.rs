@@ -5,6 +5,7 @@
 //! readers           empty; a restore's shared lock on it keeps pieces from being deleted
 //! genesis.json      checkpoint.json      what a new home needs beside its key
 //! height-N          empty; the state and the blocks up to N were verified and are synced
+//! turn-N            empty; the next run reads old blocks again from N down, or from the top if that is 0
 //! blocks/           an archive, with headers and handovers
 //! pieces/RUN/       the files of the pieces that one run has copied
 //! ```
@@ -24,6 +25,7 @@ use kestrel_store::Disk;
 const FORMAT_FILE: &str = "backup-v1";
 const READERS_FILE: &str = "readers";
 const HEIGHT_PREFIX: &str = "height-";
+const TURN_PREFIX: &str = "turn-";
 const PROGRESS_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Folder {
@@ -74,14 +76,30 @@ impl Folder {
 
     /// The height that it can restore, once a backup has finished.
     pub fn height(&self) -> Result<Option<u64>> {
-        let parse = |name: &String| name.strip_prefix(HEIGHT_PREFIX)?.parse().ok();
+        self.mark(HEIGHT_PREFIX)
+    }
+
+    pub fn set_height(&self, height: u64) -> Result<()> {
+        self.set_mark(HEIGHT_PREFIX, height)
+    }
+
+    pub fn turn(&self) -> Result<u64> {
+        Ok(self.mark(TURN_PREFIX)?.unwrap_or(0))
+    }
+
+    pub fn set_turn(&self, height: u64) -> Result<()> {
+        self.set_mark(TURN_PREFIX, height)
+    }
+
+    fn mark(&self, prefix: &str) -> Result<Option<u64>> {
+        let parse = |name: &String| name.strip_prefix(prefix)?.parse().ok();
         Ok(names(&self.path)?.iter().filter_map(parse).max())
     }
 
     /// Durable on return.
-    pub fn set_height(&self, height: u64) -> Result<()> {
-        let file = |height| self.path.join(format!("{HEIGHT_PREFIX}{height}"));
-        match self.height()? {
+    fn set_mark(&self, prefix: &str, height: u64) -> Result<()> {
+        let file = |height| self.path.join(format!("{prefix}{height}"));
+        match self.mark(prefix)? {
             Some(old) if old == height => return Ok(()),
             Some(old) => fs::rename(file(old), file(height))?,
             None => drop(File::create(file(height))?),

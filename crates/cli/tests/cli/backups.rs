@@ -201,6 +201,51 @@ fn bad_input_changes_nothing_and_a_second_backup_repairs_the_first() {
 }
 
 #[test]
+fn history_that_rots_in_the_folder_is_mended_from_the_node_or_else_reported() {
+    let shell = Shell::with_testnet("--followers 1");
+    let nodes = start_validators(&shell);
+    await_height(&shell, 0, 4);
+    await_history(&shell, 0);
+    drop(nodes);
+    // A restored state is sealed at the top, so its pieces need no block.
+    shell.ok("db backup --home net/node0 first");
+    shell.ok("db restore --home net/node4 first");
+    let back_up = "db backup --home net/node4 kept";
+    shell.ok(back_up);
+    let rot = |folder: &str, kind: &str, height: usize| {
+        let name = format!("{folder}/0000000000.{kind}-v1");
+        let mut bytes = fs::read(shell.path(&name)).unwrap();
+        let offset = u64::from_be_bytes(*bytes[16 * height..].first_chunk().unwrap()) >> 8;
+        bytes[offset as usize + 20] ^= 1;
+        shell.write(&name, bytes);
+    };
+
+    let follow = || {
+        let _following = shell.start(&format!("{back_up} --follow"), "backup.log");
+        eventually(|| shell.read("backup.log").contains("has the state"));
+        eventually(|| is_sound(&shell, "kept"));
+    };
+    let once = || assert!(shell.ok(back_up).contains("every block") && is_sound(&shell, "kept"));
+    for mend in [&once as &dyn Fn(), &follow] {
+        rot("kept/blocks", "blocks", 1);
+        rot("kept/blocks", "headers", 3);
+        assert!(!is_sound(&shell, "kept"));
+        mend();
+    }
+
+    rot("kept/blocks", "blocks", 2);
+    rot("net/node4/data/chain", "blocks", 2);
+    assert!(shell.ok(back_up).contains("all but 1 of the blocks"));
+    assert!(shell.ok("db backup --home net/node0 kept").contains("every block"));
+    assert!(is_sound(&shell, "kept"));
+}
+
+fn is_sound(shell: &Shell, backup: &str) -> bool {
+    let report = kestrel_chain::verify_archive(&shell.path(backup).join("blocks"), None).unwrap();
+    report.missing == 0 && report.damaged_files.is_empty()
+}
+
+#[test]
 fn a_follower_with_the_folder_serves_the_state_and_the_blocks_that_every_node_has_lost() {
     let shell = Shell::with_testnet("--followers 1 --copy-state");
     let nodes = start_validators(&shell);
