@@ -45,6 +45,8 @@ pub(crate) struct Context {
     /// Ends the task that is spawned with this, and those of its children.
     scope: CancellationToken,
     clock: fn() -> SystemTime,
+    /// An engine opens its journal, and so enters its first view, only once this is cancelled.
+    pub gate: Option<CancellationToken>,
 }
 
 struct Shared {
@@ -65,8 +67,13 @@ pub(crate) fn run<T>(
     let ((failures, mut failure), (partitions, stopper)) =
         (mpsc::unbounded_channel(), Default::default());
     let shared = Arc::new(Shared { votes, partitions, stopper, failures });
-    let context =
-        Context { sockets, shared, scope: CancellationToken::new(), clock: clock::steady };
+    let context = Context {
+        sockets,
+        shared,
+        scope: CancellationToken::new(),
+        clock: clock::steady,
+        gate: None,
+    };
     builder.build().map_err(Error::Start)?.block_on(async {
         let _tasks = context.guard_tasks();
         tokio::select! {
@@ -94,8 +101,9 @@ impl Supervisor for Context {
     }
 
     fn child(&self, _: &'static str) -> Self {
-        let (sockets, shared) = (self.sockets.clone(), self.shared.clone());
-        Self { sockets, shared, scope: self.scope.child_token(), clock: self.clock }
+        let (sockets, shared, gate) =
+            (self.sockets.clone(), self.shared.clone(), self.gate.clone());
+        Self { sockets, shared, scope: self.scope.child_token(), clock: self.clock, gate }
     }
 
     fn with_attribute(self, _: &'static str, _: impl Display) -> Self {
