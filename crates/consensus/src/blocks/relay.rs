@@ -52,7 +52,7 @@ pub(crate) struct Relay<S = Outlet> {
     genesis: Genesis,
     strategy: Rayon,
     timing: Timing,
-    uplink: Mutex<Uplink>,
+    pub uplink: Mutex<Uplink>,
     opened: UnboundedSender<Arc<Stream>>,
     streams: Mutex<BTreeMap<Round, Arc<Stream>>>,
     /// Each peer's latest messages for rounds that are not near yet.
@@ -163,10 +163,6 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     /// The most transfers that this node should have chosen by now in its turn, for the sake of its link.
     pub fn allows(&self, round: Round) -> usize {
         self.uplink.lock().allows(round, Instant::now())
-    }
-
-    pub fn link_limit(&self) -> usize {
-        self.uplink.lock().limit()
     }
 
     /// Waits for the block that the leader of `round` has sent. It need not be the one that it proposed.

@@ -1,7 +1,8 @@
 //! How many transfers a leader's link can carry in its turn. No I/O.
 //!
 //! What has been sent cannot be taken back, and every vote waits behind it. So a leader has no more on
-//! its way than a *window*, which follows from how soon its relays have confirmed earlier slices.
+//! its way than a *window*, which follows from how soon its relays have confirmed earlier slices. In a
+//! large set it leads too seldom for that, so unless a slice has lately been late, it goes by the others' blocks.
 
 use std::{collections::HashSet, time::Instant};
 
@@ -12,14 +13,16 @@ use crate::params::Timing;
 
 /// In transfers, which any link carries before a view times out.
 const LEAST_WINDOW: usize = 512;
-/// Until a slice has been late. In a large set most turns are a process's first, and must not begin slowly.
-const FIRST_WINDOW: usize = 8192;
+const FIRST_WINDOW: usize = 4096;
+/// For so many blocks a late slice is remembered.
+const WARY_BLOCKS: usize = 32;
 /// A window is at most so many times what has been confirmed in one round trip.
 const GROWTH: f64 = 8.0;
 
-pub(super) struct Uplink {
+pub(crate) struct Uplink {
     timing: Timing,
     window: usize,
+    wary_for: usize,
     /// The latest turn, the transfers that have been confirmed in it, and its other slices.
     round: Round,
     confirmed: usize,
@@ -42,6 +45,7 @@ impl Uplink {
         Self {
             timing,
             window: FIRST_WINDOW,
+            wary_for: 0,
             round: Round::zero(),
             confirmed: 0,
             unconfirmed: Vec::new(),
@@ -53,7 +57,7 @@ impl Uplink {
         if std::mem::replace(&mut self.round, round) != round {
             self.confirmed = 0;
             if !std::mem::take(&mut self.unconfirmed).is_empty() {
-                self.window = LEAST_WINDOW;
+                (self.window, self.wary_for) = (LEAST_WINDOW, WARY_BLOCKS);
             }
         }
         let is_behind = self.unconfirmed.iter().any(|it| now - it.at > self.timing.confirmation());
@@ -62,7 +66,15 @@ impl Uplink {
 
     /// The most transfers that it is worth being sent for a turn. They come by the same link.
     pub fn limit(&self) -> usize {
-        if self.window < FIRST_WINDOW { self.window } else { usize::MAX }
+        if self.wary_for > 0 && self.window < FIRST_WINDOW { self.window } else { usize::MAX }
+    }
+
+    /// Another leader's block of so many `transfers` has been notarized.
+    pub fn saw(&mut self, transfers: usize) {
+        self.wary_for = self.wary_for.saturating_sub(1);
+        if self.wary_for == 0 {
+            self.window = self.window.max(FIRST_WINDOW).max(2 * transfers);
+        }
     }
 
     pub fn sent(
@@ -94,11 +106,13 @@ impl Uplink {
         let Some(sent) = self.unconfirmed.extract_if(.., completes).next() else { return };
         self.confirmed += sent.transfers;
         let (took, carried) = (now - sent.at, self.confirmed - sent.confirmed);
-        let in_a_block = carried as f64 * self.timing.block.div_duration_f64(took).min(GROWTH);
-        // A small slice that was in time does not show that a large one would not be. Nor does one
-        // that lost a packet show that the link is slow.
-        let least = if took > 2 * self.timing.confirmation() { LEAST_WINDOW } else { self.window };
-        self.window = least.max(in_a_block as usize);
+        // A slice that only lost a packet does not show that the link is slow.
+        if took > 2 * self.timing.confirmation() {
+            (self.window, self.wary_for) = (LEAST_WINDOW, WARY_BLOCKS);
+        }
+        // Only a third of the pieces are known to have left.
+        let in_a_block = carried as f64 * self.timing.block.div_duration_f64(3 * took).min(GROWTH);
+        self.window = self.window.max(in_a_block as usize);
     }
 }
 
@@ -125,20 +139,25 @@ mod tests {
             link.confirm((first, 0), &relays[relay], at(100));
             link.allows(first, at(100))
         });
-        assert_eq!(allowed, [FIRST_WINDOW, FIRST_WINDOW, 2000 + 16_000]);
+        assert_eq!(allowed, [FIRST_WINDOW, FIRST_WINDOW, 2000 + 6666]);
 
         link.sent((first, 1), 256, relays.clone(), at(100));
         relays.iter().for_each(|relay| link.confirm((first, 1), relay, at(550)));
-        assert_eq!((link.allows(second, at(4000)), link.limit()), (16_000, usize::MAX));
+        assert_eq!((link.allows(second, at(4000)), link.limit()), (6666, usize::MAX));
         link.sent((second, 0), 4000, relays.clone(), at(4000));
         assert_eq!(link.allows(second, at(4400)), 0);
         link.sent((second, 1), 0, relays.clone(), at(4000));
         for number in [0, 1] {
             relays.iter().for_each(|relay| link.confirm((second, number), relay, at(6000)));
         }
-        assert_eq!((link.allows(third, at(8000)), link.limit()), (2000, 2000));
+        assert_eq!((link.allows(third, at(8000)), link.limit()), (666, 666));
 
         link.sent((third, 0), 2000, relays, at(8000));
         assert_eq!(link.allows(round(0, 13), at(12_000)), LEAST_WINDOW);
+
+        (1..WARY_BLOCKS).for_each(|_| link.saw(15_000));
+        assert_eq!(link.limit(), LEAST_WINDOW);
+        link.saw(15_000);
+        assert_eq!((link.allows(round(0, 99), at(99_000)), link.limit()), (30_000, usize::MAX));
     }
 }
