@@ -21,8 +21,7 @@ pub struct Args {
     /// The API of a node of the chain, which need not be trusted. Repeat, or separate with commas
     #[arg(long, value_name = "URL", required = true)]
     from: Vec<String>,
-    /// What `kestrel validator checkpoint --digest` prints on a node that you trust. The chain id
-    /// will do while the genesis is within the trusting period
+    /// What `kestrel validator checkpoint --digest` prints on a node that you trust
     #[arg(long, value_name = "DIGEST")]
     trust: TrustDigest,
     /// For https, trust the certificate authorities in this PEM file and not the system's

@@ -5,12 +5,13 @@ use std::{fmt, str::FromStr};
 use kestrel_ledger::{ChainId, Checkpoint, Genesis, Trust, ValidatorSet};
 use sha2::{Digest, Sha256};
 
-/// The chain id, or that followed by a checkpoint's time and a hash of the rest. The time is a part of
+/// The chain id, a checkpoint's time, and a hash of all that those leave out. The time is a part of
 /// it, so a digest that is left in a script expires as the checkpoint would.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TrustDigest {
     chain: ChainId,
-    checkpoint: Option<(u64, [u8; 32])>,
+    in_office_ms: u64,
+    hash: [u8; 32],
 }
 
 impl TrustDigest {
@@ -18,11 +19,13 @@ impl TrustDigest {
         let hash = Sha256::new_with_prefix("kestrel/trust/v1")
             .chain_update(genesis.chain_id().0)
             .chain_update(genesis.protocol().to_be_bytes())
+            .chain_update((genesis.validators().block_limit(genesis) as u64).to_be_bytes())
             .chain_update(set.digest().0)
             .chain_update(in_office_ms.to_be_bytes());
         Self {
             chain: *genesis.chain_id(),
-            checkpoint: Some((*in_office_ms, hash.finalize().into())),
+            in_office_ms: *in_office_ms,
+            hash: hash.finalize().into(),
         }
     }
 
@@ -32,19 +35,15 @@ impl TrustDigest {
 
     /// Trust in `set`, if this stands for it.
     pub fn pin(&self, genesis: &Genesis, set: &ValidatorSet) -> Option<Trust> {
-        let Some((in_office_ms, _)) = self.checkpoint else {
-            return (self.is_of(genesis) && set == genesis.validators())
-                .then(|| Trust::new(genesis));
-        };
-        let checkpoint = Checkpoint { chain_id: self.chain, set: set.clone(), in_office_ms };
+        let Self { chain: chain_id, in_office_ms, .. } = *self;
+        let checkpoint = Checkpoint { chain_id, set: set.clone(), in_office_ms };
         Trust::pinned(genesis, &checkpoint).ok().filter(|_| Self::of(genesis, &checkpoint) == *self)
     }
 }
 
 impl fmt::Display for TrustDigest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.chain)?;
-        self.checkpoint.map_or(Ok(()), |(time, hash)| write!(f, "-{time}-{}", hex::encode(hash)))
+        write!(f, "{}-{}-{}", self.chain, self.in_office_ms, hex::encode(self.hash))
     }
 }
 
@@ -54,16 +53,14 @@ impl FromStr for TrustDigest {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let bytes = |text: &str| hex::FromHex::from_hex(text).ok();
         let parse = || match text.trim().split('-').collect::<Vec<_>>()[..] {
-            [chain] => Some(Self { chain: ChainId(bytes(chain)?), checkpoint: None }),
             [chain, time, hash] => Some(Self {
                 chain: ChainId(bytes(chain)?),
-                checkpoint: Some((time.parse().ok()?, bytes(hash)?)),
+                in_office_ms: time.parse().ok()?,
+                hash: bytes(hash)?,
             }),
             _ => None,
         };
-        parse().ok_or(
-            "expected a chain id, or all that `kestrel validator checkpoint --digest` prints",
-        )
+        parse().ok_or("expected all that `kestrel validator checkpoint --digest` prints")
     }
 }
 
@@ -82,9 +79,12 @@ mod tests {
         let digest: TrustDigest = text.parse().unwrap();
         assert_eq!(digest.pin(genesis, set).unwrap().checkpoint(), checkpoint);
 
-        let mut edited = serde_json::to_value(genesis).unwrap();
-        edited["protocol"] = 2.into();
-        assert!(digest.pin(&serde_json::from_value(edited).unwrap(), set).is_none());
+        for outside_chain_id in ["protocol", "block_limit"] {
+            let mut edited = serde_json::to_value(genesis).unwrap();
+            edited[outside_chain_id] = 2.into();
+            assert!(digest.pin(&serde_json::from_value(edited).unwrap(), set).is_none());
+        }
+        assert!(genesis.chain_id().to_string().parse::<TrustDigest>().is_err());
         assert!(digest.pin(genesis, other.set()).is_none());
         assert!(digest.pin(other.genesis(), set).is_none());
         let later: TrustDigest = text.replace("-77-", "-78-").parse().unwrap();

@@ -22,7 +22,7 @@ fn on_an_old_chain_a_wiped_validator_votes_again_unaided_and_a_new_one_joins() {
     };
     let chain_id = shell.json("net/genesis.json")["chain_id"].as_str().unwrap().to_owned();
     let early_digest = digest();
-    shell.ok(&join("early", &chain_id));
+    shell.ok(&join("early", &early_digest));
     sleep(Duration::from_mins(2));
 
     nodes.pop().unwrap().stop(Signal::KILL);
@@ -30,10 +30,9 @@ fn on_an_old_chain_a_wiped_validator_votes_again_unaided_and_a_new_one_joins() {
     nodes.push(start(3));
     shell.await_status("net/node3", |status| status["voting"] == true);
 
-    for expired in [&chain_id, &early_digest] {
-        shell.fails(&join("new", expired), "Get a newer checkpoint");
-    }
-    shell.fails(&join("new", &"00".repeat(32)), "another chain");
+    shell.fails(&join("new", &early_digest), "Get a newer checkpoint");
+    let foreign = early_digest.replace(&chain_id, &"00".repeat(32));
+    shell.fails(&join("new", &foreign), "another chain");
     shell.fails(&join("new", &format!("{chain_id}-1-{chain_id}")), "do not match --trust");
     assert!(!shell.path("new").exists());
 
@@ -50,7 +49,7 @@ fn on_an_old_chain_a_wiped_validator_votes_again_unaided_and_a_new_one_joins() {
         || ["node.key", "config.toml", "candidate.json"].map(|it| shell.read(&format!("new/{it}")));
     let first = files();
     shell.ok(&join("new", &digest));
-    shell.fails(&join("new", &"00".repeat(32)), "another chain");
+    shell.fails(&join("new", &foreign), "another chain");
     assert_eq!(files(), first);
 
     let _new = shell.start_node("new", "");
