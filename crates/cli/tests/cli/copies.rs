@@ -2,6 +2,8 @@
 
 use std::{fs, process::Command};
 
+use rustix::process::Signal;
+
 use crate::{shell::Shell, slow_disk::start_with};
 
 /// Notes in `synced` through which file each file system is synced.
@@ -44,6 +46,16 @@ fn a_restart_syncs_no_file_system_unless_the_state_was_copied_in_since_the_last(
         assert!(synced_by_follower(&mut shell, "syncfs").ends_with("node4/data/state\n"));
         assert_eq!(synced_by_follower(&mut shell, "syncfs"), "");
     }
+}
+
+#[test]
+fn a_node_that_began_blank_syncs_no_file_system_at_its_first_restart() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    let _validators = [0, 1, 2].map(|at| shell.start_node(&format!("net/node{at}"), ""));
+    let follower = shell.start_node("net/node4", "");
+    shell.await_status("net/node4", |status| status["complete"] == true);
+    follower.stop(Signal::TERM);
+    assert_eq!(synced_by_follower(&mut shell, "syncfs"), "");
 }
 
 #[test]

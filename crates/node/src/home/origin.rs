@@ -18,7 +18,7 @@ use std::{
 
 use kestrel_chain::durable;
 
-use super::{Home, HomeError};
+use super::{Home, HomeError, data};
 
 const STAMP: &str = "origin-";
 /// The file in `data/` by which an operator says that the folder is a backup.
@@ -46,6 +46,9 @@ impl Home {
     }
 
     pub(super) fn stamp_anew(&self) {
+        // A state that got its name after the stamp would pass for a copy, and hold up the next start.
+        let _ = fs::create_dir(self.state_dir());
+        let _ = data::name_state(&self.path, self.genesis.chain_id());
         let number = self.newest_stamp() + 1;
         for folder in [self.chain_dir(), self.consensus_dir()] {
             // A node must be able to start on a full disk. The old stamp then stays.
