@@ -2,6 +2,7 @@
 
 use std::{env, fs, path::PathBuf};
 
+use commonware_cryptography::Crc32;
 use kestrel_chain::fuzzing as chain;
 use kestrel_consensus::fuzzing as consensus;
 use kestrel_store::{MemoryDisk, Store, fuzzing as store};
@@ -45,6 +46,7 @@ pub fn targets() -> Vec<Target> {
         damaged_archive(),
         Target::canonical("vote_record", consensus::vote_records(), consensus::vote_record),
         damaged_vote_log(),
+        damaged_view_files(),
     ]
 }
 
@@ -131,6 +133,44 @@ fn damaged_vote_log() -> Target {
             is_admitted = record.is_none();
         }
         assert!(next > 0 || is_admitted);
+        true
+    })
+    .with_slack(1 << 20)
+}
+
+/// The two files of a view in data format 2. The input is one harm, and what two writes put in a page.
+/// The second write is read whole, or a loss is admitted.
+fn damaged_view_files() -> Target {
+    const PAGE: usize = 4096;
+    const SLOT: usize = 6;
+    let folder = PathBuf::from(env::var_os("SCRATCH").expect("SCRATCH names a folder"));
+    let seed = vec![0, 16, 2, 1, 4, 0, 1, 2, 9, 4, 5, 1, 2, 9];
+    Target::new("view_files_damage", vec![seed], move |bytes| {
+        let Some((harm, contents)) = bytes.split_at_checked(4) else { return false };
+        if !(2..=PAGE - 2 * SLOT).contains(&contents.len()) {
+            return false;
+        }
+        let mut page = contents.to_vec();
+        page.resize(PAGE - 2 * SLOT, 0);
+        for length in [contents.len() / 2, contents.len()] {
+            page.extend((length as u16).to_be_bytes());
+            page.extend(Crc32::checksum(&contents[..length]).to_be_bytes());
+        }
+        let read = |files: Files| {
+            for (name, bytes) in files {
+                fs::create_dir_all(folder.join(&name)).unwrap();
+                fs::write(folder.join(name).join("2"), bytes).unwrap();
+            }
+            consensus::read_view_files(&folder).unwrap()
+        };
+        let own = [b"CWIK", &[0; PAGE - 4][..], &page].concat();
+        let intact = vec![("votes-1".into(), own), ("copy-of-votes-1".into(), page.clone())];
+        if read(intact.clone()).is_none() {
+            return false;
+        }
+        if let Some(views) = read(damage(intact, harm)) {
+            assert!(views[0].starts_with(contents) && views[0].ends_with(&page[PAGE - SLOT..]));
+        }
         true
     })
     .with_slack(1 << 20)

@@ -8,6 +8,7 @@
 
 #![no_main]
 
+mod command;
 mod disk;
 mod fixture;
 mod ledger;
@@ -56,7 +57,14 @@ fn choose() {
         print_pins();
         process::exit(0);
     }
-    let groups = [state::targets, peers::targets, ledger::targets, text::targets, disk::targets];
+    let groups = [
+        state::targets,
+        peers::targets,
+        ledger::targets,
+        text::targets,
+        disk::targets,
+        command::targets,
+    ];
     let mut targets = groups.into_iter().flat_map(|group| group());
     let Ok(name) = env::var("TARGET") else {
         targets.for_each(|target| println!("{}", target.name));

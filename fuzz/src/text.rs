@@ -1,7 +1,7 @@
 //! JSON and TOML: an operator's files, a client's requests and a node's answers.
 
 use kestrel_client::{
-    AccountAnswer, AccountProof, AccountsAnswer, AccountsQuery, BlockAnswer, Handovers,
+    AccountAnswer, AccountProof, AccountsAnswer, AccountsQuery, BlockAnswer, Handovers, Headers,
 };
 use kestrel_ledger::{Change, Checkpoint, FinalProof, Genesis, Transfer, Trust};
 use kestrel_node::config::Config;
@@ -21,6 +21,7 @@ pub fn targets() -> Vec<Target> {
         json(&account),
         json(&AccountsAnswer::from(account)),
         json(&BlockAnswer::new(&tip.block, finality)),
+        json(&Headers { headers: vec![tip.block.header().clone()] }),
         json(&Handovers { handovers: CHAIN.tips[1].handover().into_iter().collect() }),
     ];
     let transfer = &CHAIN.transfers[0];
@@ -40,7 +41,8 @@ pub fn targets() -> Vec<Target> {
         }),
         Target::stable("json_answer", answers, |bytes| {
             let account = recode::<AccountAnswer>(bytes).or(recode::<AccountsAnswer>(bytes));
-            account.or(recode::<BlockAnswer>(bytes)).or(recode::<Handovers>(bytes))
+            let block = recode::<BlockAnswer>(bytes).or(recode::<Headers>(bytes));
+            account.or(block).or(recode::<Handovers>(bytes))
         }),
         Target::new("toml_config", configs.map(Vec::from).into(), config).with_slack(1 << 20),
     ]

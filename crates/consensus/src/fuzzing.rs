@@ -7,7 +7,9 @@ use commonware_parallel::Sequential;
 use kestrel_ledger::{Block, Transfer, engine::round};
 use kestrel_safety::Claim;
 
-pub use crate::vote_store::fuzzing::{read_vote_log, vote_record, vote_records, write_vote_log};
+pub use crate::vote_store::fuzzing::{
+    read_view_files, read_vote_log, vote_record, vote_records, write_vote_log,
+};
 use crate::{
     blocks::{
         pieces::{self, Audience, Loads, Piece},

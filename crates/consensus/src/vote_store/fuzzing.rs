@@ -1,6 +1,6 @@
 //! The decoders of the vote log, for `fuzz/`.
 
-use std::io;
+use std::{io, path::Path};
 
 use bytes::Bytes;
 use commonware_codec::Encode;
@@ -33,4 +33,10 @@ pub fn write_vote_log(disk: &dyn Disk, records: &[Vec<u8>]) -> io::Result<()> {
 /// Its records, with `None` wherever some may be missing.
 pub fn read_vote_log(disk: &dyn Disk) -> io::Result<Vec<Option<Bytes>>> {
     Ok(log::read(disk)?.unwrap_or_default())
+}
+
+/// The pages of each view in a folder of data format 2, unless some votes may be missing.
+pub fn read_view_files(folder: &Path) -> io::Result<Option<Vec<Bytes>>> {
+    let found = super::view_files::read(folder)?;
+    Ok(found.lost_up_to.is_none().then(|| found.views.into_values().collect()))
 }

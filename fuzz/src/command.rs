@@ -1,0 +1,51 @@
+//! What the command reads from its user. It is no library, so its files are compiled here again.
+
+#[path = "../../crates/cli/src/table.rs"]
+mod table;
+#[path = "../../crates/cli/src/trust_digest.rs"]
+mod trust_digest;
+
+use std::{env, fs, path::PathBuf};
+
+use kestrel_ledger::Trust;
+
+use self::trust_digest::TrustDigest;
+use crate::{fixture::CHAIN, target::Target};
+
+pub fn targets() -> Vec<Target> {
+    vec![tables(), digests()]
+}
+
+/// The rows come in the order of their lines.
+fn tables() -> Target {
+    let folder = PathBuf::from(env::var_os("SCRATCH").expect("SCRATCH names a folder"));
+    let to = CHAIN.transfers[0].to;
+    let plain = format!("address,amount\n{to},5\n{to},70\n");
+    let titled = format!("\u{feff}May\r\nAmount;Name;Address\r\n5;\"A;\nB\";{to}\r\n;;\r\n");
+    let wide = titled.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    Target::new("csv_table", vec![plain.into(), titled.into(), wide], move |bytes| {
+        let (path, mut last) = (folder.join("table.csv"), 0);
+        fs::create_dir_all(&folder).and_then(|()| fs::write(&path, bytes)).unwrap();
+        let read = table::read(&path, ["address", "amount"], |line, [_, amount]| {
+            assert!(last < line && line <= bytes.len() as u64);
+            last = line;
+            table::number(amount).map(drop)
+        });
+        read.is_ok()
+    })
+}
+
+/// Only the true digest pins the set.
+fn digests() -> Target {
+    let genesis = &CHAIN.genesis;
+    let real = TrustDigest::of(genesis, &Trust::new(genesis).checkpoint());
+    Target::new("trust_digest", vec![real.to_string().into()], move |bytes| {
+        let Ok(digest) = String::from_utf8_lossy(bytes).parse::<TrustDigest>() else {
+            return false;
+        };
+        assert_eq!(digest.to_string().parse(), Ok(digest));
+        let pins = digest.is_of(genesis) && digest.pin(genesis, genesis.validators()).is_some();
+        assert_eq!(pins, digest == real);
+        true
+    })
+}
