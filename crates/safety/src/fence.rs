@@ -173,7 +173,10 @@ impl<K: Ord + Clone> Fence<K> {
     /// process started.
     pub fn claim(&self, signed: Round) -> Claim {
         let ever_signed = self.lost_votes.map(|lost| lost.max(signed));
-        Claim { signed, ever_signed, timed_out: self.timed_out }
+        // A newcomer to one epoch may have forgotten a `finalize` of an earlier one.
+        let is_vouched_for = self.lost_votes.is_none_or(|lost| lost <= self.timed_out);
+        let timed_out = if is_vouched_for { self.timed_out } else { Round::zero() };
+        Claim { signed, ever_signed, timed_out }
     }
 
     /// Whether this validator's disk began empty, and it has yet to vote above its high water.

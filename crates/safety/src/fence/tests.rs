@@ -274,3 +274,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_newcomer_vouches_for_no_timeout_of_an_earlier_epoch() {
+    let mut fence = starting();
+    fence.time_out(round(3, 7));
+    assert_eq!(fence.claim(Round::zero()), Claim { timed_out: round(3, 7), ..BLANK });
+    fence.catch_up(Epoch::new(4), true);
+    assert_eq!(fence.claim(Round::zero()).timed_out, Round::zero());
+    fence.time_out(round(4, 1));
+    assert_eq!(fence.claim(Round::zero()).timed_out, round(4, 1));
+}
