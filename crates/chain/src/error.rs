@@ -73,13 +73,6 @@ pub enum OpenError {
     Expired(kestrel_ledger::Expired),
 }
 
-/// Derived, it would also be the error's source, and so be printed twice.
-impl From<kestrel_ledger::Expired> for OpenError {
-    fn from(expired: kestrel_ledger::Expired) -> Self {
-        Self::Expired(expired)
-    }
-}
-
 /// Why a block from consensus was not saved.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]

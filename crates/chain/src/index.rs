@@ -23,7 +23,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{chain::Chain, folders::Subfolder, record::Record};
+use crate::{archive::clip, chain::Chain, folders::Subfolder, record::Record};
 
 /// The index of a chain's newest blocks. Clones share it. It fills while [`Self::run`] runs.
 #[derive(Clone)]
@@ -163,14 +163,8 @@ impl TransferIndex {
                 Err(_) => covered.remove(height..=height),
             }
         }
-        if window.is_empty() {
-            return Search::NotFound { searched: Vec::new(), whole_window: true };
-        }
-        let clip = |range: &RangeInclusive<u64>| {
-            *range.start().max(window.start())..=*range.end().min(window.end())
-        };
-        let searched: Vec<_> = covered.overlapping(&window).map(clip).collect();
-        Search::NotFound { whole_window: searched == [window], searched }
+        let searched = clip(&covered, window.clone());
+        Search::NotFound { whole_window: window.is_empty() || searched == [window], searched }
     }
 
     /// Indexes one block. False if there is none to index now.

@@ -3,13 +3,11 @@
 
 use std::{fmt, str::FromStr};
 
-use bytes::BufMut;
-use commonware_codec::{Buf, FixedSize, Read, ReadExt, Write};
 use commonware_cryptography::{ed25519, sha256};
 
 use crate::{
     DecodeError,
-    wire::{array, serde_as_hex},
+    wire::{array, encode_as_array, serde_as_hex},
 };
 
 /// Text that is not hex of the right length.
@@ -48,24 +46,7 @@ macro_rules! byte_strings {
             }
         }
 
-        impl Write for $name {
-            fn write(&self, buf: &mut impl BufMut) {
-                buf.put_slice(&self.0);
-            }
-        }
-
-        impl FixedSize for $name {
-            const SIZE: usize = $len;
-        }
-
-        impl Read for $name {
-            type Cfg = ();
-
-            fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-                <[u8; $len]>::read(buf).map(Self)
-            }
-        }
-
+        encode_as_array!($name[$len]);
         serde_as_hex!($name);
     )+};
 }

@@ -35,7 +35,8 @@ impl HeadAttestation {
         [&chain.0[..], nonce, &height.to_be_bytes()].concat()
     }
 
-    fn holds(&self, chain: &ChainId, nonce: &Digest) -> bool {
+    /// Whether the validator has signed it on this `nonce`.
+    pub fn holds(&self, chain: &ChainId, nonce: &Digest) -> bool {
         let message = Self::message(chain, &nonce.0, self.height);
         let signer = Address(self.validator.0);
         signatures::holds(&signer, Self::namespace(self.blank), &message, &self.signature)

@@ -94,6 +94,30 @@ macro_rules! encode_fields {
 }
 pub(crate) use encode_fields;
 
+/// Encodes a struct of one array of bytes as those bytes.
+macro_rules! encode_as_array {
+    ($name:ident[$len:literal]) => {
+        impl commonware_codec::Write for $name {
+            fn write(&self, buf: &mut impl bytes::BufMut) {
+                buf.put_slice(&self.0);
+            }
+        }
+
+        impl commonware_codec::FixedSize for $name {
+            const SIZE: usize = $len;
+        }
+
+        impl commonware_codec::Read for $name {
+            type Cfg = ();
+
+            fn read_cfg(buf: &mut impl commonware_codec::Buf, _: &()) -> Result<Self, DecodeError> {
+                commonware_codec::ReadExt::read(buf).map(Self)
+            }
+        }
+    };
+}
+pub(crate) use encode_as_array;
+
 /// Gives types the JSON form of their encoding in hex: what is hashed or signed travels as it is.
 ///
 /// `const_hex` writes a block twice as fast, but would also read a leading `0x`, so `hex` reads.

@@ -23,11 +23,6 @@ impl LeakyBucket {
         self.empty_at = Some(now + self.level(now) + cost);
     }
 
-    /// Raises the level, but not above `most`. The rest of the cost is forgiven.
-    pub fn add_up_to(&mut self, now: Instant, cost: Duration, most: Duration) {
-        self.add(now, cost.min(most.saturating_sub(self.level(now))));
-    }
-
     /// Adds all of `cost` if the level is at most `burst`, and says whether it did.
     pub fn try_add(&mut self, now: Instant, cost: Duration, burst: Duration) -> bool {
         let has_room = self.level(now) <= burst;
@@ -57,13 +52,12 @@ mod tests {
     }
 
     #[test]
-    fn idle_time_and_refunds_earn_no_credit_and_a_cap_forgives_no_earlier_cost() {
+    fn idle_time_and_refunds_earn_no_credit() {
         let (mut bucket, start) = (LeakyBucket::default(), Instant::now());
         bucket.add(start, SECOND);
         let now = start + 60 * SECOND;
         bucket.refund(now, SECOND);
         bucket.add(now, 5 * SECOND);
-        bucket.add_up_to(now, SECOND, 2 * SECOND);
         assert_eq!(bucket.level(now), 5 * SECOND);
     }
 }

@@ -38,6 +38,18 @@ const PING_COUNTS: Duration = Duration::from_secs(6);
 /// How often an overdue reply is looked at.
 const TICK: Duration = Duration::from_millis(50);
 
+/// Which of a peer's connections carries a call. A reply on one lane must never wait behind a reply
+/// on another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Someone is waiting: heads, new blocks, witnesses, transfers.
+    Urgent,
+    /// Someone is waiting for a short reply: queries and probes. A server treats it as [`Self::Urgent`].
+    Short,
+    /// Background work: the fill and the block history.
+    Bulk,
+}
+
 /// The link into a node, which all of its connections share. So do clones.
 #[derive(Clone, Debug, Default)]
 pub struct Downlink(Arc<Mutex<Link>>);

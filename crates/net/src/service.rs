@@ -4,20 +4,9 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+pub use kestrel_limit::Lane;
 
 use crate::Origin;
-
-/// Which of a peer's connections carries a call, so that no reply queues behind a larger one that is
-/// less pressing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
-    /// Someone is waiting: heads, new blocks, witnesses, transfers.
-    Urgent,
-    /// Someone is waiting for a short reply: queries. A server treats it as [`Self::Urgent`].
-    Short,
-    /// Background work: the fill and the block history.
-    Bulk,
-}
 
 /// Names a service and bounds its messages. Both ends use the same constant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,8 +4,7 @@
 
 use std::time::Duration;
 
-/// The mean time between blocks. All validators must agree on it.
-pub const BLOCK_TIME: Duration = Duration::from_secs(1);
+pub use kestrel_ledger::BLOCK_TIME;
 
 /// A vote is on time within this, from the first sight of its proposal.
 pub const VOTE_DEADLINE: Duration = BLOCK_TIME;

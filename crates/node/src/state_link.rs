@@ -23,7 +23,7 @@ const SHARES: u64 = 8;
 pub fn serve(network: &Network, server: Server) {
     let own_network = network.clone();
     network.register(STATE, move |caller: Caller, lane, request| {
-        let wait = own_network.bulk_wait(caller).filter(|_| lane == kestrel_net::Lane::Bulk);
+        let wait = own_network.bulk_wait(caller).filter(|_| lane == Lane::Bulk);
         let (server, is_validator) = (server.clone(), own_network.is_validator());
         let stranger = (address_block(caller.ip), caller.instance % SHARES);
         async move {
@@ -126,7 +126,7 @@ impl Transport for StateLink {
     }
 
     fn flow(&self, peer: &Peer, lane: Lane) -> Flow {
-        self.network.flow(peer, network_lane(lane))
+        self.network.flow(peer, lane)
     }
 
     fn exchange(&self, peer: &Peer) {
@@ -141,16 +141,8 @@ impl Transport for StateLink {
         max_reply: usize,
     ) -> Result<Bytes, Unreachable> {
         self.network
-            .call(peer, self.service.max_reply(max_reply), network_lane(lane), request)
+            .call(peer, self.service.max_reply(max_reply), lane, request)
             .await
             .map_err(|_| Unreachable)
-    }
-}
-
-fn network_lane(lane: Lane) -> kestrel_net::Lane {
-    match lane {
-        Lane::Urgent => kestrel_net::Lane::Urgent,
-        Lane::Short => kestrel_net::Lane::Short,
-        Lane::Bulk => kestrel_net::Lane::Bulk,
     }
 }

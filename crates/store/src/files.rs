@@ -127,7 +127,6 @@ pub(crate) struct Files {
     /// Whether a file was created since the folder was last synced.
     has_new_names: AtomicBool,
     pub written_bytes: AtomicU64,
-    pub freed_bytes: AtomicU64,
 }
 
 /// A range of keys, a kind of cell, and a number that tells apart the chunks that are written at once.
@@ -163,8 +162,8 @@ impl Files {
             let number = name.map(Name::number).or(seal.map(|seal| seal.number));
             list.last_number = list.last_number.max(number.unwrap_or(0));
         }
-        let (is_away, has_new_names, written_bytes, freed_bytes) = Default::default();
-        Self { disk, list: Mutex::new(list), is_away, has_new_names, written_bytes, freed_bytes }
+        let (is_away, has_new_names, written_bytes) = Default::default();
+        Self { disk, list: Mutex::new(list), is_away, has_new_names, written_bytes }
     }
 
     /// The runs and heaps whose numbers are lower.
@@ -285,7 +284,7 @@ impl Files {
             noted => noted?,
         }
         let older = std::mem::replace(&mut self.list.lock().synced, vec![name]);
-        older.into_iter().filter(|older| *older != name).for_each(|name| self.remove(name, 0));
+        older.into_iter().filter(|older| *older != name).for_each(|name| self.remove(name));
         Ok(())
     }
 
@@ -304,15 +303,14 @@ impl Files {
         };
         list.bytes -= file.1.bytes();
         drop(list);
-        self.remove(name, file.1.bytes());
+        self.remove(name);
     }
 
     /// Deletes a file that nothing needs. If that fails, it only takes room until the next opening.
-    pub fn remove(&self, name: impl ToString, bytes: u64) {
+    pub fn remove(&self, name: impl ToString) {
         let file = name.to_string();
-        match self.disk.remove(&file) {
-            Ok(()) => _ = self.freed_bytes.fetch_add(bytes, Relaxed),
-            Err(error) => tracing::warn!(file, %error, "cannot delete a file of the state"),
+        if let Err(error) = self.disk.remove(&file) {
+            tracing::warn!(file, %error, "cannot delete a file of the state");
         }
     }
 

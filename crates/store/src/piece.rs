@@ -62,11 +62,6 @@ impl Piece {
         self.0.name.position
     }
 
-    /// The size of its cells, or 0 if its seal has yet to be read.
-    pub fn bytes(&self) -> u64 {
-        self.0.summary.get().map_or(0, |summary| summary.cell_bytes)
-    }
-
     /// The names of the files that make a copy of it. Its seal is last.
     pub fn files(&self) -> Vec<String> {
         let cells = self.cell_files().unwrap_or_default().iter().map(Name::to_string);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_limit::Flow;
+pub use kestrel_limit::Lane;
 
 /// Requests and replies between nodes. At the far end they go to
 /// [`Server::handle`](crate::Server::handle).
@@ -59,17 +60,6 @@ impl<P> Contact<P> {
     pub fn new(peer: P) -> Self {
         Self { peer, round_trip: None, spared: false }
     }
-}
-
-/// A reply on one lane must never wait behind a reply on another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
-    /// Witnesses.
-    Urgent,
-    /// Queries and probes, whose short replies must not wait behind a witness.
-    Short,
-    /// The fill.
-    Bulk,
 }
 
 /// No reply came, and none will.

@@ -66,8 +66,8 @@ impl Background {
     /// A kind of work that is done on so many threads.
     pub fn job(&self, threads: usize) -> Job {
         // Each thread gets a second place, so that it never waits for work to be handed over.
-        let (places, (busy, paused, times)) = (Semaphore::new(2 * threads), Default::default());
-        Job { background: self.clone(), threads: threads as u32, places, busy, paused, times }
+        let (places, (busy, paused)) = (Semaphore::new(2 * threads), Default::default());
+        Job { background: self.clone(), threads: threads as u32, places, busy, paused }
     }
 
     /// Says what part of its deadline some urgent work used, or what part of its bound a queue has
@@ -126,20 +126,6 @@ pub struct Job {
     busy: Mutex<LeakyBucket>,
     /// Twice the time that has been spent in pauses.
     paused: Mutex<LeakyBucket>,
-    times: Mutex<JobTimes>,
-}
-
-/// Where the time of a job's pieces has gone, summed over all of them.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct JobTimes {
-    /// Waiting for the share.
-    pub rested: Duration,
-    /// Waiting for blocks.
-    pub paused: Duration,
-    /// In their turns, which includes waiting for a thread, a core or a lock.
-    pub working: Duration,
-    /// What they were charged.
-    pub busy: Duration,
 }
 
 /// Leave to do one piece of a job's work.
@@ -153,7 +139,7 @@ impl Job {
     /// Waits until a piece of work may begin. Keep the result until it is done.
     pub async fn turn(&self) -> Turn<'_> {
         let place = self.places.acquire().await.expect("it is never closed");
-        let (began, rest) = (Instant::now(), self.busy.lock().level(now()));
+        let rest = self.busy.lock().level(now());
         if rest > MIN_REST {
             sleep(rest).await;
         }
@@ -161,9 +147,6 @@ impl Job {
         let patience = MAX_WAIT.saturating_sub(self.paused.lock().level(now()) / 2);
         let _ = timeout(patience, blocks.wait_for(|blocks| blocks.paused_for == 0)).await;
         self.paused.lock().add(now(), rested.elapsed() / self.threads);
-        let mut times = self.times.lock();
-        times.rested += rested - began;
-        times.paused += rested.elapsed();
         Turn { job: self, began: Instant::now(), _place: place }
     }
 
@@ -175,11 +158,6 @@ impl Job {
     /// How many threads do its work.
     pub fn threads(&self) -> usize {
         self.threads as usize
-    }
-
-    /// The times since this was last called.
-    pub fn take_times(&self) -> JobTimes {
-        std::mem::take(&mut self.times.lock())
     }
 
     /// Does a piece of [`blocking`] work in its turn, and charges it its [`busy_time`].
@@ -198,10 +176,7 @@ impl Job {
 impl Turn<'_> {
     /// Ends the turn. Its work kept a core or the disk busy for so long.
     pub fn charge(self, cost: Duration) {
-        let (Job { background, threads, busy, times, .. }, now) = (self.job, now());
-        let mut times = times.lock();
-        times.working += self.began.elapsed();
-        times.busy += cost;
+        let (Job { background, threads, busy, .. }, now) = (self.job, now());
         let cost = cost / *threads;
         background.throttle.lock().spend(now, cost);
         let mut busy = busy.lock();

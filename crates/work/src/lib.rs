@@ -20,7 +20,7 @@ use std::{io, num::NonZero, time::Duration};
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{runtime, task::JoinHandle};
 
-pub use self::background::{Background, Job, JobTimes, Pause, Turn, Waiting};
+pub use self::background::{Background, Job, Pause, Turn, Waiting};
 use self::meter::on_this_meter;
 pub use self::meter::{awake_time, busy_time, cpu_time, metered};
 pub use self::throttle::Throttle;

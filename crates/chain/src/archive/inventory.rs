@@ -197,7 +197,7 @@ impl Bare {
     }
 }
 
-fn clip(set: &RangeInclusiveSet<u64>, within: Heights) -> Vec<Heights> {
+pub(crate) fn clip(set: &RangeInclusiveSet<u64>, within: Heights) -> Vec<Heights> {
     if within.is_empty() {
         return Vec::new();
     }

@@ -5,7 +5,7 @@
 //! were made after the caller drew it, so they are as good as answers to that nonce itself.
 
 use bytes::{Buf, BufMut, Bytes};
-use kestrel_ledger::{Digest, HeadAttestation, MAX_VALIDATORS, Poll, ValidatorSet, Wire};
+use kestrel_ledger::{Digest, MAX_VALIDATORS, Poll, ValidatorSet};
 use kestrel_safety::Attestation;
 
 use super::{
@@ -50,12 +50,7 @@ impl Answers {
     /// not count here, and would have the client wait for a block that may not exist.
     pub(crate) fn for_client(&self, set: &ValidatorSet, known: u64) -> Poll {
         let nonces = |level: &Bytes| level.as_chunks().0.iter().copied().map(Digest).collect();
-        let named = |it: &SignedAttestation| {
-            let Attestation { height, blank } = it.attestation;
-            let validator = set.get(it.signer).filter(|_| height <= known)?.mesh_key;
-            let signature = Wire::from_bytes(&it.signature).ok()?;
-            Some(HeadAttestation { validator, height, blank, signature })
-        };
+        let named = |it: &SignedAttestation| it.named(set).filter(|it| it.height <= known);
         Poll {
             levels: self.levels.iter().map(nonces).collect(),
             attestations: self.attestations.iter().filter_map(named).collect(),

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use commonware_cryptography::{BatchEntry, BatchVerifier, Signer, ed25519::Signature};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use commonware_parallel::Sequential;
-use kestrel_ledger::{ChainId, HeadAttestation, NodeKey, ValidatorSet, Wire};
+use kestrel_ledger::{ChainId, Digest, HeadAttestation, NodeKey, ValidatorSet, Wire};
 use kestrel_safety::Attestation;
 
 use crate::wire::Nonce;
@@ -38,15 +38,19 @@ impl SignedAttestation {
                 attestation: Attestation { height, blank },
                 signature: signature.clone(),
             })
-            .find(|signed| {
-                signed.decode(set).is_some_and(|(key, signature)| {
-                    key.verify(
-                        namespace(signed.attestation),
-                        &message(signed.attestation, chain, nonce),
-                        &signature,
-                    )
-                })
-            })
+            .find(|signed| signed.named(set).is_some_and(|it| it.holds(chain, &Digest(*nonce))))
+    }
+
+    /// The same with its signer's key, as a client takes it.
+    pub(super) fn named(&self, set: &ValidatorSet) -> Option<HeadAttestation> {
+        let Attestation { height, blank } = self.attestation;
+        let signature = Wire::from_bytes(&self.signature).ok()?;
+        Some(HeadAttestation {
+            validator: set.get(self.signer)?.mesh_key,
+            height,
+            blank,
+            signature,
+        })
     }
 
     /// The signer's key and the signature, as the library that checks transfers takes them.

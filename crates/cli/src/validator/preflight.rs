@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use kestrel_ledger::{Action, Candidate, ChainId, Change, Readiness, Validator, ValidatorSet};
-use kestrel_node::census::{self, Health, NoReport, Report};
+use kestrel_node::census::{self, Health, NoReport, OLDEST_COPY_BLOCKS, Report};
 
-use crate::params::{OLDEST_COPY_BLOCKS, SURVEY_TIMEOUT};
+use crate::params::SURVEY_TIMEOUT;
 
 const NAMES_SHOWN: usize = 3;
 

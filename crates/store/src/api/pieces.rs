@@ -182,8 +182,8 @@ impl Store {
             heap.handle.sync().inspect_err(|_| self.0.writer.lock().is_poisoned = true)?;
         }
         let replaced = self.0.shelf.lock().take_replaced(&replacements);
-        for Shelved { piece, files, seal_bytes } in replaced {
-            self.0.files.remove(piece.name(), seal_bytes);
+        for Shelved { piece, files, .. } in replaced {
+            self.0.files.remove(piece.name());
             drop(files);
         }
         Ok(true)

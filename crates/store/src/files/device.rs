@@ -51,7 +51,7 @@ impl Files {
         };
         let written = write();
         if !matches!(written, Ok(Some(_))) {
-            self.remove(draft, 0);
+            self.remove(draft);
         }
         written
     }
@@ -67,7 +67,7 @@ impl Files {
         let name = Name::Scratch(self.next_number()).to_string();
         let written = self.disk.create(&name).and_then(|file| file.write(0, name.as_bytes()));
         let is_away = written.is_ok() && !self.reads_back(&name, name.as_bytes());
-        self.remove(name, 0);
+        self.remove(name);
         self.set_away(is_away);
         is_away
     }

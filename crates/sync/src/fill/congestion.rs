@@ -187,7 +187,6 @@ impl Congestion {
             share = format_args!("{:.2}", self.job.background().share()),
             backlog = flights.backlog,
             queue,
-            times = ?self.job.take_times(),
             "the fill's pace"
         );
     }
