@@ -295,6 +295,17 @@ async fn validators_whose_archives_were_stuck_bring_back_every_block_after_a_res
     network.blocks(3).await;
 }
 
+/// Delivery is stuck at the first block, so only the leap can hand this one over.
+#[tokio::test]
+async fn a_validator_that_is_behind_has_the_tip_archived_to_which_it_would_skip() {
+    let network = with_stuck_archives(1).await;
+    network.behaviour(0).archive_works_from.store(2, SeqCst);
+    network.blocks(12).await;
+    let tip = network.tip();
+    network.inform(0, &tip);
+    network.until("the tip to be archived", |log| log.given.contains(&(0, tip.height()))).await;
+}
+
 #[tokio::test]
 async fn a_validator_that_skips_to_a_tip_hands_over_its_certificates_too() {
     let network = with_stuck_archives(1).await;

@@ -176,6 +176,16 @@ fn stores_that_each_lost_another_stretch_of_the_last_frame_execute_it_again() {
     assert_whole(&stores);
 }
 
+/// A run may bear such a number, and a recovery lays only later frames over it.
+#[test]
+fn the_number_of_a_synced_frame_that_was_lost_is_not_used_again() {
+    let (disk, _) = disk_after_block(2000);
+    let log = disk.open(&names(&disk, "log")[0]).unwrap();
+    log.write(SECTOR, &vec![0; (log_bytes(&disk) - SECTOR) as usize]).unwrap();
+    commit(&Store::open_on(disk.clone(), ROOMY).unwrap(), 10);
+    assert_eq!(names(&disk, "log").last().unwrap(), "0000000000000003.log");
+}
+
 #[test]
 fn a_store_that_lost_the_synced_end_of_its_log_opens_whole_before_it() {
     for sector in [1, 10] {
