@@ -93,3 +93,22 @@ pub(crate) fn rolled(patches: &[Patch<'_>], effects: &[Effect]) -> Vec<Leaf> {
     }
     leaves
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_trie::Position;
+
+    use super::*;
+
+    #[test]
+    fn a_piece_gets_only_the_effects_of_the_blocks_above_its_height() {
+        let key = Key([1; 32]);
+        let leaf = |balance| Leaf { key, value: Account { balance, nonce: 0 }.to_value() };
+        let effects = [(4, 1), (5, 10), (6, 100)].map(|(height, balance)| {
+            let first = Place { height, index: 0, is_recipient: true };
+            Effect { key, first, nonce: 0, balance }
+        });
+        let patch = Patch { position: Position::ROOT, height: 5, leaves: &[leaf(11)] };
+        assert_eq!(rolled(&[patch], &effects), [leaf(111)]);
+    }
+}
