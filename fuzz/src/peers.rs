@@ -33,7 +33,7 @@ pub fn targets() -> Vec<Target> {
         Target::canonical("chain_reply", of_tips(chain::replies).concat(), chain::reply),
         Target::canonical("chain_record", of_tips(chain::records).concat(), chain::record),
         Target::canonical("mempool_message", forwarded, mempool::message),
-        Target::canonical("consensus_probe", consensus::probes(), consensus::probe),
+        Target::canonical("consensus_inquiry", consensus::inquiries(), consensus::inquiry),
         Target::canonical(
             "consensus_piece",
             consensus::pieces(CHAIN.transfers[0]),

@@ -64,7 +64,7 @@ fn take_over(
         genesis: genesis.clone(),
         progress: progress.clone(),
         block_time: config.block_time,
-        probes: mesh.probes.0.clone(),
+        inquiries: mesh.inquiries.0.clone(),
         votes: mesh.votes.0.clone(),
         turn: Mutex::default(),
         twins: Mutex::default(),
@@ -75,7 +75,7 @@ fn take_over(
         (&mut mesh.certificate_requests.0, messages::repair),
         (&mut mesh.pieces.0, messages::piece),
         (&mut mesh.block_requests.0, messages::repair),
-        (&mut mesh.probes.0, messages::probe),
+        (&mut mesh.inquiries.0, messages::inquiry),
     ];
     for (outlet, tamper) in channels {
         let (adversary, direct) = (adversary.clone(), outlet.clone());

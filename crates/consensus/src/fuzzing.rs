@@ -15,19 +15,19 @@ use crate::{
         pieces::{self, Audience, Loads, Piece},
         slices::{Label, Slice},
     },
-    signing::prober::{Message, Reply},
+    signing::inquirer::{Message, Reply},
 };
 
 /// In a set so large, a short slice does not travel whole.
 const VALIDATORS: u16 = 1000;
 
 /// A message of the fence. Gives the encoding of what it took.
-pub fn probe(bytes: &[u8]) -> Option<Vec<u8>> {
+pub fn inquiry(bytes: &[u8]) -> Option<Vec<u8>> {
     Some(Message::decode(bytes.to_vec().into())?.encode().as_ref().to_vec())
 }
 
 /// One of each kind.
-pub fn probes() -> Vec<Vec<u8>> {
+pub fn inquiries() -> Vec<Vec<u8>> {
     let signed = round(3, 200);
     let claim = Claim { signed, ever_signed: Some(signed), timed_out: round(3, 1) };
     let reply = Reply { nonce: 7, age_ms: 900, claim, was_shared: false, is_complete: true };

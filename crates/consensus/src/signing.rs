@@ -1,12 +1,12 @@
 //! Supplies the signing rule with all that it trusts. The rule itself is [`kestrel_safety`].
 //!
 //! The vote key is reachable only through `scheme`, which asks the `guard`. That wants `evidence`
-//! that a block was executed and synced. The `prober` exchanges claims with the other validators, and
+//! that a block was executed and synced. The `inquirer` exchanges claims with the other validators, and
 //! the marks of the `vote_store` carry this one's over a restart.
 
 pub(crate) mod evidence;
 pub(crate) mod guard;
-pub(crate) mod prober;
+pub(crate) mod inquirer;
 pub(crate) mod scheme;
 #[cfg(test)]
 mod tests;

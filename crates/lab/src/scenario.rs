@@ -1,7 +1,7 @@
 //! What a run does: the network, its links, the load, a timeline of steps, and the limits.
 //!
 //! A scenario is plain data. Unknown keys are errors, so that a misspelt limit cannot pass
-//! silently. `docs/lab.md` describes every key.
+//! silently. `docs/lab.md` says how to write and run one.
 
 mod attack;
 mod file;

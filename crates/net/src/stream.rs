@@ -209,7 +209,7 @@ impl AsyncWrite for Writer {
             *written += length as u64;
             return Poll::Ready(Ok(length));
         };
-        // Room for the round trips that mend a loss. The rest stays where it can be cancelled or overtaken.
+        // Room for the round trips that make up a loss. The rest stays where it can be cancelled or overtaken.
         connection.set_send_window(3 * connection.stats().path.cwnd + u64::from(FRAME_SIZE));
         while !count.is_empty() {
             let length = ready!(Pin::new(&mut *stream).poll_write(cx, count))?;

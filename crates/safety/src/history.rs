@@ -1,6 +1,6 @@
-//! When this validator first signed in each recent round, to answer other validators' probes.
+//! When this validator first signed in each recent round, to answer other validators' inquiries.
 //!
-//! A probe asks about the moment when its sender started, not about now. That keeps the time spent
+//! An inquiry asks about the moment when its sender started, not about now. That keeps the time spent
 //! dialing out of the sender's fence. Every doubt is settled towards the later round.
 
 use std::{

@@ -33,7 +33,7 @@
 //! | The mark of a vote for a set's last block | `chain/undecided.rs` | on disk before that vote |
 //! | The heights of this process's `finalize` votes | `consensus/voting/outbox.rs` | told to `chain/undecided.rs` before each is sent |
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
-//! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
+//! | A [`Claim`] | `consensus/signing/inquirer.rs` | sent by that validator over the mesh, to this process |
 //! | A [`Connection`] | `consensus/transport/links.rs` | that peer's only one with this key, and ended or overdue before the peer takes another |
 //! | This disk's highest round | `consensus/vote_store/marks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/vote_store/marks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |

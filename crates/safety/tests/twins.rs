@@ -102,7 +102,7 @@ impl Process {
         Self { fence, tenure: Tenure::new(0), open, claims, shared, is_paused, votes }
     }
 
-    /// Does what the prober does at each tick, and then signs in every view up to the newest.
+    /// Does what the inquirer does at each tick, and then signs in every view up to the newest.
     fn run(&mut self, newest: u8, signed: [u8; 4]) {
         let open = PEERS.into_iter().filter(|peer| self.open[*peer]);
         let open = open.map(|peer| (peer, Connection { id: 0, is_overdue: false }));

@@ -133,10 +133,10 @@ impl Client<'_> {
         let Some((height, root)) = vote.height.zip(vote.state_root) else { return };
         let disk = machine.disk.borrow();
         let is_synced = |root| disk.synced_files().any(|file| holds_header(file, height, root));
-        // While a vote waits for its own sync, a rival may become final and replace its block.
+        // While a vote waits for its own sync, a sibling may become final and replace its block.
         let was_replaced = || {
-            let rival = record.finals.iter().find(|it| it.what.height == height);
-            rival.is_some_and(|it| is_synced(it.what.state_root))
+            let sibling = record.finals.iter().find(|it| it.what.height == height);
+            sibling.is_some_and(|it| is_synced(it.what.state_root))
                 && disk.deleted_files().any(|file| holds_header(file, height, root))
         };
         if !record.has_damage(*index) && !is_synced(root) && !was_replaced() {

@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::command::{Command, Delivery};
 use crate::local::Needs;
 use crate::local::prefixes::Prefixes;
-use crate::local::reading::{Read, Reading, Run};
+use crate::local::reading::{KeyGroup, Read, Reading};
 use crate::local::source::{Outcome, Plan};
 use crate::lookup;
 use crate::params::load::{AHEAD_IN_TIME, FEW_KEYS, PEERS_PATIENCE, WATCH};
@@ -68,8 +68,8 @@ pub(crate) struct Load {
 /// A load that has read what the store holds, or has found the disk too slow.
 pub(crate) struct Begun {
     reading: Reading,
-    /// The runs whose holes have yet to be asked for, and the answers for the others.
-    unasked: Vec<Arc<Run>>,
+    /// The groups whose holes have yet to be asked for, and the answers for the others.
+    unasked: Vec<Arc<KeyGroup>>,
     asked: Vec<oneshot::Receiver<Delivery>>,
     /// Whether the disk was tried, and seen to be late.
     was_late: bool,
@@ -84,13 +84,13 @@ impl Begun {
 
     /// Leaves only the sorted `keys` to be finished.
     pub fn narrow(&mut self, load: &Load, keys: &[Key]) {
-        self.reading = Reading::new(load.runs(keys), load.priority, self.doubted);
-        self.unasked = self.reading.runs.to_vec();
+        self.reading = Reading::new(load.groups(keys), load.priority, self.doubted);
+        self.unasked = self.reading.groups.to_vec();
     }
 
     /// What has been read.
     pub fn pieces(&self) -> Pieces {
-        let held = self.reading.runs.iter().filter_map(|run| run.held());
+        let held = self.reading.groups.iter().filter_map(|group| group.held());
         Pieces { read: held.map(|held| held.paths.clone()).collect(), fetched: Vec::new() }
     }
 }
@@ -106,7 +106,7 @@ impl Load {
     ) -> Read<(Arc<Fragment>, usize)> {
         let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
         let load = self.clone();
-        let (keys, Needs { keys: lacking, kept, awaited, others, their_runs }, runs) = self
+        let (keys, Needs { keys: lacking, kept, awaited, others, their_groups }, groups) = self
             .compute(keys.len(), move || {
                 keys.sort_unstable();
                 keys.dedup();
@@ -116,29 +116,29 @@ impl Load {
                     let awaited = std::mem::take(&mut needs.awaited);
                     keys.retain(|key| awaited.binary_search(key).is_err());
                 }
-                let runs = load.runs(&needs.keys);
-                (Arc::<[Key]>::from(keys), needs, runs)
+                let groups = load.groups(&needs.keys);
+                (Arc::<[Key]>::from(keys), needs, groups)
             })
             .await;
         let is_kept = self.priority != Priority::Query && !keys.is_empty();
-        let _announced =
-            is_kept.then(|| local.announce(target.height, Prefixes::of(keys.iter()), runs.clone()));
+        let _announced = is_kept
+            .then(|| local.announce(target.height, Prefixes::of(keys.iter()), groups.clone()));
 
         let others = others.into_iter().map(|mut load| async move { load.changed().await });
         let others = async {
             tokio::select! {
                 biased;
                 _ = join_all(others) => Vec::new(),
-                paths = self.take_over(their_runs) => paths,
+                paths = self.take_over(their_groups) => paths,
             }
         };
-        let obtain = async |runs, then| {
+        let obtain = async |groups, then| {
             enter(Phase::Reading);
-            let begun = self.begin(runs).await?;
+            let begun = self.begin(groups).await?;
             enter(Phase::Fetching);
             self.finish(begun).await.inspect(|_| enter(then))
         };
-        let own = obtain(runs.clone(), Phase::Sharing);
+        let own = obtain(groups.clone(), Phase::Sharing);
         let waiting =
             (self.priority == Priority::Witness).then(|| self.shared.turns.wait_for_paths());
         let (pieces, theirs) = tokio::join!(biased; own, timeout_at(self.deadline, others));
@@ -148,14 +148,14 @@ impl Load {
         pieces.read.extend(kept.into_iter().chain(theirs.unwrap_or_default()));
         let waited_for = awaited.len();
         let (whole, to_gather) =
-            if needs_proof { (Vec::new(), keys.clone()) } else { set_apart(&runs, &keys) };
+            if needs_proof { (Vec::new(), keys.clone()) } else { set_apart(&groups, &keys) };
         let (mut proof, mut unsettled) = self.gather(&to_gather, pieces, awaited).await;
 
         // Memory or another load may have had less than it seemed, or the reading has met damage.
         let may_settle = Instant::now() < self.deadline || lacking.len() < keys.len();
         let again = if may_settle { unsettled.len() } else { 0 };
         if again > 0 {
-            let mut pieces = obtain(self.runs(&unsettled), Phase::Gathering).await?;
+            let mut pieces = obtain(self.groups(&unsettled), Phase::Gathering).await?;
             pieces.read.push(proof);
             (proof, unsettled) = self.gather(&to_gather, pieces, Vec::new()).await;
         }
@@ -178,17 +178,17 @@ impl Load {
         Ok((proof, unsettled.len()))
     }
 
-    /// Reads, on a block's own threads, the `runs` of the loads that it waits for. Their threads give
+    /// Reads, on a block's own threads, the `groups` of the loads that it waits for. Their threads give
     /// way to most other work, and on a busy core take several times as long.
     ///
     /// Returns the paths if the store had them all. Otherwise it never ends, since those loads are
     /// already asking peers for the rest.
-    async fn take_over(&self, runs: Vec<Arc<Run>>) -> Vec<Arc<Fragment>> {
-        if self.priority == Priority::Witness && !runs.is_empty() && !self.doubts_disk() {
-            let reading = Reading::new(runs.into(), self.priority, false);
-            // A run keeps its error for the load that it belongs to.
+    async fn take_over(&self, groups: Vec<Arc<KeyGroup>>) -> Vec<Arc<Fragment>> {
+        if self.priority == Priority::Witness && !groups.is_empty() && !self.doubts_disk() {
+            let reading = Reading::new(groups.into(), self.priority, false);
+            // A group keeps its error for the load that it belongs to.
             let _ = reading.finish(&self.shared.reader).await;
-            if let Some(paths) = reading.runs.iter().map(|run| run.whole()).collect() {
+            if let Some(paths) = reading.groups.iter().map(|group| group.whole()).collect() {
                 return paths;
             }
         }
@@ -197,15 +197,15 @@ impl Load {
 
     /// [`Self::begin`] for sorted keys.
     pub async fn begin_with(&self, keys: &[Key]) -> Read<Begun> {
-        self.begin(self.runs(keys)).await
+        self.begin(self.groups(keys)).await
     }
 
-    /// Reads `runs`, unless the disk is or becomes too slow.
-    async fn begin(&self, runs: Arc<[Arc<Run>]>) -> Read<Begun> {
+    /// Reads `groups`, unless the disk is or becomes too slow.
+    async fn begin(&self, groups: Arc<[Arc<KeyGroup>]>) -> Read<Begun> {
         let (mut began, Shared { local, reader, .. }) = (Instant::now(), &*self.shared);
         let plan = local.sources.lock().plan(began.into_std(), self.priority);
         let doubted = self.doubts_disk();
-        let (unasked, reading) = (runs.to_vec(), Reading::new(runs, self.priority, doubted));
+        let (unasked, reading) = (groups.to_vec(), Reading::new(groups, self.priority, doubted));
         let mut begun = Begun { reading, unasked, asked: Vec::new(), was_late: false, doubted };
         if plan == Plan::PeersFirst || begun.is_read() {
             return Ok(begun);
@@ -262,10 +262,12 @@ impl Load {
         Ok(pieces)
     }
 
-    /// Asks for the holes of those of the `runs` that have been read, and takes them off the list.
-    fn ask_for_read(&self, runs: &mut Vec<Arc<Run>>) -> Option<oneshot::Receiver<Delivery>> {
+    /// Asks for the holes of those of the `groups` that have been read, and takes them off the list.
+    fn ask_for_read(&self, groups: &mut Vec<Arc<KeyGroup>>) -> Option<oneshot::Receiver<Delivery>> {
         let mut holes = Vec::new();
-        runs.retain(|run| run.held().map(|held| holes.extend_from_slice(&held.holes)).is_none());
+        groups.retain(|group| {
+            group.held().map(|held| holes.extend_from_slice(&held.holes)).is_none()
+        });
         holes.sort_by_key(|hole| hole.id.position);
         self.ask(holes)
     }
@@ -282,7 +284,7 @@ impl Load {
         Some(asked?.await.ok()?.pieces)
     }
 
-    /// Races peers against the disk for the unread runs. `None` if the disk read them all first.
+    /// Races peers against the disk for the unread groups. `None` if the disk read them all first.
     async fn race(&self, Begun { reading, was_late, doubted, .. }: &Begun) -> Read<Option<Pieces>> {
         let Shared { local, reader, stats, .. } = &*self.shared;
         let (began, raced) = (Instant::now(), reading.unread().count());
@@ -295,7 +297,7 @@ impl Load {
                 tracing::warn!(?term, "the disk reads too slowly, so state is taken from peers");
             }
         };
-        let keys = reading.unread().flat_map(|run| run.keys.iter().copied()).collect();
+        let keys = reading.unread().flat_map(|group| group.keys.iter().copied()).collect();
         let mut peers = pin!(self.fetch_below_memory(keys));
         let mut answer = None;
         if *doubted {
@@ -389,9 +391,9 @@ impl Load {
         self.shared.pool(self.priority).run(work).await
     }
 
-    fn runs(&self, sorted: &[Key]) -> Arc<[Arc<Run>]> {
+    fn groups(&self, sorted: &[Key]) -> Arc<[Arc<KeyGroup>]> {
         let sorts_out = self.priority != Priority::Query && !self.shared.store.is_complete();
-        Run::split(&self.version, sorted, self.doubts_disk(), sorts_out)
+        KeyGroup::split(&self.version, sorted, self.doubts_disk(), sorts_out)
     }
 
     fn doubts_disk(&self) -> bool {
@@ -403,12 +405,12 @@ impl Load {
     }
 }
 
-/// The paths of the `runs` that were read without a hole, and the rest of the sorted `keys`.
-fn set_apart(runs: &[Arc<Run>], keys: &[Key]) -> (Vec<Arc<Fragment>>, Arc<[Key]>) {
+/// The paths of the `groups` that were read without a hole, and the rest of the sorted `keys`.
+fn set_apart(groups: &[Arc<KeyGroup>], keys: &[Key]) -> (Vec<Arc<Fragment>>, Arc<[Key]>) {
     let (mut paths, mut settled) = (Vec::new(), Vec::<&Key>::new());
-    for (run, whole) in runs.iter().filter_map(|run| Some((run, run.whole()?))) {
+    for (group, whole) in groups.iter().filter_map(|group| Some((group, group.whole()?))) {
         paths.push(whole);
-        settled.extend(&run.keys);
+        settled.extend(&group.keys);
     }
     settled.sort();
     let mut settled = settled.into_iter().peekable();

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::prefixes::Prefixes;
-use self::reading::Run;
+use self::reading::KeyGroup;
 use self::recent::Recent;
 use self::source::Sources;
 use crate::priority::Priority;
@@ -31,7 +31,7 @@ pub(crate) struct Local {
 struct UnderWay {
     height: u64,
     keys: Prefixes,
-    runs: Arc<[Arc<Run>]>,
+    groups: Arc<[Arc<KeyGroup>]>,
     /// Closed when the load ends.
     ended: watch::Receiver<()>,
 }
@@ -56,7 +56,7 @@ pub(crate) struct Needs {
     pub awaited: Vec<Key>,
     pub others: Vec<watch::Receiver<()>>,
     /// What those are reading from the store.
-    pub their_runs: Vec<Arc<Run>>,
+    pub their_groups: Vec<Arc<KeyGroup>>,
 }
 
 impl Local {
@@ -65,9 +65,14 @@ impl Local {
         Arc::new(Self { store, recent, sources: Mutex::default(), under_way: Mutex::default() })
     }
 
-    pub fn announce(&self, height: u64, keys: Prefixes, runs: Arc<[Arc<Run>]>) -> Announced<'_> {
+    pub fn announce(
+        &self,
+        height: u64,
+        keys: Prefixes,
+        groups: Arc<[Arc<KeyGroup>]>,
+    ) -> Announced<'_> {
         let (sender, ended) = watch::channel(());
-        self.under_way.lock().push(UnderWay { height, keys, runs, ended });
+        self.under_way.lock().push(UnderWay { height, keys, groups, ended });
         Announced(self, sender)
     }
 
@@ -79,17 +84,17 @@ impl Local {
         // In this order, a load that ends meanwhile is seen at least once.
         let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
         let (mut cover, mut others) = (recent.cover(target, keys), Vec::new());
-        let (mut their_runs, mut awaited) = (Vec::new(), cover.rest.clone());
+        let (mut their_groups, mut awaited) = (Vec::new(), cover.rest.clone());
         for load in under_way {
             let is_worth_it =
                 priority == Priority::Ahead || 2 * load.keys.count_in(keys) >= load.keys.len();
             if is_worth_it && cover.take(load.height, &load.keys) {
                 others.push(load.ended);
-                their_runs.extend(load.runs.iter().cloned());
+                their_groups.extend(load.groups.iter().cloned());
             }
         }
         awaited.retain(|key| !others.is_empty() && cover.rest.binary_search(key).is_err());
-        Needs { kept: cover.pieces(), keys: cover.rest, awaited, others, their_runs }
+        Needs { kept: cover.pieces(), keys: cover.rest, awaited, others, their_groups }
     }
 
     /// The fragments in memory from which to gather the paths of the sorted `keys`.
@@ -107,9 +112,11 @@ impl Local {
         may_read: bool,
     ) -> Result<Option<Fragment>, Error> {
         let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
-        let (mut cover, mut runs) = (recent.cover(Target::of(version), keys), Vec::new());
+        let (mut cover, mut groups) = (recent.cover(Target::of(version), keys), Vec::new());
         for load in &under_way {
-            runs.extend(load.runs.iter().filter(|run| cover.take(load.height, &run.prefixes)));
+            groups.extend(
+                load.groups.iter().filter(|group| cover.take(load.height, &group.prefixes)),
+            );
         }
         if cover.rest.len() == keys.len() {
             return may_read.then(|| version.prove(keys)).transpose();
@@ -118,8 +125,9 @@ impl Local {
         if !may_read && !rest.is_empty() {
             return Ok(None);
         }
-        let held =
-            runs.iter().filter_map(|run| if may_read { run.read().ok() } else { run.held() });
+        let held = groups
+            .iter()
+            .filter_map(|group| if may_read { group.read().ok() } else { group.held() });
         pieces.extend(held.map(|held| held.paths.clone()));
         if !rest.is_empty() {
             pieces.push(version.prove(&rest)?.into());

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 const MAX_DEBT: u32 = 8;
 /// While time is made up, blocks are still this share of a block time apart, which leaves a
 /// validator that fetches its state enough time to keep step.
-const MIN_GAP: f64 = 0.7;
+const MIN_SPACING: f64 = 0.7;
 /// The share of a block time set aside for coding and syncing a block, until this validator has led.
 const FIRST_SEALING: f64 = 0.05;
 /// The share of a block time after which a block is due whose parent's time is not known.
@@ -58,8 +58,8 @@ impl Schedule {
     pub fn due(&self, parent: u64, now: Instant) -> Instant {
         match self.newest {
             Some(last) if last.height == parent => {
-                let gap = self.block_time.saturating_sub(last.late);
-                now.max(last.at + gap.max(self.block_time.mul_f64(MIN_GAP)))
+                let spacing = self.block_time.saturating_sub(last.late);
+                now.max(last.at + spacing.max(self.block_time.mul_f64(MIN_SPACING)))
             }
             // A proposal at this height has failed, so its time has passed.
             Some(last) if last.height > parent => now,
@@ -120,7 +120,7 @@ mod tests {
     fn lost_time_is_made_up_without_a_burst() {
         let times = run(30, |height| if height == 5 { 3 * SECOND } else { Duration::ZERO });
         assert_eq!(times[29], 30 * SECOND);
-        assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND.mul_f64(MIN_GAP)));
+        assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND.mul_f64(MIN_SPACING)));
     }
 
     #[test]

@@ -35,17 +35,17 @@ impl Outgoing {
         if self.slices_left() > 0 { limit.saturating_sub(self.sent.len()) } else { 0 }
     }
 
-    /// Sends what is `chosen` for a child of `parent`, in slices a `gap` apart, and the rest as soon as
+    /// Sends what is `chosen` for a child of `parent`, in slices a `spacing` apart, and the rest as soon as
     /// the channel closes.
     pub async fn send_all(
         &mut self,
         mut chosen: UnboundedReceiver<Vec<Transfer>>,
         parent: (View, Commitment),
-        gap: Duration,
+        spacing: Duration,
     ) {
         // The others cannot execute a second draft before they know what it leaves out.
         let parent = Some(parent).filter(|_| self.sent.is_empty());
-        let (mut transfers, mut next) = (Vec::new(), Instant::now() + gap / 2);
+        let (mut transfers, mut next) = (Vec::new(), Instant::now() + spacing / 2);
         loop {
             tokio::select! {
                 biased;
@@ -54,7 +54,7 @@ impl Outgoing {
                     None => break,
                 },
                 () = sleep_until(next), if !transfers.is_empty() && self.slices_left() > 1 => {
-                    next = Instant::now() + gap;
+                    next = Instant::now() + spacing;
                     self.send(std::mem::take(&mut transfers), None).await;
                 }
             }

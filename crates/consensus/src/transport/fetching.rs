@@ -37,7 +37,7 @@ const DATA: u8 = 1;
 /// How long a request is remembered while nothing is arriving from its peer.
 const REMEMBERED: Duration = Duration::from_secs(30);
 /// Between two requests on a crowded link.
-const CROWDED_GAP: Duration = Duration::from_secs(5);
+const CROWDED_SPACING: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Asking<S> {
@@ -101,7 +101,7 @@ fn split(message: &IoBuf) -> Option<(Id, u8, &[u8])> {
 impl Requests {
     fn judge(&mut self, to: &PublicKey, subject: &[u8]) -> Verdict {
         let is_busy = self.flows.of(to).is_some_and(|flow| flow.is_arriving())
-            || (self.last_sent.is_some_and(|at| at.elapsed() < CROWDED_GAP)
+            || (self.last_sent.is_some_and(|at| at.elapsed() < CROWDED_SPACING)
                 && self.flows.is_crowded());
         let mut verdict = if is_busy { Verdict::Refuse } else { Verdict::Send };
         for earlier in self.by_subject.get_mut(subject).into_iter().flatten() {

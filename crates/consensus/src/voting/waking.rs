@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use super::{liveness, outbox::Outbox};
 use crate::{
     params::{FETCH_ENDS, SLOW_TICK},
-    signing::prober::Ping,
+    signing::inquirer::Ping,
     status::Status,
 };
 

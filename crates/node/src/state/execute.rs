@@ -1,7 +1,7 @@
 //! Computing the state after a block.
 //!
 //! A vote, a child block and the final chain may all want the same block executed. It runs once,
-//! in a task of its own, so that a caller who gives up does not waste a witness on its way. A run is known
+//! in a task of its own, so that a caller who gives up does not waste a witness on its way. An execution is known
 //! by its parent and its transfers, so it can begin before the header that names its root exists.
 
 use std::collections::VecDeque;
@@ -20,7 +20,7 @@ use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
 use super::State;
-use super::params::{BARE_GAP, MAX_RUNS, PATIENCE};
+use super::params::{BARE_LAG, MAX_EXECUTIONS, PATIENCE};
 use crate::stages::round_of;
 
 /// Why there is no state after a block.
@@ -73,9 +73,9 @@ type Outcome = Shared<BoxFuture<'static, Result<Staged, Failure>>>;
 
 /// Executions that are under way or done, oldest first.
 #[derive(Default)]
-pub(super) struct Runs(VecDeque<Run>);
+pub(super) struct Executions(VecDeque<Execution>);
 
-struct Run {
+struct Execution {
     /// The digests of the parent and of the transfers.
     input: (Digest, Digest),
     height: u64,
@@ -95,30 +95,30 @@ fn checked(outcome: Outcome, block: &Block) -> BoxFuture<'static, Result<Staged,
     outcome.map(move |outcome| outcome.and_then(check)).boxed()
 }
 
-impl Runs {
+impl Executions {
     /// The state after `block`, if it is being executed or has been.
     pub fn get(&mut self, block: &Block) -> Option<BoxFuture<'static, Result<Staged, Failure>>> {
         Some(checked(self.find(block)?, block))
     }
 
-    /// A run that lacked data does not count, so that the next caller tries again.
+    /// An execution that lacked data does not count, so that the next caller tries again.
     fn find(&mut self, block: &Block) -> Option<Outcome> {
-        let lacked_data = |run: &Run| {
-            matches!(run.outcome.peek(), Some(Err(Failure::Missing(_) | Failure::Store(_))))
+        let lacked_data = |it: &Execution| {
+            matches!(it.outcome.peek(), Some(Err(Failure::Missing(_) | Failure::Store(_))))
         };
-        self.0.retain(|run| !lacked_data(run));
-        self.0.iter().find(|run| run.input == input_of(block)).map(|run| run.outcome.clone())
+        self.0.retain(|it| !lacked_data(it));
+        self.0.iter().find(|it| it.input == input_of(block)).map(|it| it.outcome.clone())
     }
 
     fn insert(&mut self, block: &Block, outcome: Outcome) {
-        if self.0.len() == MAX_RUNS {
+        if self.0.len() == MAX_EXECUTIONS {
             self.0.pop_front();
         }
-        self.0.push_back(Run { input: input_of(block), height: block.height(), outcome });
+        self.0.push_back(Execution { input: input_of(block), height: block.height(), outcome });
     }
 
     pub fn forget_below(&mut self, height: u64) {
-        self.0.retain(|run| run.height >= height);
+        self.0.retain(|it| it.height >= height);
     }
 }
 
@@ -135,11 +135,11 @@ impl State {
 
     /// The same for a `draft`, whatever root it names.
     pub fn compute(self: &Arc<Self>, draft: &Arc<Block>, parent: Version) -> Outcome {
-        let mut runs = self.runs.lock();
-        runs.find(draft).unwrap_or_else(|| {
+        let mut executions = self.executions.lock();
+        executions.find(draft).unwrap_or_else(|| {
             let outcome = self.clone().run(draft.clone(), parent).boxed().shared();
             tokio::spawn(outcome.clone());
-            runs.insert(draft, outcome.clone());
+            executions.insert(draft, outcome.clone());
             outcome
         })
     }
@@ -149,7 +149,7 @@ impl State {
     /// They are read under the head. Whatever later blocks change of them, those blocks reveal.
     pub async fn read_ahead(&self, keys: Vec<Key>) {
         // From further behind they would be forgotten before their block came up.
-        let is_near = |head: &Version| head.height() + BARE_GAP >= self.tip_height();
+        let is_near = |head: &Version| head.height() + BARE_LAG >= self.tip_height();
         let Some(head) = self.head().filter(is_near) else { return };
         self.until_a_jump(self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE)).await;
     }
@@ -176,7 +176,7 @@ impl State {
         let mut unexecuted = Vec::new();
         let mut state = loop {
             let height = block.height();
-            let known = self.runs.lock().get(&block);
+            let known = self.executions.lock().get(&block);
             let is_final = height <= self.tip_height().max(self.head().map_or(0, |h| h.height()));
             match known {
                 Some(outcome) if !is_final => break outcome.await?.version,

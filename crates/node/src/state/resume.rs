@@ -20,7 +20,7 @@ use tracing::{debug, info};
 
 use super::apply::{Stuck, keys_of};
 use super::params::{
-    BARE_GAP, BEYOND_A_CRASH, KEYS_A_LOAD, LOAD_TIME, REPLAY_BATCH, REPLAY_TIME, RESUME_TIME, RETRY,
+    BARE_LAG, BEYOND_A_CRASH, KEYS_A_LOAD, LOAD_TIME, REPLAY_BATCH, REPLAY_TIME, RESUME_TIME, RETRY,
 };
 use super::{Failure, State};
 use crate::Error;
@@ -34,7 +34,7 @@ impl State {
             return Ok(());
         }
         // A power cut can take the newest blocks from the archive too.
-        let last = (self.tip_height() + BARE_GAP).min(stored + BEYOND_A_CRASH);
+        let last = (self.tip_height() + BARE_LAG).min(stored + BEYOND_A_CRASH);
         let (mut tips, began) = (self.chain.tip(), Instant::now());
         loop {
             let tip = tips.borrow_and_update().as_ref().map(|tip| tip.block.clone());

@@ -128,8 +128,8 @@ impl Congestion {
         }
         self.sent.push_back((now, bytes));
         // A window is spread over nearly a round trip. Sent at once, it would all be queue.
-        let gap = self.latency.mul_f64(0.9 * bytes / self.window());
-        self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap.min(LATELY));
+        let spacing = self.latency.mul_f64(0.9 * bytes / self.window());
+        self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + spacing.min(LATELY));
         let probes = self.next_probe <= Some(now);
         self.next_probe = self.next_probe.max(probes.then(|| now + PROBE_EVERY));
         probes

@@ -1,7 +1,7 @@
-//! Reading many keys from the store in short runs, on threads that may wait for the disk.
+//! Reading many keys from the store in short groups, on threads that may wait for the disk.
 //!
-//! A run is read once, by whoever needs it first: the load itself, or the server for a peer that
-//! wants the same block. Dropping a reading leaves on the disk only the runs that have begun.
+//! A group is read once, by whoever needs it first: the load itself, or the server for a peer that
+//! wants the same block. Dropping a reading leaves on the disk only the groups that have begun.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -18,52 +18,52 @@ use tokio::time::{Instant, timeout};
 use super::prefixes::Prefixes;
 use super::source::{Progress, Spent};
 use crate::Config;
-use crate::params::load::{KEYS_A_RUN, KEYS_A_SHORT_RUN, LONGEST_IN_LINE};
+use crate::params::load::{KEYS_A_GROUP, KEYS_A_SHORT_GROUP, LONGEST_IN_LINE};
 use crate::priority::Priority;
 use crate::workers::Pool;
 
 pub(crate) type Read<T> = Result<T, Arc<Error>>;
 
 /// Neighbouring keys, and their paths once they have been read.
-pub(crate) struct Run {
+pub(crate) struct KeyGroup {
     version: Version,
     pub keys: Vec<Key>,
     pub prefixes: Prefixes,
-    /// It may have holes, and so is read before the runs that have none.
+    /// It may have holes, and so is read before the groups that have none.
     is_first: bool,
     held: OnceLock<Read<Held>>,
 }
 
-/// What the store has of a run.
+/// What the store has of a group.
 pub(crate) struct Held {
     pub paths: Arc<Fragment>,
     pub holes: Vec<Hole>,
 }
 
-impl Run {
-    /// With `sorts_out`, the keys that the store may lack get runs of their own, if there are several.
+impl KeyGroup {
+    /// With `sorts_out`, the keys that the store may lack get groups of their own, if there are several.
     pub fn split(
         version: &Version,
         sorted: &[Key],
         doubted: bool,
         sorts_out: bool,
     ) -> Arc<[Arc<Self>]> {
-        let length = if doubted { KEYS_A_SHORT_RUN } else { KEYS_A_RUN };
-        let runs = |keys: &[Key], is_first| {
-            let run = |keys: &[Key]| Self {
+        let length = if doubted { KEYS_A_SHORT_GROUP } else { KEYS_A_GROUP };
+        let groups = |keys: &[Key], is_first| {
+            let group = |keys: &[Key]| Self {
                 version: version.clone(),
                 keys: keys.to_vec(),
                 prefixes: Prefixes::of(keys.iter()),
                 is_first,
                 held: OnceLock::new(),
             };
-            Vec::from_iter(keys.chunks(length).map(run).map(Arc::new))
+            Vec::from_iter(keys.chunks(length).map(group).map(Arc::new))
         };
         if !sorts_out || sorted.len() <= length {
-            return runs(sorted, false).into();
+            return groups(sorted, false).into();
         }
         let [doubtful, held] = version.doubtful_and_held(sorted);
-        [runs(&doubtful, true), runs(&held, false)].concat().into()
+        [groups(&doubtful, true), groups(&held, false)].concat().into()
     }
 
     /// Reads it, unless another thread has or is about to have. It blocks.
@@ -142,19 +142,19 @@ impl Reader {
         }
     }
 
-    /// Reads a run, and tells where the time went.
-    async fn step(&self, priority: Priority, run: Arc<Run>) -> (Read<()>, Spent) {
-        let work = |run: &Run| run.read().map(drop);
+    /// Reads a group, and tells where the time went.
+    async fn step(&self, priority: Priority, group: Arc<KeyGroup>) -> (Read<()>, Spent) {
+        let work = |group: &KeyGroup| group.read().map(drop);
         #[cfg(feature = "adversary")]
         if let Some(disk) = &self.slow_disk {
-            let (began, counted) = (Instant::now(), run.clone());
+            let (began, counted) = (Instant::now(), group.clone());
             let unread = move || counted.held().map_or(counted.keys.len(), |_| 0);
-            let result = disk.run(unread, move || work(&run)).await;
+            let result = disk.run(unread, move || work(&group)).await;
             return (result, Spent { asleep: began.elapsed(), ..Spent::default() });
         }
         let timed = move || {
             let (began, awake) = (Instant::now(), awake_time());
-            let (result, took) = (work(&run), began.elapsed());
+            let (result, took) = (work(&group), began.elapsed());
             let awake = awake_time().saturating_sub(awake);
             (result, Spent { awake, asleep: took.saturating_sub(awake) })
         };
@@ -162,51 +162,51 @@ impl Reader {
     }
 }
 
-/// The runs of one load.
+/// The groups of one load.
 pub(crate) struct Reading {
-    pub runs: Arc<[Arc<Run>]>,
+    pub groups: Arc<[Arc<KeyGroup>]>,
     priority: Priority,
     progress: Mutex<Progress>,
 }
 
 impl Reading {
-    /// A disk that is `doubted` gets one run at a time until it has been quick.
-    pub fn new(runs: Arc<[Arc<Run>]>, priority: Priority, doubted: bool) -> Self {
-        let progress = Progress { steps: runs.len() as u32, doubted, ..Progress::default() };
-        Self { runs, priority, progress: progress.into() }
+    /// A disk that is `doubted` gets one group at a time until it has been quick.
+    pub fn new(groups: Arc<[Arc<KeyGroup>]>, priority: Priority, doubted: bool) -> Self {
+        let progress = Progress { steps: groups.len() as u32, doubted, ..Progress::default() };
+        Self { groups, priority, progress: progress.into() }
     }
 
     pub fn progress(&self) -> Progress {
         *self.progress.lock()
     }
 
-    pub fn unread(&self) -> impl Iterator<Item = &Arc<Run>> {
-        self.runs.iter().filter(|run| run.held().is_none())
+    pub fn unread(&self) -> impl Iterator<Item = &Arc<KeyGroup>> {
+        self.groups.iter().filter(|group| group.held().is_none())
     }
 
-    /// Reads the runs that have not been read.
+    /// Reads the groups that have not been read.
     pub async fn finish(&self, reader: &Reader) -> Read<()> {
         self.pass(reader, self.unread().cloned().collect()).await
     }
 
     /// Reads those that may have holes.
     pub async fn first(&self, reader: &Reader) -> Read<()> {
-        self.pass(reader, self.unread().filter(|run| run.is_first).cloned().collect()).await
+        self.pass(reader, self.unread().filter(|group| group.is_first).cloned().collect()).await
     }
 
-    async fn pass(&self, reader: &Reader, runs: Vec<Arc<Run>>) -> Read<()> {
+    async fn pass(&self, reader: &Reader, groups: Vec<Arc<KeyGroup>>) -> Read<()> {
         let threads = reader.pools[self.priority as usize].threads();
-        let (mut runs, mut steps) = (runs.into_iter(), FuturesUnordered::new());
+        let (mut groups, mut steps) = (groups.into_iter(), FuturesUnordered::new());
         loop {
             // Reads cannot be taken back from a disk, and a vote's sync would wait behind them all.
             let most = if self.progress().is_congested() { 1 } else { 2 * threads };
-            let more = runs.by_ref().take(most.saturating_sub(steps.len()));
-            steps.extend(more.map(|run| async move {
+            let more = groups.by_ref().take(most.saturating_sub(steps.len()));
+            steps.extend(more.map(|group| async move {
                 // The first do not give way to a block, so that peers can answer while that is hashed.
-                if !run.is_first {
+                if !group.is_first {
                     reader.give_way(self.priority).await;
                 }
-                (run.keys.len(), reader.step(self.priority, run).await)
+                (group.keys.len(), reader.step(self.priority, group).await)
             }));
             let Some((keys, (result, spent))) = steps.next().await else {
                 return Ok(());

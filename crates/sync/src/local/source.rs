@@ -10,7 +10,7 @@
 use std::time::{Duration, Instant};
 
 use crate::params::load::{
-    FIRST_TERM, IN_TIME, KEYS_A_SHORT_RUN, LONGEST_FOR_DISK, LONGEST_FOR_PEERS, QUEUED_A_KEY,
+    FIRST_TERM, IN_TIME, KEYS_A_SHORT_GROUP, LONGEST_FOR_DISK, LONGEST_FOR_PEERS, QUEUED_A_KEY,
     REMEMBERED, STEPS_ON_TRIAL,
 };
 use crate::priority::Priority;
@@ -178,7 +178,7 @@ impl Sources {
     /// them all, because a faulty peer can win the races of every node and then serve no joiner.
     pub fn lend_disk(&self, now: Instant, peer_holds_it: bool, keys: usize) -> Lend {
         match (self.blocks.peers.is_on(now), peer_holds_it) {
-            (true, false) if keys <= KEYS_A_SHORT_RUN => Lend::Dearly,
+            (true, false) if keys <= KEYS_A_SHORT_GROUP => Lend::Dearly,
             (true, _) => Lend::Not,
             (false, true) if self.was_late(now) => Lend::Not,
             (false, _) => Lend::Freely,

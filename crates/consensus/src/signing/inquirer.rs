@@ -122,7 +122,7 @@ impl Ping {
     }
 }
 
-pub(crate) struct Prober {
+pub(crate) struct Inquirer {
     pub started: Instant,
     pub guard: Arc<Guard>,
     pub votes: Arc<VoteStore>,
@@ -134,7 +134,7 @@ pub(crate) struct Prober {
     pub status: Arc<Status>,
 }
 
-impl Prober {
+impl Inquirer {
     pub async fn run(self, (outlet, inlet): (Outlet, Inlet)) -> Error {
         let process = rand::random();
         tokio::select! {
