@@ -260,7 +260,9 @@ impl<T: Transport> Driver<T> {
             lookup::Action::Call(call) => {
                 self.shared.stats.lock().hedges += u64::from(call.hedge);
                 let (id, remote) = (call.id, self.remote(call.peer));
-                self.lookups.on_sent(id, remote.flow(call.priority.purpose()));
+                let keys = call.holes.iter().map(|hole| hole.keys.len()).sum();
+                self.lookups
+                    .on_sent(id, remote.flow(tasks::lane_of(call.priority.purpose(), keys)));
                 let task = self.spawn(remote.look_up(call));
                 self.calls.insert(id, task);
             }

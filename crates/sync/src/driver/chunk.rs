@@ -18,7 +18,6 @@ use tokio::time::Instant;
 
 use super::Event;
 use super::tasks::Remote;
-use crate::Transport;
 use crate::check::{self, Failure, Old};
 use crate::fill::{Arrival, Fetch, Stored, Want};
 use crate::params::fill::{LEAST_FOR_A_DIGEST, LEAST_TO_COMPARE};
@@ -26,6 +25,7 @@ use crate::wire::{
     Body, Digest, Fingerprints, MAX_LEAVES, MAX_LEVELS, Parts, Purpose, Reply, Request, Shape,
     Target,
 };
+use crate::{Lane, Transport};
 
 /// One chunk on its way.
 struct Job<T: Transport> {
@@ -186,7 +186,7 @@ impl<T: Transport> Job<T> {
         let Fetch { id, timeout: patience, .. } = self.fetch;
         let _ =
             self.remote.events.send(Event::Calling(id.position, Some(Instant::now().into_std())));
-        let flow = self.remote.flow(Purpose::Fill);
+        let flow = self.remote.flow(Lane::Bulk);
         let reply = flow.timeout(patience, self.remote.ask(&request)).await;
         let reply = reply.ok_or(Failure::TimedOut)??;
         self.link_rate = flow.link_rate(super::now());
