@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_sync::{Downlink, Priority};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::chain::Chain;
 use crate::world::{Joiner, SECOND, World, config, millis, simulate};
@@ -58,6 +58,24 @@ fn a_thin_link_carries_each_witness_once_after_the_first_has_measured_it() {
             assert!(took < least.mul_f64(1.1) + millis(50));
         });
     }
+}
+
+#[test]
+fn a_witness_that_a_jump_has_overtaken_leaves_the_link_to_the_next() {
+    simulate(async {
+        let world = world(3);
+        let joiner = join(&world, 2, false).await;
+        witness_time(&world, &joiner, 20_000).await;
+        let alone = witness_time(&world, &joiner, 2000).await;
+
+        let (head, block) = (joiner.store.head().unwrap(), world.chain.grow(20_000));
+        let keys = block.keys();
+        let load = joiner.syncer.load(&head, &keys, Priority::Witness, Instant::now() + 2 * SECOND);
+        assert!(timeout(SECOND, load).await.is_err());
+        joiner.store.jump(block.height, block.root).unwrap();
+        let took = witness_time(&world, &joiner, 2000).await;
+        assert!(took < alone.mul_f64(1.2), "{took:?} against {alone:?}");
+    });
 }
 
 /// The slowest of eight witnesses on a fast link, beside near peers that pause so long between packets.
