@@ -62,8 +62,6 @@ struct Requests {
     by_subject: HashMap<Vec<u8>, Vec<Request>>,
     subjects: HashMap<Id, Vec<u8>>,
     last_sent: Option<Instant>,
-    /// Since when each subject has been wanted.
-    wanted: HashMap<Vec<u8>, Instant>,
 }
 
 #[derive(Debug)]
@@ -105,9 +103,6 @@ impl Requests {
         let is_busy = self.flows.of(to).is_some_and(|flow| flow.is_arriving())
             || (self.last_sent.is_some_and(|at| at.elapsed() < CROWDED_SPACING)
                 && self.flows.is_crowded());
-        let is_streaming = self.flows.is_streaming();
-        let wanted = self.wanted.entry(subject.into()).or_insert_with(Instant::now);
-        let is_busy = is_busy || (is_streaming && wanted.elapsed() < 3 * self.timeout);
         let mut verdict = if is_busy { Verdict::Refuse } else { Verdict::Send };
         for earlier in self.by_subject.get_mut(subject).into_iter().flatten() {
             let Some(flow) = self.flows.of(&earlier.peer) else { continue };
@@ -143,7 +138,6 @@ impl Requests {
 
     /// A late reply that the engine still wants is asked for within its timeout and a pause.
     fn tidy(&mut self) {
-        self.wanted.retain(|_, since| since.elapsed() < REMEMBERED);
         let is_kept = |request: &Request| {
             let time = if request.due_by_byte == 0 { 2 * self.timeout } else { REMEMBERED };
             request.at.elapsed() < time

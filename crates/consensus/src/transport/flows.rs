@@ -29,10 +29,6 @@ impl Flows {
             && flows.values().any(Flow::is_arriving)
     }
 
-    pub(super) fn is_streaming(&self) -> bool {
-        self.0.lock().values().any(Flow::is_arriving)
-    }
-
     /// Waits, for `most` at most, while any long message is coming as fast as the link allows.
     pub async fn lull(&self, most: Duration) {
         let end = Instant::now() + most;
