@@ -27,8 +27,8 @@ const NO_SIGNATURE: [u8; <Guarded as Scheme>::Signature::SIZE] = [0; _];
 /// A message for the engine's vote channel, and whom it is to seem from.
 pub(crate) type Heartbeat = (PublicKey, IoBuf);
 
-/// The heartbeats in a certificate for `view`. A newcomer whose turn is near must speak for itself. To
-/// make up the quorum, someone who has just had a turn is named in its place.
+/// The heartbeats in a certificate for `view`. A newcomer whose turn is near is left out, if someone whose
+/// turn is far can be named in its place to make up the quorum. Otherwise it passes its turn itself.
 pub(crate) fn certified(
     roster: &Roster,
     view: View,
@@ -37,11 +37,12 @@ pub(crate) fn certified(
 ) -> Vec<Heartbeat> {
     let (view, size) = (view.get(), roster.set.len() as u64);
     let leader = |ahead| roster.turn(view + ahead).leader;
-    let mut silenced: Vec<_> = (1..=HEARTBEAT_VIEWS.min(size / 3)).map(leader).collect();
-    silenced.retain(|index| newcomers.contains(index) && signers.contains(index));
-    let stand_ins = (1..=size).rev().map(leader).filter(|index| !signers.contains(index));
+    let (near, far) = (1..=HEARTBEAT_VIEWS.min(size / 3), (HEARTBEAT_VIEWS + 1..=size).rev());
+    let resting = near.map(leader).filter(|it| newcomers.contains(it) && signers.contains(it));
+    let (silenced, stand_ins): (Vec<_>, Vec<_>) =
+        resting.zip(far.map(leader).filter(|it| !signers.contains(it))).unzip();
     let vouched = signers.iter().copied().filter(|index| !silenced.contains(index));
-    heartbeats(roster, vouched.chain(stand_ins.take(silenced.len())))
+    heartbeats(roster, vouched.chain(stand_ins))
 }
 
 /// A vote that the engine notes as activity, and as nothing more.
@@ -65,4 +66,27 @@ pub(crate) fn inherited(roster: &Roster, routes: &Routes) -> Vec<Heartbeat> {
         routes.is_prompt(validator) || (leads_early() && routes.is_connected(validator))
     };
     heartbeats(roster, (0..roster.set.len()).filter(is_alive))
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::testing::Committee;
+    use kestrel_trie::Hash;
+
+    use super::*;
+
+    #[test]
+    fn a_quorum_seems_alive_and_no_absent_leader_whose_turn_is_near_does() {
+        let roster = Roster::first_of(&Committee::new(22, 100, Hash([0; 32])));
+        let others = Vec::from_iter((0..22).filter(|&index| Some(index) != roster.me()));
+        let (signers, newcomers) = (&others[..15], &others[..7]);
+        for view in 0..22 {
+            let alive = certified(&roster, View::new(view), signers, newcomers);
+            assert_eq!(alive.len(), 15);
+            for leader in (1..=HEARTBEAT_VIEWS).map(|ahead| roster.turn(view + ahead).leader) {
+                let is_named = alive.iter().any(|(key, _)| *key == roster.voters()[leader]);
+                assert!(signers.contains(&leader) || !is_named);
+            }
+        }
+    }
 }
