@@ -79,10 +79,10 @@ mod tests {
     fn a_quorum_seems_alive_and_no_absent_leader_whose_turn_is_near_does() {
         let roster = Roster::first_of(&Committee::new(22, 100, Hash([0; 32])));
         let others = Vec::from_iter((0..22).filter(|&index| Some(index) != roster.me()));
-        let (signers, newcomers) = (&others[..15], &others[..7]);
+        let signers = &[&others[..14], roster.me().as_slice()].concat();
         for view in 0..22 {
-            let alive = certified(&roster, View::new(view), signers, newcomers);
-            assert_eq!(alive.len(), 15);
+            let alive = certified(&roster, View::new(view), signers, &others[..7]);
+            assert_eq!(alive.len() + 1, roster.set.quorum());
             for leader in (1..=HEARTBEAT_VIEWS).map(|ahead| roster.turn(view + ahead).leader) {
                 let is_named = alive.iter().any(|(key, _)| *key == roster.voters()[leader]);
                 assert!(signers.contains(&leader) || !is_named);
