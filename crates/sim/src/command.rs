@@ -39,6 +39,12 @@ struct Arguments {
     /// Leave out all kinds of fault but these
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',', conflicts_with_all = ["without", "calm"])]
     with: Vec<Fault>,
+    // It reaches the recovery from a last copy, which storms that harm at most f disks never need. It is
+    // off so that seeds keep their plans. Turn it on after a change of the store, the fill or the repair.
+    // See journal/testing/simulator.md.
+    /// Also delete or damage the state of all nodes but one, in each storm
+    #[arg(long, conflicts_with = "calm")]
+    one_copy: bool,
     /// In place of faults, count the blocks and syncs of so many seconds without any
     #[arg(long, value_name = "SECONDS", conflicts_with = "without")]
     calm: Option<u16>,
@@ -80,6 +86,9 @@ impl Arguments {
     fn plan(&self, seed: u64) -> Plan {
         let mut plan = Plan::draw(seed, self.validators.map(usize::from));
         plan.round_trip_ms = self.round_trip_ms.unwrap_or(plan.round_trip_ms);
+        if self.one_copy {
+            plan.spare_one_copy();
+        }
         let is_wanted =
             |it| !self.without.contains(&it) && (self.with.is_empty() || self.with.contains(&it));
         let Some(seconds) = self.calm else { return plan.keep(is_wanted) };
@@ -155,6 +164,7 @@ impl Arguments {
     fn command_for(&self, seed: u64) -> String {
         let mut words = Vec::from_iter(env::args().take(1).chain([format!("{seed} --log")]));
         words.extend(self.validators.map(|count| format!("--validators {count}")));
+        words.extend(self.one_copy.then(|| "--one-copy".into()));
         words.extend(self.calm.map(|it| format!("--calm {it} --down {}", self.down)));
         words.extend(self.sync_ms.iter().map(|ms| format!("--sync-ms {ms}")));
         words.extend(self.round_trip_ms.map(|ms| format!("--round-trip-ms {ms}")));

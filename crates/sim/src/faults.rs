@@ -5,7 +5,10 @@ use std::{cell::Cell, fmt::Debug, time::Duration};
 use futures::future::join_all;
 
 use crate::{
-    disk::{Damage, Disk},
+    disk::{
+        Damage::{self, FlippedBit, Unreadable, Zeros},
+        Disk,
+    },
     network::Link,
     payers::Payers,
     plan::{Fault, Step},
@@ -16,6 +19,8 @@ use crate::{
 
 /// As in `deploy/kestrel.service`.
 const STOP_WITHIN: Duration = Duration::from_secs(30);
+/// Where under `data` a disk may be damaged.
+const FOLDERS: [&str; 4] = ["", "/state", "/chain", "/consensus"];
 
 /// Returns once every fault of the storm has ended.
 pub async fn storm(world: &World, payers: &Payers<'_>, steps: &[Step]) {
@@ -111,8 +116,14 @@ impl Strike<'_> {
                 process.inspect(|it| it.set_paused(false));
             }
             Fault::Wipe | Fault::OldDisk => self.replace_disk(old_disk).await,
-            Fault::Rot => self.damage(any_of([Damage::FlippedBit, Damage::Zeros])),
-            Fault::BadSectors => self.damage(Damage::Unreadable),
+            Fault::Rot => self.damage(any_of([FlippedBit, Zeros]), any_of(FOLDERS)),
+            Fault::BadSectors => self.damage(Unreadable, any_of(FOLDERS)),
+            Fault::DamagedState => self.damage(any_of([FlippedBit, Zeros, Unreadable]), "/state"),
+            Fault::LostState => {
+                let _hold = node.kill();
+                node.machine.disk.borrow_mut().erase(&format!("{}/data/state", node.home()));
+                sleep(lasts).await;
+            }
             Fault::BusyCores => {
                 self.set(&troubles.thread_delay, millis(any_of([10, 100, 1000]))).await
             }
@@ -181,10 +192,9 @@ impl Strike<'_> {
         self.note(Loss::Disk);
     }
 
-    fn damage(self, damage: Damage) {
+    fn damage(self, damage: Damage, folder: &str) {
         let machine = &self.node.machine;
-        let folder =
-            format!("{}/data{}", self.node.home(), any_of(["", "/state", "/chain", "/consensus"]));
+        let folder = format!("{}/data{folder}", self.node.home());
         for _ in 0..any_of([1, 1, 3, 10]) {
             if let Some((file, offset)) = machine.disk.borrow_mut().damage(&folder, damage) {
                 machine.log(format_args!("{damage:?} at byte {offset} of {file}"));

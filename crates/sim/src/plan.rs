@@ -57,7 +57,14 @@ pub enum Fault {
     RemoveValidator,
     /// Up to 2,000 transfers come at once
     Burst,
+    /// The folder of the state is deleted. Only with --one-copy
+    LostState,
+    /// Rot or bad sectors in that folder. Only with --one-copy
+    DamagedState,
 }
+
+/// These leave the votes alone, so consensus allows them on any number of validators.
+const OF_STATE: [Fault; 2] = [Fault::LostState, Fault::DamagedState];
 
 impl Fault {
     pub fn loses_data(self) -> bool {
@@ -120,6 +127,7 @@ impl Plan {
         let validators = validators.unwrap_or(chance.random_range(sizes));
         // A run with few kinds of fault meets each more often, and in combinations that others dilute.
         let mut kinds = Fault::value_variants().to_vec();
+        kinds.retain(|kind| !OF_STATE.contains(kind));
         kinds.retain(|kind| *kind != Fault::RemoveValidator || validators > 4);
         let count = chance.random_range(3..=10);
         let mut kinds = kinds.into_iter().sample(chance, count);
@@ -153,6 +161,23 @@ impl Plan {
             may_lose = (0..validators).sample(chance, tolerated);
         }
         plan
+    }
+
+    /// Lets every storm harm the state of all nodes but one, which began with it and never loses data.
+    pub fn spare_one_copy(&mut self) {
+        let chance = &mut ChaCha8Rng::seed_from_u64(self.seed);
+        let losses = self.storms.iter().flatten().filter(|it| it.fault.loses_data());
+        let is_sound = |node: &usize| losses.clone().all(|it| !it.nodes.contains(node));
+        let sound = (0..self.validators - self.blank).filter(is_sound);
+        let spared = sound.choose(chance).expect("two storms take data from at most 2f");
+        for storm in 0..self.storms.len() {
+            for node in (0..self.nodes()).filter(|node| *node != spared) {
+                let fault = one_of(chance, &OF_STATE);
+                let step = self.draw_step(chance, fault, &[]);
+                self.storms[storm].push(Step { nodes: vec![node], ..step });
+            }
+            self.storms[storm].sort_by_key(|step| step.after);
+        }
     }
 
     /// Leaves out the steps with other faults.

@@ -17,6 +17,8 @@ const ON_DUTY_WITHIN: Duration = Duration::from_secs(15);
 /// For the promises that name no time.
 const EVENTUALLY: Duration = Duration::from_secs(120);
 const AUDITED_ACCOUNTS: usize = 40;
+/// A node serves a final block at once, so a power cut may take the newest few from its archive.
+const UNSYNCED_BLOCKS: u64 = 3;
 
 /// Waits until every node is on duty and has all data again, so many more blocks are final, and so is
 /// every transfer that has been sent.
@@ -47,17 +49,14 @@ pub async fn recover(world: &World, payers: &Payers<'_>, blocks: u64) -> Result<
     within(EVENTUALLY, "transfers", none_waits).await
 }
 
-/// Reads every block from every node. Then each node, alone and after a power cut, must be complete.
+/// Reads every block from every node. Then each node, alone and after a power cut, must still have
+/// them, and be complete.
 pub async fn audit(world: &World) -> Result<(), Breach> {
     let height = world.record.borrow().height();
     world.operator.log("the audit begins");
     on_every_node(world, async |client| {
         for height in 1..=height {
-            let lack = || format!("node {} lacks block {height}", client.node.index);
-            within(EVENTUALLY, "saved", async || {
-                client.block(height).await.map(drop).ok_or_else(lack)
-            })
-            .await?;
+            serves(client, height, EVENTUALLY).await?;
         }
         Ok(())
     })
@@ -70,6 +69,9 @@ pub async fn audit(world: &World) -> Result<(), Breach> {
         // A node cannot know of damage before it has met it, and then needs its peers.
         if world.record.borrow().has_damage(client.node.index) {
             return Ok(());
+        }
+        for height in 1..=height.saturating_sub(UNSYNCED_BLOCKS) {
+            serves(client, height, ON_DUTY_WITHIN).await?;
         }
         let holds_all = |it: &Status| it.fill == 1.0 && (it.complete || it.opening);
         if await_status(client, "keeps-state", ON_DUTY_WITHIN, |it| it.complete).await.is_err() {
@@ -89,6 +91,11 @@ pub async fn audit(world: &World) -> Result<(), Breach> {
         Ok(())
     })
     .await
+}
+
+async fn serves(client: Client<'_>, height: u64, limit: Duration) -> Result<(), Breach> {
+    let lack = || format!("node {} lacks block {height}", client.node.index);
+    within(limit, "saved", async || client.block(height).await.map(drop).ok_or_else(lack)).await
 }
 
 async fn on_every_node(
