@@ -107,3 +107,25 @@ What can be removed is a reason for failed views: on 3 Mbit/s the old rule for a
 `4dab3e063511d831` passed in one run on two shared cores, and its third validator held its vote for 80 s. One run does not show that this was the cause of the failure above.
 
 The rule stands: a vote is no sign that the next machine may go. A replacement that goes by votes alone wipes the last copy, which is beyond the fault model. `/health/ready`, `kestrel wait` and `kestrel db reset` all refuse at that point.
+
+## Can certificates tell?
+
+One more sign was considered. If no certificate of any kind forms, no quorum is alive, and the vote should come soon. If views end
+without the waiting validator, a quorum is alive, and it could wait until every leader has failed a few times.
+
+A node can see that difference, but it is the wrong one. A liar that votes in every view and never finalizes gives the second picture for as long
+as it likes. So does an honest validator that abstains for lack of data, since it still times views out.
+
+One run on real processes showed the first case, at `6fd42fcf`. Of five validators, one had `--misbehave stall_finality`, one was wiped, and only one other was complete.
+
+| After the wiped validator's start | |
+|---|---|
+| Up to 8.2 s | Six views ended without it, four notarized and two nullified. None became final |
+| 9.5 s | It voted, after a wait of 8.0 s |
+| 11.3 s | The next block was final |
+
+P19 gives every honest node 15 s there, so under 4 s are to spare. One failed view for each of four leaders takes 6 to 12 s. No wait that covers the leaders fits, and nothing was built.
+(That run broke `duty` eight times. The five that the checker printed were later votes of 1.0 to 1.4 s, while nodes waited over 1 s for cores. Other work saturated the cores and the disk, and the complete nodes took 30 s to start.)
+
+Even a perfect sign would not make votes safe to go by. If another validator is down for a few seconds during the wait, the chain truly needs the vote, and gets it.
+So this is now listed as a limit of the design.
