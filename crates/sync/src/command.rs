@@ -10,6 +10,7 @@ use crate::lookup::Load;
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
+    Suspend(bool),
 }
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;

@@ -188,6 +188,11 @@ impl Syncer {
         let _ = self.commands.send(Command::Release);
     }
 
+    /// While it is suspended, the fill asks for nothing more. Loads go on.
+    pub fn suspend_fill(&self, is_suspended: bool) {
+        let _ = self.commands.send(Command::Suspend(is_suspended));
+    }
+
     /// As [`Background::report_pressure`](kestrel_work::Background::report_pressure).
     pub fn report_pressure(&self, pressure: f64) {
         self.shared.turns.report_pressure(pressure);
