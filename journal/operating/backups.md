@@ -64,8 +64,23 @@ A folder on a disk of 125 MB failed six times with `No space left`, restored its
 - `--follow` printed a line of progress every three seconds for good, and the first sweep of a restore showed none. Only runs by hand showed either.
 - The first draft believed a piece from a killed run once it read back. A direct read writes the bytes, but not the name, so each piece that is relied on is now synced.
 
+## A folder is no copy
+
+At first each node that served a folder counted as a copy of its blocks. Two that shared one let `safe-to-wipe` pass with one copy left, and with none if that block had rotted.
+Now an offer also says which blocks are in the node's own archive, and only those count.
+
+| Option | Verdict |
+|---|---|
+| Count folders as none | Chosen. The price: a node that keeps blocks which others have only in folders is never `safe-to-wipe`, until it too has `history_blocks` |
+| Count all folders together as one | Written, and dropped before it ran. [A pass over a folder](bug-rot-in-old-backups.md) takes half the chain's age, and none runs once backups to it have ended |
+| Have offers name their folder | Not built. It does nothing for rot |
+| Lock the folder | Not built. Over NFS that needs write access, which a node need not have |
+
+We had believed that a block whose read failed was no longer offered. It was, after 10 s, since the next listing found its slot in the table. So a block that was lost everywhere
+could raise no alert, and keep a joiner from being ready. Now it is left out until a listing has read it again.
+
+The tests are `blocks_that_are_served_from_a_shared_backup_are_offered_but_are_no_copies` and `a_block_that_could_not_be_read_counts_again_only_once_it_can`.
+
 ## What stays open
 
-- Rot in old history [is found and mended in turn](bug-rot-in-old-backups.md). Until then a node that serves the folder counts as a copy of that block, unless it has tried to read it.
-- Nodes that share one folder each count as a copy of its blocks, so `safe-to-wipe` can pass with one copy left in place of two. Offers would have to name their folder.
-  A lock on the folder was not built: over NFS it needs write access, which a node need not have.
+Rot in old history is found and mended in turn. Until then, or until someone asks for it, a node that serves the folder still offers that block.

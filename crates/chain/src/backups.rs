@@ -2,7 +2,7 @@
 //!
 //! They are trusted no more than a peer: a block counts only if it has this node's proven header.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kestrel_ledger::Header;
@@ -15,16 +15,20 @@ use crate::{
 };
 
 pub(crate) const LIST_AGAIN: Duration = Duration::from_secs(10);
+/// Each listing reads failed blocks again, until so many have failed again.
+const FUTILE_READS: usize = 4;
 
 /// Its lock is never held while a disk is used.
 #[derive(Default)]
 pub(crate) struct Backups(Mutex<Vec<Backup>>);
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Backup {
     folder: Option<Arc<BlockFolder>>,
     /// `None` until it has been listed.
     held: Option<RangeInclusiveSet<u64>>,
+    /// The blocks that its tables list, but whose last read failed. The next to try is first.
+    failed: VecDeque<u64>,
 }
 
 impl Backups {
@@ -71,23 +75,39 @@ impl Backups {
                     tracing::warn!("{} has another chain's blocks from {fork} on", dir.display());
                 }
             }
+            self.retry(index, |at| proven(at).and_then(|it| record_in(folder, it)).is_some());
         }
-        self.0.lock()[index] = Backup { folder, held: Some(held) };
+        let backup = &mut self.0.lock()[index];
+        backup.failed.iter().for_each(|&height| held.remove(height..=height));
+        (backup.folder, backup.held) = (folder, Some(held));
+    }
+
+    fn retry(&self, index: usize, is_sound: impl Fn(u64) -> bool) {
+        let next = || self.0.lock()[index].failed.pop_front();
+        let again = std::iter::from_fn(next).filter(|it| !is_sound(*it)).take(FUTILE_READS);
+        let again = Vec::from_iter(again);
+        self.0.lock()[index].failed.extend(again);
     }
 
     /// The encoded record of the block with the `proven` header. Blocks on the disk.
     pub(crate) fn read(&self, height: u64, proven: impl Fn() -> Option<Header>) -> Option<Bytes> {
-        let backups = self.0.lock().clone();
-        backups.into_iter().enumerate().find_map(|(index, Backup { folder, held })| {
-            let header = held?.contains(&height).then(&proven)??;
-            let record = folder?.0.blocks.get(height).found();
-            let record = record.filter(|it| Record::header_in(it) == Some(header));
-            if let Some(held) = self.0.lock()[index].held.as_mut().filter(|_| record.is_none()) {
+        let holder = |it: &Backup| it.held.as_ref()?.get(&height).and(it.folder.clone());
+        let folders = Vec::from_iter(self.0.lock().iter().map(holder));
+        folders.iter().enumerate().find_map(|(index, folder)| {
+            let record = record_in(folder.as_ref()?, proven()?);
+            let Backup { held, failed, .. } = &mut self.0.lock()[index];
+            if let Some(held) = held.as_mut().filter(|it| record.is_none() && it.contains(&height))
+            {
                 held.remove(height..=height);
+                failed.push_back(height);
             }
             record
         })
     }
+}
+
+fn record_in(folder: &BlockFolder, header: Header) -> Option<Bytes> {
+    folder.0.blocks.get(header.height).found().filter(|it| Record::header_in(it) == Some(header))
 }
 
 /// The first height from which on all up to `top` differ.
@@ -139,5 +159,26 @@ mod tests {
         assert_eq!(held(away.path(), 9), []);
         assert_eq!(held(dir.path(), 9), [1..=9]);
         assert_eq!(held(&away.path().join("gone"), 9), []);
+    }
+
+    #[test]
+    fn a_block_that_could_not_be_read_counts_again_only_once_it_can() {
+        let (backups, own) = (Backups::default(), history(10));
+        let (index, dir) = (backups.add(), folder_of(&own));
+        let proven = |at: u64| Some(own.get(at.checked_sub(1)? as usize)?.block.header().clone());
+        let held = || {
+            backups.list(index, dir.path(), 9, proven);
+            Vec::from_iter(backups.held(1..=9))
+        };
+        let file = dir.path().join("0000000000.blocks-v1");
+        let sound = std::fs::read(&file).unwrap();
+        let (mut rotten, slot) = (sound.clone(), sound[4 * 16..][..8].try_into().unwrap());
+        rotten[(u64::from_be_bytes(slot) >> 8) as usize + 100] ^= 1;
+        std::fs::write(&file, rotten).unwrap();
+        assert_eq!(held(), [1..=9]);
+        assert_eq!(backups.read(4, || proven(4)), None);
+        assert_eq!([held(), held()], [[1..=3, 5..=9], [1..=3, 5..=9]]);
+        std::fs::write(&file, sound).unwrap();
+        assert_eq!(held(), [1..=9]);
     }
 }

@@ -1,10 +1,7 @@
 //! Which blocks the peers say that they hold. No I/O. It proves nothing, and only steers the fetching of
 //! old blocks and the node's account of how safe they are.
 
-use std::{
-    collections::{HashMap, HashSet},
-    ops::RangeInclusive,
-};
+use std::{collections::HashMap, ops::RangeInclusive};
 
 use kestrel_net::Peer;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
@@ -19,14 +16,21 @@ pub struct Lacking {
     /// How many reachable peers of the working set say that they hold them.
     pub offers: usize,
     /// How many of those count as copies. Anyone can run followers, so a validator counts only validators.
+    /// A peer's folder of backups is none, since it may be shared, or have rotted unread.
     pub copies: usize,
+}
+
+/// What one peer says.
+#[derive(Clone)]
+pub(crate) struct Offer {
+    pub(crate) served: RangeInclusiveSet<u64>,
+    /// Those of which it counts as a [copy](Lacking::copies).
+    pub(crate) copied: RangeInclusiveSet<u64>,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Offers {
-    pub(crate) by_peer: HashMap<Peer, RangeInclusiveSet<u64>>,
-    /// The peers whose offers count as copies.
-    pub(crate) counted: HashSet<Peer>,
+    pub(crate) by_peer: HashMap<Peer, Offer>,
     /// The tip when the peers were last asked by a node that was current. Any other may not have found them.
     pub(crate) known_to: Option<u64>,
 }
@@ -34,7 +38,7 @@ pub(crate) struct Offers {
 impl Offers {
     /// The heights that any peer offers.
     pub(crate) fn all(&self) -> RangeInclusiveSet<u64> {
-        self.by_peer.values().flat_map(RangeInclusiveSet::iter).cloned().collect()
+        self.by_peer.values().flat_map(|it| it.served.iter()).cloned().collect()
     }
 
     /// `heights` in ranges that have one count of offers each. `None` if peers were not asked about some.
@@ -42,12 +46,12 @@ impl Offers {
         (heights.last().map(|range| *range.end()) <= self.known_to).then_some(())?;
         let mut counts =
             RangeInclusiveMap::from_iter(heights.iter().map(|range| (range.clone(), (0, 0))));
-        for (peer, held) in &self.by_peer {
-            let copy = usize::from(self.counted.contains(peer));
+        let sets = self.by_peer.values().flat_map(|it| [(&it.served, 1, 0), (&it.copied, 0, 1)]);
+        for (held, more_offers, more_copies) in sets {
             for offer in held.iter() {
                 let raise = |(range, (offers, copies)): (&RangeInclusive<u64>, &(usize, usize))| {
                     let both = *range.start().max(offer.start())..=*range.end().min(offer.end());
-                    (both, (offers + 1, copies + copy))
+                    (both, (offers + more_offers, copies + more_copies))
                 };
                 counts.extend(Vec::from_iter(counts.overlapping(offer).map(raise)));
             }
@@ -72,10 +76,11 @@ mod tests {
     #[test]
     fn offers_are_counted_for_each_height_that_the_peers_were_asked_about() {
         let held = [("a:1", vec![1..=4, 8..=40]), ("b:1", vec![3..=40])];
-        let by_peer =
-            held.map(|(peer, ranges)| (peer.parse().unwrap(), ranges.into_iter().collect()));
-        let counted = by_peer.clone().map(|(peer, _): (Peer, _)| peer).into();
-        let offers = Offers { by_peer: by_peer.into(), counted, known_to: Some(42) };
+        let by_peer = held.map(|(peer, ranges)| {
+            let served = RangeInclusiveSet::from_iter(ranges);
+            (peer.parse().unwrap(), Offer { copied: served.clone(), served })
+        });
+        let offers = Offers { by_peer: by_peer.into(), known_to: Some(42) };
         let counts = |ranges: Vec<Lacking>| {
             Vec::from_iter(ranges.into_iter().map(|it| (it.heights, it.offers)))
         };

@@ -98,15 +98,19 @@ fn read_headers(shared: &Shared, span: Span) -> Vec<Bytes> {
     first_within(headers, MAX_HEADERS, HEADER_BYTES, Bytes::len)
 }
 
-/// The highest ranges of blocks in `span` that this node serves. `None` until it knows.
+/// The highest ranges of blocks in `span` that this node serves, and of those in its own archive. `None`
+/// until it knows.
 fn held(shared: &Shared, span: Span) -> Option<Bytes> {
     let kept = span.bottom.max(shared.lowest_kept())..=span.top.min(shared.height());
-    let mut ranges = shared.backups.held(span.bottom..=*kept.end());
+    let mut served = shared.backups.held(span.bottom..=*kept.end());
     let inventory = shared.archive.blocks.inventory();
-    ranges.extend(inventory.held(kept.clone()));
-    let ranges = Vec::from_iter(ranges).into_iter().rev().take(MAX_RANGES);
+    let archived = inventory.held(kept.clone());
+    served.extend(archived.clone());
+    let lists = [Vec::from_iter(served), archived].map(|ranges| {
+        encode_list(ranges.into_iter().rev().take(MAX_RANGES).map(|it| Span::from(it).encode()))
+    });
     let is_listed = inventory.unlisted(kept).next().is_none();
-    is_listed.then(|| encode_list(ranges.map(|range| Span::from(range).encode())))
+    is_listed.then(|| encode_list(lists.iter()))
 }
 
 impl Server {

@@ -39,7 +39,7 @@ pub(crate) const HEADERS: ServiceId = ServiceId::new("headers")
     .max_request(16)
     .max_reply(HEADER_BYTES + Header::MAX_SIZE + 4 * MAX_HEADERS + 4);
 pub(crate) const HELD: ServiceId =
-    ServiceId::new("held").max_request(16).max_reply(20 * MAX_RANGES + 4).cost_us(50);
+    ServiceId::new("held").max_request(16).max_reply(2 * (20 * MAX_RANGES + 8) + 4).cost_us(50);
 
 /// Asks for a peer's newest certified header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

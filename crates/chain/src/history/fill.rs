@@ -43,7 +43,7 @@ pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> 
         let offers = match &mut offers {
             Some(offers) => {
                 // They offer what they do not give, and could do so for every height.
-                offers.by_peer.retain(|_, held| !held.contains(&failed));
+                offers.by_peer.retain(|_, offer| !offer.served.contains(&failed));
                 offers
             }
             None if wanted.is_empty() => return Err(Absent::NotYet),

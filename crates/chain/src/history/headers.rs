@@ -236,8 +236,8 @@ fn own_certified(shared: &Shared, within: Heights) -> Option<u64> {
 /// offer comes to nothing is passed over, so that a liar costs one try.
 async fn offered_certified(shared: &Arc<Shared>, within: Heights, mode: Mode) -> Option<u64> {
     let offers = survey::ask_all(shared).await.by_peer;
-    let mut tops = Vec::from_iter(offers.iter().filter_map(|(peer, held)| {
-        Some((*held.overlapping(&within).next_back()?.end().min(within.end()), peer))
+    let mut tops = Vec::from_iter(offers.iter().filter_map(|(peer, offer)| {
+        Some((*offer.served.overlapping(&within).next_back()?.end().min(within.end()), peer))
     }));
     tops.sort();
     for (top, peer) in tops.into_iter().rev() {

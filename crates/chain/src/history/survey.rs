@@ -2,15 +2,16 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use bytes::Bytes;
 use futures::future::join_all;
-use kestrel_net::{Lane, Peer, PeerInfo};
+use kestrel_net::{Lane, PeerInfo};
 use rangemap::RangeInclusiveSet;
 use tokio::time::{Instant, sleep};
 
 use super::{kept, lacking};
 use crate::{
     framing::decode_list,
-    offers::Offers,
+    offers::{Offer, Offers},
     params::{BACKFILL_RETRY, SURVEY_PERIOD, SURVEY_TRIES},
     shared::Shared,
     wire::{HELD, MAX_RANGES, Span},
@@ -42,11 +43,8 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 /// A peer that is connected and gives no answer keeps its last one. Validators are dialled if need be.
 pub(super) async fn ask_all(shared: &Shared) -> Offers {
     let peers = shared.peers().into_iter().filter(|info| info.connected || info.validator);
-    let answers = join_all(peers.map(async |info| (ask(shared, &info.peer).await, info))).await;
-    let is_follower = !shared.network.is_validator();
-    let counted = answers.iter().filter(|(_, info)| info.validator || is_follower);
+    let answers = join_all(peers.map(async |info| (ask(shared, &info).await, info))).await;
     let mut offers = shared.offers.lock();
-    offers.counted = counted.map(|(_, info)| info.peer.clone()).collect();
     let or_last = |(held, info): (Option<_>, PeerInfo)| {
         let last = offers.by_peer.remove(&info.peer).filter(|_| info.connected);
         Some((info.peer, held.or(last)?))
@@ -55,11 +53,18 @@ pub(super) async fn ask_all(shared: &Shared) -> Offers {
     offers.clone()
 }
 
-async fn ask(shared: &Shared, peer: &Peer) -> Option<RangeInclusiveSet<u64>> {
+async fn ask(shared: &Shared, PeerInfo { peer, validator, .. }: &PeerInfo) -> Option<Offer> {
     let top = shared.height();
     let request = Span { top, bottom: shared.lowest_kept() }.encode();
     let reply = shared.network.call_within(peer, HELD, Lane::Urgent, request, SURVEY_PERIOD).await;
-    let spans = decode_list(reply.ok()?, MAX_RANGES).ok()?.into_iter().map(Span::decode);
+    let lists: [_; 2] = decode_list(reply.ok()?, 2).ok()?.try_into().ok()?;
+    let [served, archived] = lists.map(|list| heights_in(list, top));
+    let is_counted = *validator || !shared.network.is_validator();
+    Some(Offer { served: served?, copied: if is_counted { archived? } else { Default::default() } })
+}
+
+fn heights_in(list: Bytes, top: u64) -> Option<RangeInclusiveSet<u64>> {
+    let spans = decode_list(list, MAX_RANGES).ok()?.into_iter().map(Span::decode);
     let is_possible = |span: &Span| span.bottom <= span.top && span.top <= top;
     spans.map(|span| span.ok().filter(is_possible).map(Span::heights)).collect()
 }
