@@ -47,7 +47,7 @@ pub(crate) struct Links {
     pub downlink: Downlink,
     pub flows: Flows,
     doubts: Notify,
-    /// When each peer last began a handshake while it seemed connected.
+    /// The peers that called while they seemed connected, and until when each one's call is awaited.
     returned: Mutex<HashMap<PublicKey, Instant>>,
     /// When each peer's last connection ended, if it had spoken on it.
     lost: Mutex<HashMap<PublicKey, Instant>>,
@@ -94,9 +94,9 @@ impl Links {
 
     /// Whether our handshake with `peer` is under way, or it is about to replace its old connection.
     /// Dialing it would spoil that.
-    pub fn is_connecting(&self, peer: &PublicKey) -> bool {
+    pub fn is_connecting(&self, peer: &PublicKey, now: Instant) -> bool {
         let mut returned = self.returned.lock();
-        if returned.get(peer).is_some_and(|at| at.elapsed() > PEER_TIMEOUT) {
+        if returned.get(peer).is_some_and(|until| now > *until) {
             returned.remove(peer);
         }
         returned.contains_key(peer) || self.calling.borrow().contains_key(peer)
@@ -194,9 +194,11 @@ impl Links {
     pub async fn make_way(&self, peer: &PublicKey) {
         let Some(old) = self.open.borrow().get(peer).cloned() else { return };
         old.keepalive.lock().doubt();
-        self.returned.lock().insert(peer.clone(), Instant::now());
+        let await_for = |time| self.returned.lock().insert(peer.clone(), Instant::now() + time);
+        await_for(MAKE_WAY + PEER_TIMEOUT);
         self.doubts.notify_one();
         let _ = timeout(MAKE_WAY, self.watch().wait_for(|open| !open.contains_key(peer))).await;
+        await_for(PEER_TIMEOUT);
         sleep(RELEASE).await;
     }
 }
@@ -293,5 +295,30 @@ impl<R> Drop for Line<R> {
             is_ours.then(|| self.links.flows.0.lock().remove(&self.peer));
             is_ours && open.remove(&self.peer).is_some()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+    use kestrel_ledger::testing::node_key;
+
+    use super::*;
+
+    /// Its address leads to the process that hangs, and during that dial the transport would refuse the call.
+    #[tokio::test]
+    async fn a_peer_is_not_dialed_for_as_long_as_its_call_may_be_held() {
+        let [me, peer] = [0, 1].map(|node| node_key(node).mesh().public_key());
+        let (links, began) = (Links::new(me, Downlink::default()), Instant::now());
+        let keepalive = Mutex::new(Keepalive::new(false, began));
+        let link = Link { id: 0, keepalive, hang_up: Notify::new(), flow: Flow::default() };
+        links.open.send_replace([(peer.clone(), Arc::new(link))].into());
+        let mut held = std::pin::pin!(links.make_way(&peer));
+        assert!(futures::FutureExt::now_or_never(&mut held).is_none());
+        assert!(links.is_connecting(&peer, began + MAKE_WAY + RELEASE));
+
+        links.open.send_replace(BTreeMap::new());
+        held.await;
+        assert!(!links.is_connecting(&peer, Instant::now() + PEER_TIMEOUT));
     }
 }

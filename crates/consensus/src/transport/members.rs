@@ -108,6 +108,7 @@ impl Members {
             let peers = Some(open.borrow_and_update())
                 .filter(|open| open.has_changed())
                 .map(|open| open.keys().cloned().collect::<Arc<[_]>>());
+            let now = Instant::now();
             let (basis, addresses, absent) = {
                 let mut state = self.0.lock();
                 if let Some(peers) = peers {
@@ -118,10 +119,10 @@ impl Members {
                 let absent = state
                     .addresses
                     .keys()
-                    .filter(|peer| !state.is_connected(peer) && !links.is_connecting(peer));
+                    .filter(|peer| !state.is_connected(peer) && !links.is_connecting(peer, now));
                 (state.basis, state.addresses.clone(), absent.cloned().collect())
             };
-            let dial = dialing.poll(&absent, Instant::now(), &mut rand::rng());
+            let dial = dialing.poll(&absent, now, &mut rand::rng());
             let is_dialing = !dial.is_empty();
             let wanted = Some((basis, dial));
             if wanted != tracked {
