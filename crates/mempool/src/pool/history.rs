@@ -39,8 +39,10 @@ pub(crate) struct History {
     nonces: Recent<Address, u64>,
     /// The accounts that each of the newest final blocks changed, from the newest back to any gap.
     touched: VecDeque<HashSet<Address>>,
-    /// The valid blocks that are not final yet, with their heights.
+    /// The blocks that are not final yet, with their heights.
     in_flight: Vec<(u64, Spent)>,
+    /// The latest round in which this node saw a block, and then voted to skip it.
+    given_up: Option<Round>,
     /// The newest final height seen.
     pub height: u64,
     /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
@@ -58,6 +60,7 @@ impl History {
             nonces: Recent::new(remembered / 2),
             touched: VecDeque::new(),
             in_flight: Vec::new(),
+            given_up: None,
             height: 0,
             clock: 0,
             round: Round::default(),
@@ -65,7 +68,7 @@ impl History {
         }
     }
 
-    /// Notes a valid block that is not final yet, in place of any that it competes with.
+    /// Notes a block that is not final yet, in place of any that it competes with.
     pub fn on_proposed(&mut self, height: u64, round: Round, spent: Spent) {
         if height > self.height && round > self.round {
             self.round = round;
@@ -110,6 +113,18 @@ impl History {
             since <= self.touched.len()
                 && !self.touched.range(..since).any(|it| it.contains(address))
         })
+    }
+
+    /// Notes this node's vote to skip `round`.
+    pub fn on_nullify(&mut self, round: Round) {
+        if round == self.round {
+            self.given_up = Some(round);
+        }
+    }
+
+    /// Whether this node has voted to skip the newest block.
+    pub fn is_given_up(&self) -> bool {
+        self.given_up == Some(self.round)
     }
 
     pub fn has_blocks_in_flight(&self) -> bool {

@@ -246,3 +246,13 @@ fn new_junk_does_not_hold_up_a_busy_client() {
         sent.transfers.len() <= 100 && honest.iter().all(|(_, it)| sent.transfers.contains(it))
     );
 }
+
+#[test]
+fn the_transfers_of_a_block_that_is_voted_down_go_to_the_next_leader_at_once() {
+    let mut bench = Bench::in_step();
+    bench.run(800, COMING);
+    bench.propose(0..5);
+    assert_eq!(bench.run(50, COMING), []);
+    bench.pool.history.on_nullify(Round { epoch: 0, view: 3 });
+    assert_eq!(bench.run(50, COMING), [(4, 5)]);
+}
