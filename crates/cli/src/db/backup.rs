@@ -43,6 +43,9 @@ pub struct Args {
     /// Go on taking each new block, and the state once an hour, until Ctrl-C
     #[arg(long)]
     follow: bool,
+    /// For tests, which cannot wait for an hour
+    #[arg(long, hide = true, default_value_t = RENEW_AFTER)]
+    renew_after: u64,
 }
 
 impl Args {
@@ -50,12 +53,15 @@ impl Args {
         read_config(&self.home)?;
         let genesis = read_json(&self.home.join(GENESIS_FILE))?;
         let stop = self.follow.then(stop_request).transpose()?;
-        let work = kestrel_work::blocking(move || {
-            Urgency::Background.adopt();
-            Copier::new(&self.home, &self.folder, genesis)
-                .and_then(|mut copier| if self.follow { copier.follow() } else { copier.once() })
-                .with_context(|| format!("cannot back up to {}", self.folder.display()))
-        });
+        let work =
+            kestrel_work::blocking(move || {
+                Urgency::Background.adopt();
+                Copier::new(&self.home, &self.folder, genesis)
+                    .and_then(|mut copier| {
+                        if self.follow { copier.follow(self.renew_after) } else { copier.once() }
+                    })
+                    .with_context(|| format!("cannot back up to {}", self.folder.display()))
+            });
         tokio::select! {
             outcome = work => outcome,
             // The folder is sound at every moment.
@@ -103,13 +109,13 @@ impl<'a> Copier<'a> {
         bail!(lack(share))
     }
 
-    fn follow(&mut self) -> Result<()> {
+    fn follow(&mut self, renew_after: u64) -> Result<()> {
         let (mut oldest, mut began, mut due) = (None, None, 0);
         loop {
             let mut step = || {
                 self.take_blocks()?;
                 let since = *began.get_or_insert(self.top);
-                if self.top >= since + RENEW_AFTER && self.scrub.is_done() {
+                if self.top - since >= renew_after && self.scrub.is_done() {
                     (self.blocks, self.scrub) = open_blocks(self.home, &self.folder, since)?;
                     (began, due) = (Some(self.top), 0);
                 }

@@ -274,3 +274,26 @@ fn a_follower_with_the_folder_serves_the_state_and_the_blocks_that_every_node_ha
         assert!((1..=paid).map(|height| block(&shell, node, height)).eq(blocks.iter().cloned()));
     }
 }
+
+#[test]
+fn a_backup_that_follows_under_load_mends_rot_at_each_renewal_and_still_restores() {
+    let shell = Shell::with_testnet("--followers 1");
+    let _nodes = start_validators(&shell);
+    let _load = Load::start(&shell, 0, 25);
+    await_history(&shell, 0);
+    let backup = shell.start("db backup --home net/node0 kept --follow --renew-after 2", "log");
+    eventually(|| height_of(&shell, "kept") >= Some(3));
+    let blocks = shell.path("kept/blocks");
+    let is_there = |at| kestrel_chain::BlockFolder::open(&blocks).unwrap().block(at).is_some();
+    for height in [2, 1] {
+        let file =
+            fs::File::options().read(true).write(true).open(blocks.join("0000000000.blocks-v1"));
+        let (file, mut slot) = (file.unwrap(), [0; 8]);
+        file.read_exact_at(&mut slot, height * 16).unwrap();
+        file.write_all_at(b"rotten", (u64::from_be_bytes(slot) >> 8) + 100).unwrap();
+        eventually(|| is_there(height));
+    }
+    assert!(backup.stop(Signal::TERM).success());
+    let _ = fs::remove_dir_all(shell.path("net/node4/data"));
+    assert!(shell.ok("db restore --home net/node4 kept").contains("every block"));
+}
