@@ -87,13 +87,23 @@ tenure, since no successor can sign a `finalize` there. The search of 32 million
 Three more runs of the fifty failovers, on a crowded machine, had no conflict either, but showed two faults:
 
 - One promotion after a pause took 18.7 s. The likely cause is that a peer refused the standby while its own call to the hung primary waited for an answer. It now gives up such a call after a second.
-  Five promotions 7 to 11 s after a pause took 0.7 to 5.3 s before that change, and 0.7 to 1.3 s after it. One that followed a pause at once has still taken 7.3 s since, and we do not know why.
+  Five promotions 7 to 11 s after a pause took 0.7 to 5.3 s before that change, and 0.7 to 1.3 s after it. One that followed a pause at once has still taken 7.3 s since.
 - A promoted standby lost its quorum for a moment, just as the primary resumed. Both had been signing, and chance decided for the primary.
   Ranking them by the view in which each last *could* sign failed too, probably since a resumed process believes that for a moment. Now the one that did sign in the later view stays.
 
 With both changes, fifty more failovers had no conflict among 284 votes, and their promotions took 0.3 to 4.1 s.
 
 A peer used to hold a new call for 1 s while it tried the old connection. By our arithmetic a standby's three quick calls could then all end just before the 3 s were up, and the next could come five seconds later. It now holds a call for 2 s.
+
+That change left a fault. A peer dials no key whose call it holds, but it kept to that for only 1 s. So on hanging up it could dial the paused primary, and its transport then refused the standby's call and the next.
+It now waits for as long as it holds the call, and a second more. We paused the primary of four idle validators on three busy cores, and promoted 0 to 3 s later. The builds ran one after the other:
+
+| | Promotions | Over 4.2 s | Over 5 s | Worst |
+|---|--:|--:|--:|--:|
+| Before | 36 | 9 | 3 | 6.6 s |
+| After | 36 | 0 | 0 | 4.2 s |
+
+By reading, a later promotion can still be slow, if all three of its quick calls come in the first second of a peer's own dial.
 
 Two more errors showed only on real processes, and both took a standby for the validator.
 

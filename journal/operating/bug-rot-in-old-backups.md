@@ -28,7 +28,7 @@ By arithmetic, an hour's pass at full load reads about 40 GB, or 11 MB/s. If any
 
 `history_that_rots_in_the_folder_is_mended_from_the_node_or_else_reported` fails without the fix. The older test of a rotten block had passed only because its pieces were of height 0.
 
-No test waits for the second hour. That was run once by hand, without load, in a build with passes of 5 blocks and a least *n* of 4. Three blocks and a header were damaged under a running `--follow`,
+`a_backup_that_follows_under_load_mends_rot_at_each_renewal_and_still_restores` shortens the hour to two blocks, at a light load. Nothing has run at full load. A round of several passes was run once by hand, without load, in a build with passes of 5 blocks and a least *n* of 4. Three blocks and a header were damaged under a running `--follow`,
 and a restore failed. Four passes later one verified every block. No line in between had said `every block`.
 
 ## Limits

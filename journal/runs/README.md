@@ -4,6 +4,7 @@
 
 ## Entries
 
+- [Attacking the last mechanisms](attacking-the-last-mechanisms.md). Reading the changes from `6fd42fcf` to `5251338c` found two faults in them, and two in older code.
 - [A validator under attack, up to `385e602`](attacks.md). Under every flood of its three ports that we tried, a validator on one core cast each vote on time.
 - [Earlier benchmarks](benchmarks-earlier.md). These are the oldest runs.
 - [Benchmarks from the first release to `385e602`](benchmarks-until-385e602.md). Every kind of run up to `385e602`, with its conditions and its failures.
