@@ -23,6 +23,8 @@ pub(crate) struct Uplink {
     timing: Timing,
     window: usize,
     wary_for: usize,
+    /// The transfers of the last block that another leader got notarized.
+    usual: usize,
     /// The latest turn, the transfers that have been confirmed in it, and its other slices.
     round: Round,
     confirmed: usize,
@@ -46,6 +48,7 @@ impl Uplink {
             timing,
             window: FIRST_WINDOW,
             wary_for: 0,
+            usual: 0,
             round: Round::zero(),
             confirmed: 0,
             unconfirmed: Vec::new(),
@@ -64,14 +67,16 @@ impl Uplink {
         if is_behind { 0 } else { self.confirmed + self.window }
     }
 
-    /// The most transfers that it is worth being sent for a turn. They come by the same link.
+    /// The most transfers that it is worth being sent for a turn. They come by the same link. Where blocks
+    /// are large, a late slice was more likely a stall, and the window grows again within the turn.
     pub fn limit(&self) -> usize {
-        if self.wary_for > 0 && self.window < FIRST_WINDOW { self.window } else { usize::MAX }
+        let is_thin = self.wary_for > 0 && self.window.max(self.usual) < FIRST_WINDOW;
+        if is_thin { self.window } else { usize::MAX }
     }
 
     /// Another leader's block of so many `transfers` has been notarized.
     pub fn saw(&mut self, transfers: usize) {
-        self.wary_for = self.wary_for.saturating_sub(1);
+        (self.wary_for, self.usual) = (self.wary_for.saturating_sub(1), transfers);
         if self.wary_for == 0 {
             self.window = self.window.max(FIRST_WINDOW).max(2 * transfers);
         }
@@ -156,7 +161,8 @@ mod tests {
         assert_eq!(link.allows(round(0, 13), at(12_000)), LEAST_WINDOW);
 
         (1..WARY_BLOCKS).for_each(|_| link.saw(15_000));
-        assert_eq!(link.limit(), LEAST_WINDOW);
+        assert_eq!(link.allows(round(0, 95), at(95_000)), LEAST_WINDOW);
+        assert_eq!(link.limit(), usize::MAX);
         link.saw(15_000);
         assert_eq!((link.allows(round(0, 99), at(99_000)), link.limit()), (30_000, usize::MAX));
     }
