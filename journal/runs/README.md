@@ -9,6 +9,7 @@
 - [Earlier benchmarks](benchmarks-earlier.md). These are the oldest runs.
 - [Benchmarks from the first release to `385e602`](benchmarks-until-385e602.md). Every kind of run up to `385e602`, with its conditions and its failures.
 - [Checking the streamed blocks from outside](checking-the-streamed-blocks.md). At `40f65fb0` no run from outside had a wrong answer, a fork, a double payment or lost data, but one clean stop ended in an abort.
+- [The long checks before the release](checks-before-the-release.md). An hour's run was level and the upgrade was right.
 - [Earlier checks of the promises](checks-earlier.md). promises.md lists the promises, and has the results of the last check.
 - [Fault runs, planted bugs and power cuts up to `385e602`](fault-runs.md). The last large batch of fault runs, at `2335ff0`, passed 108 of 114, and none had a wrong answer, a fork or a lost block.
 - [Fuzzing campaigns up to `015288e`](fuzzing.md). Four campaigns found one reply that took too much memory, two overflows and one panic.
