@@ -90,7 +90,7 @@ We repeated the halt with streamed blocks, 2 million accounts and the build for 
 Its log shows no jump. Nothing weighs a jump again while a replay waits for a witness that keeps coming, and the witnesses of the next blocks share the link meanwhile.
 
 The commit "weigh a jump again while a replay waits for its witness" did that at each new tip, and the next commit removes it. In one run the joiner was on duty after 14.3 s and 77 MB, which is 12 s of its link, but it still made no jump.
-By reading, the lag that is replayed is counted in blocks, up to 16 once a hundredth of the state is held, and a jump would not stop the executions that are under way. A remedy needs both: a lag that is counted in bytes of witness, and a jump that ends those executions.
+By reading, the lag that is replayed is counted in blocks, up to 16 once a hundredth of the state is held, and a jump would not stop the executions that are under way. A remedy needs both: a lag that is counted in bytes of witness, and a jump that ends those executions. [That was built, and was not enough](../joining/behind-a-backlog.md).
 
 ### A burst among 201 of 300, modelled
 

@@ -75,6 +75,6 @@ needed before about 965. So up to seven in a row cost nothing, by calculation. I
 **A leader that only stops when a slice is late can halt a chain.** On links of 8 Mbit/s, with 3,000 transfers a second offered, four validators made no block in 25 s. Before, they made 0.36 a second.
 Behind a backlog a leader had sent a full block within 0.3 s, and every vote waited behind it. Views then lasted so long that the rule for a block's size took them for a halt, and learnt nothing.
 With a window that began at 512, the same run made 0.34 blocks a second, but carried 164 transfers a second against 681 before. At 600 a second, which those links carry, payments were final in 859 ms against 1,134.
-With the window that was kept it made 0.30 blocks and 161 transfers a second, with one gap of 12 s. Why it carries so much less than before is not known. The mempool's forwarding changed in between, and shares those links.
+With the window that was kept it made 0.30 blocks and 161 transfers a second, with one gap of 12 s. [The cause was the mempool's forwarding](leaders-window.md), which shares those links.
 
 **A relay passed on a signature that it had not checked,** if it already knew the label. A faulty leader could so have had honest relays shut out. Reading the code found it.
