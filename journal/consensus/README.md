@@ -10,6 +10,7 @@
 - [Consensus, laid out by job](consensus-layout.md). `consensus` has one folder for each job, and each imports only those below it.
 - [Never signing twice after an empty or an old disk](double-signing.md). Every start of a validator assumes that an earlier process cast votes of which the disk knows nothing.
 - [Epochs, and following the tip](epochs.md). Consensus watches one input, the node's tip, which is the newest final block that it has verified.
+- [What a leader sends, and is sent, on a thin link](leaders-window.md). A leader's window begins at twice the others' blocks.
 - [A model check of the signing rule](model-check.md). The rules for when a restarted node may sign and answer are one crate without I/O, `crates/safety`.
 - [Telling a newcomer from a wiped validator](newcomers.md). A validator that knows that it has lost no vote is not blank.
 - [One key in two processes, and failover](one-key-twice.md). A process signs only while it holds so many of its key's connections that no other can have a quorum.

@@ -5,6 +5,7 @@
 ## Entries
 
 - [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
+- [A joiner behind a backlog works on the newest block](behind-a-backlog.md). An incomplete node weighs a jump again at each new tip, by the witnesses that its lag would take.
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
 - [The fill as flat leaves](fill-as-flat-leaves.md). A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
 - [The fill's pace](fill-pace.md). The fill, a joiner's background download of the state, has no fixed rate.
@@ -13,6 +14,7 @@
 - [A herd of validators](herds.md). When many validators join at once (a herd), each reply says how much its server has been sending.
 - [A wiped validator keeps its checkpoint, and a new one needs one word](joining-an-old-chain.md). A node writes its own checkpoint to `trust/` as well as to `data/`, so a wipe no longer stops it on a chain that is older than the trusting period.
 - [Keeping all that was verified](keeping-verified-state.md). A node never drops verified state to save disk space or CPU time.
+- [Late votes where packets are lost](lost-packets.md). The next leader is fed as soon as its parent's transfers are known.
 - [Peers that lure](luring-peers.md). A joiner treats a peer's claim to be idle as no better than the median claim.
 - [One core, in the order of urgency](one-core.md). A node runs its work on separate threads by urgency: votes first, then answers, then storing, then background work.
 - [A connection for queries, and the time left](query-lane.md). Queries and the fill's probes use a third connection to each peer, so a query's reply never waits behind a witness.
