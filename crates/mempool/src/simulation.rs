@@ -114,6 +114,7 @@ enum Happening {
     Reply {
         to: usize,
         turn: Turn,
+        began: Instant,
         ack: Option<Ack>,
     },
 }
@@ -241,7 +242,11 @@ fn run(case: Case) -> Figures {
                     }
                     replan = true;
                 }
-                Happening::Call { from, to, batch: Batch { turn, transfers, backlog, .. } } => {
+                Happening::Call {
+                    from,
+                    to,
+                    batch: Batch { turn, began, transfers, backlog, .. },
+                } => {
                     *calls.entry((to, ms / 1000)).or_default() += 1;
                     let (pool, origin) = (&mut nodes[to].pool, (from as u32).to_be_bytes().into());
                     let batch: Vec<_> = transfers.iter().map(|it| (it.id(), *it)).collect();
@@ -263,10 +268,10 @@ fn run(case: Case) -> Figures {
                     let (credit, pause) =
                         (pool.credit(origin, backlog), pause_for(pool.inbox.origins()));
                     let ack = Some(Ack { status, taken, credit, pause });
-                    after(one_way_ms(from, to), Happening::Reply { to: from, turn, ack });
+                    after(one_way_ms(from, to), Happening::Reply { to: from, turn, began, ack });
                 }
-                Happening::Reply { to, turn, ack } => {
-                    nodes[to].router.on_ack(now, &turn, ack);
+                Happening::Reply { to, turn, began, ack } => {
+                    nodes[to].router.on_ack(now, &turn, began, ack);
                 }
             }
         }
@@ -313,7 +318,9 @@ fn run(case: Case) -> Figures {
                     true => {
                         after(trips * one_way_ms(from, to), Happening::Call { from, to, batch })
                     }
-                    false => after(3000, Happening::Reply { to: from, turn, ack: None }),
+                    false => {
+                        after(3000, Happening::Reply { to: from, turn, began: now, ack: None })
+                    }
                 }
             }
         }

@@ -57,7 +57,7 @@ impl Bench {
                     *used += taken;
                     let credit = Credit { used: *used, ..self.credit };
                     let ack = Ack { status, taken, credit, pause: pause_for(1) };
-                    self.router.on_ack(self.now, &turn, Some(ack));
+                    self.router.on_ack(self.now, &turn, self.now, Some(ack));
                 }
             }
         }
@@ -82,6 +82,19 @@ fn turns_that_are_over_absent_or_silent_do_not_count() {
 }
 
 #[test]
+fn new_transfers_do_not_wait_for_an_answer_but_stay_within_the_credit() {
+    let mut bench = Bench::new(1);
+    bench.turns.truncate(1);
+    bench.credit.share = 4;
+    assert_eq!(bench.run(100, COMING), [(1, 1)]);
+    let sent = [1, 2, 3, 4].map(|from| {
+        bench.pool.submit(&[pay(from, 0, 1, 0)]).unwrap();
+        bench.run(60, |_| None).len()
+    });
+    assert_eq!(sent, [1, 1, 1, 0]);
+}
+
+#[test]
 fn a_leader_that_comes_back_gets_everything() {
     let mut bench = Bench::new(3);
     bench.run(1000, |view| Some(if view == 1 { TurnStatus::Absent } else { TurnStatus::Coming }));
@@ -95,7 +108,7 @@ fn what_a_full_leader_did_not_take_comes_again() {
     let batch =
         bench.router.poll(bench.now, &[bench.turns.clone()], true, &mut bench.pool, 0).remove(0);
     let ack = Ack { status: TurnStatus::Coming, taken: 2, credit: ALL, pause: Duration::ZERO };
-    bench.router.on_ack(bench.now, &batch.turn, Some(ack));
+    bench.router.on_ack(bench.now, &batch.turn, batch.began, Some(ack));
     assert_eq!(bench.run(1000, COMING), [(1, 3)]);
 }
 
@@ -143,7 +156,12 @@ fn a_node_is_cut_off_only_while_most_leaders_are_out_of_reach() {
             {
                 let (status, taken) = (TurnStatus::Coming, transfers.len());
                 let ack = Ack { status, taken, credit: ALL, pause: pause_for(1) };
-                bench.router.on_ack(bench.now, &turn, is_reached(turn.round.view).then_some(ack));
+                bench.router.on_ack(
+                    bench.now,
+                    &turn,
+                    bench.now,
+                    is_reached(turn.round.view).then_some(ack),
+                );
             }
         }
         bench.router.is_cut_off()
