@@ -132,7 +132,7 @@ impl Builder {
             allowed: Box::new(move || relay.allows(round).saturating_sub(sent)),
         };
         let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
-        let send = outgoing.send_all(chosen, named, timing.slices(), limit).map(Ok);
+        let send = outgoing.send_all(chosen, named, timing.slices()).map(Ok);
         let (Built { block, transition }, ()) =
             tokio::try_join!(propose.map(|it| it.ok_or(())), send).ok()?;
         tracing::debug!(target: "turn", "built");

@@ -35,22 +35,18 @@ impl Outgoing {
         if self.slices_left() > 0 { limit.saturating_sub(self.sent.len()) } else { 0 }
     }
 
-    /// Sends what is `chosen` for a child of `parent`, in slices a `spacing` apart or as soon as one has its
-    /// part of the `limit`, and the rest as soon as the channel closes.
+    /// Sends what is `chosen` for a child of `parent`, in slices a `spacing` apart, and the rest as soon as
+    /// the channel closes.
     pub async fn send_all(
         &mut self,
         mut chosen: UnboundedReceiver<Vec<Transfer>>,
         parent: (View, Commitment),
         spacing: Duration,
-        limit: usize,
     ) {
         // The others cannot execute a second draft before they know what it leaves out.
         let parent = Some(parent).filter(|_| self.sent.is_empty());
         let (mut transfers, mut next) = (Vec::new(), Instant::now() + spacing / 2);
         loop {
-            if transfers.len() * usize::from(self.slices_left()) >= self.room(limit) {
-                next = Instant::now();
-            }
             tokio::select! {
                 biased;
                 more = chosen.recv() => match more {
