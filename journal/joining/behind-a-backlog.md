@@ -45,6 +45,9 @@ The jump stays because it bounds how long a node works on old blocks, and becaus
 | Wiped behind 20 Mbit/s: complete, s | 101 | 161 |
 | A halted chain needs a joiner on 15 Mbit/s: the next final block, s | 11.1 | 7.9 |
 
+At `2522a3bd`, in one run each on shared cores, `backlog` passed, and so did `join-far` with a pruning window of 10 blocks, with duty after 3.5 s.
+At the real size, with 0.1% lost, a joiner behind 3 s of four times the load was on duty after 4.5 s. It later lost power for 12 s, jumped 0.1 s after its start and voted after 2.5 s. One of its next 11 votes was not on time.
+
 ## Why 50 Mbit/s still takes so long
 
 We had guessed that witnesses fill the link. They are under a fifth. One joiner had received 107 MB when it came on duty: 42 from consensus, 32 as final blocks, 19 as witnesses, 9 for the fill and 6 as transfers for its turns.
