@@ -8,6 +8,7 @@
 - [Credit, lanes and a queue for each client](credit-and-lanes.md). A node feeds one leader at a time, against that leader's credit, from one queue for each client's address.
 - [Fees](fees.md). Genesis fixes two fees: one for every transfer, and one more for a transfer that creates an account.
 - [Transfers that never apply](mempool-junk.md). Junk is transfers that will never apply.
+- [Overlapping calls to the next leader](overlapping-calls.md). A node sends the next leader what is new as often as that leader asks, without waiting for its last answer.
 - [Checking transfers](signatures.md). Signatures of transfers are checked in batches, under the rules of ZIP 215.
 
 ## Bugs

@@ -20,3 +20,4 @@
 - [The arithmetic of a machine for the real size](sizing.md). What a validator needs for 1.5 billion accounts, worked out from the runs up to `385e602`.
 - [The whole test run after streaming, QUIC and the new mempool](the-gate-after-streaming.md). The last runs of `cargo xtask test` before these changes failed in one fault scenario each.
 - [The verdicts on each promise, from `59d6e77` to `385e602`](verdicts.md). The 46 promises as they were first listed, and every check of them up to `385e602`.
+- [What limits the peak](what-limits-the-peak.md). Offered 50,000 transfers a second, six virtual cores carry 26,000 to 28,000 with a joiner.
