@@ -64,7 +64,7 @@ The simulator itself broke once: tokio asks whether a socket that it did not mak
 ## Planted bugs
 
 Twelve of [the planted bugs](../../mutants/README.md) were built into one program, each behind a switch. Each was given seeds
-from 0 upwards with four validators, for 200 s, which was 10 to 12 seeds. The others have not been tried.
+from 0 upwards with four validators, for 200 s, which was 10 to 12 seeds. [A later trial](../runs/simulated-seeds.md) had 178, added `--one-copy`, and made the audit catch the last of these.
 
 | Bugs | Outcome |
 |---|---|
