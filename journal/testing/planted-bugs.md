@@ -4,8 +4,8 @@
   check, and `cargo xtask mutants` fails unless that check catches it.
 - **Main figure.** In the first full run of 74 bugs, four were not caught, although each named a test that passes and
   looks right. One of those tests had stopped testing anything.
-- **Status.** Current. The bugs are in [`mutants/`](../../mutants), and the latest results are in
-  [promises.md](../runs/fault-runs.md#does-the-checker-catch-anything).
+- **Status.** Current. The bugs are in [`mutants/`](../../mutants), and the latest results are
+  [below](#after-recovery-streaming-and-the-mempool-were-replaced).
 
 ## The problem
 
@@ -44,6 +44,31 @@ that was shared among 17 machines with `--share`.
 
 The first row has the main lesson. A change that made the product safer also disabled the attacker in a test, and the
 test went on passing. Only running the planted bugs shows that, so they must be run again after each large change.
+
+## After recovery, streaming and the mempool were replaced
+
+All 346 bugs ran at `6fd42fcf`. **336 were caught, 8 survived, and 2 hung their tests,** which counts as an error. Nine
+of those ten are now caught, each in a run of its own, and one was dropped. None showed a bug in the node.
+
+| Bug | Why it was not caught | Now |
+|---|---|---|
+| `roll-adds-a-block-twice` | All 300 seeds of the repair recovered in spite of it. We suspect that they seldom need pieces of two heights in one chunk, and did not check | A unit test of the sum |
+| `no-late-vote` | A validator that is 200 ms slower was not overtaken on a starved machine. A first new test missed it too, since the engine could still vote after another node had the block as final | A test holds the execution until that validator's own consensus has delivered the block |
+| `history-before-state` | The test slept for a second and saw nothing fetched, as it does on any starved machine | A test whose clock is a later joiner |
+| `leap-to-a-tip-in-memory` | With the whole archive stuck, an earlier step waits for good, and the planted line is never reached | A test in which only block 1 is stuck |
+| `jump-refetches` | The fill of `joiner-jumps` stayed within the checker's bound: 37.9 MB of 43.6 | An existing test of the time for mending catches it |
+| `half-a-frame-applied` | The edit had become another bug, which 48 tests of damage and recovery all missed | Planted anew. The old edit is `lost-frames-numbered-again`, with a new test |
+| `lost-blocks-never-replayed` | After 8 s the node now treats those blocks like any lag | Planted anew, without that way out |
+| `unread-blocks-count-as-whole` (hung) | The edit also reached the loop that checks the archive | Planted anew, where the count is made |
+| `fork-ignored` (hung) | The test's wait for a halt had no end | It fails after 90 s |
+| `size-guessed-while-opening` | It did no harm that we could measure. With it a repair received 1.18 MB at 1 million accounts and 1.20 MB at 2.5 million, and without it 1.30 and 1.32 MB | **Dropped.** The guard stays, untested, since we did not try the real size |
+
+The machine's load average was mostly over 100, and once over 1,000. To save time, six crates were built without optimization, and the scenarios
+used a lab without the bug. A test that only timed out could thus pass for a catch. So we ran the tests that had taken over 20 s to fail
+again, in the same build with no bug: 18 of `chain`, 8 of `consensus`, 3 of `store` and 22 of `cli` had ended when this was written, and all of those passed. About 11 slow ones of other crates
+were not run again.
+
+The run does not cover the changes after `6fd42fcf`, nor `unread-record-is-confirmed`, which came later.
 
 ## Mechanical mutants
 
