@@ -8,6 +8,7 @@
 - [A validator under attack, up to `385e602`](attacks.md). Under every flood of its three ports that we tried, a validator on one core cast each vote on time.
 - [Earlier benchmarks](benchmarks-earlier.md). These are the oldest runs.
 - [Benchmarks from the first release to `385e602`](benchmarks-until-385e602.md). Every kind of run up to `385e602`, with its conditions and its failures.
+- [Checking the last build from outside](checking-the-last-build.md). At `159e75fc` no run from outside had a wrong answer, a fork, a double payment or lost data.
 - [Checking the streamed blocks from outside](checking-the-streamed-blocks.md). At `40f65fb0` no run from outside had a wrong answer, a fork, a double payment or lost data, but one clean stop ended in an abort.
 - [The long checks before the release](checks-before-the-release.md). An hour's run was level and the upgrade was right.
 - [Earlier checks of the promises](checks-earlier.md). promises.md lists the promises, and has the results of the last check.
