@@ -6,14 +6,14 @@ Someone who wrote none of the product reviewed what had changed since `6fd42fcf`
 
 ## By reading
 
-**Tests.** Each changed test, scenario and judge is as strict as before, or follows a rule that changed on purpose. Four [planted bugs](../testing/planted-bugs.md) that had survived ask for less:
+**Tests.** Each changed test, scenario and judge is as strict as before, or follows a rule that changed on purpose. Four [planted bugs](../testing/planted-bugs.md) that had not been caught now ask for less:
 
 | Planted bug | Change | Now |
 |---|---|---|
 | `unread-blocks-count-as-whole` | Its edit became coarser | The finer edit is back as `unread-record-is-confirmed`, and we saw its test fail |
 | `lost-blocks-never-replayed` | It also removes a timeout | Accepted, since the old edit only cost 8 s. No planted bug shows that delay |
 | `size-guessed-while-opening` | Dropped | Accepted, since it did no harm that could be measured. Its line is untested |
-| `jump-refetches` | A test of the syncer took the place of the scenario `joiner-jumps` | It no longer shows that the checker's `keeps-state` can fail |
+| `jump-refetches` | A test of the syncer took the place of the scenario `joiner-jumps` | Accepted, but no planted bug now tries the checker's bound on what is fetched after a jump |
 
 **The fence.** `72d46cf6` only withholds a claim, so it can admit no vote that was refused before. A newcomer's own fence still counts its old timeout, but believes nothing of that epoch.
 
