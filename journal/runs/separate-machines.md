@@ -1,7 +1,7 @@
 # Two questions for separate machines
 
 - **Decision.** We borrow many machines only for two questions that one machine cannot answer.
-- **Main figure.** None yet.
+- **Main figure.** In the best run, 97 of 99 joiners among 300 were on duty within 3.7 s, and payments took 2.7 s at p99. On slower machines, the same scenario never cleared its backlog. All six runs missed a limit.
 - **Status.** Current.
 
 ## The questions
@@ -79,13 +79,42 @@ The crash of 99 then left no quorum, and the chain halted for 46 s, as it must. 
 - We took the machines away while 448 transfers still waited, so the checker also failed `recovers`.
 - The scenario left the returning validators 25 s before the next halt, which is too short to show duty. It now leaves 40.
 
+## 300 validators, the second time
+
+The build was `159e75fc`. **These were other machines: none had AVX-512,** with which the nodes hash and check signatures. Before the runs we replaced
+two that lost half their time to their hosts. We replaced a third as the first run ended, so that validator began the second 27 s late, and with no cap on its link.
+
+| | `herd-300-real-size`, seed `32ece59b` | `herd-300-outages`, seed `952d63d7` |
+|---|---|---|
+| Exactly a quorum, before the join | 0.42 blocks and 5,400 transfers a second | 0.48 and 2,600 |
+| The backlog at the join | 716,000 | 485,000 |
+| With all 300 up | 1.03 blocks and 15,400 transfers a second | 1.00 and 12,900 |
+| Joiners on duty within 5 s; at all; their median | 34; 94; 11.7 s | 26; 95; 13.1 s |
+| Payments, median | 44 s | 63 s and more |
+| 99 others crash: the largest gap, aim 5 s | | 20.3 s within the window, and 23 s between two proposals that became final |
+| They return: on duty within 5 s; at all | | 55; 91 |
+| 100 are wiped: the next final block, aim 10 s | | 5.8 s. 66 were on duty in the 50 s that were left |
+| The checker | `duty` 281 times, `true-margin` 1,209, `settles` 33, `recovers` | `duty` 410 times, `true-margin` 802, `recovers` |
+
+**Both failed nearly every limit.** No node logged an error or ended by itself. We interrupted the first run while it waited for its last transfers.
+
+- **The backlog came from starved machines.** With exactly a quorum, every block waits for the slowest. One lost 72% of its time, and took about 50 s just to read its state.
+  After the crash, five proposals in a row lacked one to three votes.
+- **It then did not drain, although 99 votes were spare.** Blocks came on time, and mostly held 5,000 to 25,000 transfers. The lab sends a payment again through another node if it is not final
+  in five blocks, so it submitted 43,700 a second, spread over the full nodes. In the first run of the outages, a backlog of 866,000 drained at 19,750 a second.
+- **We cannot say how much of that difference is the machines'.** The builds differ too, in [overlapping calls](../mempool/overlapping-calls.md) and in the leader's credit, and neither change was
+  measured alone in a large set. The model could do that. We took no profile here.
+- We did not trace `settles` or `true-margin`. The first report of the latter in each run is from one node at the start of the chain.
+
+So the answer to the second question is that 99 joiners hardly slow 201 servers on a chain that is keeping up. Four such cores leave too little to spare for one that is not.
+
 ## What the runs led to
 
 | Seen | Cause | Change | By itself |
 |---|---|---|---|
 | A gap of 2.4 s at the start of an epoch | Since its journal is in memory, a new engine entered its first view before it had read who is alive, and waited out an absent leader | The journal opens only once that is read | `pace_with_a_third_absent`, one run each: the worst of ten boundaries fell from 1.70 to 1.03 s |
 | Dead leaders were still waited out 7 to 13 s after their crash | To have a resting newcomer skipped, a validator that had just led was named as alive in its place. Among 22 with an exact quorum, those are the dead, and their turns come again within seconds. This is read from the code and the views' times | A stand-in's turn must be over 16 views away. Without one, the newcomer passes by itself | A unit test only. The run of 22 was not repeated |
-| A fill that outgrew its disk stopped the validator | Nothing held it back | A large fill waits once 2.5 GB are left. That gives an operator minutes and not days, since an incomplete node also stores each block's paths | See below |
+| A fill that outgrew its disk stopped the validator | Nothing held it back | A large fill waits once 2.5 GB are left. That gives an operator minutes and not days, since an incomplete node also stores each block's paths | Two tests. No disk came near that in the later runs |
 | Joiners that led made blocks of 5,000 to 8,000 | A leader's window began at 8,192 | `a5eae763` | |
 
 A leader that has just crashed still costs 1.5 s, until it has been silent for 4.5 s. So three in a row make a gap of over 5 s.
