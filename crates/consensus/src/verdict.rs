@@ -71,6 +71,8 @@ pub enum Abstention {
     Invalid(#[from] Invalid),
     #[error("its timestamp is far ahead of this clock")]
     Timestamp,
+    #[error("it would not show who paid the fee for a new account")]
+    HiddenCosts,
     #[error("an earlier process may have voted in this view")]
     Fenced,
     #[error("the view timed out")]

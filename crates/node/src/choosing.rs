@@ -134,10 +134,15 @@ impl Choosing<'_> {
         if candidates.is_empty() {
             return candidates;
         }
-        let (keys, candidates) = blocking(move || (keys(&candidates), candidates)).await;
+        let (keys, mut candidates) = blocking(move || (keys(&candidates), candidates)).await;
         let (accounts, draft) =
             (self.state.syncer.in_memory(parent, &keys).await, self.draft.clone());
-        blocking(move || draft.lock().select(&candidates, &accounts)).await
+        let tariff = self.state.chain.tariff(parent.height() + 1);
+        blocking(move || {
+            candidates.retain(|it| !tariff.hides_cost(it, &accounts));
+            draft.lock().select(&candidates, &accounts)
+        })
+        .await
     }
 
     /// Nothing can be chosen before the parent is executed, so until then there is always time.

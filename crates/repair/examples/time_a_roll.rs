@@ -93,7 +93,7 @@ fn pay(accounts: &mut Vec<Option<Account>>, founders: usize, fees: Fees) -> Tran
     }
     let (nonce, signature) = (accounts[from].unwrap_or_default().nonce, Signature([0; 64]));
     let transfer = Transfer { from: address(from), to: address(to), amount: 7, nonce, signature };
-    fees.in_protocol(PROTOCOL)
+    fees.in_block(PROTOCOL, 0)
         .apply(&transfer, accounts, [from, to])
         .expect("the founders are rich");
     transfer

@@ -104,3 +104,7 @@ pub const SAMPLED_KEYS: usize = 8;
 pub const ASK_AGAIN: Duration = Duration::from_secs(4);
 /// How long a jump waits for seals, before some blocks are replayed instead.
 pub const SEAL_TIME: Duration = Duration::from_secs(1);
+
+/// A node seals at its upgrade, so few blocks of the earlier build lie above a piece. A roll tries so many
+/// heights at which those may end, each for a few sweeps.
+pub(crate) const UPGRADE_GUESSES: usize = 4;

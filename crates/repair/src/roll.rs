@@ -3,7 +3,7 @@
 //! A hole that fits a chunk is rebuilt and stored. Of a larger one, a first sweep stores only the hashes of
 //! its chunks, which are then holes of their own. On a chain with an account fee, the sweeps go on until
 //! they agree on who has paid it. If a hash is still wrong, older pieces are asked about the answers that
-//! protocol 1 leaves in doubt, and the rest of those are guessed.
+//! earlier builds left in doubt, and the rest of those are guessed.
 
 mod attempt;
 mod chunk;
@@ -29,8 +29,11 @@ pub(crate) async fn roll(shared: &Shared, tip: u64) -> Result<Vec<Missing>, Stop
     loop {
         let Swept { missing, has_mismatch, .. } = sweep_all(&mut roll).await?;
         let doubts_fees = has_mismatch && shared.config.fees.account > 0;
-        if !(doubts_fees && (payees::learn_more(&mut roll).await? || doubts::settle(&roll).await?))
-        {
+        let may_gain = doubts_fees
+            && (payees::learn_more(&mut roll).await?
+                || roll.new_accounts.lock().move_upgrade()
+                || doubts::settle(&roll).await?);
+        if !may_gain {
             return Ok(missing);
         }
     }

@@ -1,7 +1,7 @@
 //! Fees on a running chain.
 
 use kestrel_client::{Client, TransferFate};
-use kestrel_ledger::{Fees, Genesis};
+use kestrel_ledger::{Fees, Genesis, Tariff};
 use kestrel_node::home::Secret;
 use serde_json::Value;
 
@@ -133,4 +133,29 @@ fn an_empty_account_costs_the_fee_from_the_switch_on_for_votes_replays_and_resto
     shell.ok("db backup --home net/node0 kept");
     std::fs::remove_dir_all(shell.path("net/node3/data")).unwrap();
     shell.ok("db restore --home net/node3 kept");
+}
+
+#[test]
+fn until_the_switch_the_height_of_a_payment_tells_an_empty_account_from_a_new_one() {
+    let shell = Shell::new();
+    let [rich, empty, new] = ["rich", "empty", "new"].map(|it| shell.ok(&format!("keygen {it}")));
+    shell.write("accounts.csv", format!("address,balance\n{rich},500\n{empty},0\n"));
+    found_in_protocol_1(&shell);
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(0));
+
+    let genesis: Genesis = serde_json::from_value(shell.json("net/node0/genesis.json")).unwrap();
+    let key = Secret::read(&shell.path("rich")).unwrap().account_key();
+    let both = [(empty, 0), (new, 1)]
+        .map(|(to, nonce)| key.transfer(genesis.chain_id(), to.parse().unwrap(), 1, nonce));
+    let (runtime, client) =
+        (tokio::runtime::Runtime::new().unwrap(), Client::new(&shell.api(0)).unwrap());
+    assert_eq!(runtime.block_on(client.submit(&both)).unwrap().accepted, 2);
+    let is_for_empty = both.map(|transfer| {
+        let height =
+            || shell.get(0, &format!("/v1/transfers/{}", transfer.id())).1["height"].as_u64();
+        eventually(|| height().is_some());
+        height().map(Tariff::is_for_empty_accounts)
+    });
+    assert_eq!(is_for_empty, [Some(true), Some(false)]);
 }

@@ -15,7 +15,7 @@ use crate::{Digest, ExecuteError, Header, Tariff, Transfer, block::body_digest, 
 /// ```compile_fail
 /// # use kestrel_ledger::{Header, Transition};
 /// fn guess(parent: &Header, child: &Header) -> Transition {
-///     Transition { from: parent.state_root, body: child.body, to: child.state_root }
+///     Transition { from: parent.state_root, body: child.body, to: child.state_root, hides_costs: false }
 /// }
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,7 @@ pub struct Transition {
     from: Hash,
     body: Digest,
     to: Hash,
+    hides_costs: bool,
 }
 
 impl Transition {
@@ -32,9 +33,16 @@ impl Transition {
         transfers: &[Transfer],
         fees: impl Into<Tariff>,
     ) -> Result<(Self, Update), ExecuteError> {
+        let fees: Tariff = fees.into();
         let update = execute(before, transfers, fees)?;
         let (from, to) = (update.before().hash(), update.after().hash());
-        Ok((Self { from, body: body_digest(transfers), to }, update))
+        let hides_costs = transfers.iter().any(|it| fees.hides_cost(it, update.before()));
+        Ok((Self { from, body: body_digest(transfers), to, hides_costs }, update))
+    }
+
+    /// Whether any of its transfers [hides its cost](Tariff::hides_cost).
+    pub fn hides_costs(&self) -> bool {
+        self.hides_costs
     }
 
     /// The root that was computed.
@@ -53,7 +61,13 @@ impl Transition {
     /// A false claim to have executed `child`, for a Byzantine validator.
     #[cfg(feature = "adversary")]
     pub fn forged(parent: &Header, child: &Header) -> Self {
-        Self { from: parent.state_root, body: child.body, to: child.state_root }
+        Self { from: parent.state_root, body: child.body, to: child.state_root, hides_costs: false }
+    }
+
+    /// The same claim, with any word on [`Self::hides_costs`].
+    #[cfg(feature = "adversary")]
+    pub fn hiding_costs(self, hides_costs: bool) -> Self {
+        Self { hides_costs, ..self }
     }
 }
 
@@ -65,6 +79,29 @@ mod tests {
     use super::*;
     use crate::Fees;
     use crate::{Account, Address, Block, ChainId, testing::account_key};
+
+    #[test]
+    fn protocol_1_pays_empty_accounts_at_some_heights_and_makes_new_ones_at_the_others() {
+        let pay = |to| account_key(0).transfer(&ChainId([0; 32]), Address([to; 32]), 1, 0);
+        let [empty, new, funded] = [1, 2, 3].map(pay);
+        let mut leaves =
+            [(empty.from, 10), (empty.to, 0), (funded.to, 1)].map(|(address, balance)| Leaf {
+                key: address.key(),
+                value: Account { balance, nonce: 0 }.to_value(),
+            });
+        leaves.sort_by_key(|leaf| leaf.key);
+        let state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
+        let hide = |account, protocol, height| {
+            let fees = Fees { transfer: 1, account }.in_block(protocol, height);
+            [empty, new, funded]
+                .map(|it| Transition::compute(state.clone(), &[it], fees).unwrap().0.hides_costs())
+        };
+        assert_eq!(hide(5, 1, 14), [false, true, false]);
+        assert_eq!(hide(5, 1, 15), [true, false, false]);
+        for height in [14, 15] {
+            assert_eq!([hide(5, 2, height), hide(0, 1, height)], [[false; 3]; 2]);
+        }
+    }
 
     #[test]
     fn only_executing_a_block_on_its_parents_state_confirms_it() {

@@ -102,7 +102,7 @@ fn fees_are_burned_and_an_account_is_paid_for_once() {
     model.0.insert(address(2), (0, 0));
     let after = |transfers: &[Transfer], transfer, account| {
         let update =
-            execute(model.trie(), transfers, Fees { transfer, account }.in_protocol(1)).ok()?;
+            execute(model.trie(), transfers, Fees { transfer, account }.in_block(1, 1)).ok()?;
         Some(update.after().hash())
     };
     // To a new account twice, to oneself, and all that is left to an account that holds nothing.
@@ -121,7 +121,7 @@ fn from_protocol_2_on_an_empty_account_is_paid_for_once_and_an_emptied_one_is_no
     let state = |accounts: [_; 3]| Model((0..).map(address).zip(accounts).collect()).trie();
     let transfers = [pay(0, 1, 1, 0), pay(0, 1, 1, 1), pay(0, 2, 1, 2)];
     for (protocol, left) in [(1, 97), (2, 77)] {
-        let fees = Fees { transfer: 0, account: 20 }.in_protocol(protocol);
+        let fees = Fees { transfer: 0, account: 20 }.in_block(protocol, 1);
         let update = execute(state([(100, 0), (0, 0), (0, 1)]), &transfers, fees).unwrap();
         assert_eq!(update.after().hash(), state([(left, 3), (2, 0), (1, 1)]).hash());
     }

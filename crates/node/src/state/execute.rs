@@ -9,10 +9,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use kestrel_chain::Chain;
 use kestrel_client::Stage;
 use kestrel_consensus::{Ancestors, Invalid, Missing};
-use kestrel_ledger::{Block, Digest, ExecuteError, Header, Tariff, Transition};
+use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Priority, Unavailable};
 use kestrel_trie::Key;
@@ -218,16 +217,12 @@ impl State {
         let before = self.until_a_jump(load).await.ok_or(Missing::Overtaken)??;
         enter(Stage::Hashing);
         blocking(move || {
-            let fees = tariff(&self.chain, &block);
+            let fees = self.chain.tariff(block.height());
             let (transition, update) = Transition::compute(before, block.transfers(), fees)?;
             Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
         })
         .await
     }
-}
-
-pub(super) fn tariff(chain: &Chain, block: &Block) -> Tariff {
-    chain.genesis().fees().in_protocol(chain.protocol_at(block.height()))
 }
 
 fn stage_of(phase: Phase) -> Stage {

@@ -8,14 +8,16 @@
 //! again until none changes ends at the truth. The hole's hash has the last word.
 //!
 //! Older chains may have empty accounts in their genesis, and of those nothing is left either. Protocol 1
-//! charged no fee for them, so there an answer from a later copy stays in doubt if one would make it wrong.
+//! charged no fee for them, so there the block's height tells the two apart. That is not so for the blocks of
+//! earlier builds, and nothing says where those end. In them an answer from a later copy stays in doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_ledger::Account;
+use kestrel_ledger::{Account, Tariff};
 use kestrel_trie::Key;
 
 use super::sum::{Effect, Place};
+use crate::params::UPGRADE_GUESSES;
 
 /// The transfers that are taken to have made accounts. At first there are none.
 #[derive(Default)]
@@ -23,6 +25,10 @@ pub(crate) struct NewAccounts {
     pub fee: u64,
     /// The highest block of protocol 1 that has been read.
     pub spares_empty_until: u64,
+    /// The blocks up to this height are taken to be an earlier build's, and how often that has been raised.
+    upgrade: (u64, usize),
+    /// Since then, the lowest height that made a recipient count as empty and not as new.
+    lowest_spared: Option<u64>,
     blocks: BTreeMap<u64, Bitmap>,
     /// The transfers whose answers are in doubt.
     pub doubted: BTreeMap<u64, Bitmap>,
@@ -98,8 +104,22 @@ impl NewAccounts {
         // Fees that it is not yet known to have paid may be lacking, or a line of accounts that each made
         // the next would take a round for each.
         let is_new = may_be_new && left <= 0;
+        let goes_by_height = spares_empty && place.height > self.upgrade.0;
+        if is_new && goes_by_height && Tariff::is_for_empty_accounts(place.height) {
+            self.lowest_spared = self.lowest_spared.into_iter().chain([place.height]).min();
+            return self.answer(place, false, false);
+        }
         let may_be_overcharged = may_be_new && left % fee == 0 && left / fee <= sent.into();
         self.answer(place, is_new, spares_empty && (is_new || may_be_overcharged));
+    }
+
+    /// Takes the upgrade to have come later, and in the end after all blocks. False if no answer rests on that.
+    pub fn move_upgrade(&mut self) -> bool {
+        let (Some(lowest), moves) = (self.lowest_spared.take(), self.upgrade.1) else {
+            return false;
+        };
+        self.upgrade = (if moves < UPGRADE_GUESSES { lowest } else { u64::MAX }, moves + 1);
+        true
     }
 
     /// Takes note that the recipient of this transfer had an account before it.

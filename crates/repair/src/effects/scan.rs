@@ -128,7 +128,7 @@ impl<'a> Scan<'a> {
     async fn of_block(&self, height: u64) -> Result<Vec<Effect>, Unread> {
         let block = self.shared.blocks.block(height).await.ok_or(Unread(height))?;
         let (fees, made) = (self.shared.config.fees, self.new_accounts.lock().in_block(height));
-        if fees.in_protocol(self.shared.blocks.protocol(height)).spares_empty {
+        if fees.in_block(self.shared.blocks.protocol(height), height).spares_empty {
             let until = &mut self.new_accounts.lock().spares_empty_until;
             *until = height.max(*until);
         }

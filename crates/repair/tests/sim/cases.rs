@@ -24,6 +24,7 @@ const FOUR: Setup = Setup {
     accounts: 2000,
     least_balance: 1,
     fees: Fees { transfer: 3, account: 50 },
+    upgrade_at: u64::MAX,
     switch_at: u64::MAX,
     store: STORE,
     roll_bytes: 1 << 20,
@@ -201,6 +202,25 @@ fn from_protocol_2_on_a_roll_needs_no_older_piece_of_an_empty_account() {
                 Setup { seed, nodes: 2, least_balance: 0, switch_at: 4, roll_bytes, ..FOUR };
             let mut run = Run::new(setup, 2);
             run.pay(20, 100, 0..2).await;
+            run.inflict_on(0..2, &[WIPE_STATE]).await;
+            let (left, right) = Position::ROOT.children();
+            run.world.machine(0).backup = run.backup(3, left);
+            run.world.machine(1).backup = run.backup(run.world.tip(), right);
+            assert!(run.settle().await, "seed {seed}");
+        });
+    }
+}
+
+/// The same without any switch.
+#[test]
+fn from_the_upgrade_on_a_roll_needs_no_older_piece_of_an_empty_account() {
+    for seed in 0..4 {
+        simulate(async {
+            let roll_bytes = [1 << 20, 512 << 20][seed as usize % 2];
+            let setup =
+                Setup { seed, nodes: 2, least_balance: 0, upgrade_at: 4, roll_bytes, ..FOUR };
+            let mut run = Run::new(setup, 2);
+            run.pay(30, 100, 0..2).await;
             run.inflict_on(0..2, &[WIPE_STATE]).await;
             let (left, right) = Position::ROOT.children();
             run.world.machine(0).backup = run.backup(3, left);

@@ -19,6 +19,7 @@ static ANY_HEADER: LazyLock<Header> =
 
 pub struct Ledger {
     fees: Fees,
+    upgrade_at: u64,
     switch_at: u64,
     rng: ChaCha8Rng,
     /// In the order in which they got their accounts.
@@ -28,7 +29,8 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(setup: &Setup) -> Self {
-        let Setup { seed, accounts, least_balance: least, fees, switch_at, .. } = *setup;
+        let Setup { seed, accounts, least_balance: least, fees, upgrade_at, switch_at, .. } =
+            *setup;
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let addresses = Vec::from_iter((0..accounts).map(|_| Address(rng.random())));
         let balances = [least, least + 2 * fees.account, 500, 100_000, 100_000];
@@ -37,7 +39,7 @@ impl Ledger {
             (address.key(), Account { balance, nonce: 0 })
         };
         let table = addresses.iter().enumerate().map(account).collect();
-        let mut ledger = Self { fees, switch_at, rng, addresses, heights: Vec::new() };
+        let mut ledger = Self { fees, upgrade_at, switch_at, rng, addresses, heights: Vec::new() };
         ledger.push(Vec::new(), table);
         ledger
     }
@@ -76,11 +78,14 @@ impl Ledger {
     /// Adds a block of up to so many transfers.
     pub fn grow(&mut self, most: usize) {
         let mut table = self.heights.last().unwrap().1.clone();
-        let transfers = (0..most).filter_map(|_| self.pay(&mut table)).collect();
+        let is_choosy = (self.upgrade_at..self.switch_at).contains(&(self.tip() + 1));
+        let before = is_choosy.then(|| trie(&table));
+        let transfers = (0..most).filter_map(|_| self.pay(&mut table, before.as_ref())).collect();
         self.push(transfers, table);
     }
 
-    fn pay(&mut self, table: &mut Table) -> Option<Transfer> {
+    /// Given the state `before` the block, it leaves out what a leader would.
+    fn pay(&mut self, table: &mut Table, before: Option<&Fragment>) -> Option<Transfer> {
         let (from, is_new) = (self.any_address(), self.rng.random_bool(0.3));
         let to = if is_new { Address(self.rng.random()) } else { self.any_address() };
         let is_due =
@@ -89,10 +94,15 @@ impl Ledger {
         let Account { balance, nonce } = table[&from.key()];
         let most = balance.checked_sub(fee).filter(|most| *most > 0)?.min(1 << 20);
         let amount = if self.rng.random_bool(0.2) { most } else { self.rng.random_range(1..=most) };
+        let transfer = Transfer { from, to, amount, nonce, signature: Signature([0; 64]) };
+        let tariff = self.fees.in_block(1, self.tip() + 1);
+        if before.is_some_and(|before| tariff.hides_cost(&transfer, before)) {
+            return None;
+        }
         table.insert(from.key(), Account { balance: balance - amount - fee, nonce: nonce + 1 });
         table.entry(to.key()).or_default().balance += amount;
         self.addresses.extend(is_new.then_some(to));
-        Some(Transfer { from, to, amount, nonce, signature: Signature([0; 64]) })
+        Some(transfer)
     }
 
     fn push(&mut self, transfers: Vec<Transfer>, table: Table) {

@@ -194,7 +194,7 @@ impl Node {
                 break;
             };
             let setup = &self.world.setup;
-            let fees = setup.fees.in_protocol(setup.protocol(block.height()));
+            let fees = setup.fees.in_block(setup.protocol(block.height()), block.height());
             let update = execute(witness, block.transfers(), fees).unwrap();
             let next = self.syncer.stage(&head, update)?;
             assert_eq!(next.root(), block.header().state_root, "a node computed a wrong root");

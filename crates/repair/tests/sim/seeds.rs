@@ -36,13 +36,15 @@ fn draw_setup(seed: u64, rng: &mut ChaCha8Rng) -> Setup {
     let fees = Fees { transfer: pick(rng, &[0, 3]), account: pick(rng, &[0, 0, 1, 50]) };
     // The lower seeds keep the chains on which they catch the planted bugs.
     let switch_at = if seed >= 1000 && seed.is_multiple_of(2) { 0 } else { 20 };
+    let upgrade_at = if seed >= 20_000 { 0 } else { switch_at };
     Setup {
         seed,
         nodes,
         liars,
         accounts,
-        least_balance: u64::from(fees.account > 0 && switch_at > 0),
+        least_balance: u64::from(fees.account > 0 && upgrade_at > 0),
         fees,
+        upgrade_at,
         switch_at,
         store: kestrel_store::Config {
             retain: pick(rng, &[2, 4, 30]),

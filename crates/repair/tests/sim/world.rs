@@ -29,6 +29,8 @@ pub struct Setup {
     /// In genesis.
     pub least_balance: u64,
     pub fees: Fees,
+    /// The first height at which no block hides what a transfer cost.
+    pub upgrade_at: u64,
     /// The first height of protocol 2.
     pub switch_at: u64,
     pub store: kestrel_store::Config,
