@@ -110,11 +110,14 @@ impl State {
 }
 
 impl Participation {
-    pub fn observe(&self, event: &Event) {
+    pub fn observe(&self, event: &Event, tip_height: u64) {
         match event {
             Event::Proposal { .. } => self.0.lock().own_votes.saw_proposal(),
             Event::Vote { step: Step::Notarize, voted: Some(block), .. } => {
                 self.0.lock().own_votes.voted(block.height);
+            }
+            Event::Vote { step: Step::Nullify, .. } => {
+                self.0.lock().own_votes.timed_out(tip_height)
             }
             _ => {}
         }

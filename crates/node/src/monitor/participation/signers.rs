@@ -42,6 +42,8 @@ pub struct OwnVotes {
     /// The height of the latest vote for a block.
     height: Option<u64>,
     proposals_since: u64,
+    /// The height of the tip at the latest vote to end a view.
+    timed_out_at: Option<u64>,
 }
 
 impl OwnVotes {
@@ -50,11 +52,19 @@ impl OwnVotes {
     }
 
     pub fn voted(&mut self, height: u64) {
-        *self = Self { height: self.height.max(Some(height)), proposals_since: 0 };
+        (self.height, self.proposals_since) = (self.height.max(Some(height)), 0);
+    }
+
+    pub fn timed_out(&mut self, tip_height: u64) {
+        self.timed_out_at = Some(tip_height);
     }
 
     pub fn is_signing(&self, tip_height: u64) -> bool {
-        self.proposals_since <= MISSES && self.height.is_some_and(|it| tip_height < it + MISSES)
+        match self.height {
+            Some(height) => self.proposals_since <= MISSES && tip_height < height + MISSES,
+            // It has started during a halt, and signs what there is to sign.
+            None => self.proposals_since <= 1 && self.timed_out_at == Some(tip_height),
+        }
     }
 }
 
@@ -148,6 +158,15 @@ mod tests {
         assert_eq!([20, 27, 28].map(|tip| own.is_signing(tip)), [true, true, false]);
         (0..=MISSES).for_each(|_| own.saw_proposal());
         assert!(!own.is_signing(20), "the chain stands still because it abstains");
+    }
+
+    #[test]
+    fn a_validator_that_has_had_no_block_to_vote_for_signs_once_it_has_timed_out() {
+        let mut own = OwnVotes::default();
+        own.timed_out(0);
+        assert_eq!([0, 1].map(|tip| own.is_signing(tip)), [true, false]);
+        (0..2).for_each(|_| own.saw_proposal());
+        assert!(!own.is_signing(0), "it has let a proposal go by");
     }
 
     #[test]
