@@ -34,6 +34,7 @@ const _: () =
 pub(super) struct Standing {
     pub signing: bool,
     pub filling: bool,
+    pub outdated: bool,
 }
 
 /// What is known of one connection.
@@ -161,7 +162,7 @@ impl Keepalive {
 mod tests {
     use super::*;
 
-    const SIGNING: Standing = Standing { signing: true, filling: false };
+    const SIGNING: Standing = Standing { signing: true, filling: false, outdated: false };
 
     #[test]
     fn only_a_quiet_peer_is_asked_and_only_a_silent_one_is_dropped() {

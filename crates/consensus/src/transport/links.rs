@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     convert::Infallible,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -37,7 +37,7 @@ use crate::{
 const RELEASE: Duration = Duration::from_millis(20);
 /// So long that a standby's second call is still waiting when the silent connection of its primary is ended.
 const MAKE_WAY: Duration = PEER_TIMEOUT.saturating_mul(2);
-/// A message is one of these, and then a 1 or a 0 each for whether its sender is signing and filling.
+/// A message is one of these, and then a 1 or a 0 each for whether its sender is signing, filling and outdated.
 const QUESTION: u8 = 0;
 const ANSWER: u8 = 1;
 
@@ -132,6 +132,9 @@ impl Links {
                 }
             }
             *status.peers_filling.lock() = filling;
+            let outdated =
+                peers.iter().filter(|(_, said)| said.is_some_and(|it| it.filling && it.outdated));
+            status.peers_outdated.store(outdated.count(), Relaxed);
             // Until a peer has said its standing, its answer to the fence counts.
             status.peers_complete.send_if_modified(|complete| {
                 let peers = peers.iter().map(|(peer, said)| (peer.into(), said));
@@ -157,12 +160,12 @@ impl Links {
     async fn answer(&self, mut outlet: Outlet, inlet: Inlet, status: &Status) -> Error {
         let take = |peer: PublicKey, message: IoBuf| {
             let link = self.open.borrow().get(&peer).cloned();
-            let (Some(link), &[kind, signing, ref rest @ ..]) = (link, message.as_ref()) else {
+            let (Some(link), &[kind, signing, filling, outdated]) = (link, message.as_ref()) else {
                 return;
             };
             let (mut keepalive, own) = (link.keepalive.lock(), standing(status));
-            keepalive.peer =
-                Some(Standing { signing: signing == 1, filling: rest.first() == Some(&1) });
+            let [signing, filling, outdated] = [signing, filling, outdated].map(|it| it == 1);
+            keepalive.peer = Some(Standing { signing, filling, outdated });
             if kind == QUESTION {
                 keepalive.told(own, Instant::now());
                 outlet.send(Recipients::One(peer), encode(ANSWER, own), true);
@@ -204,11 +207,12 @@ impl Links {
 }
 
 fn standing(status: &Status) -> Standing {
-    Standing { signing: status.is_signing(), filling: status.is_filling() }
+    let outdated = status.outdated.load(Relaxed);
+    Standing { signing: status.is_signing(), filling: status.is_filling(), outdated }
 }
 
 fn encode(kind: u8, standing: Standing) -> Vec<u8> {
-    vec![kind, standing.signing.into(), standing.filling.into()]
+    vec![kind, standing.signing.into(), standing.filling.into(), standing.outdated.into()]
 }
 
 /// Shows one of our own handshakes in [`Links`] until it ends or is dropped.

@@ -44,6 +44,8 @@ pub(crate) struct Routes {
     newcomers: Mutex<Newcomers>,
     /// Those that are filling, each as if its first minute were about to end.
     filling: Mutex<Newcomers>,
+    /// How many of those are complete, and only outdated.
+    outdated: Mutex<usize>,
 }
 
 /// Who has signed the latest certificates.
@@ -56,7 +58,8 @@ struct Prompt {
 impl Routes {
     pub fn new(connected: Connected, direct_up_to: usize, timing: Timing) -> Self {
         let [newcomers, filling] = [timing.probation(); 2].map(Newcomers::new).map(Mutex::new);
-        Self { connected, direct_up_to, timing, prompt: Mutex::default(), newcomers, filling }
+        let (prompt, outdated) = Default::default();
+        Self { connected, direct_up_to, timing, prompt, newcomers, filling, outdated }
     }
 
     /// Records when a validator, which may be this one, started.
@@ -65,7 +68,13 @@ impl Routes {
     }
 
     /// Records who is filling now. Each rests for one more block time, and is then on probation.
-    pub fn saw_filling(&self, validators: impl IntoIterator<Item = PublicKey>, now: Instant) {
+    pub fn saw_filling(
+        &self,
+        validators: impl IntoIterator<Item = PublicKey>,
+        outdated: usize,
+        now: Instant,
+    ) {
+        *self.outdated.lock() = outdated;
         let Some(started) = now.checked_sub(self.timing.settling() - self.timing.block) else {
             return;
         };
@@ -87,8 +96,8 @@ impl Routes {
             group.lock().among(live.iter().copied(), age, (others, self.timing.settling()), now)
         };
         // A fill may take hours, so half of those who lead meanwhile must be sure to be honest.
-        let mut spared =
-            [among(&self.newcomers, faults), among(&self.filling, 2 * faults - 1)].concat();
+        let complete = (2 * faults - 1).saturating_sub(*self.outdated.lock());
+        let mut spared = [among(&self.newcomers, faults), among(&self.filling, complete)].concat();
         spared.sort_unstable();
         spared.dedup();
         // The two groups together must not be everyone.
@@ -215,11 +224,15 @@ mod tests {
         let resting = |filling: usize, ago: u64, age| {
             let routes = Routes::new(watch::channel(voters.iter().cloned().collect()).1, 0, timing);
             let seen = Instant::now() - Duration::from_secs(ago);
-            routes.saw_filling(voters.iter().take(filling).cloned(), seen);
+            routes.saw_filling(voters.iter().take(filling).cloned(), 0, seen);
             routes.newcomers(&roster, age)
         };
         assert_eq!(resting(3, 0, timing.probation()), [0, 1, 2]);
         assert_eq!(resting(4, 0, timing.probation()), [0; 0]);
         assert_eq!(resting(3, 2, timing.settling()), [0; 0], "they have completed");
+
+        let routes = Routes::new(watch::channel(voters.iter().cloned().collect()).1, 0, timing);
+        routes.saw_filling(voters.iter().take(4).cloned(), 1, Instant::now());
+        assert_eq!(routes.newcomers(&roster, timing.probation()).len(), 4, "one is only outdated");
     }
 }
