@@ -11,13 +11,13 @@ use kestrel_ledger::{Digest, Header, Tip, Wire};
 
 use super::{
     replies::keep,
-    sources::{BACKGROUND, Mode, download, note_poor},
+    sources::{BACKGROUND, Mode, URGENT, download, note_poor},
     survey,
 };
 use crate::{
     archive::{HEIGHTS, Heights, set_of},
     error::{Conflict, Fault},
-    params::MAX_LIES,
+    params::{MAX_LIES, URGENT_HEADERS},
     record::Record,
     shared::Shared,
     wire::{BLOCKS, HEADER_BYTES, HEADERS, MAX_BLOCKS, Span},
@@ -34,7 +34,8 @@ pub(super) async fn link_without_peers(shared: &Arc<Shared>) {
 }
 
 /// A node that has missed a change of the set cannot serve its own older blocks until it has the headers
-/// between. So it fetches those at once, on duty or not.
+/// between. So it fetches those at once, on duty or not. Clients wait for a short gap, so that goes the
+/// way by which the tip came, and neither behind the fill nor on a connection that a partition has stalled.
 pub(crate) async fn link_own_blocks(shared: Arc<Shared>) {
     let mut tips = shared.tip.subscribe();
     loop {
@@ -49,8 +50,9 @@ pub(crate) async fn link_own_blocks(shared: Arc<Shared>) {
             })
         };
         if let Some(held) = shared.blocking(highest_unproven).await {
+            let is_short = shared.height().saturating_sub(*held.end()) <= URGENT_HEADERS;
             // If this fails, the backfill tries again.
-            link_down_to(&shared, *held.end(), BACKGROUND).await;
+            link_down_to(&shared, *held.end(), if is_short { URGENT } else { BACKGROUND }).await;
         }
         shared.linked_to.send_replace(set);
     }

@@ -2,18 +2,18 @@
 
 use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::future::join_all;
 use kestrel_chain::{Absent, verify_archive};
 use kestrel_ledger::{Action, Header, Trust, Wire, testing};
-use kestrel_net::ServiceId;
+use kestrel_net::{Lane, ServiceId};
 use tokio::time::sleep;
 
 use crate::{
     history::holds_all,
     repair::{missing, rot},
     sources::{join_above_lost_block, one_keeps_the_history, three_sets, validator_that_lost},
-    world::{FOLLOWER, Node, Options, World, eventually, via},
+    world::{EPOCH, FOLLOWER, Node, Options, World, eventually, via},
 };
 
 const FIRST_HEADERS: &str = "0000000000.headers-v1";
@@ -174,6 +174,12 @@ async fn a_rotten_header_whose_block_was_dropped_is_fetched_again() {
     eventually(async || has_sound_headers(node.dir.path())).await;
 }
 
+fn list_of(headers: &[Header]) -> Bytes {
+    let counted = |count: usize, bytes: &[u8]| [&(count as u32).to_be_bytes(), bytes].concat();
+    let items = headers.iter().map(Wire::to_bytes).flat_map(|it| counted(it.len(), &it));
+    counted(headers.len(), &Vec::from_iter(items)).into()
+}
+
 /// The liar is a follower, and so is asked first.
 #[tokio::test]
 async fn false_headers_from_a_peer_are_not_taken() {
@@ -182,9 +188,7 @@ async fn false_headers_from_a_peer_are_not_taken() {
     let _honest = world.start_full(0).await;
     let liar = world.start(FOLLOWER + 1, Options::default());
     let false_one = Header { timestamp: 1, ..tips[17].block.header().clone() };
-    let reply = [tips[18].block.header(), &false_one].map(Wire::to_bytes);
-    let reply = reply.map(|it| [&(it.len() as u32).to_be_bytes(), &it[..]].concat()).concat();
-    let reply = Bytes::from([&2_u32.to_be_bytes(), &reply[..]].concat());
+    let reply = list_of(&[tips[18].block.header().clone(), false_one]);
     liar.network
         .register(ServiceId::new("headers"), move |_, _, _| std::future::ready(reply.clone()));
     let joiner = world.start(FOLLOWER, via(&[&liar]));
@@ -229,4 +233,24 @@ async fn a_node_that_has_missed_a_change_of_the_set_serves_its_own_blocks_before
     node.reaches(50).await;
     eventually(async || node.chain.block(1).await.is_ok()).await;
     assert_eq!(node.chain.block(6).await, Err(Absent::NotYet));
+}
+
+#[tokio::test]
+async fn a_node_that_jumps_past_a_change_of_the_set_serves_its_old_blocks_without_the_bulk_lane() {
+    let mut world = World::new();
+    world.grow(3);
+    let away = world.start_full(FOLLOWER).await.stop();
+    world.change(Action::Add(testing::candidate(4)));
+    world.grow(EPOCH);
+    let source = world.start_full(0).await;
+    let headers = Vec::from_iter(world.tips.iter().map(|it| it.block.header().clone()));
+    source.network.register(ServiceId::new("blocks"), |_, _, _| std::future::pending());
+    source.network.register(ServiceId::new("headers"), move |_, lane, mut span: Bytes| {
+        let [top, bottom] = [(); 2].map(|()| span.get_u64() as usize);
+        let reply = list_of(&Vec::from_iter(headers[bottom - 1..top].iter().rev().cloned()));
+        async move { if lane == Lane::Bulk { std::future::pending().await } else { reply } }
+    });
+    let node = world.start(FOLLOWER, Options { dir: Some(away), ..Options::default() });
+    node.reaches(world.height()).await;
+    eventually(async || node.chain.block(2).await.is_ok()).await;
 }
