@@ -103,6 +103,12 @@ impl Network {
         self.joiner_cores.filter(|_| self.joiners().contains(&node)).unwrap_or(self.cores)
     }
 
+    /// How many more accounts the filler adds to the first state.
+    pub fn computed_accounts(&self) -> u64 {
+        let words = self.testnet_args.iter().flat_map(|it| it.split('='));
+        words.skip_while(|it| *it != "--filler").nth(1).and_then(|it| it.parse().ok()).unwrap_or(0)
+    }
+
     pub fn starts_blank(&self, node: Node) -> bool {
         node >= self.validators - self.blank
     }

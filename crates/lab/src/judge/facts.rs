@@ -90,12 +90,7 @@ impl Facts {
         let node = |_| NodeFacts { honest: true, ..NodeFacts::default() };
         Self {
             nodes: run.nodes.iter().map(node).collect(),
-            replay: Replay::new(
-                run.accounts.clone(),
-                fees,
-                genesis_root,
-                run.scenario.model.is_some(),
-            ),
+            replay: Replay::new(run.accounts.clone(), fees, genesis_root, &run.scenario),
             run,
             steps: Vec::new(),
             proposed: HashMap::new(),

@@ -10,6 +10,7 @@ use kestrel_ledger::{Account, Digest, Fees, Population};
 use kestrel_trie::{Fragment, Hash, Leaf, Position};
 
 use crate::record::{Batch, Block, Included, Number, Payment, Serial, Time};
+use crate::scenario::Scenario;
 
 /// Up to this size the lab keeps the whole trie too, and checks every block's root.
 const MAX_ACCOUNTS_IN_TRIE: u64 = 200_000;
@@ -53,9 +54,11 @@ impl Replay {
         population: Population,
         fees: Fees,
         genesis_root: Option<Hash>,
-        is_hollow: bool,
+        scenario: &Scenario,
     ) -> Self {
-        let trie = (!is_hollow && population.accounts <= MAX_ACCOUNTS_IN_TRIE).then(|| {
+        let is_hollow = scenario.model.is_some();
+        let knows_all = !is_hollow && scenario.network.computed_accounts() == 0;
+        let trie = (knows_all && population.accounts <= MAX_ACCOUNTS_IN_TRIE).then(|| {
             let leaves: Vec<_> = (0..population.accounts).map(|n| population.leaf(n)).collect();
             Fragment::from_leaves(Position::ROOT, &leaves).expect("the root covers every key")
         });

@@ -140,8 +140,10 @@ mod tests {
     /// What is left of a folder after a shell has worked in it under the shim, and a power cut.
     fn survivors(script: &str, seed: u64) -> String {
         let scratch = tempfile::tempdir().unwrap();
-        let (shim, data) =
-            (Shim::build(scratch.path(), 1, true).unwrap(), scratch.path().join("data"));
+        let (shim, data) = (
+            Shim::build(scratch.path(), &[scratch.path()], true).unwrap(),
+            scratch.path().join("data"),
+        );
         fs::create_dir(&data).unwrap();
         fs::write(data.join("old"), "1").unwrap();
         let (synced, mut shell) = (shim.synced(0).unwrap(), Command::new("sh"));

@@ -40,15 +40,17 @@ pub struct Shim {
 }
 
 impl Shim {
-    pub fn build(folder: &Path, nodes: usize, logs_syncs: bool) -> Result<Self> {
+    /// Each node has a folder in `beside_data`. A power cut needs hard links from there to its files.
+    pub fn build(folder: &Path, beside_data: &[&Path], logs_syncs: bool) -> Result<Self> {
         let library = compile(folder, "shim", include_str!("shim.c"))?;
-        let create = |node| -> Result<_> {
+        let create = |(node, folder): (usize, &&Path)| -> Result<_> {
             let path = folder.join(format!("faults{node}"));
             let file = File::create(&path)?;
             file.set_len(SIZE)?;
             Ok((path, file))
         };
-        Ok(Self { library, faults: (0..nodes).map(create).collect::<Result<_>>()?, logs_syncs })
+        let faults = beside_data.iter().enumerate().map(create).collect::<Result<_>>()?;
+        Ok(Self { library, faults, logs_syncs })
     }
 
     pub fn preload(&self, node: Node, command: &mut Command) {

@@ -83,8 +83,7 @@ pub struct Needs {
 impl Needs {
     pub fn of(scenario: &Scenario) -> Self {
         let (network, rate) = (&scenario.network, scenario.load.rate.mean());
-        let filler = network.testnet_args.iter().filter_map(|it| it.strip_prefix("--filler="));
-        let computed_accounts: f64 = filler.filter_map(|count| count.parse::<f64>().ok()).sum();
+        let computed_accounts = network.computed_accounts() as f64;
         let accounts = network.accounts as f64 + computed_accounts;
         let state_bytes = accounts * DISK_BYTES_AN_ACCOUNT;
         let timeline_s = timeline_seconds(scenario, state_bytes);
