@@ -45,7 +45,8 @@ class Evidence:
         self.finalized = sorted(self._quorums_to_finalize())
         self._signed_times = [time for time, _, _ in self.finalized]
         self._signed_heads = list(accumulate((height for _, height, _ in self.finalized), max))
-        # It looks at every node, and is asked again for every node.
+        # These are asked again for every node.
+        self.has_held_state = cache(self.has_held_state)  # type: ignore[method-assign]
         self.leader_of = cache(self.leader_of)  # type: ignore[method-assign]
 
     def about(self, nodes: Container[int]) -> "Evidence":
@@ -98,17 +99,16 @@ class Evidence:
         return {line["status"]["complete"] for line in self.statuses(node, start, end)}
 
     def has_held_state(self, node: int, time: float) -> bool:
-        """Whether the disk that the node has then had ever been complete."""
-        since = self.timeline.at(time).nodes[node].harmed
-        if self.timeline.at(time).nodes[node].data in ("old", "flipped"):
-            # Rot leaves it the same disk, and a copy may be of any disk that the node has had.
-            since = -inf
-            for period in self.timeline.between(-inf, time):
-                condition = period.nodes[node]
-                since = {"blank": condition.harmed, "old": -inf}.get(condition.data, since)
-        if since == -inf and self.timeline.periods[0].nodes[node].data == "own":
+        """Whether the disk that the node has then had ever been complete, rotten or not."""
+        own = [x for x in self.record["step"] if x["t"] <= time and node in x["nodes"]]
+        swap = max(filter(_replaces_state, own), key=_time, default=None)
+        if True in self.completeness(node, swap["t"] if swap else -inf, time):
             return True
-        return any(x["status"]["complete"] for x in self._statuses[node] if since < x["t"] <= time)
+        if swap is None:
+            return self.timeline.periods[0].nodes[node].data == "own"
+        copied = [x["t"] for x in own if x["step"]["do"] == "snapshot" and x["t"] < swap["t"]]
+        is_restored = swap["step"]["do"] == "restore"
+        return is_restored and self.has_held_state(node, max(copied, default=-inf))
 
     def vote_key(self, node: int, time: float) -> bytes | None:
         """The key that a node had then, unless it is new and has never been seen to vote."""
@@ -199,6 +199,11 @@ class Evidence:
                     if bls.holds([member.vote_key], *signed):
                         rekeyed = self.timeline.of(vote).rekeyed
                         self._new_keys[vote["node"], rekeyed] = member.vote_key
+
+
+def _replaces_state(line: dict) -> bool:
+    step = line["step"]
+    return step["do"] in ("wipe", "init", "restore") and step.get("under", "") in ("", "state")
 
 
 def _time(line: dict) -> float:

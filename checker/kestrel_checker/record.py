@@ -27,9 +27,10 @@ class Record:
         if self.run["format"] != FORMAT:
             raise ValueError(f"cannot read a record of format {self.run['format']}")
         self.nodes = range(len(self.run["nodes"]))
-        arguments = " ".join(self.run["scenario"]["network"].get("testnet_args", []))
         #: About how many accounts the first state has that no number names (docs/lab.md).
-        self.filler = int(found[1]) if (found := re.search(r"--filler[= ](\d+)", arguments)) else 0
+        self.filler = self._flag("filler") or 0
+        #: How many of the newest blocks the nodes keep, unless they keep all.
+        self.history_blocks = self._flag("history-blocks")
         #: When the load and the probes stopped.
         self.finish = min((line["t"] for line in self["finish"]), default=self._last_time())
 
@@ -58,6 +59,10 @@ class Record:
         """The Unix time that the machine's clock showed at that time of the run."""
         settings = [self.run, *(line for line in self["clock"] if line["t"] <= time)]
         return settings[-1]["unix_s"] + time
+
+    def _flag(self, name: str) -> int | None:
+        arguments = " ".join(self.run["scenario"]["network"].get("testnet_args", []))
+        return int(found[1]) if (found := re.search(rf"--{name}[= ](\d+)", arguments)) else None
 
     def _last_time(self) -> float:
         return max(some[-1]["t"] for some in self._kinds.values())

@@ -22,7 +22,7 @@ def fates_are_true(evidence: Evidence, verdict: Verdict) -> None:
 
 def fates_survive_restarts(evidence: Evidence, verdict: Verdict) -> None:
     """A node that had a block as final finds its transfers for as long as it keeps its disk."""
-    finals = {}
+    finals, window = {}, min(INDEXED_BLOCKS, evidence.record.history_blocks or INDEXED_BLOCKS)
     for event in evidence.honest("final"):
         finals[event["node"], evidence.timeline.of(event).harmed, event["height"]] = event
 
@@ -39,7 +39,7 @@ def fates_survive_restarts(evidence: Evidence, verdict: Verdict) -> None:
         refuses = line["reply"].get("error", {}).get("code") == "not_yet_available"
         lately = evidence.timeline.between(line["asked"] - (SLACK_S if refuses else 0), line["t"])
         ready = ready and not any(period.nodes[node].disk for period in lately)
-        recent = evidence.head_at(line["t"]) - height < INDEXED_BLOCKS
+        recent = evidence.head_at(line["t"]) - height < window
         if stored and ready and recent:
             verdict.count("fates after a restart", final["t"] < condition.started)
             if line["reply"].get("ok", {}).get("status") != "final":
