@@ -1,7 +1,7 @@
 //! Answers peers: the head with the way to it, new blocks for a few, and old blocks and headers as
 //! fast as this node's votes allow.
 
-mod slots;
+pub(crate) mod slots;
 
 use std::{sync::Arc, time::Duration};
 

@@ -7,6 +7,8 @@
 //! knowing its shape. A node without a feed makes every peer an announcer.
 
 #[cfg(test)]
+mod simulation;
+#[cfg(test)]
 mod tests;
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
