@@ -1,5 +1,11 @@
 //! What the command reads from its user. It is no library, so its files are compiled here again.
 
+#[allow(dead_code)]
+#[path = "../../crates/cli/src/send/record.rs"]
+mod record;
+#[allow(dead_code)]
+#[path = "../../crates/cli/src/send/saved.rs"]
+mod saved;
 #[path = "../../crates/cli/src/table.rs"]
 mod table;
 #[path = "../../crates/cli/src/trust_digest.rs"]
@@ -8,12 +14,34 @@ mod trust_digest;
 use std::{env, fs, path::PathBuf};
 
 use kestrel_ledger::Trust;
+use serde_json::json;
 
-use self::trust_digest::TrustDigest;
+use self::{record::Record, trust_digest::TrustDigest};
 use crate::{fixture::CHAIN, target::Target};
 
 pub fn targets() -> Vec<Target> {
-    vec![tables(), digests()]
+    vec![tables(), digests(), payments()]
+}
+
+/// A file of `--once`, or a key's record.
+fn payments() -> Target {
+    let folder = PathBuf::from(env::var_os("SCRATCH").expect("SCRATCH names a folder"));
+    let (transfer, checkpoint) = (CHAIN.transfers[0], Trust::new(&CHAIN.genesis).checkpoint());
+    let more = [json!({"transfer": transfer, "unused_at": 3, "paid_at": 4})];
+    let once =
+        json!({"transfer": transfer, "unused_at": 3, "more": more, "checkpoint": checkpoint});
+    let last = json!({"payment": more[0], "stage": {"unproven": 9}, "notes": more[0]});
+    let seeds = [once, last].map(|it| it.to_string().into()).into();
+    Target::new("json_payments", seeds, move |bytes| {
+        let path = folder.join("payments");
+        fs::create_dir_all(&folder).and_then(|()| fs::write(&path, bytes)).unwrap();
+        let record = Record::lock(&path, Some(path.clone()), CHAIN.genesis.chain_id()).unwrap();
+        let last = record.load().ok().flatten().map(|(saved, _)| saved);
+        let Some(mut saved) = last.or(record::load(&path).ok().flatten()) else { return false };
+        assert_eq!(saved.outcome().is_some(), saved.rows().all(|it| it.outcome().is_some()));
+        assert!(saved.unpaid().iter().is_sorted_by_key(|it| it.transfer.nonce));
+        true
+    })
 }
 
 /// The rows come in the order of their lines.

@@ -1,12 +1,16 @@
-//! JSON and TOML: an operator's files, a client's requests and a node's answers.
+//! Formats whose bytes are not pinned: JSON, TOML, certificates and the names of files.
+
+#[path = "../../crates/node/src/standby/note.rs"]
+mod note;
 
 use kestrel_client::{
     AccountAnswer, AccountProof, AccountsAnswer, AccountsQuery, BlockAnswer, Handovers, Headers,
 };
-use kestrel_ledger::{Change, Checkpoint, FinalProof, Genesis, Transfer, Trust};
+use kestrel_ledger::{Change, Checkpoint, FinalProof, Genesis, Transfer, Trust, testing::node_key};
 use kestrel_node::config::Config;
 use serde::{Serialize, de::DeserializeOwned};
 
+use self::note::{Beat, Note, Signed, Stance};
 use crate::{
     fixture::{self, CHAIN, STATE},
     target::Target,
@@ -33,7 +37,17 @@ pub fn targets() -> Vec<Target> {
         "[state]\nretain_blocks = 5\nfill = false\nmemory_mb = 9\n[mempool]\nmax_transfers = 7",
         "[chain]\nhistory_blocks = 100\ncheckpoint = \"pin.json\"",
     ];
+    let names =
+        ["000000000000002a-12-abc0-00000007.seal", "000000000000002a-00000007.run", "5.format"];
+    let ticket = [&[7; 16][..], include_bytes!("certificate.der")].concat();
     vec![
+        notes(),
+        Target::canonical(
+            "store_file_name",
+            names.map(Vec::from).into(),
+            kestrel_store::fuzzing::file_name,
+        ),
+        Target::new("quic_ticket", vec![ticket], kestrel_net::fuzzing::ticket),
         Target::stable("json_genesis", vec![json(&CHAIN.genesis)], recode::<Genesis>),
         Target::stable("json_checkpoint", vec![json(&checkpoint)], recode::<Checkpoint>),
         Target::stable("json_request", bodies, |bytes| {
@@ -46,6 +60,20 @@ pub fn targets() -> Vec<Target> {
         }),
         Target::new("toml_config", configs.map(Vec::from).into(), config).with_slack(1 << 20),
     ]
+}
+
+/// Only the note that was signed holds.
+fn notes() -> Target {
+    let (key, chain, beat) =
+        (node_key(0), CHAIN.genesis.chain_id(), Beat { process: 7, age_ms: 900 });
+    let note = Note { key: key.mesh_key(), beat, stance: Stance::Signed(1, 2), heard: vec![beat] };
+    let real = json(&Signed { signature: key.sign_note(chain, &json(&note)), note });
+    Target::new("json_twins", vec![real.clone(), [b"[", &real[..], b"]"].concat()], move |bytes| {
+        let one = serde_json::from_slice::<Signed>(bytes).map(|it| vec![it]);
+        let Ok(notes) = one.or_else(|_| serde_json::from_slice(bytes)) else { return false };
+        assert!(notes.iter().all(|it| it.holds(chain) == (json(it) == real)));
+        true
+    })
 }
 
 fn json(value: &impl Serialize) -> Vec<u8> {

@@ -50,3 +50,8 @@ pub fn hello_from(instance: u64, lane: Lane) -> Vec<u8> {
         })
         .collect()
 }
+
+/// Whether QUIC would be dialled with this ticket.
+pub fn ticket(bytes: &[u8]) -> bool {
+    crate::quic::read_ticket(bytes).is_ok()
+}

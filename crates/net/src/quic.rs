@@ -103,11 +103,7 @@ impl Quic {
 
     /// Goes on trying for as long as it is polled, ever more seldom.
     pub async fn redeem(&self, remote: SocketAddr, ticket: &[u8]) -> Result<Connection, Error> {
-        let (id, certificate) = ticket.split_at_checked(TICKET_ID_LEN).ok_or("a short ticket")?;
-        let (id, mut roots) = (ConnectionId::new(id), RootCertStore::empty());
-        roots.add(certificate.into())?;
-        let mut config = ClientConfig::with_root_certificates(roots.into())?;
-        config.transport_config(transport()).initial_dst_cid_provider(Arc::new(move || id));
+        let config = read_ticket(ticket)?;
         Ok(self.next_dialler(remote)?.connect_with(config, remote, NAME)?.await?)
     }
 
@@ -144,6 +140,15 @@ impl Quic {
         let _on_thread = thread()?.enter();
         Ok(Endpoint::new(config, server, socket.into(), Arc::new(TokioRuntime))?)
     }
+}
+
+pub(crate) fn read_ticket(ticket: &[u8]) -> Result<ClientConfig, Error> {
+    let (id, certificate) = ticket.split_at_checked(TICKET_ID_LEN).ok_or("a short ticket")?;
+    let (id, mut roots) = (ConnectionId::new(id), RootCertStore::empty());
+    roots.add(certificate.into())?;
+    let mut config = ClientConfig::with_root_certificates(roots.into())?;
+    config.transport_config(transport()).initial_dst_cid_provider(Arc::new(move || id));
+    Ok(config)
 }
 
 /// Hands each handshake to the holder of its ticket, and leaves any other unanswered.

@@ -3,6 +3,7 @@
 //! That two never sign at once is the job of [tenure](kestrel_consensus#promises). This tells the operator of
 //! a twin, and keeps all but one process off the mesh, where they would take each other's connections.
 
+mod note;
 mod twins;
 
 use std::convert::Infallible;
@@ -19,7 +20,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::{error, info, warn};
 
-use self::twins::{Stance, Twin, Twins};
+use self::note::Stance;
+use self::twins::{Twin, Twins};
 use crate::home::{Home, PROMOTE_FILE};
 
 const TICK: Duration = Duration::from_millis(50);

@@ -8,7 +8,7 @@ use twox_hash::XxHash3_64;
 use crate::cell::{Cell, Editor};
 use crate::cores::Cores;
 use crate::draft::{Drafter, Target};
-use crate::files::{Files, SealName, Trust};
+use crate::files::{Files, Name, SealName, Trust};
 use crate::keys::{Keys, below};
 use crate::log::frame::{Frame, Header};
 use crate::log::record::{Batch, Change, Path};
@@ -24,6 +24,13 @@ use crate::{Config, Disk, MemoryDisk, Store, pieces_in};
 
 const CONFIG: Config =
     Config { retain: 0, memory_bytes: 1 << 20, page_cache_bytes: 0, file_bytes: 4 << 10 };
+
+/// The name of a seal or of another file. Returns it as the store would write it.
+pub fn file_name(bytes: &[u8]) -> Option<Vec<u8>> {
+    let text = str::from_utf8(bytes).ok()?;
+    let seal = SealName::parse(text).inspect(|it| assert!(!below(it.position).is_empty()));
+    Some(seal.map(|it| it.to_string()).or(Name::parse(text).map(|it| it.to_string()))?.into())
+}
 
 /// The edits of a cell at the root. Returns those that make the same cell from nothing.
 pub fn cell(edits: &[u8]) -> Option<Vec<u8>> {

@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use kestrel_chain::Chain;
-use kestrel_ledger::{ChainId, MeshKey, NodeKey, Signature};
+use kestrel_ledger::{ChainId, MeshKey, NodeKey};
 use kestrel_net::{Lane, Network, ServiceId};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
+
+use super::note::{Beat, Note, Signed, Stance, to_json};
 
 /// The request is a [`Signed`] note in JSON, and the reply a list of them.
 const TWINS: ServiceId = ServiceId::new("twins").max_request(1024).max_reply(4096).cost_us(150);
@@ -29,46 +30,6 @@ const ALONE: Duration = Duration::from_secs(1);
 const TOGETHER: Duration = Duration::from_millis(250);
 /// For how long a note is kept, and a twin is taken to be there.
 const LASTS: Duration = Duration::from_secs(3);
-
-/// What a process does with its key. One gives way to a twin with a higher stance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum Stance {
-    /// It waits to be promoted.
-    Standby,
-    /// It has given way, and waits for its twin to end.
-    Aside,
-    Starting,
-    /// It has got as far as this epoch and view. That it believes it may sign would be no rank, since a process
-    /// that has just been resumed believes so too.
-    Signed(u64, u64),
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Beat {
-    process: u64,
-    age_ms: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Note {
-    key: MeshKey,
-    beat: Beat,
-    stance: Stance,
-    heard: Vec<Beat>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Signed {
-    note: Note,
-    signature: Signature,
-}
-
-impl Signed {
-    fn holds(&self, chain: &ChainId) -> bool {
-        self.note.key.has_signed_note(chain, &to_json(&self.note), &self.signature)
-    }
-}
 
 /// Another process with this key.
 #[derive(Clone, Copy, Debug)]
@@ -186,10 +147,6 @@ impl Keeper {
         notes.push((now, new));
         others
     }
-}
-
-fn to_json(value: &impl Serialize) -> Bytes {
-    serde_json::to_vec(value).expect("it has a JSON form").into()
 }
 
 #[cfg(test)]
