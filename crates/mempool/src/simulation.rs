@@ -50,6 +50,8 @@ struct Case {
     busiest_entries: usize,
     /// So many blocks at the start hold a tenth of the limit.
     small_blocks: u64,
+    /// Whether blocks end by time, at 30 to 100% of the limit.
+    is_uneven: bool,
     /// Whether clients keep to one node, and move to the next with what is not final after five blocks.
     resends: bool,
     senders: u64,
@@ -198,6 +200,8 @@ fn run(case: Case) -> Figures {
                     let height = chain.head().height() + 1;
                     let limit = if height.is_multiple_of(censor_every) { 0 } else { block_limit };
                     let limit = if height <= small_blocks { limit / 10 } else { limit };
+                    let tenths = if case.is_uneven { 3 + height as usize * 3 % 8 } else { 10 };
+                    let limit = limit * tenths / 10;
                     let (leader, (picking, selection, chosen)) = (leader(round), &mut *draft);
                     let pool = &mut nodes[leader].pool;
                     let slice = in_order(pool.take(picking, (limit - chosen.len()).min(limit / 3)));
@@ -358,6 +362,7 @@ fn plain(validators: usize, rate: u64, seconds: u64) -> Case {
         halt: 0,
         busiest_entries: usize::MAX,
         small_blocks: 0,
+        is_uneven: false,
         resends: false,
         senders: 2000,
         cold: 0.0,
@@ -458,4 +463,12 @@ fn a_burst_is_forwarded_three_times_at_most() {
 #[ignore = "takes a minute"]
 fn a_burst_at_full_size() {
     assert!(burst(3000, true).copies <= 3.0 && burst(3000, false).copies <= 3.0);
+}
+
+#[test]
+fn a_deep_backlog_is_forwarded_about_twice_although_blocks_end_by_time() {
+    let (case, cold) = (plain(31, 1000, 20), 0.8);
+    let case = Case { block_limit: 2100, is_uneven: true, halt: 10, senders: 20_000, cold, ..case };
+    // A leader is sent more than the limit, and uses two thirds of that on average.
+    assert!(run(case).copies < 2.1);
 }

@@ -127,6 +127,11 @@ impl History {
         self.given_up == Some(self.round)
     }
 
+    /// That of the newest block seen, final or not.
+    pub fn newest_height(&self) -> u64 {
+        self.in_flight.last().map_or(self.height, |(height, _)| *height)
+    }
+
     pub fn has_blocks_in_flight(&self) -> bool {
         !self.in_flight.is_empty()
     }

@@ -23,7 +23,7 @@ use crate::{
     Round,
     params::{
         ANNOUNCED_BLOCKS, CREDIT_A_SUPPLIED, LANE_SHARES, LEAST_WANTED, MIN_BATCH, MIN_SHARE,
-        MOST_LANES, REFUSED_TO_A_CREDIT, REFUSED_TURNS, RELAYED_BLOCKS, WINDOW,
+        MOST_LANES, REFUSED_TO_A_CREDIT, REFUSED_TURNS, RELAYED_BLOCKS,
     },
 };
 
@@ -40,9 +40,9 @@ pub(crate) struct Credit {
 }
 
 impl Credit {
-    /// How many more may be sent, if so many blocks come first and will each take their part.
-    pub fn room(self, blocks_ahead: usize) -> usize {
-        (self.share * (1 + blocks_ahead)).saturating_sub(self.used)
+    /// How many more may be sent.
+    pub fn room(self) -> usize {
+        self.share.saturating_sub(self.used)
     }
 }
 
@@ -74,6 +74,10 @@ struct Lane {
 impl Lane {
     fn len(&self) -> usize {
         self.waiting.len() + self.passed.len()
+    }
+
+    fn used(&self) -> usize {
+        self.live + self.refused / REFUSED_TO_A_CREDIT
     }
 
     /// A backlog of junk gives no weight.
@@ -163,20 +167,19 @@ impl Inbox {
         claimed.max(self.earned(source, whole)).max(MIN_SHARE)
     }
 
-    /// While the draft runs dry, the part of `whole` that a peer has so far supplied of the block. The others'
+    /// While the draft runs dry, twice the part of `whole` that a peer has supplied of the block. The others'
     /// backlogs may be lies, whose credit goes unused. It grows by steps, since they may only be further away.
     fn earned(&self, source: Source, whole: usize) -> usize {
         let lane = self.lanes.get(&source).filter(|_| self.has_run_dry);
         let supplied = lane.map_or(0, |it| it.taken.saturating_sub(it.refused));
-        (whole * supplied / self.filled.max(supplied).max(1)).min(CREDIT_A_SUPPLIED * supplied)
+        (whole * supplied / (self.filled / 2).max(supplied).max(1)).min(CREDIT_A_SUPPLIED * supplied)
     }
 
     /// That of a peer which says that it has this `backlog`.
     pub fn credit(&self, source: Source, backlog: usize, history: &History) -> Credit {
-        let used = |lane: &Lane| lane.live + lane.refused / REFUSED_TO_A_CREDIT;
         Credit {
             share: self.share(source, backlog, self.wanted(self.filled, history)),
-            used: self.lanes.get(&source).map_or(0, used),
+            used: self.lanes.get(&source).map_or(0, Lane::used),
         }
     }
 
@@ -190,8 +193,8 @@ impl Inbox {
     ) -> (Vec<Identified>, usize) {
         let lane = self.lanes.get(&Some(origin));
         let share = self.share(Some(origin), backlog, self.wanted(0, history));
-        let credit = Credit { share, ..self.credit(Some(origin), backlog, history) };
-        let mut room = credit.room(WINDOW - 1);
+        // A peer's share may have shrunk since it was told.
+        let mut room = (2 * share).saturating_sub(lane.map_or(0, Lane::used));
         let space = (LANE_SHARES * share)
             .saturating_sub(lane.map_or(0, |it| it.len().saturating_sub(it.taken)));
         let is_shut = lane.is_none() && self.lanes.len() >= MOST_LANES;

@@ -11,7 +11,10 @@
 mod adoption;
 mod parking;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque, hash_map},
+    ops::RangeFrom,
+};
 
 use foldhash::HashMap;
 use kestrel_ledger::{Address, Transfer, TransferId};
@@ -35,18 +38,41 @@ pub(crate) enum Client {
     Peer(Origin),
 }
 
-/// A queue, and a *position* in it. Positions only grow.
+/// A queue, and a *position* in it. Positions only grow. Those of one *half* of all senders are even.
 pub(crate) type Place = (Client, u64);
 
-/// How far one reader has come in each queue: the last position, and the queue's [`Clock`].
+/// How far one reader has come.
 #[derive(Default)]
-pub(crate) struct Cursor(HashMap<Client, (u64, usize)>);
+pub(crate) struct Cursor {
+    /// In each queue: the last position for either half, and the queue's [`Clock`].
+    queues: HashMap<Client, ([u64; 2], usize)>,
+    /// The half that it leaves for later.
+    pub defers: Option<usize>,
+}
 
 impl Cursor {
     /// Goes back to just before a place, if it has passed that.
     pub fn rewind(&mut self, (client, position): Place) {
-        self.0.entry(client).and_modify(|(last, _)| *last = (position - 1).min(*last));
+        if let Some((lasts, _)) = self.queues.get_mut(&client) {
+            let last = &mut lasts[position as usize % 2];
+            *last = (position - 1).min(*last);
+        }
     }
+
+    fn halves(&self) -> impl Iterator<Item = usize> {
+        (0..2).filter(|half| Some(*half) != self.defers)
+    }
+
+    /// The positions of a queue that it has yet to look at.
+    fn rest(&self, client: &Client) -> RangeFrom<u64> {
+        let (lasts, _) = self.queues.get(client).copied().unwrap_or_default();
+        self.halves().map(|half| lasts[half]).min().unwrap_or(0) + 1..
+    }
+}
+
+/// All nodes agree on it, so one sender's nonces and a transfer's copies go to the same leader.
+fn half_of(sender: &Address) -> u64 {
+    sender.0.iter().map(|byte| u64::from(*byte)).sum::<u64>() % 2
 }
 
 struct Entry {
@@ -222,15 +248,17 @@ impl Outbox {
     ) -> Vec<(Place, Identified)> {
         let (shares, mut clocks, mut readers) = (self.shares(), Vec::new(), Vec::new());
         for (client, queue) in self.queues.iter().filter(|(_, it)| !it.ids.is_empty()) {
-            let (last, time) = cursor.0.get(client).copied().unwrap_or_default();
+            let (lasts, time) = cursor.queues.get(client).copied().unwrap_or_default();
             clocks.push(Clock { time, step: shares.step(queue.merit) });
-            readers.push((*client, last, queue.ids.range(last + 1..)));
+            readers.push((*client, lasts, queue.ids.range(cursor.rest(client))));
         }
         let load = in_turn(&mut clocks, most, |at| {
-            let (client, last, rest) = &mut readers[at];
+            let (client, lasts, rest) = &mut readers[at];
             rest.find_map(|(position, id)| {
-                *last = *position;
-                let entry = self.entries.get_mut(id)?;
+                let half = *position as usize % 2;
+                let is_due = cursor.defers != Some(half) && lasts[half] < *position;
+                cursor.halves().for_each(|half| lasts[half] = lasts[half].max(*position));
+                let entry = is_due.then(|| self.entries.get_mut(id))??;
                 if entry.offered.is_none() {
                     entry.offered = Some(self.clock);
                     self.watched.push_back((self.clock + STUCK_BLOCKS, *id, self.clock));
@@ -240,14 +268,13 @@ impl Outbox {
             })
         });
         let ends = readers.into_iter().zip(clocks);
-        cursor.0 = ends.map(|((client, last, _), clock)| (client, (last, clock.time))).collect();
+        cursor.queues = ends.map(|((client, lasts, _), it)| (client, (lasts, it.time))).collect();
         load
     }
 
     /// Whether any queue goes on beyond `cursor`.
     pub fn has_more(&self, cursor: &Cursor) -> bool {
-        let last = |client| cursor.0.get(client).map_or(0, |(last, _)| *last);
-        self.queues.iter().any(|(client, it)| it.ids.keys().next_back() > Some(&last(client)))
+        self.queues.iter().any(|(client, it)| it.ids.range(cursor.rest(client)).next().is_some())
     }
 
     /// Removes what a final block settled, and wakes what it may have unblocked.
@@ -320,12 +347,12 @@ impl Outbox {
     /// Parks or queues an entry. It keeps its position, unless it goes to the end of a `client`'s queue.
     fn place(&mut self, id: &TransferId, client: Option<Client>, is_parked: bool) {
         self.unlist(id);
-        self.last_position += 1;
+        self.last_position += 2;
         let (position, clock) = (self.last_position, self.clock);
         let entry = self.entry(id);
         (entry.is_parked, entry.since, entry.offered) = (is_parked, clock, None);
         if let Some(client) = client {
-            (entry.client, entry.position) = (client, position);
+            (entry.client, entry.position) = (client, position + half_of(&entry.transfer.from));
         }
         let (client, position, from) = (entry.client, entry.position, entry.transfer.from);
         if is_parked {

@@ -1,7 +1,7 @@
-use std::net::SocketAddr;
+use std::{collections::HashSet, net::SocketAddr};
 
 use kestrel_ledger::{
-    Action,
+    Action, Address,
     testing::{Committee, candidate, node_key},
 };
 use kestrel_trie::Hash;
@@ -17,6 +17,7 @@ struct Bench {
     now: Instant,
     credit: Credit,
     used: HashMap<u64, usize>,
+    senders: HashMap<u64, HashSet<Address>>,
     sees_proposals: bool,
 }
 
@@ -36,6 +37,7 @@ impl Bench {
             now: Instant::now(),
             credit: ALL,
             used: HashMap::new(),
+            senders: HashMap::new(),
             sees_proposals: true,
         }
     }
@@ -52,6 +54,7 @@ impl Bench {
             {
                 let (view, taken) = (turn.round.view, transfers.len());
                 sent.extend((taken > 0).then_some((view, taken)));
+                self.senders.entry(view).or_default().extend(transfers.iter().map(|it| it.from));
                 if let Some(status) = status(view) {
                     let used = self.used.entry(view).or_default();
                     *used += taken;
@@ -223,7 +226,33 @@ fn the_second_leader_is_fed_if_the_first_is_late_or_full_or_its_block_will_not_b
     let mut full = Bench { credit: Credit { share: 100, used: 0 }, ..Bench::in_step() };
     full.pool.submit(&Vec::from_iter((5..1000).map(|from| pay(from, 0, 1, 0)))).unwrap();
     full.run(800, COMING);
-    assert_eq!([3, 4, 5].map(|view| full.used[&view]), [100, 200, 0]);
+    assert_eq!([3, 4, 5].map(|view| full.used[&view]), [100, 100, 0]);
+}
+
+#[test]
+fn behind_a_backlog_two_leaders_in_a_row_are_sent_no_transfers_of_one_sender() {
+    let mut bench = Bench { credit: Credit { share: 100, used: 0 }, ..Bench::in_step() };
+    let backlog = (0..2000).map(|at| pay(5 + at % 40, 0, 1, at / 40));
+    bench.pool.submit(&Vec::from_iter(backlog)).unwrap();
+    for _ in 0..4 {
+        bench.run(800, COMING);
+        bench.propose(0..0);
+    }
+    for view in 4..7 {
+        assert_eq!((bench.used[&view], bench.used[&(view + 1)]), (100, 100));
+        assert!(bench.senders[&view].is_disjoint(&bench.senders[&(view + 1)]));
+    }
+}
+
+#[test]
+fn a_leader_that_has_room_gets_the_other_half_once_it_is_the_first() {
+    let mut bench = Bench { credit: Credit { share: 100, used: 0 }, ..Bench::in_step() };
+    bench.pool.submit(&Vec::from_iter((5..120).map(|from| pay(from, 0, 1, 0)))).unwrap();
+    bench.run(800, COMING);
+    assert_eq!(bench.used[&4], 60);
+    bench.propose(0..50);
+    bench.run(800, COMING);
+    assert_eq!(bench.used[&4], 60 + 35);
 }
 
 #[test]

@@ -96,7 +96,7 @@ fn junk_takes_no_room_in_a_block_and_little_time_whatever_its_addresses_claim() 
         for _ in 0..10 {
             for address in 0..=16 {
                 let backlog = if address == 0 { 50_000 } else { claim(address) };
-                let room = if address == 0 { pool.credit(peer(0), backlog).room(0) } else { 3000 };
+                let room = if address == 0 { pool.credit(peer(0), backlog).room() } else { 3000 };
                 let sent = of(sender..sender + room as u64, address.into());
                 sender += pool.add_relayed(peer(address), (FAR, backlog), &sent) as u64;
             }
