@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use commonware_consensus::marshal::coding::types::{CodedBlock, coding_config_for_participants};
-use commonware_cryptography::{Digested, Sha256};
+use commonware_cryptography::{Committable, Digested, Sha256};
 use commonware_parallel::Strategy;
 use kestrel_ledger::{Block, ValidatorSet, engine};
 
@@ -24,11 +24,12 @@ pub(crate) fn shard_counts(set: &ValidatorSet) -> commonware_coding::Config {
     coding_config_for_participants(u16::try_from(set.len()).expect("a set's size is bounded"))
 }
 
-/// Cuts a block into one shard for each validator.
+/// Cuts a block into one shard for each validator, and keeps only their root.
 pub(crate) async fn encode(
     block: Arc<Block>,
     set: &ValidatorSet,
     strategy: &impl Strategy,
 ) -> Coded {
-    Arc::new(CodedBlock::encode(digested(block), shard_counts(set), strategy).await)
+    let coded = CodedBlock::encode(digested(block), shard_counts(set), strategy).await;
+    Arc::new(CodedBlock::precomputed(coded.inner_digested(), coded.commitment()))
 }

@@ -172,7 +172,8 @@ impl Inbox {
     fn earned(&self, source: Source, whole: usize) -> usize {
         let lane = self.lanes.get(&source).filter(|_| self.has_run_dry);
         let supplied = lane.map_or(0, |it| it.taken.saturating_sub(it.refused));
-        (whole * supplied / (self.filled / 2).max(supplied).max(1)).min(CREDIT_A_SUPPLIED * supplied)
+        (whole * supplied / (self.filled / 2).max(supplied).max(1))
+            .min(CREDIT_A_SUPPLIED * supplied)
     }
 
     /// That of a peer which says that it has this `backlog`.
@@ -260,6 +261,7 @@ impl Inbox {
             }
             lane.len() > 0 || history.clock < lane.heard + ANNOUNCED_BLOCKS
         });
+        self.held.shrink_to(4 * self.held.len());
     }
 
     /// Undoes all that a draft has done.
