@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_ledger::BLOCK_TIME;
+use kestrel_ledger::{BLOCK_TIME, MAX_VALIDATORS};
 use kestrel_net::Sockets;
 
 use crate::params::REST_SHARE;
@@ -30,6 +30,8 @@ pub struct Config {
     pub direct_up_to: usize,
     /// In a long halt views rest now and then, for this share of the time that it has lasted.
     pub rest_share: f64,
+    /// The largest set that the chain may come to have. Queues take 33 kB for each.
+    pub most_validators: usize,
 }
 
 impl Config {
@@ -43,6 +45,7 @@ impl Config {
             started: Instant::now(),
             direct_up_to: 20,
             rest_share: REST_SHARE,
+            most_validators: MAX_VALIDATORS,
         }
     }
 }

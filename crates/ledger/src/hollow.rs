@@ -19,8 +19,8 @@ use std::{
 use kestrel_trie::{Fragment, Update, side_by_side, threads_for};
 use serde::{Deserialize, Serialize};
 
-/// Of the filter of spent nonces. After three million transfers it errs about once in 3,000.
-const WORDS: usize = 1 << 20;
+/// Of the filter of spent nonces. After 1.5 million transfers it errs about once in 3,000.
+const WORDS: usize = 1 << 19;
 const PROBES: usize = 8;
 
 /// A sender's address, and one of its nonces.

@@ -16,8 +16,8 @@ mod syncer;
 use std::{env, io, path::PathBuf, sync::OnceLock};
 
 use kestrel_chain::{Chain, Config, Folders, OpenError};
-use kestrel_ledger::Block;
 pub use kestrel_ledger::hollow::Costs;
+use kestrel_ledger::{Block, Genesis};
 use kestrel_mempool::Mempool;
 use kestrel_net::Network;
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,13 @@ pub(crate) fn open_chain(config: Config, network: Network) -> Result<Chain, Open
         *disk = blocks::shared(disk.clone(), settings.blocks.clone());
     }
     Chain::open_on(config, network, folders)
+}
+
+/// A model's set never grows, so its nodes can do with shorter queues.
+pub(crate) fn fit(config: &mut kestrel_consensus::Config, genesis: &Genesis) {
+    if SETTINGS.get().is_some() {
+        config.most_validators = genesis.validators().len();
+    }
 }
 
 /// To be called before `block` is the head.

@@ -1,8 +1,8 @@
 //! What the pool remembers of recent blocks.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, hash::BuildHasher};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashMap, HashSet, quality::RandomState};
 use kestrel_ledger::{Address, PROTOCOL, Transfer, TransferId};
 
 use crate::{Rejection, Round, params::TOUCHED_BLOCKS, recent::Recent};
@@ -38,7 +38,9 @@ pub(crate) struct History {
     /// Lower bounds on the nonces of recent senders.
     nonces: Recent<Address, u64>,
     /// The accounts that each of the newest final blocks changed, from the newest back to any gap.
-    touched: VecDeque<HashSet<Address>>,
+    /// They are hashed with a secret, to a quarter of their size.
+    touched: VecDeque<HashSet<u64>>,
+    secret: RandomState,
     /// The blocks that are not final yet, with their heights.
     in_flight: Vec<(u64, Spent)>,
     /// The latest round in which this node saw a block, and then voted to skip it.
@@ -59,6 +61,7 @@ impl History {
             finals: Recent::new(remembered),
             nonces: Recent::new(remembered / 2),
             touched: VecDeque::new(),
+            secret: RandomState::default(),
             in_flight: Vec::new(),
             given_up: None,
             height: 0,
@@ -80,9 +83,8 @@ impl History {
     /// Notes a final block above the newest one.
     pub fn on_final(&mut self, height: u64, round: Round, transfers: &[Identified]) {
         self.touched.truncate(if height == self.height + 1 { TOUCHED_BLOCKS - 1 } else { 0 });
-        self.touched.push_front(HashSet::default());
-        self.touched[0].reserve(transfers.len());
-        self.touched[0].extend(transfers.iter().flat_map(|(_, it)| [it.from, it.to]));
+        let accounts = transfers.iter().flat_map(|(_, it)| [it.from, it.to]);
+        self.touched.push_front(accounts.map(|it| self.secret.hash_one(it)).collect());
         self.in_flight.retain(|(later, _)| *later > height);
         (self.height, self.clock, self.round) = (height, self.clock + 1, self.round.max(round));
         self.block_size = transfers.len().max(self.block_size * 15 / 16);
@@ -111,7 +113,10 @@ impl History {
         let since = self.height.checked_sub(height).map(|blocks| blocks as usize);
         since.is_some_and(|since| {
             since <= self.touched.len()
-                && !self.touched.range(..since).any(|it| it.contains(address))
+                && !self
+                    .touched
+                    .range(..since)
+                    .any(|it| it.contains(&self.secret.hash_one(address)))
         })
     }
 
