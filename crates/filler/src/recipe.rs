@@ -34,7 +34,7 @@ impl Recipe {
         Some(Self { seed, random: bytes.try_get_u64_le().ok()?, value: Value::new(bytes)? })
     }
 
-    /// The leaves below `position`, in order. `real` is sorted, and may have other keys too.
+    /// The leaves below `position`, in order. `real` is sorted, and may have later keys too.
     pub(crate) fn leaves(&self, position: Position, real: &[Key]) -> Vec<Leaf> {
         let depth = self.bucket_depth();
         let (first, count) =
@@ -44,8 +44,6 @@ impl Recipe {
         if position.depth() > depth {
             leaves.retain(|leaf| position.covers(&leaf.key));
         }
-        let start = position.first_key();
-        let real = &real[locate(real, key_path, key_path(&start), |key| *key < start)..];
         for key in real.iter().take_while(|key| position.covers(key)) {
             let at = leaves.partition_point(|leaf| leaf.key < *key);
             leaves.insert(at, Leaf { key: *key, value: self.value });
@@ -59,7 +57,11 @@ impl Recipe {
         let (count, part) = (1 << depth, move |n: usize| at((n as u64) << (64 - depth), depth));
         (0..count).step_by(PARTS_AT_ONCE).flat_map(move |first| {
             let parts = (first..count.min(first + PARTS_AT_ONCE)).into_par_iter();
-            parts.map(|n| self.leaves(part(n), real)).collect::<Vec<_>>().into_iter().flatten()
+            parts
+                .map(|n| self.leaves(part(n), part(n).select(real)))
+                .collect::<Vec<_>>()
+                .into_iter()
+                .flatten()
         })
     }
 
@@ -74,50 +76,26 @@ impl Recipe {
         let count = poisson(self.random as f64 / (1u64 << depth) as f64, rng.random());
         let mut drawn = vec![[0u8; 32]; count];
         rng.fill(drawn.as_flattened_mut());
-        // Numbers are sorted several times as fast as keys, and nearly always settle the order.
+        // A key's place is nearly always the number of smaller starts, and counting takes no turns.
         let turns = |bytes: &[u8; 32]| u64::from_le_bytes(bytes.as_chunks().0[0]);
-        let mut order =
-            Vec::from_iter(drawn.iter().zip(0..).map(|(it, at)| turns(it) & !0xffff | at));
-        order.sort_unstable();
-        let start = leaves.len();
-        leaves.extend(order.iter().map(|it| {
-            let mut key = Key(drawn[usize::from(*it as u16)]);
-            let path = number << (64 - depth) | turns(&key.0) >> depth;
-            key.0[..8].copy_from_slice(&path.to_be_bytes());
-            Leaf { key, value: self.value }
-        }));
+        let starts = drawn.iter().zip(0..).map(|(it, at)| (turns(it) >> 33) as i32 & !0x3ff | at);
+        let (mut padded, start) = (vec![i32::MAX; count.next_multiple_of(8)], leaves.len());
+        padded.iter_mut().zip(starts).for_each(|(place, start)| *place = start);
+        leaves.resize(start + count, Leaf { key: Key([0; 32]), value: self.value });
+        for (bytes, own) in drawn.iter().zip(&padded) {
+            let smaller: u32 = padded.iter().map(|other| u32::from(other < own)).sum();
+            let key = &mut leaves[start + smaller as usize].key.0;
+            let path = number << (64 - depth) | turns(bytes) >> depth;
+            key[..8].copy_from_slice(&path.to_be_bytes());
+            key[8..].copy_from_slice(&bytes[8..]);
+        }
         leaves[start..].sort_unstable_by_key(|leaf| leaf.key);
     }
 }
 
-/// `partition_point` for `items` whose `places` are spread evenly. It looks first near where
-/// `wanted` should be, since each step of a binary search would wait for memory.
-pub(crate) fn locate<T>(
-    items: &[T],
-    place: impl Fn(&T) -> u64,
-    wanted: u64,
-    is_before: impl Fn(&T) -> bool,
-) -> usize {
-    let (Some(first), Some(last)) = (items.first().map(&place), items.last().map(&place)) else {
-        return 0;
-    };
-    let step = last.saturating_sub(first) as f64 / items.len() as f64;
-    let mut at = 0;
-    for _ in 0..3 {
-        let error = i128::from(wanted) - i128::from(place(&items[at]));
-        at = ((at as f64 + error as f64 / step) as usize).min(items.len() - 1);
-    }
-    let before = items[..at].iter().rev().take_while(|it| !is_before(it)).count();
-    at - before + items[at..].iter().take_while(|it| is_before(it)).count()
-}
-
 /// The first 64 turns of a position, from the high bit on.
 pub(crate) fn path(position: Position) -> u64 {
-    key_path(&position.first_key())
-}
-
-fn key_path(key: &Key) -> u64 {
-    u64::from_be_bytes(key.0.as_chunks().0[0])
+    u64::from_be_bytes(position.first_key().0.as_chunks().0[0])
 }
 
 /// The position at `depth` on such a path.

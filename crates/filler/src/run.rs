@@ -13,14 +13,21 @@ use std::sync::{Arc, OnceLock};
 use bytes::{Buf, BufMut};
 use kestrel_store::{File, layout};
 use kestrel_trie::{Key, Position};
+use prefetch_index::prefetch_index;
 
 use crate::recipe::{self, Recipe};
 
 const HEADER_BYTES: u64 = 12;
 /// An entry has a cell's depth in the low byte of its path.
 const DEEPEST: usize = 56;
+const ENTRY_BYTES: usize = 12;
 
-type Entry = [u8; 12];
+struct Entry {
+    offset: u32,
+    /// How many of the run's real keys lie before the cell.
+    real_before: u32,
+    path: u64,
+}
 
 pub(crate) struct ComputedRun {
     file: Arc<dyn File>,
@@ -60,25 +67,39 @@ impl ComputedRun {
         }
         let [cell_bytes, table, keys] = self.header()?;
         let keys = self.stored(HEADER_BYTES + table, keys)?;
-        let real = keys.as_chunks().0.iter().copied().map(Key).collect();
-        let table = self.stored(HEADER_BYTES, table)?.as_chunks().0.to_vec();
+        let real = Vec::from_iter(keys.as_chunks().0.iter().copied().map(Key));
+        let mut before = 0;
+        let entry = |mut entry: &[u8]| {
+            let (offset, path) = (entry.get_u32_le(), entry.get_u64_le());
+            let first = position(path).first_key();
+            before += real[before..].iter().take_while(|key| **key < first).count();
+            Entry { offset, real_before: before as u32, path }
+        };
+        let table =
+            self.stored(HEADER_BYTES, table)?.chunks_exact(ENTRY_BYTES).map(entry).collect();
         Ok(self.contents.get_or_init(|| Contents { cell_bytes, table, real }))
     }
 
     /// False if the table is damaged.
     fn compute(
         &self,
-        Contents { table, real, .. }: &Contents,
+        Contents { cell_bytes, table, real }: &Contents,
         offset: u64,
         out: &mut [u8],
     ) -> bool {
-        let start = |entry: &Entry| u64::from(u32::from_le_bytes(entry.as_chunks().0[0]));
-        let first =
-            recipe::locate(table, start, offset, |it| start(it) <= offset).saturating_sub(1);
-        let Some(start) = table.get(first).map(start) else { return false };
-        let Some(skipped) = offset.checked_sub(start).map(|it| it as usize) else { return false };
-        let mut bytes = Vec::with_capacity(skipped + out.len());
-        for position in table[first..].iter().map(position) {
+        // Cells are of much the same size, and each step of a binary search would wait for memory.
+        let start = |entry: &Entry| u64::from(entry.offset);
+        let guess = (offset * table.len() as u64 / cell_bytes) as usize;
+        (0..6).for_each(|line| prefetch_index(table, (guess + 4 * line).saturating_sub(10)));
+        let end = guess + table[guess..].iter().take_while(|it| start(it) <= offset).count();
+        let Some(first) = table[..end].iter().rposition(|it| start(it) <= offset) else {
+            return false;
+        };
+        let skipped = (offset - start(&table[first])) as usize;
+        let mut bytes = Vec::with_capacity(skipped + out.len() + size_of::<Key>());
+        for Entry { real_before, path, .. } in &table[first..] {
+            let (position, real) = (position(*path), &real[*real_before as usize..]);
+            prefetch_index(real, 0);
             layout::encode_cell(position, &self.recipe.leaves(position, real), &mut bytes);
             if let Some(wanted) = bytes.get(skipped..skipped + out.len()) {
                 out.copy_from_slice(wanted);
@@ -89,8 +110,7 @@ impl ComputedRun {
     }
 }
 
-fn position(entry: &Entry) -> Position {
-    let path = (&entry[4..]).get_u64_le();
+fn position(path: u64) -> Position {
     recipe::at(path, usize::from(path as u8))
 }
 

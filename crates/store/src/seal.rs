@@ -168,6 +168,7 @@ impl Table {
         let (mut cell_refs, mut next) = (self.cell_refs.iter(), (0, 0));
         for step in &self.steps {
             match step {
+                Step::Turn(..) => unreachable!("only the path of a key has turns"),
                 Step::Branch => out.put_u8(BRANCH),
                 Step::Hash(hash) => {
                     out.put_u8(HASH);

@@ -107,7 +107,7 @@ impl Version {
         let Some(stored) = self.layers().0 else { return [keys.to_vec(), Vec::new()] };
         let mut lists = Default::default();
         for keys in keys.chunks(KEYS_AT_ONCE) {
-            stored.prefetch(keys);
+            stored.root().prefetch(keys);
             held::sort_out(stored.root(), keys, &mut lists);
         }
         lists

@@ -85,6 +85,7 @@ fn is_exact(node: Node<'_>, position: Position, keys: &[Key]) -> bool {
         View::Stub => keys.is_empty(),
         _ if keys.is_empty() => false,
         View::Leaf(_) => true,
+        _ if keys.len() == 1 => node.is_path(position.depth(), keys),
         View::Branch(left, right) => {
             let (positions, keys) = (position.children(), position.split(keys));
             is_exact(left, positions.0, keys.0) && is_exact(right, positions.1, keys.1)

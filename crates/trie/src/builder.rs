@@ -43,6 +43,14 @@ impl Builder {
         self.slots.push(Slot { hash, nodes: 1, leaves: 0, stubs: u32::from(hash != Hash::EMPTY) });
     }
 
+    /// Most of a proof is the paths of lone keys, whose turns the processor cannot guess. So the hash
+    /// beside such a path is offered both before and after the rest of it, and kept once.
+    #[inline]
+    pub(crate) fn push_hash_if(&mut self, is_its_turn: bool, hash: Hash) {
+        self.push_hash(hash);
+        self.slots.truncate(self.slots.len() - usize::from(!is_its_turn));
+    }
+
     /// Pushes the top `levels` of branches of `node`, with stubs for the branches below.
     pub fn push_top(&mut self, node: Node<'_>, levels: usize) {
         match node.view() {

@@ -21,7 +21,6 @@ use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
 
 /// Nodes are numbered: this one, then the ends, and then the branches from the deepest up.
 const EMPTY: u32 = 0;
-const NO_LEAF: u32 = u32::MAX;
 
 /// Verifies many small fragments at once, in a third of the time that each would take alone.
 pub struct Verifier(Forest);
@@ -34,6 +33,7 @@ pub struct Forest {
     /// The children of each.
     branches: Vec<[u32; 2]>,
     leaves: Vec<Leaf>,
+    stubs: Vec<Position>,
     /// What each subtree should be, and its first end.
     trees: Vec<(NodeId, u32)>,
     /// Twice the depth of a branch, and the end that it begins after. Or one more than that, and a
@@ -43,8 +43,9 @@ pub struct Forest {
 
 #[derive(Clone, Copy)]
 struct End {
-    key: Key,
-    leaf: u32,
+    is_leaf: bool,
+    /// Its number among the leaves, or else among the stubs.
+    entry: u32,
     /// At which depth it has a node apart from the end before it, and from that after it. Where there
     /// is none, that is the depth of its subtree.
     apart: [u16; 2],
@@ -70,10 +71,11 @@ impl Verifier {
             ends: Vec::with_capacity(ends + 1),
             branches: Vec::with_capacity(2 * ends),
             leaves: Vec::with_capacity(ends),
+            stubs: vec![Position::ROOT],
             trees: Vec::new(),
             seeds: Vec::with_capacity(ends),
         };
-        forest.add_end(Key([0; 32]), NO_LEAF, Hash::EMPTY);
+        forest.ends.push(End { is_leaf: false, entry: 0, apart: [0; 2], other: EMPTY, top: EMPTY });
         Self(forest)
     }
 
@@ -81,41 +83,50 @@ impl Verifier {
     /// compares the result with `trusted`. Returns the fragment's number there.
     pub fn read(&mut self, fringe: Fringe<'_>, trusted: NodeId) -> Option<usize> {
         fringe.is_valid_at(trusted.position).then_some(())?;
-        let (forest, Fringe { mut leaves, stubs }) = (&mut self.0, fringe);
-        let (first, mut shown) = (forest.ends.len(), Vec::<(usize, Position)>::new());
-        for NodeId { position, hash } in stubs {
-            if shown.last().is_none_or(|(_, last)| !last.contains(position)) {
-                let before = leaves.iter().take_while(|it| it.key < position.first_key()).count();
-                forest.add_leaves(&leaves[..before]);
-                let hidden = leaves[before..].iter().take_while(|it| position.covers(&it.key));
-                leaves = &leaves[before + hidden.count()..];
-                shown.push((forest.ends.len(), *position));
-                forest.add_end(position.first_key(), NO_LEAF, *hash);
+        let Forest { hashes, ends, leaves, stubs, trees, seeds, .. } = &mut self.0;
+        let (first, top) = (ends.len() as u32, trusted.position.depth() as u16);
+        let (mut rest, mut before, mut shown) = (fringe.leaves, None::<&Key>, None::<&Position>);
+        // Returns the number of the new end.
+        let mut add = |key, is_leaf, entry: usize| {
+            let (number, mut apart) = (ends.len() as u32, [top; 2]);
+            if let Some(before) = before.replace(key) {
+                let depth = before.shared_bits(key) as u16;
+                (ends[number as usize - 1].apart[1], apart[0]) = (depth + 1, depth + 1);
+                seeds.push((2 * depth, number - 1));
+            }
+            ends.push(End { is_leaf, entry: entry as u32, apart, other: number, top: number });
+            number as usize
+        };
+        for stub in fringe.stubs.iter().map(Some).chain([None]) {
+            let is_before = |stub: &NodeId| rest.iter().position(|it| it.key >= stub.position.bits);
+            let (some, later) = rest.split_at(stub.and_then(is_before).unwrap_or(rest.len()));
+            for (leaf, entry) in some.iter().zip(leaves.len()..) {
+                add(&leaf.key, true, entry);
+            }
+            leaves.extend_from_slice(some);
+            let Some(NodeId { position, hash }) = stub else { break };
+            rest = &later[later.iter().take_while(|it| position.covers(&it.key)).count()..];
+            if shown.is_none_or(|shown| !shown.contains(position)) {
+                hashes.resize(add(&position.bits, false, stubs.len()), Hash::EMPTY);
+                hashes.push(*hash);
+                stubs.push(*position);
+                shown = Some(position);
             }
         }
-        forest.add_leaves(leaves);
-
-        let (ends, top) = (&mut forest.ends, trusted.position.depth() as u16);
-        ends[first..].iter_mut().for_each(|end| end.apart = [top; 2]);
-        for left in first..ends.len() - 1 {
-            let depth = ends[left].key.shared_bits(&ends[left + 1].key) as u16;
-            (ends[left].apart[1], ends[left + 1].apart[0]) = (depth + 1, depth + 1);
-            forest.seeds.push((2 * depth, left as u32));
-        }
-        for (stub, position) in shown {
-            let depth = position.depth() as u16;
-            if ends[stub].apart.iter().all(|apart| *apart < depth) {
-                forest.seeds.push((2 * (depth - 1) + 1, stub as u32));
-            }
-        }
-        forest.trees.push((trusted, if first < ends.len() { first as u32 } else { EMPTY }));
-        Some(forest.trees.len() - 1)
+        trees.push((trusted, if fringe.is_empty() { EMPTY } else { first }));
+        Some(trees.len() - 1)
     }
 
     /// Hashes all that was read.
     pub fn finish(self) -> Forest {
         let mut forest = self.0;
         forest.hash_leaves();
+        for (end, number) in forest.ends.iter().zip(0..).filter(|(end, _)| !end.is_leaf) {
+            let depth = forest.stubs[end.entry as usize].depth() as u16;
+            if end.apart[0].max(end.apart[1]) < depth {
+                forest.seeds.push((2 * (depth - 1) + 1, number));
+            }
+        }
         let (seeds, bounds) = grouped(&forest.seeds, |(group, _)| usize::from(*group));
         let bound =
             |group: usize| group.checked_sub(1).map_or(0, |it| bounds[it.min(bounds.len() - 1)]);
@@ -144,23 +155,10 @@ impl Forest {
         Some((Checked { forest: self, position, top: self.ends[first as usize].top }, hash))
     }
 
-    #[inline]
-    fn add_end(&mut self, key: Key, leaf: u32, hash: Hash) {
-        let number = self.ends.len() as u32;
-        self.ends.push(End { key, leaf, apart: [0; 2], other: number, top: number });
-        self.hashes.push(hash);
-    }
-
-    fn add_leaves(&mut self, leaves: &[Leaf]) {
-        for (number, leaf) in (self.leaves.len() as u32..).zip(leaves) {
-            self.add_end(leaf.key, number, Hash::EMPTY);
-        }
-        self.leaves.extend_from_slice(leaves);
-    }
-
     fn hash_leaves(&mut self) {
+        self.hashes.resize(self.ends.len(), Hash::EMPTY);
         let ends = self.hashes.iter_mut().zip(&self.ends);
-        let mut unhashed = ends.filter(|(_, end)| end.leaf != NO_LEAF);
+        let mut unhashed = ends.filter(|(_, end)| end.is_leaf);
         for group in self.leaves.chunks(LANES) {
             let hashes = side_by_side(group, Preimage::of_leaf);
             hashes[..group.len()].iter().zip(&mut unhashed).for_each(|(hash, it)| *it.0 = *hash);
@@ -175,7 +173,7 @@ impl Forest {
         parted: impl ExactSizeIterator<Item = u32>,
         alone: &[u32],
     ) -> Vec<u32> {
-        let Self { ends, branches, .. } = self;
+        let Self { ends, branches, leaves, stubs, .. } = self;
         let (mut still_alone, mut count) = (vec![0; parted.len() + alone.len()], 0);
         let mut add = |ends: &mut [End], [first, last]: [u32; 2], children| {
             let (number, run) = (ends.len() + branches.len(), [first as usize, last as usize]);
@@ -191,7 +189,9 @@ impl Forest {
             add(ends, [first, last], children);
         }
         for &first in alone {
-            let End { key, other, top, .. } = &ends[first as usize];
+            let End { is_leaf, entry, other, top, .. } = &ends[first as usize];
+            let entry = *entry as usize;
+            let key = if *is_leaf { &leaves[entry].key } else { &stubs[entry].bits };
             let is_left = key.side(depth) == Side::Left;
             let (last, children) =
                 (*other, select_unpredictable(is_left, [*top, EMPTY], [EMPTY, *top]));
@@ -221,7 +221,7 @@ impl Forest {
         let Self { hashes, ends, branches, leaves, .. } = self;
         let mut sizes = Vec::with_capacity(hashes.len());
         sizes.push([1, 0, 0]);
-        let is_leaf = ends[1..].iter().map(|end| u32::from(end.leaf != NO_LEAF));
+        let is_leaf = ends[1..].iter().map(|end| u32::from(end.is_leaf));
         sizes.extend(is_leaf.map(|is_leaf| [1, is_leaf, 1 - is_leaf]));
         for children in &branches {
             let [left, right] = children.map(|child| sizes[child as usize]);
@@ -247,8 +247,8 @@ impl Forest {
     #[inline]
     fn push_end(&self, builder: &mut Builder, node: u32) {
         let (node, hash) = (node as usize, self.hashes[node as usize]);
-        match self.ends.get(node).and_then(|end| self.leaves.get(end.leaf as usize)) {
-            Some(leaf) => builder.push_leaf(*leaf, hash),
+        match self.ends.get(node).filter(|end| end.is_leaf) {
+            Some(end) => builder.push_leaf(self.leaves[end.entry as usize], hash),
             None => builder.push_hash(hash),
         }
     }
@@ -265,6 +265,14 @@ impl Forest {
         match self.children(node) {
             _ if keys.is_empty() => builder.push_hash(self.hashes[node as usize]),
             None => self.push_end(builder, node),
+            Some(children) if keys.len() == 1 => {
+                let is_right = keys[0].side(depth) == Side::Right;
+                let other = &self.hashes[children[usize::from(!is_right)] as usize];
+                builder.push_hash_if(is_right, *other);
+                self.push_paths(builder, children[usize::from(is_right)], depth + 1, keys);
+                builder.push_hash_if(!is_right, *other);
+                builder.push_branch(self.hashes[node as usize]);
+            }
             Some([left, right]) => {
                 let (left_keys, right_keys) = split(keys, depth);
                 self.push_paths(builder, left, depth + 1, left_keys);

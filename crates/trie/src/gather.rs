@@ -5,10 +5,11 @@
 //! root is used from where the blocks since have left it alone, and nothing is hashed.
 
 use std::borrow::Borrow;
+use std::hint::select_unpredictable;
 use std::sync::{Mutex, PoisonError};
 
 use crate::leaf::{in_key_order, split};
-use crate::params::NODES_A_KEY;
+use crate::params::{KEYS_WORTH_LOOKING_AHEAD, NODES_A_KEY};
 use crate::{Builder, Fragment, Hash, Key, Node, NodeId, Position, Side, View};
 
 impl Fragment {
@@ -38,7 +39,7 @@ impl Fragment {
         let part = |position, keys: &[Key], Source { hash, nodes, pieces }: &Source<'_>| {
             let builder = Builder::with_capacity(position, NODES_A_KEY * keys.len(), keys.len());
             let mut gather = Gather { builder, nodes: nodes.clone(), missed: Vec::new() };
-            gather.push(Place { position, hash: *hash, keys, pieces }, 0);
+            gather.push(Place { depth: position.depth(), hash, keys, pieces }, 0);
             missed.lock().unwrap_or_else(PoisonError::into_inner).extend(gather.missed);
             gather.builder.finish()
         };
@@ -63,7 +64,7 @@ impl Source<'_> {
         let (here, below) = pieces.split_at(pieces.partition_point(|it| it.position == position));
         let nodes = nodes.iter().copied().chain(here.iter().map(|piece| piece.root()));
         let branch = nodes.clone().find(|node| node.hash() == *hash && !node.is_stub())?;
-        let pieces = divided(below, position.child(Side::Right));
+        let pieces = divided(below, position.depth());
         let side = |side, pieces| {
             let nodes = nodes.clone().filter_map(|it| it.child(side)).filter(|it| !it.is_stub());
             Some(Self { hash: branch.child(side)?.hash(), nodes: nodes.collect(), pieces })
@@ -72,20 +73,20 @@ impl Source<'_> {
     }
 }
 
-/// The sorted `pieces` before the `right` child of their branch, and the others.
+/// The sorted `pieces` on the left of their branch, which is at `depth`, and the others.
 #[inline]
 fn divided<'a, 'f>(
     pieces: &'a [&'f Fragment],
-    right: Position,
+    depth: usize,
 ) -> (&'a [&'f Fragment], &'a [&'f Fragment]) {
-    pieces.split_at(pieces.partition_point(|piece| piece.position < right))
+    pieces.split_at(pieces.partition_point(|piece| piece.position.bits.side(depth) == Side::Left))
 }
 
 /// A node of the proof that is yet to be built.
 #[derive(Clone, Copy)]
 struct Place<'a> {
-    position: Position,
-    hash: Hash,
+    depth: usize,
+    hash: &'a Hash,
     /// Those that pass through it, sorted.
     keys: &'a [Key],
     /// Those that hang from it or below, in order.
@@ -104,73 +105,65 @@ impl<'a> Gather<'a> {
     /// Pushes the proof at `place`. `nodes[run..]` are at its position, and are popped.
     fn push(&mut self, mut place: Place<'a>, run: usize) {
         while let [piece, rest @ ..] = place.pieces
-            && piece.position == place.position
+            && piece.position.depth() == place.depth
         {
             piece.root().prefetch_if_small();
             self.nodes.push(piece.root());
             place.pieces = rest;
         }
-        let reveals = |node: &&Node<'_>| node.hash() == place.hash && !node.is_stub();
-        let is_alone = self.nodes.len() == run + 1 && place.pieces.is_empty();
+        let (Place { depth, hash, keys, pieces }, end) = (place, self.nodes.len());
+        let is_alone = end == run + 1 && pieces.is_empty();
+        let reveals = |node: &&Node<'_>| node.slot().hash == *hash && !node.is_stub();
         match self.nodes[run..].iter().find(reveals).map(|node| (*node, node.view())) {
             None => {
-                self.missed.extend(place.keys.iter().filter(|_| place.hash != Hash::EMPTY));
-                self.builder.push_hash(place.hash);
+                self.missed.extend(keys.iter().filter(|_| *hash != Hash::EMPTY));
+                self.builder.push_hash(*hash);
             }
-            Some(_) if place.keys.is_empty() => self.builder.push_hash(place.hash),
-            Some((node, _)) if is_alone && is_path(node, place) => self.builder.push(node),
+            Some(_) if keys.is_empty() => self.builder.push_hash(*hash),
+            Some((node, _)) if is_alone && node.is_path(depth, keys) => self.builder.push(node),
             Some((_, View::Branch(left, right))) => {
-                self.push_sides(place.children([left.hash(), right.hash()]), run);
-                self.builder.push_branch(place.hash);
+                if keys.len() >= KEYS_WORTH_LOOKING_AHEAD {
+                    self.nodes[run..].iter().for_each(Node::look_ahead);
+                }
+                let (keys, pieces) = (split(keys, depth), divided(pieces, depth));
+                let child = |node: Node<'a>, keys, pieces| Place {
+                    depth: depth + 1,
+                    hash: &node.slot().hash,
+                    keys,
+                    pieces,
+                };
+                self.push_sides(
+                    [child(left, keys.0, pieces.0), child(right, keys.1, pieces.1)],
+                    run,
+                );
+                self.builder.push_branch(*hash);
             }
             Some((node, _)) => self.builder.push(node),
         }
         self.nodes.truncate(run);
     }
 
+    #[inline(always)]
     fn push_sides(&mut self, sides: [Place<'a>; 2], run: usize) {
+        let [only_right, only_left] = sides.each_ref().map(|side| side.keys.is_empty());
+        self.builder.push_hash_if(only_right, *sides[0].hash);
+        let first = select_unpredictable(only_right, Side::Right, Side::Left);
+        self.descend(sides[usize::from(only_right)], first, run);
+        self.builder.push_hash_if(only_left, *sides[1].hash);
+        if only_left == only_right {
+            self.descend(sides[1], Side::Right, run);
+        }
+    }
+
+    /// Pushes the proof at `place`, which is on this `side` of `nodes[run..]`.
+    #[inline(always)]
+    fn descend(&mut self, place: Place<'a>, side: Side, run: usize) {
         let end = self.nodes.len();
-        for (side, place) in sides.into_iter().enumerate() {
-            if place.keys.is_empty() {
-                self.builder.push_hash(place.hash);
-            } else {
-                self.descend(run..end, side);
-                self.push(place, end);
+        for index in run..end {
+            if let Some(child) = self.nodes[index].child(side).filter(|child| !child.is_stub()) {
+                self.nodes.push(child);
             }
         }
+        self.push(place, end);
     }
-
-    /// Adds the run of `nodes` that are the left (0) or right (1) children of those in `parents`.
-    #[inline]
-    fn descend(&mut self, parents: std::ops::Range<usize>, side: usize) {
-        for index in parents {
-            self.nodes[index].look_ahead();
-            if let View::Branch(left, right) = self.nodes[index].view() {
-                self.nodes.extend(Some([left, right][side]).filter(|child| !child.is_stub()));
-            }
-        }
-    }
-}
-
-impl Place<'_> {
-    #[inline]
-    fn children(self, hashes: [Hash; 2]) -> [Self; 2] {
-        let (positions, keys) = (self.position.children(), split(self.keys, self.position.depth()));
-        let pieces = divided(self.pieces, positions.1);
-        [
-            Self { position: positions.0, hash: hashes[0], keys: keys.0, pieces: pieces.0 },
-            Self { position: positions.1, hash: hashes[1], keys: keys.1, pieces: pieces.1 },
-        ]
-    }
-}
-
-/// Whether `node` settles the only key at `place` and reveals no more, so that it can be copied whole.
-/// Most of a large proof is such paths.
-fn is_path(node: Node<'_>, place: Place<'_>) -> bool {
-    let [key] = place.keys else { return false };
-    let (end, depth) = node.follow(key, place.position.depth());
-    let steps = depth - place.position.depth();
-    !end.is_stub()
-        && node.node_count() == 2 * steps + 1
-        && node.leaves().len() == end.leaves().len()
 }

@@ -1,12 +1,19 @@
 //! How nodes are hashed. `docs/protocol.md` gives the same rules with test vectors.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "x86_64")]
+mod sha_ni;
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused))]
+mod standard;
 
 use std::fmt;
 
 use sha2::block_api::compress256;
 
+use self::standard::{END_MARK, INITIAL_STATE, MAX_BYTES_IN_ONE_BLOCK};
 use crate::Leaf;
 
 /// So many nodes are hashed at once.
@@ -15,12 +22,18 @@ pub(crate) const LANES: usize = 16;
 const LEAF_DOMAIN: u8 = 0;
 const BRANCH_DOMAIN: u8 = 1;
 
-const INITIAL_STATE: [u32; 8] = [
-    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
-];
-/// SHA-256 ends a message with this byte, and then needs 8 more for its length.
-const END_MARK: u8 = 0x80;
-const MAX_BYTES_IN_ONE_BLOCK: usize = 64 - 9;
+/// For each number of bytes that a [`Preimage`] uses, its two blocks without the message.
+static PADDING: [[[u8; 64]; 2]; 33] = {
+    let (mut all, mut used) = ([[[0; 64]; 2]; 33], 0);
+    while used < all.len() {
+        let length = 33 + used;
+        all[used][length / 64][length % 64] = END_MARK;
+        let [.., high, low] = &mut all[used][(length > MAX_BYTES_IN_ONE_BLOCK) as usize];
+        [*high, *low] = (8 * length as u16).to_be_bytes();
+        used += 1;
+    }
+    all
+};
 
 /// The hash of a subtree.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,6 +63,13 @@ impl Hash {
         }
         hashes
     }
+
+    #[inline]
+    fn of_state(state: [u32; 8]) -> Self {
+        let mut hash = Self::EMPTY;
+        hash.0.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
+        hash
+    }
 }
 
 /// What a node's hash is taken of: the domain, all of `first`, and so many bytes of `second`.
@@ -75,71 +95,83 @@ impl<'a> Preimage<'a> {
     }
 
     fn hash(self) -> Hash {
-        let mut blocks = [[0; 64]; 2];
-        let used = self.write(&mut blocks);
-        compress(&blocks[..used])
+        let mut state = INITIAL_STATE;
+        compress256(&mut state, &self.padded()[..1 + usize::from(self.is_long())]);
+        Hash::of_state(state)
+    }
+
+    /// Whether it takes two blocks.
+    #[inline]
+    fn is_long(&self) -> bool {
+        33 + usize::from(self.used) > MAX_BYTES_IN_ONE_BLOCK
     }
 
     /// Pads by hand, because for inputs this short the streaming hasher's buffering is a large share.
-    #[inline(always)]
-    fn write(self, blocks: &mut [[u8; 64]; 2]) -> usize {
+    #[inline]
+    fn padded(self) -> [[u8; 64]; 2] {
+        let mut blocks = PADDING[usize::from(self.used)];
         let bytes = blocks.as_flattened_mut();
         bytes[0] = self.domain;
         bytes[1..33].copy_from_slice(self.first);
-        bytes[33..65].copy_from_slice(self.second);
-        pad(blocks, 33 + usize::from(self.used))
+        bytes[33..65].iter_mut().zip(*self.second).for_each(|(byte, own)| *byte |= own);
+        blocks
     }
 }
 
-/// The hashes of a `group` of 1 to [`LANES`] nodes, at the start of the result.
+/// The hashes of a `group` of 1 to [`LANES`] leaves, or else branches, at the start of the result.
 #[inline]
 pub(crate) fn side_by_side<'g, 'a, T>(
     group: &'g [T],
     preimage: impl Fn(&'g T) -> Preimage<'a>,
 ) -> [Hash; LANES] {
-    #[cfg(target_arch = "x86_64")]
-    if group.len() >= crate::params::MIN_HASHES_AT_ONCE
-        && let Some(kernel) = avx512::Avx512::detect()
-    {
-        return kernel.hash(|lane| preimage(&group[lane.min(group.len() - 1)]));
-    }
-    in_turn(group, preimage)
-}
-
-/// Pads a few before hashing any. Reading a block right after writing it stalls the processor,
-/// which can otherwise start each hash before the last has ended.
-fn in_turn<'g, 'a, T>(group: &'g [T], preimage: impl Fn(&'g T) -> Preimage<'a>) -> [Hash; LANES] {
-    const FEW: usize = 4;
+    let lanes = std::array::from_fn(|lane| preimage(&group[lane.min(group.len() - 1)]));
     let mut hashes = [Hash::EMPTY; LANES];
-    for (few, hashes) in group.chunks(FEW).zip(hashes.chunks_mut(FEW)) {
-        let mut padded = [([[0; 64]; 2], 0); FEW];
-        for (node, (blocks, used)) in few.iter().zip(&mut padded) {
-            *used = preimage(node).write(blocks);
-        }
-        for (hash, (blocks, used)) in hashes.iter_mut().zip(&padded[..few.len()]) {
-            *hash = compress(&blocks[..*used]);
-        }
-    }
+    Kernel::for_count(group.len()).hash(&lanes, group.len(), &mut hashes);
     hashes
 }
 
-/// Returns how many of the blocks, which are zero after so many bytes, are used.
-#[inline(always)]
-fn pad(blocks: &mut [[u8; 64]; 2], length: usize) -> usize {
-    let used = if length <= MAX_BYTES_IN_ONE_BLOCK { 1 } else { 2 };
-    let bytes = blocks.as_flattened_mut();
-    bytes[length] = END_MARK;
-    bytes[used * 64 - 8..used * 64].copy_from_slice(&(length as u64 * 8).to_be_bytes());
-    used
+/// A way to hash several nodes. If the processor lacks its instructions, the next is taken.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Kernel {
+    Avx512,
+    ShaNi,
+    Avx2,
+    Library,
 }
 
-#[inline(always)]
-fn compress(blocks: &[[u8; 64]]) -> Hash {
-    let mut state = INITIAL_STATE;
-    compress256(&mut state, blocks);
-    let mut hash = [0; 32];
-    hash.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
-    Hash(hash)
+impl Kernel {
+    /// The quickest for so many nodes.
+    fn for_count(count: usize) -> Self {
+        match count {
+            1 => Self::Library,
+            2..=4 => Self::ShaNi,
+            _ => Self::Avx512,
+        }
+    }
+
+    /// Hashes at least the first `count` lanes.
+    #[allow(unsafe_code, reason = "the instructions are not part of the baseline target")]
+    fn hash(self, lanes: &[Preimage<'_>; LANES], count: usize, hashes: &mut [Hash; LANES]) {
+        // SAFETY: Each kernel is called only once the processor is known to support it.
+        #[cfg(target_arch = "x86_64")]
+        if self <= Self::Avx512 && avx512::is_supported() {
+            return match lanes[0].domain {
+                LEAF_DOMAIN => unsafe { avx512::hash::<LEAF_DOMAIN>(lanes, hashes) },
+                _ => unsafe { avx512::hash::<BRANCH_DOMAIN>(lanes, hashes) },
+            };
+        } else if self <= Self::ShaNi && sha_ni::is_supported() {
+            let few = lanes[..count.next_multiple_of(sha_ni::AT_ONCE)].as_chunks().0.iter();
+            return few
+                .zip(hashes.as_chunks_mut().0)
+                .for_each(|it| unsafe { sha_ni::hash(it.0, it.1) });
+        } else if self <= Self::Avx2 && avx2::is_supported() {
+            let few = lanes[..count.next_multiple_of(avx2::AT_ONCE)].as_chunks().0.iter();
+            return few
+                .zip(hashes.as_chunks_mut().0)
+                .for_each(|it| unsafe { avx2::hash(it.0, it.1) });
+        }
+        hashes.iter_mut().zip(&lanes[..count]).for_each(|(hash, lane)| *hash = lane.hash());
+    }
 }
 
 impl fmt::Display for Hash {
@@ -162,6 +194,19 @@ mod tests {
     use super::*;
     use crate::{Key, Value};
 
+    fn check_every_kernel(group: &[Preimage<'_>], expected: &[Hash]) {
+        assert_eq!(&side_by_side(group, |it| *it)[..group.len()], expected);
+        for kernel in [Kernel::Avx512, Kernel::ShaNi, Kernel::Avx2, Kernel::Library] {
+            let mut hashes = [Hash::EMPTY; LANES];
+            kernel.hash(
+                &std::array::from_fn(|at| group[at % group.len()]),
+                group.len(),
+                &mut hashes,
+            );
+            assert_eq!(&hashes[..group.len()], expected);
+        }
+    }
+
     proptest! {
         #[test]
         fn every_way_gives_sha_256_for_any_number_and_mix_of_lengths(
@@ -175,9 +220,18 @@ mod tests {
             let leaves: Vec<_> = leaves.iter().map(leaf).collect();
             prop_assert_eq!(&Vec::from_iter(leaves.iter().map(Hash::of_leaf)), &expected);
             for (group, expected) in leaves.chunks(LANES).zip(expected.chunks(LANES)) {
-                prop_assert_eq!(&in_turn(group, Preimage::of_leaf)[..group.len()], expected);
-                prop_assert_eq!(&side_by_side(group, Preimage::of_leaf)[..group.len()], expected);
+                check_every_kernel(&Vec::from_iter(group.iter().map(Preimage::of_leaf)), expected);
             }
+        }
+
+        #[test]
+        fn every_way_gives_sha_256_for_branches(pairs in vec(any::<[[u8; 32]; 2]>(), 1..=LANES)) {
+            let library = |pair: &[[u8; 32]; 2]| {
+                Hash(Sha256::digest([&[BRANCH_DOMAIN], pair.as_flattened()].concat()).into())
+            };
+            let sides = Vec::from_iter(pairs.iter().map(|pair| pair.map(Hash)));
+            let group = Vec::from_iter(sides.iter().map(|[left, right]| Preimage::of_branch(left, right)));
+            check_every_kernel(&group, &Vec::from_iter(pairs.iter().map(library)));
         }
     }
 }

@@ -65,9 +65,11 @@ impl PartialOrd for Key {
 
 /// Up to [`Value::MAX_LEN`] bytes, held inline. For more, store their hash.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[repr(C)]
 pub struct Value {
-    len: u8,
+    /// First, so that a leaf is copied in the pieces in which it was written.
     bytes: [u8; Self::MAX_LEN],
+    len: u8,
 }
 
 impl Value {
@@ -89,15 +91,18 @@ impl Value {
     }
 
     /// The first `length` of `bytes`. It is quicker than [`Self::new`], whose copy varies in length.
-    #[inline]
+    #[inline(always)]
     pub fn first(bytes: &[u8; Self::MAX_LEN], length: u8) -> Option<Self> {
         static MASK: [[u8; Value::MAX_LEN]; 2] = [[0xff; Value::MAX_LEN], [0; Value::MAX_LEN]];
         let mask = &MASK.as_flattened()[Self::MAX_LEN.checked_sub(length.into())?..];
-        Some(Self { len: length, bytes: std::array::from_fn(|at| bytes[at] & mask[at]) })
+        let mut value = Self { bytes: *mask.first_chunk()?, len: length };
+        value.bytes.iter_mut().zip(bytes).for_each(|(mask, byte)| *mask &= byte);
+        Some(value)
     }
 
+    /// Its bytes followed by zeros, and how many its own are.
     #[inline]
-    pub(crate) fn padded(&self) -> (&[u8; Self::MAX_LEN], u8) {
+    pub fn padded(&self) -> (&[u8; Self::MAX_LEN], u8) {
         (&self.bytes, self.len)
     }
 }

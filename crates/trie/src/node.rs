@@ -4,6 +4,8 @@
 //! subtree is then one slice of each, so a cursor is two slices and copying a subtree is two
 //! `memcpy`s. A large one has its nodes in [several arrays](crate::parts), by ranges of keys.
 
+use std::hint::select_unpredictable;
+
 use prefetch_index::prefetch_index;
 
 use crate::{Hash, Leaf, Side};
@@ -21,6 +23,12 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
+    /// Whether it is a stub or empty.
+    #[inline]
+    pub fn is_bare(&self) -> bool {
+        self.nodes == 1 && self.leaves == 0
+    }
+
     #[inline]
     pub fn branch(hash: Hash, left: &Self, right: &Self) -> Self {
         Self {
@@ -135,10 +143,20 @@ impl<'a> Node<'a> {
     /// One step down, if this is a branch.
     #[inline]
     pub fn child(&self, side: Side) -> Option<Self> {
-        match self.view() {
-            View::Branch(left, right) => Some(if side == Side::Left { left } else { right }),
-            _ => None,
-        }
+        self.turn(side).map(|(child, _)| child)
+    }
+
+    /// The same with the top of the other child. It takes no turn that the processor would have to guess.
+    #[inline(always)]
+    pub(crate) fn turn(&self, side: Side) -> Option<(Self, &'a Slot)> {
+        let View::Branch(left, right) = self.view() else { return None };
+        let is_left = side == Side::Left;
+        let child = Node {
+            slots: select_unpredictable(is_left, left.slots, right.slots),
+            sides: select_unpredictable(is_left, left.sides, right.sides),
+            leaves: select_unpredictable(is_left, left.leaves, right.leaves),
+        };
+        Some((child, select_unpredictable(is_left, right.slot(), left.slot())))
     }
 
     /// The leaves revealed below it, in key order.

@@ -9,10 +9,10 @@ const _: () = assert!(MAX_NODES >= 2 * 40_000 * NODES_A_KEY);
 
 /// A large fragment is built in parts of at most so many keys, which stay in the processor's cache.
 pub(crate) const KEYS_A_PART: usize = 320;
+/// Fewer keys visit too little of a subtree for all of it to be fetched from memory.
+pub(crate) const KEYS_WORTH_LOOKING_AHEAD: usize = 3;
 /// Fewer keys are not worth a thread.
 pub(crate) const KEYS_A_THREAD: usize = 1500;
 
 /// Branches that may wait to be hashed. So many stay in the processor's cache.
 pub(crate) const MAX_WAITING_BRANCHES: usize = 2048;
-/// Fewer nodes are hashed faster one by one.
-pub(crate) const MIN_HASHES_AT_ONCE: usize = 6;

@@ -23,7 +23,7 @@ static MASKS: [[u8; 32]; Position::MAX_DEPTH + 1] = {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Position {
     /// Zero from `depth` on.
-    bits: Key,
+    pub(crate) bits: Key,
     depth: u16,
 }
 

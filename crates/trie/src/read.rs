@@ -2,12 +2,10 @@
 //!
 //! Keys may come in any order and repeat, but sorted, distinct ones cost no copy.
 
-use std::hint::select_unpredictable;
-
 use crate::cores::{shared_out, threads_for};
 use crate::leaf::{in_key_order, split};
 use crate::params::KEYS_A_PART;
-use crate::{Builder, Fragment, Key, Node, NodeId, Position, Side, Value, View};
+use crate::{Builder, Fragment, Key, Node, NodeId, Position, Value, View};
 
 /// What a fragment says of one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +96,11 @@ impl Fragment {
     pub fn prove(&self, position: Position, keys: &[Key]) -> Option<Self> {
         let mut builder = Builder::new(position);
         let keys = in_key_order(keys);
-        builder.push_paths(self.node(position)?, position.depth(), position.select(&keys));
+        let (node, keys) = (self.node(position)?, position.select(&keys));
+        match node.is_path(position.depth(), keys) {
+            true => builder.push(node),
+            false => builder.push_paths(node, position.depth(), keys),
+        }
         Some(builder.finish())
     }
 }
@@ -107,12 +109,23 @@ impl Node<'_> {
     /// The node at which the path of `key` ends, and its depth. This node is at `depth`.
     #[inline]
     pub fn follow(mut self, key: &Key, mut depth: usize) -> (Self, usize) {
-        // Which way the key turns cannot be predicted.
-        while let View::Branch(left, right) = self.view() {
-            self = select_unpredictable(key.side(depth) == Side::Left, left, right);
-            depth += 1;
+        while self.node_count() > 1
+            && let Some(child) = self.child(key.side(depth))
+        {
+            (self, depth) = (child, depth + 1);
         }
         (self, depth)
+    }
+
+    /// Whether there is one key, and this node at `depth` settles it and reveals no more. Most of a
+    /// large proof is such paths, which can be copied whole.
+    #[inline]
+    pub fn is_path(self, depth: usize, keys: &[Key]) -> bool {
+        let [key] = keys else { return false };
+        let (end, bottom) = self.follow(key, depth);
+        !end.is_stub()
+            && self.node_count() == 2 * (bottom - depth) + 1
+            && self.leaves().len() == end.leaves().len()
     }
 
     /// Calls `visit`, in order, with each stub that hides any of `keys`, and with those keys. They

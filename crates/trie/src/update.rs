@@ -69,6 +69,14 @@ fn updated(before: &Fragment, changes: &[Leaf]) -> Option<Fragment> {
 
 /// Gives up at the first stub in the way.
 fn apply(waves: &mut Waves, node: Node<'_>, depth: usize, changes: &[Leaf]) -> Option<Wave> {
+    if let ([only], 2..) = (changes, node.node_count())
+        && let side = only.key.side(depth)
+        && let Some((child, other)) = node.turn(side).filter(|(_, other)| other.is_bare())
+    {
+        waves.turn(side, other.hash);
+        let wave = apply(waves, child, depth + 1, changes)?;
+        return Some(waves.join_turn(side, other.hash, wave));
+    }
     Some(match node.view() {
         _ if changes.is_empty() => waves.push(node),
         View::Branch(left, right) => {

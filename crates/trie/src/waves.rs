@@ -9,7 +9,7 @@ use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
 use crate::node::Slot;
 use crate::params::MAX_WAITING_BRANCHES;
-use crate::{Builder, Checked, Fragment, Hash, Key, Leaf, Node, Position};
+use crate::{Builder, Checked, Fragment, Hash, Key, Leaf, Node, Position, Side};
 
 /// A subtree's hash is known once so many waves are done.
 #[derive(Clone, Copy)]
@@ -81,6 +81,19 @@ impl Waves {
         Wave(0)
     }
 
+    /// Begins a branch that has the next subtree on one `side`, and on the other only a hash.
+    #[inline]
+    pub fn turn(&mut self, side: Side, other: Hash) {
+        self.builder.push_hash_if(side == Side::Right, other);
+    }
+
+    /// Ends such a branch, whose subtree has been pushed and has this `wave`.
+    #[inline]
+    pub fn join_turn(&mut self, side: Side, other: Hash, wave: Wave) -> Wave {
+        self.builder.push_hash_if(side == Side::Left, other);
+        self.join(wave, Wave(0))
+    }
+
     /// How many leaves and stubs the top subtree has.
     #[inline]
     pub fn top(&self) -> Option<(u32, u32)> {
@@ -120,47 +133,75 @@ impl Waves {
     }
 }
 
-/// A [`Builder`] for branches whose hashes are not known yet. It hashes many of them side by side,
-/// which takes less than half as long.
+/// Builds a fragment from the top, with branches whose hashes are not known yet. It hashes many of
+/// them side by side, which takes less than half as long.
 pub struct HashingBuilder {
     waves: Waves,
-    /// For each subtree on the stack.
-    stack: Vec<Wave>,
+    /// The branches above the next node.
+    open: Vec<Open>,
+}
+
+/// What a branch is waiting for.
+enum Open {
+    Left,
+    Right { left: Wave },
+    Only(Side, Hash),
 }
 
 impl HashingBuilder {
     /// As [`Builder::with_capacity`].
     pub fn with_capacity(position: Position, nodes: usize, leaves: usize) -> Self {
-        Self { waves: Waves::new(position, nodes, leaves), stack: Vec::new() }
+        Self { waves: Waves::new(position, nodes, leaves), open: Vec::new() }
+    }
+
+    /// Pushes the branch of the next two subtrees.
+    #[inline]
+    pub fn push_branch(&mut self) {
+        self.open.push(Open::Left);
+    }
+
+    /// Pushes a branch that has the next subtree on one `side`, and on the other only a hash.
+    #[inline]
+    pub fn push_turn(&mut self, side: Side, other: Hash) {
+        self.waves.turn(side, other);
+        self.open.push(Open::Only(side, other));
     }
 
     /// As [`Builder::push_hash`].
     #[inline]
     pub fn push_hash(&mut self, hash: Hash) {
-        self.stack.push(self.waves.push_hash(hash));
+        self.waves.push_hash(hash);
+        self.close();
     }
 
     /// Pushes the top `levels` of branches of `subtree`, with stubs for the branches below.
     pub fn push_top(&mut self, subtree: Checked<'_>, levels: usize) {
         subtree.push_top(&mut self.waves.builder, levels);
-        self.stack.push(Wave(0));
+        self.close();
     }
 
     /// Pushes the paths through `subtree` of sorted keys that pass through it.
     pub fn push_paths(&mut self, subtree: Checked<'_>, keys: &[Key]) {
         subtree.push_paths(&mut self.waves.builder, keys);
-        self.stack.push(Wave(0));
+        self.close();
     }
 
-    /// Replaces the top two subtrees by their branch.
-    #[inline]
-    pub fn join(&mut self) {
-        let [right, left] = [(); 2].map(|()| self.stack.pop().expect("a branch has two children"));
-        self.stack.push(self.waves.join(left, right));
+    /// A subtree has been pushed. Joins each branch that it completes.
+    fn close(&mut self) {
+        let mut wave = Wave(0);
+        while let Some(open) = self.open.last_mut() {
+            wave = match open {
+                Open::Only(side, other) => self.waves.join_turn(*side, *other, wave),
+                Open::Right { left } => self.waves.join(*left, wave),
+                Open::Left => return *open = Open::Right { left: wave },
+            };
+            self.open.pop();
+        }
     }
 
     /// As [`Builder::finish`].
     pub fn finish(self) -> Fragment {
+        assert!(self.open.is_empty(), "a branch lacks a child");
         self.waves.finish().finish()
     }
 }

@@ -41,7 +41,7 @@
 //! unmasks `A` and edits `d`. The cell `c` counts again without being read or written, and the store
 //! is complete. A test in `api::change` holds the code to this example.
 
-use kestrel_trie::{Hash, Node, NodeId, Position, View};
+use kestrel_trie::{Hash, Leaf, Node, NodeId, Position, View};
 
 use super::revealed::{BeforeAndAfter, Revealed};
 use crate::cell::Editor;
@@ -107,6 +107,8 @@ pub(super) fn wanted_children(
 struct Before<'a> {
     position: Position,
     node: Node<'a>,
+    /// Its leaves below the walk's position. The paths after the block have all their keys.
+    leaves: &'a [Leaf],
 }
 
 impl<'a> Before<'a> {
@@ -124,11 +126,13 @@ pub(super) struct Walk<'a> {
     pub found: Found<'a>,
     /// Kept from cell to cell, to spare allocations.
     edits: Vec<u8>,
+    /// The block's paths below it have been brought into the processor's cache.
+    prefetched: Option<Position>,
 }
 
 impl<'a> Walk<'a> {
     pub fn new(config: Config, part_depth: Option<usize>) -> Self {
-        Self { config, part_depth, found: Found::default(), edits: Vec::new() }
+        Self { config, part_depth, found: Found::default(), edits: Vec::new(), prefetched: None }
     }
 
     /// Finds what gives the subtree at `cursor` the hash `wanted`, and fills what holes it can.
@@ -147,17 +151,26 @@ impl<'a> Walk<'a> {
             && !only_divides
             && let Some(block) = goal.revealed.block_between(stored, wanted)
         {
-            return self.follow_block(cursor, block.after, Before { position, node: block.before });
+            let before = Before { position, node: block.before, leaves: block.before.leaves() };
+            return self.follow_block(cursor, block.after, before);
         }
-        if let Some(after) = goal.revealed.after_block() {
-            after.look_ahead();
-            cursor.prefetch(after.leaves());
+        if let Some(after) = goal.revealed.after_block().filter(|_| !only_divides) {
+            self.look_ahead(cursor, after);
         }
         cursor.open(|_, shape| match shape {
             Shape::Cell(_) if only_divides => self.found.parts.push(goal),
             Shape::Cell(cell) => self.list_cell(&cell, goal),
             Shape::Branch { children, masked } => self.visit_branch(&goal, children, masked),
         });
+    }
+
+    #[inline]
+    fn look_ahead(&mut self, cursor: Cursor<'_>, after: Node<'_>) {
+        after.look_ahead();
+        let is_done = self.prefetched.is_some_and(|it| it.contains(&cursor.position));
+        if !is_done && cursor.prefetch(after.leaves()) {
+            self.prefetched = Some(cursor.position);
+        }
     }
 
     fn visit_branch(&mut self, goal: &Goal<'a>, children: [Cursor<'_>; 2], is_masked: bool) {
@@ -196,17 +209,20 @@ impl<'a> Walk<'a> {
     /// The subtree at `cursor` has the hash of `before`, and so the same nodes all the way down. Its
     /// cells therefore need not be read: their edits follow from the block's paths alone.
     /// Of the paths `before`, which hang further up, it reads only the leaves, which are far fewer bytes.
-    fn follow_block(&mut self, cursor: Cursor<'_>, after: Node<'a>, before: Before<'a>) {
+    fn follow_block(&mut self, cursor: Cursor<'_>, mut after: Node<'a>, before: Before<'a>) {
         if after.leaves().is_empty() || cursor.hash() == after.hash() {
             return;
         }
-        after.look_ahead();
-        cursor.prefetch(after.leaves());
+        self.look_ahead(cursor, after);
+        let cursor = cursor.follow(after.leaves(), |side, _| {
+            after = after.child(side).expect("a block reveals what it changes");
+        });
         cursor.open(|_, shape| match (shape, after.view()) {
             (Shape::Cell(cell), _) => self.edit_cell(&cell, after, before),
             (Shape::Branch { children, masked: false }, View::Branch(left, right)) => {
-                self.follow_block(children[0], left, before);
-                self.follow_block(children[1], right, before);
+                let leaves = cursor.position.split(before.leaves);
+                self.follow_block(children[0], left, Before { leaves: leaves.0, ..before });
+                self.follow_block(children[1], right, Before { leaves: leaves.1, ..before });
             }
             _ => {
                 unreachable!("a complete subtree has no mask, and a block reveals what it changes")
@@ -219,11 +235,7 @@ impl<'a> Walk<'a> {
         assert!(cell.missing == Share::NONE, "edits that are made without a read fit no holes");
         debug_assert_eq!(before.at(position).hash(), stored);
         self.edits.clear();
-        Editor::new(position, &mut self.edits).update(
-            before.node.leaves(),
-            after,
-            position.depth(),
-        );
+        Editor::new(position, &mut self.edits).update(before.leaves, after, position.depth());
 
         let bytes = CellBytes::of(cell);
         if self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position) {

@@ -2,17 +2,17 @@
 //!
 //! What is not held, or is damaged, comes out as a stub. It takes two passes, so that no lock is held
 //! while the disk is read. A [`Plan`] lists the nodes in memory in pre-order. Then all of its cells
-//! are read at once, and an [`Assembly`] joins the nodes as each cell arrives. For a key in `d`:
+//! are read at once, and the nodes are joined as each cell arrives. For a key in `d`:
 //!
 //! ```text
-//!        R          plan:   Branch  Branch  Hash(c)  Cell(d)                  Hash(B)
+//!        R          plan:   Turn(Left, B)  Turn(Right, c)  Cell(d)
 //!      /   \
-//!     A     B       built:                  c        the key's path in d,     B,
-//!    / \                                             and A from c and d       and R from A and B
+//!     A     B       built:                 c               the key's path in d, A from c and d,
+//!    / \                                                   then B, and R from A and B
 //!   c   d
 //! ```
 
-use kestrel_trie::{Builder, Fragment, Hash, HashingBuilder, Key, Node, Position, View};
+use kestrel_trie::{Builder, Fragment, Hash, HashingBuilder, Key, Node, Position, Side, View};
 
 use super::cells::Cells;
 use crate::params::MAX_ENTRY_BYTES;
@@ -33,7 +33,7 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragmen
         is_branch?.then_some([(); 2])
     };
     let part = |position, keys: &[Key], (): &()| {
-        snapshot.prefetch(keys);
+        snapshot.root().prefetch(keys);
         let plan = &mut |cursor: Cursor<'_>| Plan::new(cursor, Selection::Keys(keys));
         let plan = snapshot.root().seek(position, Reach::Current, plan);
         let builder = HashingBuilder::with_capacity(position, NODES_A_KEY * keys.len(), keys.len());
@@ -45,15 +45,14 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragmen
 /// The paths of sorted `keys` down to the cells, which are stubs.
 pub(crate) fn above_cells(snapshot: &Snapshot, keys: &[Key]) -> Fragment {
     let Plan { steps, cell_refs, .. } = Plan::new(snapshot.root(), Selection::Keys(keys));
-    let builder = HashingBuilder::with_capacity(Position::ROOT, 0, 0);
-    let mut assembly = Assembly { builder, steps: steps.into_iter(), open: Vec::new() };
+    let mut builder = HashingBuilder::with_capacity(Position::ROOT, 0, 0);
+    let mut steps = steps.iter();
     for cell_ref in cell_refs {
-        assembly.next_cell();
-        assembly.builder.push_hash(cell_ref.id.hash);
-        assembly.close();
+        next_cell(&mut steps, &mut builder);
+        builder.push_hash(cell_ref.id.hash);
     }
-    assembly.next_cell();
-    assembly.builder.finish()
+    next_cell(&mut steps, &mut builder);
+    builder.finish()
 }
 
 /// How long [`prove`] would take if it only read.
@@ -133,6 +132,8 @@ struct Plan<'k> {
 
 pub(crate) enum Step<'k> {
     Branch,
+    /// A branch of which only this side is wanted, and the hash of the other.
+    Turn(Side, Hash),
     Hash(Hash),
     /// That of the next reference.
     Cell(Selection<'k>),
@@ -144,12 +145,15 @@ impl Step<'_> {
 
 impl<'k> Plan<'k> {
     fn new(cursor: Cursor<'_>, selection: Selection<'k>) -> Self {
-        let mut plan = Self { steps: Vec::new(), cell_refs: Vec::new(), taken: 0, left_out: 0 };
+        let keys = if let Selection::Keys(keys) = selection { keys.len() } else { 0 };
+        let (steps, cell_refs) =
+            (Vec::with_capacity(NODES_A_KEY / 2 * keys), Vec::with_capacity(keys));
+        let mut plan = Self { steps, cell_refs, taken: 0, left_out: 0 };
         plan.add(cursor, selection);
         plan
     }
 
-    fn add(&mut self, cursor: Cursor<'_>, selection: Selection<'k>) {
+    fn add(&mut self, mut cursor: Cursor<'_>, selection: Selection<'k>) {
         let (is_spent, is_last_level) = match selection {
             Selection::Keys(keys) => (keys.is_empty(), false),
             Selection::Limit(Limit::Leaves(most)) => (self.taken >= most, false),
@@ -161,7 +165,7 @@ impl<'k> Plan<'k> {
             return self.steps.push(Step::Hash(hash));
         }
         if let Selection::Keys(keys) = selection {
-            cursor.prefetch(keys);
+            cursor = cursor.follow(keys, |side, other| self.steps.push(Step::Turn(side, *other)));
         }
         cursor.open(|cursor, shape| match shape {
             Shape::Branch { children, masked: false } if !is_last_level => {
@@ -208,55 +212,32 @@ fn assemble(
     cells: &Cells,
     steps: Vec<Step<'_>>,
     cell_refs: &[CellRef],
-    builder: HashingBuilder,
+    mut builder: HashingBuilder,
 ) -> Fragment {
-    let mut assembly = Assembly { builder, steps: steps.into_iter(), open: Vec::new() };
-    cells.verified(cell_refs, &mut |number, node| {
-        let (selection, id) = (assembly.next_cell(), cell_refs[number].id);
-        match node.zip(selection) {
-            Some((node, Selection::Keys(keys))) => assembly.builder.push_paths(node, keys),
-            Some((node, Selection::Limit(Limit::Levels(levels)))) => {
-                assembly.builder.push_top(node, levels);
-            }
-            Some((node, Selection::Limit(_))) => assembly.builder.push_top(node, usize::MAX),
-            None => assembly.builder.push_hash(id.hash),
-        }
-        assembly.close();
+    let mut steps = steps.iter();
+    cells.verified(cell_refs, &mut |number, node| match node
+        .zip(next_cell(&mut steps, &mut builder))
+    {
+        Some((node, Selection::Keys(keys))) => builder.push_paths(node, keys),
+        Some((node, Selection::Limit(Limit::Levels(levels)))) => builder.push_top(node, levels),
+        Some((node, Selection::Limit(_))) => builder.push_top(node, usize::MAX),
+        None => builder.push_hash(cell_refs[number].id.hash),
     });
-    assembly.next_cell();
-    assembly.builder.finish()
+    next_cell(&mut steps, &mut builder);
+    builder.finish()
 }
 
-struct Assembly<'k> {
-    builder: HashingBuilder,
-    steps: std::vec::IntoIter<Step<'k>>,
-    /// For each branch that is being built, whether its left side is done.
-    open: Vec<bool>,
-}
-
-impl<'k> Assembly<'k> {
-    /// Takes the steps up to the next cell, and returns what is wanted of that.
-    fn next_cell(&mut self) -> Option<Selection<'k>> {
-        loop {
-            match self.steps.next()? {
-                Step::Branch => self.open.push(false),
-                Step::Hash(hash) => {
-                    self.builder.push_hash(hash);
-                    self.close();
-                }
-                Step::Cell(selection) => return Some(selection),
-            }
-        }
-    }
-
-    /// A subtree has been pushed. Joins each branch that it completes.
-    fn close(&mut self) {
-        while self.open.pop_if(|has_left| *has_left).is_some() {
-            self.builder.join();
-        }
-        // The subtree, or the last branch joined, is the left side of the next branch up.
-        if let Some(has_left) = self.open.last_mut() {
-            *has_left = true;
+/// Takes the steps up to the next cell, and returns what is wanted of that.
+fn next_cell<'k>(
+    steps: &mut std::slice::Iter<'_, Step<'k>>,
+    builder: &mut HashingBuilder,
+) -> Option<Selection<'k>> {
+    loop {
+        match steps.next()? {
+            Step::Branch => builder.push_branch(),
+            Step::Turn(side, other) => builder.push_turn(*side, *other),
+            Step::Hash(hash) => builder.push_hash(*hash),
+            Step::Cell(selection) => return Some(*selection),
         }
     }
 }

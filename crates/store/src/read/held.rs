@@ -8,6 +8,7 @@ use crate::tree::{Cursor, Shape};
 /// Adds each of the sorted `keys` to the second list if its path enters a complete subtree, and
 /// otherwise to the first.
 pub(crate) fn sort_out(cursor: Cursor<'_>, keys: &[Key], lists: &mut [Vec<Key>; 2]) {
+    let cursor = cursor.follow(keys, |_, _| ());
     if keys.is_empty() || cursor.missing() == Share::NONE {
         return lists[1].extend_from_slice(keys);
     }

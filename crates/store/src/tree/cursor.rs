@@ -4,7 +4,6 @@
 //! that it wants it takes a [`CellRef`], which stays good whatever is written or merged meanwhile.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_trie::{Hash, Key, NodeId, Position, Side};
@@ -13,6 +12,7 @@ use super::history::{Later, is_kept};
 use super::index::{self, Address, Index};
 use super::top::{self, Top};
 use crate::files::CellFile;
+use crate::params::MOST_PREFETCHED_KEYS;
 use crate::share::Share;
 
 /// The stored trie after one frame. While a clone lives, all of it stays readable.
@@ -27,38 +27,6 @@ impl Snapshot {
     pub fn root(&self) -> Cursor<'_> {
         Cursor { position: Position::ROOT, at: At::Top(&self.top, *self.sequence) }
     }
-
-    /// [`Cursor::prefetch`] for sorted keys in all ranges side by side, if their paths fit the
-    /// processor's cache. A batch that is read ahead has only a key or two in each range.
-    pub fn prefetch(&self, keys: &[Key]) {
-        const WORTHWHILE: RangeInclusive<usize> = 8..=512;
-        if !WORTHWHILE.contains(&keys.len()) {
-            return;
-        }
-        let (mut tops, mut ranges) = (VecDeque::from([(&*self.top, 0, keys)]), Vec::new());
-        while let Some((top, depth, keys)) = tops.pop_front() {
-            match &top.kind {
-                // It never waits for one lock while it holds others.
-                top::Kind::Range(range) => {
-                    ranges.extend(range.try_read().map(|it| (it, depth, keys)))
-                }
-                top::Kind::Branch { children, .. } => {
-                    let sides =
-                        keys.split_at(keys.partition_point(|key| !turns_right(&key, depth)));
-                    let sides =
-                        children.iter().zip([sides.0, sides.1]).filter(|it| !it.1.is_empty());
-                    tops.extend(sides.map(|(top, keys)| (&**top, depth + 1, keys)));
-                }
-            }
-        }
-        let paths = (ranges.iter())
-            .flat_map(|(index, depth, keys)| keys.iter().map(|key| (&**index, *depth, key)));
-        Index::prefetch(paths, turns_right);
-    }
-}
-
-fn turns_right(key: &&Key, depth: usize) -> bool {
-    key.side(depth) == Side::Right
 }
 
 /// A cursor at one branch or cell.
@@ -198,13 +166,67 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Says that the paths of these keys are about to be walked. It matters at the top of a range.
+    /// Goes some way down the path that the sorted `keys` share, much faster than [`Self::open`] would.
+    /// It passes no mask. `turn` gets the side that is taken at each branch, and the hash of the other.
     #[inline]
-    pub fn prefetch(self, keys: &[impl AsRef<Key>]) {
-        if let At::Top(Top { kind: top::Kind::Range(range), .. }, _) = self.at {
-            let (index, depth) = (range.read(), self.position.depth());
-            Index::prefetch(keys.iter().map(|key| (&*index, depth, key.as_ref())), turns_right);
+    pub fn follow(self, keys: &[impl AsRef<Key>], mut turn: impl FnMut(Side, &Hash)) -> Self {
+        let Some((first, last)) = keys.first().zip(keys.last()) else { return self };
+        let (key, mut at, mut depth) = (first.as_ref(), self.at, self.position.depth());
+        let shared = key.shared_bits(last.as_ref());
+        while depth < shared {
+            let side = key.side(depth);
+            let taken = usize::from(side == Side::Right);
+            match &mut at {
+                At::Top(top, _) => {
+                    let top::Kind::Branch { children, masked: false } = &top.kind else { break };
+                    turn(side, &children[1 - taken].hash);
+                    *top = &children[taken];
+                }
+                At::Range(InRange { index, at, level, node, later }) if later.is_empty() => {
+                    let index::Kind::Branch(index::Branch { children, masked: false, .. }) =
+                        node.kind
+                    else {
+                        break;
+                    };
+                    turn(side, &index.nodes[children as usize + 1 - taken].hash);
+                    (*at, *level) = (children + taken as u32, *level + 1);
+                    *node = &index.nodes[*at as usize];
+                }
+                At::Range(_) => break,
+            }
+            depth += 1;
         }
+        Self { position: Position::of(key, depth), at }
+    }
+
+    /// Brings the paths of sorted `keys` into the processor's cache, in all ranges side by side. False
+    /// if they are too many for it.
+    pub fn prefetch(self, keys: &[impl AsRef<Key>]) -> bool {
+        let At::Top(top, _) = self.at else { return true };
+        if keys.len() > MOST_PREFETCHED_KEYS && matches!(top.kind, top::Kind::Branch { .. }) {
+            return false;
+        }
+        let mut tops = VecDeque::from([(top, self.position.depth(), keys)]);
+        let mut ranges = Vec::new();
+        while let Some((top, depth, keys)) = tops.pop_front() {
+            match &top.kind {
+                // It never waits for one lock while it holds others.
+                top::Kind::Range(range) => {
+                    ranges.extend(range.try_read().map(|it| (it, depth, keys)))
+                }
+                top::Kind::Branch { children, .. } => {
+                    let left = keys.partition_point(|key| key.as_ref().side(depth) == Side::Left);
+                    let sides = children.iter().zip([&keys[..left], &keys[left..]]);
+                    let sides = sides.filter(|it| !it.1.is_empty());
+                    tops.extend(sides.map(|(top, keys)| (&**top, depth + 1, keys)));
+                }
+            }
+        }
+        let paths = (ranges.iter()).flat_map(|(index, depth, keys)| {
+            keys.iter().map(|key| (&**index, *depth, key.as_ref()))
+        });
+        Index::prefetch(paths, |key, depth| key.side(depth) == Side::Right);
+        true
     }
 
     /// Calls `visit` with the cursor at `target`, or else with the cell that contains it. `None` if

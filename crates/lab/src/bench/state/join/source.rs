@@ -174,22 +174,14 @@ impl Source {
 
 /// The branches of `proof` above `position`.
 fn path_to(proof: &Fragment, position: Position) -> Option<Fragment> {
-    let (mut builder, mut right_sides) =
-        (HashingBuilder::with_capacity(Position::ROOT, 0, 0), Vec::new());
+    let mut builder = HashingBuilder::with_capacity(Position::ROOT, 0, 0);
     let mut node = proof.root();
     for depth in 0..position.depth() {
         let View::Branch(left, right) = node.view() else { return None };
-        let goes_right = position.first_key().side(depth) == Side::Right;
-        if goes_right {
-            builder.push_hash(left.hash());
-        }
-        right_sides.push((!goes_right).then(|| right.hash()));
-        node = if goes_right { right } else { left };
+        let side = position.first_key().side(depth);
+        builder.push_turn(side, if side == Side::Right { left.hash() } else { right.hash() });
+        node = node.child(side)?;
     }
     builder.push_hash(node.hash());
-    for right in right_sides.into_iter().rev() {
-        right.into_iter().for_each(|hash| builder.push_hash(hash));
-        builder.join();
-    }
     Some(builder.finish())
 }
