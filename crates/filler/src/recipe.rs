@@ -34,7 +34,7 @@ impl Recipe {
         Some(Self { seed, random: bytes.try_get_u64_le().ok()?, value: Value::new(bytes)? })
     }
 
-    /// The leaves below `position`, in order. `real` is sorted, and may have later keys too.
+    /// The leaves below `position`, in order. `real` is sorted, and may have a few earlier keys and any later ones.
     pub(crate) fn leaves(&self, position: Position, real: &[Key]) -> Vec<Leaf> {
         let depth = self.bucket_depth();
         let (first, count) =
@@ -44,7 +44,8 @@ impl Recipe {
         if position.depth() > depth {
             leaves.retain(|leaf| position.covers(&leaf.key));
         }
-        for key in real.iter().take_while(|key| position.covers(key)) {
+        let real = real.iter().skip_while(|key| **key < position.first_key());
+        for key in real.take_while(|key| position.covers(key)) {
             let at = leaves.partition_point(|leaf| leaf.key < *key);
             leaves.insert(at, Leaf { key: *key, value: self.value });
         }

@@ -20,14 +20,10 @@ use crate::recipe::{self, Recipe};
 const HEADER_BYTES: u64 = 12;
 /// An entry has a cell's depth in the low byte of its path.
 const DEEPEST: usize = 56;
-const ENTRY_BYTES: usize = 12;
+/// A search for the real keys of a cell begins at those of the first in its group.
+const CELLS_A_GROUP: usize = 8;
 
-struct Entry {
-    offset: u32,
-    /// How many of the run's real keys lie before the cell.
-    real_before: u32,
-    path: u64,
-}
+type Entry = [u8; 12];
 
 pub(crate) struct ComputedRun {
     file: Arc<dyn File>,
@@ -42,6 +38,8 @@ struct Contents {
     cell_bytes: u64,
     table: Vec<Entry>,
     real: Vec<Key>,
+    /// How many of those lie before each group of cells.
+    real_before: Vec<u32>,
 }
 
 impl ComputedRun {
@@ -68,38 +66,33 @@ impl ComputedRun {
         let [cell_bytes, table, keys] = self.header()?;
         let keys = self.stored(HEADER_BYTES + table, keys)?;
         let real = Vec::from_iter(keys.as_chunks().0.iter().copied().map(Key));
-        let mut before = 0;
-        let entry = |mut entry: &[u8]| {
-            let (offset, path) = (entry.get_u32_le(), entry.get_u64_le());
-            let first = position(path).first_key();
-            before += real[before..].iter().take_while(|key| **key < first).count();
-            Entry { offset, real_before: before as u32, path }
-        };
-        let table =
-            self.stored(HEADER_BYTES, table)?.chunks_exact(ENTRY_BYTES).map(entry).collect();
-        Ok(self.contents.get_or_init(|| Contents { cell_bytes, table, real }))
+        let table = self.stored(HEADER_BYTES, table)?.as_chunks().0.to_vec();
+        let firsts = table.iter().step_by(CELLS_A_GROUP).map(|it| position(it).first_key());
+        let real_before = firsts.map(|it| real.partition_point(|key| *key < it) as u32).collect();
+        Ok(self.contents.get_or_init(|| Contents { cell_bytes, table, real, real_before }))
     }
 
     /// False if the table is damaged.
     fn compute(
         &self,
-        Contents { cell_bytes, table, real }: &Contents,
+        Contents { cell_bytes, table, real, real_before }: &Contents,
         offset: u64,
         out: &mut [u8],
     ) -> bool {
         // Cells are of much the same size, and each step of a binary search would wait for memory.
-        let start = |entry: &Entry| u64::from(entry.offset);
+        let start = |entry: &Entry| u64::from(u32::from_le_bytes(entry.as_chunks().0[0]));
         let guess = (offset * table.len() as u64 / cell_bytes) as usize;
-        (0..6).for_each(|line| prefetch_index(table, (guess + 4 * line).saturating_sub(10)));
+        (0..6).for_each(|line| prefetch_index(table, (guess + 5 * line).saturating_sub(12)));
+        prefetch_index(real_before, guess / CELLS_A_GROUP);
         let end = guess + table[guess..].iter().take_while(|it| start(it) <= offset).count();
         let Some(first) = table[..end].iter().rposition(|it| start(it) <= offset) else {
             return false;
         };
         let skipped = (offset - start(&table[first])) as usize;
         let mut bytes = Vec::with_capacity(skipped + out.len() + size_of::<Key>());
-        for Entry { real_before, path, .. } in &table[first..] {
-            let (position, real) = (position(*path), &real[*real_before as usize..]);
-            prefetch_index(real, 0);
+        let real = &real[real_before[first / CELLS_A_GROUP] as usize..];
+        [0, 2].into_iter().for_each(|at| prefetch_index(real, at));
+        for position in table[first..].iter().map(position) {
             layout::encode_cell(position, &self.recipe.leaves(position, real), &mut bytes);
             if let Some(wanted) = bytes.get(skipped..skipped + out.len()) {
                 out.copy_from_slice(wanted);
@@ -110,7 +103,8 @@ impl ComputedRun {
     }
 }
 
-fn position(path: u64) -> Position {
+fn position(entry: &Entry) -> Position {
+    let path = (&entry[4..]).get_u64_le();
     recipe::at(path, usize::from(path as u8))
 }
 
