@@ -18,10 +18,8 @@ pub(super) fn is_supported() -> bool {
 pub(super) fn hash(lanes: &[Preimage<'_>; AT_ONCE], hashes: &mut [Hash; AT_ONCE]) {
     let (padded, mut state) = (lanes.map(Preimage::padded), INITIAL_STATE.map(splat));
     for block in 0..1 + usize::from(lanes.iter().any(Preimage::is_long)) {
-        let word =
-            |lane: usize, at: usize| u32::from_be_bytes(padded[lane][block].as_chunks().0[at]);
-        state =
-            compress(state, from_fn(|at| cast::<[u32; AT_ONCE], _>(from_fn(|it| word(it, at)))));
+        let blocks = padded.each_ref().map(|blocks| blocks[block].as_chunks().0);
+        state = compress(state, from_fn(|at| cast(blocks.map(|it| u32::from_be_bytes(it[at])))));
         let words: [[u32; AT_ONCE]; 8] = cast(state);
         for lane in (0..AT_ONCE).filter(|lane| block == 0 || lanes[*lane].is_long()) {
             hashes[lane] = Hash::of_state(from_fn(|at| words[at][lane]));
