@@ -153,6 +153,32 @@ impl State {
         self.until_a_jump(self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE)).await;
     }
 
+    /// The state on which to execute `block`. Its paths are read while its `parent` is still being executed,
+    /// so a node that is late waits for no round trip between two blocks.
+    pub async fn before(
+        self: &Arc<Self>,
+        block: &Arc<Block>,
+        parent: Arc<Block>,
+        ancestors: Ancestors,
+    ) -> Result<Version, Failure> {
+        let read = async {
+            self.reach(block.height().saturating_sub(BARE_LAG + 1)).await;
+            let turn = self.reading_a_block.clone().lock_owned().await;
+            let (state, block) = (self.clone(), block.clone());
+            // The execution will wait for this read, so it must not end with the parent's.
+            tokio::spawn(async move {
+                state.read_ahead(blocking(move || block.keys()).await).await;
+                drop(turn);
+            });
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            state = self.after(parent, ancestors) => state,
+            never = read => never,
+        }
+    }
+
     async fn until_a_jump<T>(&self, load: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
