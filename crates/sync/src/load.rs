@@ -106,23 +106,23 @@ impl Load {
     ) -> Read<(Arc<Fragment>, usize)> {
         let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
         let load = self.clone();
-        let (keys, Needs { keys: lacking, kept, awaited, others, their_groups }, groups) = self
+        let (keys, needs, groups, _announced) = self
             .compute(keys.len(), move || {
                 keys.sort_unstable();
                 keys.dedup();
-                let mut needs = load.shared.local.needs(target, &keys, load.priority);
+                let (mut needs, announced) = load.shared.local.begin(target, &keys, load.priority);
                 // What another load is bringing will be in memory, and need not be there twice.
                 if load.priority == Priority::Ahead {
                     let awaited = std::mem::take(&mut needs.awaited);
                     keys.retain(|key| awaited.binary_search(key).is_err());
                 }
                 let groups = load.groups(&needs.keys);
-                (Arc::<[Key]>::from(keys), needs, groups)
+                announced.iter().for_each(|it| it.share(&groups));
+                (Arc::<[Key]>::from(keys), needs, groups, announced)
             })
             .await;
         let is_kept = self.priority != Priority::Query && !keys.is_empty();
-        let _announced = is_kept
-            .then(|| local.announce(target.height, Prefixes::of(keys.iter()), groups.clone()));
+        let Needs { keys: lacking, kept, awaited, others, their_groups } = needs;
 
         let others = others.into_iter().map(|mut load| async move { load.changed().await });
         let others = async {

@@ -37,12 +37,23 @@ struct UnderWay {
 }
 
 /// A load counts as under way until this is dropped.
-pub(crate) struct Announced<'a>(&'a Local, watch::Sender<()>);
+pub(crate) struct Announced(Arc<Local>, watch::Sender<()>);
 
-impl Drop for Announced<'_> {
+impl Announced {
+    /// Lets others read its `groups` too.
+    pub fn share(&self, groups: &Arc<[Arc<KeyGroup>]>) {
+        let mut under_way = self.0.under_way.lock();
+        under_way.iter_mut().filter(|it| self.is(it)).for_each(|it| it.groups = groups.clone());
+    }
+
+    fn is(&self, load: &UnderWay) -> bool {
+        load.ended.same_channel(&self.1.subscribe())
+    }
+}
+
+impl Drop for Announced {
     fn drop(&mut self) {
-        let own = self.1.subscribe();
-        self.0.under_way.lock().retain(|load| !load.ended.same_channel(&own));
+        self.0.under_way.lock().retain(|load| !self.is(load));
     }
 }
 
@@ -65,24 +76,31 @@ impl Local {
         Arc::new(Self { store, recent, sources: Mutex::default(), under_way: Mutex::default() })
     }
 
-    pub fn announce(
-        &self,
-        height: u64,
-        keys: Prefixes,
-        groups: Arc<[Arc<KeyGroup>]>,
-    ) -> Announced<'_> {
-        let (sender, ended) = watch::channel(());
-        self.under_way.lock().push(UnderWay { height, keys, groups, ended });
-        Announced(self, sender)
-    }
-
-    /// What is lacking for the sorted `keys`.
+    /// What is lacking for a load of the sorted `keys`. Unless it is a query, it is under way from now on, so of
+    /// two that begin together, one sees the other.
     ///
     /// A block waits for another load only if it wants at least half of that one's keys. Otherwise
     /// one that a false hint began could hold up a block with which it shares a single key.
-    pub fn needs(&self, target: Target, keys: &[Key], priority: Priority) -> Needs {
+    pub fn begin(
+        self: &Arc<Self>,
+        target: Target,
+        keys: &[Key],
+        priority: Priority,
+    ) -> (Needs, Option<Announced>) {
+        let own = (priority != Priority::Query && !keys.is_empty()).then(|| {
+            let ((sender, ended), keys) = (watch::channel(()), Prefixes::of(keys.iter()));
+            let load = UnderWay { height: target.height, keys, groups: Arc::default(), ended };
+            (load, Announced(self.clone(), sender))
+        });
+        let (own, announced) = own.unzip();
+        let under_way = {
+            let mut all = self.under_way.lock();
+            let earlier = all.clone();
+            all.extend(own);
+            earlier
+        };
         // In this order, a load that ends meanwhile is seen at least once.
-        let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
+        let recent = self.recent.lock().clone();
         let (mut cover, mut others) = (recent.cover(target, keys), Vec::new());
         let (mut their_groups, mut awaited) = (Vec::new(), cover.rest.clone());
         for load in under_way {
@@ -94,7 +112,7 @@ impl Local {
             }
         }
         awaited.retain(|key| !others.is_empty() && cover.rest.binary_search(key).is_err());
-        Needs { kept: cover.pieces(), keys: cover.rest, awaited, others, their_groups }
+        (Needs { kept: cover.pieces(), keys: cover.rest, awaited, others, their_groups }, announced)
     }
 
     /// The fragments in memory from which to gather the paths of the sorted `keys`.
