@@ -42,6 +42,10 @@ impl Imports {
         self.queue.lock().bytes > MAX_UNSTORED_BYTES
     }
 
+    pub fn defer(&self, until: Instant) {
+        self.queue.lock().next_write = Some(until);
+    }
+
     /// Whether to call [`Self::write`] now.
     pub fn begin_write(&self, now: Instant) -> bool {
         let mut queue = self.queue.lock();

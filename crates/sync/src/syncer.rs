@@ -188,6 +188,11 @@ impl Syncer {
         let _ = self.commands.send(Command::Release);
     }
 
+    /// Until then, what queries fetch is not stored, unless it is much.
+    pub fn defer_storing(&self, until: Instant) {
+        self.shared.imports.defer(until.into_std());
+    }
+
     /// While it is suspended, the fill asks for nothing more. Loads go on.
     pub fn suspend_fill(&self, is_suspended: bool) {
         let _ = self.commands.send(Command::Suspend(is_suspended));

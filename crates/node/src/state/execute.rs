@@ -15,7 +15,7 @@ use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Priority, Unavailable};
 use kestrel_trie::Key;
-use kestrel_work::blocking;
+use kestrel_work::{blocking, finished};
 use tokio::time::{Instant, timeout};
 
 use super::State;
@@ -100,6 +100,10 @@ impl Executions {
         Some(checked(self.find(block)?, block))
     }
 
+    pub fn is_done(&mut self, block: &Block) -> bool {
+        self.find(block).is_some_and(|outcome| outcome.peek().is_some())
+    }
+
     /// An execution that lacked data does not count, so that the next caller tries again.
     fn find(&mut self, block: &Block) -> Option<Outcome> {
         let lacked_data = |it: &Execution| {
@@ -145,12 +149,14 @@ impl State {
 
     /// Brings the paths of `keys` into memory, for a block that has yet to be proposed.
     ///
-    /// They are read under the head. Whatever later blocks change of them, those blocks reveal.
-    pub async fn read_ahead(&self, keys: Vec<Key>) {
+    /// They are read under the head. Whatever later blocks change of them, those blocks reveal. That
+    /// does not hold across a jump, so it returns `false` if one ends it.
+    pub async fn read_ahead(&self, keys: Vec<Key>) -> bool {
         // From further behind they would be forgotten before their block came up.
         let is_near = |head: &Version| head.height() + BARE_LAG >= self.tip_height();
-        let Some(head) = self.head().filter(is_near) else { return };
-        self.until_a_jump(self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE)).await;
+        let Some(head) = self.head().filter(is_near) else { return true };
+        let read = self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE);
+        self.until_a_jump(read).await.is_some()
     }
 
     /// The state on which to execute `block`. Its paths are read while its `parent` is still being executed,
@@ -162,14 +168,14 @@ impl State {
         ancestors: Ancestors,
     ) -> Result<Version, Failure> {
         let read = async {
-            self.reach(block.height().saturating_sub(BARE_LAG + 1)).await;
-            let turn = self.reading_a_block.clone().lock_owned().await;
-            let (state, block) = (self.clone(), block.clone());
-            // The execution will wait for this read, so it must not end with the parent's.
-            tokio::spawn(async move {
-                state.read_ahead(blocking(move || block.keys()).await).await;
-                drop(turn);
-            });
+            let mut is_done = false;
+            while !is_done {
+                self.reach(block.height().saturating_sub(BARE_LAG + 1)).await;
+                let (state, block) = (self.clone(), block.clone());
+                let keys = blocking(move || block.keys()).await;
+                // The execution will wait for this read, so it must not end with the parent's.
+                is_done = finished(tokio::spawn(async move { state.read_ahead(keys).await })).await;
+            }
             std::future::pending().await
         };
         tokio::select! {
@@ -233,6 +239,10 @@ impl State {
     }
 
     async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
+        let is_passed = |head: Version| block.height() <= head.height().min(self.tip_height());
+        if self.head().is_some_and(is_passed) {
+            return Err(Missing::Overtaken.into());
+        }
         let (began, _pause) = (Instant::now(), self.syncer.pause_fill());
         let round = round_of(block.header());
         let enter = |stage| self.stopwatches.execute(round, stage);

@@ -53,7 +53,11 @@ impl Reviews {
                     reads.join_next().await;
                 }
                 let (host, batch) = (self.host.clone(), batch.to_vec());
-                reads.spawn(tokio::spawn(async move { host.read_ahead(batch, protocol).await }));
+                let read = move || {
+                    let (host, batch) = (host.clone(), batch.clone());
+                    tokio::spawn(async move { host.read_ahead(batch, protocol).await })
+                };
+                reads.spawn(async move { while let Ok(false) = read().await {} });
             }
             number += 1;
         }
