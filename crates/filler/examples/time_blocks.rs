@@ -46,6 +46,12 @@ struct Options {
     receivers: Receivers,
     #[arg(long)]
     joiner: bool,
+    /// Really writes the state, and has no filler.
+    #[arg(long)]
+    stored: bool,
+    /// Reads past the operating system's cache, as at the real size.
+    #[arg(long, requires = "stored")]
+    cold: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -164,12 +170,18 @@ async fn main() -> anyhow::Result<()> {
 
     let mut config = kestrel_store::Config::default();
     config.memory_bytes /= scale;
-    let first = options.folder.join(format!("first-{scale}"));
+    config.page_cache_bytes = if options.cold { 0 } else { config.page_cache_bytes };
+    let first =
+        options.folder.join(format!("{}-{scale}", if options.stored { "stored" } else { "first" }));
     if !first.exists() {
         let value = Account { balance: 1_000_000_000, nonce: 0 }.to_value();
         let recipe = Recipe { seed: [0; 32], random: REAL_ACCOUNTS / scale - SPENDERS, value };
-        let real = (0..SPENDERS).map(|number| address(number).key()).collect();
-        kestrel_filler::create(&first, recipe, real, config)?;
+        let mut real = Vec::from_iter((0..SPENDERS).map(|number| address(number).key()));
+        real.sort_unstable();
+        match options.stored {
+            true => _ = Store::open(&first, config)?.load(recipe.all_leaves(&real))?,
+            false => _ = kestrel_filler::create(&first, recipe, real, config)?,
+        }
     }
     let (copy, blank) = (tempfile::tempdir_in(&options.folder)?, options.folder.clone());
     for file in fs::read_dir(first)? {
@@ -194,6 +206,12 @@ async fn main() -> anyhow::Result<()> {
     println!("µs of CPU (and of wall time) for a transfer. The full node's include the filler's");
     full.print("full", blocks * transfers);
     options.joiner.then(|| joiner.print("joiner", blocks * transfers));
+    let (stats, all) = (full.store.stats(), ((WARM_UP + blocks) * transfers) as f64);
+    let [reads, merged] = [stats.reads, stats.merged_bytes].map(|it| it as f64 / all);
+    println!(
+        "{reads:.2} reads and {merged:.0} bytes merged a transfer, {} bytes",
+        stats.head_bytes
+    );
     let status = fs::read_to_string("/proc/self/status")?;
     let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default();
     println!("{peak}  root {}", full.store.head().context("no head")?.root());

@@ -52,8 +52,8 @@ impl Recipe {
         leaves
     }
 
-    /// Every leaf, in order, computed on all cores.
-    pub(crate) fn all_leaves(self, real: &[Key]) -> impl Iterator<Item = Leaf> {
+    /// Every leaf, in order, computed on all cores. `real` is sorted.
+    pub fn all_leaves(self, real: &[Key]) -> impl Iterator<Item = Leaf> {
         let depth = self.bucket_depth().saturating_sub(PART_LEVELS).max(1);
         let (count, part) = (1 << depth, move |n: usize| at((n as u64) << (64 - depth), depth));
         (0..count).step_by(PARTS_AT_ONCE).flat_map(move |first| {

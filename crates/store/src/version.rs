@@ -14,7 +14,7 @@ use crate::params::WITNESSES_A_VERSION;
 use crate::read::cells::Cells;
 use crate::read::region::Region;
 use crate::read::{export, extract, held};
-use crate::selection::Limit;
+use crate::selection::{Limit, Reads};
 use crate::share::Share;
 use crate::tree::Snapshot;
 
@@ -69,6 +69,11 @@ impl Version {
 
     /// The least proof of `keys` from the root, with stubs where their paths are not held.
     pub fn prove(&self, keys: &[Key]) -> Result<Fragment> {
+        Ok(self.prove_with(keys, Reads::All))
+    }
+
+    /// The same, with stubs for the cells that are not to be read.
+    pub fn prove_with(&self, keys: &[Key], reads: Reads) -> Fragment {
         let keys = sorted(keys);
         let witnesses = self.0.witnesses.lock().clone();
         let settles = |witness: &&Arc<Fragment>| {
@@ -77,20 +82,17 @@ impl Version {
         };
         let known = witnesses.iter().find(settles);
         if let Some(proof) = known.and_then(|witness| witness.prove(Position::ROOT, &keys)) {
-            return Ok(proof);
+            return proof;
         }
         let (stored, layers) = self.layers();
-        let stored = stored.map(|stored| extract::prove(&self.0.cells, &stored, &keys));
-        Ok(match stored {
+        let stored = stored.map(|stored| extract::prove(&self.0.cells, &stored, &keys, reads));
+        match stored {
             Some(proof) if layers.is_empty() && proof.hash() == self.root() => proof,
-            _ => self.paths(&layers, &keys, stored),
-        })
-    }
-
-    /// As much of [`Version::prove`] as takes no read of the disk: all but the inside of the cells.
-    pub fn prove_without_reading(&self, keys: &[Key]) -> Fragment {
-        let (keys, (stored, layers)) = (sorted(keys), self.layers());
-        self.paths(&layers, &keys, stored.map(|stored| extract::above_cells(&stored, &keys)))
+            _ => {
+                let pieces = Vec::from_iter(layers.iter().map(Arc::as_ref).chain(&stored));
+                Fragment::gather(NodeId::root(self.root()), &keys, &pieces)
+            }
+        }
     }
 
     /// The holes that [`Version::prove`] would leave for `keys`, but for any in cells not yet known
@@ -158,12 +160,6 @@ impl Version {
     pub fn time_bare_reads(&self, keys: &[Key]) -> Result<std::time::Duration> {
         let time = |stored| extract::time_bare_reads(&self.0.cells, &stored, &sorted(keys));
         Ok(self.layers().0.map(time).unwrap_or_default())
-    }
-
-    /// The paths of `keys`, as far as `layers` and a proof under the nearest stored root have them.
-    fn paths(&self, layers: &[Arc<Fragment>], keys: &[Key], stored: Option<Fragment>) -> Fragment {
-        let pieces: Vec<&Fragment> = layers.iter().map(Arc::as_ref).chain(&stored).collect();
-        Fragment::gather(NodeId::root(self.root()), keys, &pieces)
     }
 
     /// The nearest stored trie, and all else that may know a part of this version: what the staged

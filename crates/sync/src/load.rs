@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use kestrel_store::Version;
+use kestrel_store::{Reads, Version};
 use kestrel_trie::{Fragment, Hole, Key, NodeId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -116,7 +116,7 @@ impl Load {
                     let awaited = std::mem::take(&mut needs.awaited);
                     keys.retain(|key| awaited.binary_search(key).is_err());
                 }
-                let groups = load.groups(&needs.keys);
+                let groups = load.groups_for(&needs.keys, load.first_reads());
                 announced.iter().for_each(|it| it.share(&groups));
                 (Arc::<[Key]>::from(keys), needs, groups, announced)
             })
@@ -151,8 +151,10 @@ impl Load {
             if needs_proof { (Vec::new(), keys.clone()) } else { set_apart(&groups, &keys) };
         let (mut proof, mut unsettled) = self.gather(&to_gather, pieces, awaited).await;
 
-        // Memory or another load may have had less than it seemed, or the reading has met damage.
-        let may_settle = Instant::now() < self.deadline || lacking.len() < keys.len();
+        // Memory or another load may have had less than it seemed, or the reading has met damage or skipped cells.
+        let may_settle = Instant::now() < self.deadline
+            || lacking.len() < keys.len()
+            || self.first_reads() != Reads::All;
         let again = if may_settle { unsettled.len() } else { 0 };
         if again > 0 {
             let mut pieces = obtain(self.groups(&unsettled), Phase::Gathering).await?;
@@ -329,7 +331,7 @@ impl Load {
     async fn fetch_below_memory(&self, keys: Vec<Key>) -> Option<Pieces> {
         let version = self.version.clone();
         let top = move || {
-            let top = version.prove_without_reading(&keys);
+            let top = version.prove_with(&keys, Reads::None);
             (top.holes(&keys), top)
         };
         let (holes, top) = self.shared.pool(self.priority).run(top).await;
@@ -392,8 +394,17 @@ impl Load {
     }
 
     fn groups(&self, sorted: &[Key]) -> Arc<[Arc<KeyGroup>]> {
+        self.groups_for(sorted, Reads::All)
+    }
+
+    /// Only a load ahead has the time to ask peers for a path that the store might have had.
+    fn first_reads(&self) -> Reads {
+        if self.priority == Priority::Ahead { Reads::Promising } else { Reads::All }
+    }
+
+    fn groups_for(&self, sorted: &[Key], reads: Reads) -> Arc<[Arc<KeyGroup>]> {
         let sorts_out = self.priority != Priority::Query && !self.shared.store.is_complete();
-        KeyGroup::split(&self.version, sorted, self.doubts_disk(), sorts_out)
+        KeyGroup::split(&self.version, sorted, self.doubts_disk(), sorts_out, reads)
     }
 
     fn doubts_disk(&self) -> bool {

@@ -16,6 +16,7 @@ use self::prefixes::Prefixes;
 use self::reading::KeyGroup;
 use self::recent::Recent;
 use self::source::Sources;
+use crate::params::load::KEYS_A_GROUP;
 use crate::priority::Priority;
 use crate::wire::Target;
 
@@ -137,7 +138,7 @@ impl Local {
             );
         }
         if cover.rest.len() == keys.len() {
-            return may_read.then(|| version.prove(keys)).transpose();
+            return may_read.then(|| self.read_for_peer(version, keys)).transpose();
         }
         let (rest, mut pieces) = (std::mem::take(&mut cover.rest), cover.pieces());
         if !may_read && !rest.is_empty() {
@@ -148,7 +149,7 @@ impl Local {
             .filter_map(|group| if may_read { group.read().ok() } else { group.held() });
         pieces.extend(held.map(|held| held.paths.clone()));
         if !rest.is_empty() {
-            pieces.push(version.prove(&rest)?.into());
+            pieces.push(self.read_for_peer(version, &rest)?.into());
         }
         let (proof, lacking) =
             Fragment::gather_or_miss(NodeId::root(version.root()), keys, &pieces);
@@ -157,5 +158,18 @@ impl Local {
         }
         let read = may_read.then(|| version.prove(&lacking)).transpose()?;
         Ok(read.map(|read| proof.merge(&[read])))
+    }
+
+    /// A peer that asks for many paths has mostly just heard of a block sooner than this node.
+    fn read_for_peer(&self, version: &Version, keys: &[Key]) -> Result<Fragment, Error> {
+        let paths = version.prove(keys)?;
+        if keys.len() > KEYS_A_GROUP
+            && self.store.is_complete()
+            && self.recent.lock().has_room_to_spare()
+        {
+            let (keys, kept) = (Prefixes::of(keys.iter()), [Arc::new(paths.clone())]);
+            self.recent.lock().add_paths(version.height(), keys, kept.into());
+        }
+        Ok(paths)
     }
 }

@@ -16,7 +16,7 @@ use kestrel_trie::{Builder, Fragment, Hash, HashingBuilder, Key, Node, Position,
 
 use super::cells::Cells;
 use crate::params::MAX_ENTRY_BYTES;
-use crate::selection::{Limit, Selection};
+use crate::selection::{Limit, Reads, Selection};
 use crate::share::Share;
 use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 
@@ -24,7 +24,7 @@ use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 const NODES_A_KEY: usize = 48;
 
 /// The least proof of sorted `keys`, which every vote waits for.
-pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragment {
+pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key], reads: Reads) -> Fragment {
     let sides = |position, (): &()| {
         let is_branch =
             |_: Cursor<'_>, it: Shape<'_>| matches!(it, Shape::Branch { masked: false, .. });
@@ -34,25 +34,13 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Fragmen
     };
     let part = |position, keys: &[Key], (): &()| {
         snapshot.root().prefetch(keys);
-        let plan = &mut |cursor: Cursor<'_>| Plan::new(cursor, Selection::Keys(keys));
+        let plan = &mut |cursor: Cursor<'_>| Plan::new(cursor, Selection::Keys(keys), reads);
         let plan = snapshot.root().seek(position, Reach::Current, plan);
         let builder = HashingBuilder::with_capacity(position, NODES_A_KEY * keys.len(), keys.len());
-        plan.expect("a part begins below branches without masks").assemble(cells, builder)
+        let plan = plan.expect("a part begins below branches without masks");
+        assemble(cells, plan.steps, &plan.cell_refs, builder)
     };
     Fragment::in_parts(Position::ROOT, keys, (), sides, part)
-}
-
-/// The paths of sorted `keys` down to the cells, which are stubs.
-pub(crate) fn above_cells(snapshot: &Snapshot, keys: &[Key]) -> Fragment {
-    let Plan { steps, cell_refs, .. } = Plan::new(snapshot.root(), Selection::Keys(keys));
-    let mut builder = HashingBuilder::with_capacity(Position::ROOT, 0, 0);
-    let mut steps = steps.iter();
-    for cell_ref in cell_refs {
-        next_cell(&mut steps, &mut builder);
-        builder.push_hash(cell_ref.id.hash);
-    }
-    next_cell(&mut steps, &mut builder);
-    builder.finish()
 }
 
 /// How long [`prove`] would take if it only read.
@@ -63,7 +51,7 @@ pub(crate) fn time_bare_reads(
     keys: &[Key],
 ) -> std::time::Duration {
     use kestrel_trie::{side_by_side, threads_for};
-    let cell_refs = Plan::new(snapshot.root(), Selection::Keys(keys)).cell_refs;
+    let cell_refs = Plan::new(snapshot.root(), Selection::Keys(keys), Reads::All).cell_refs;
     let parts = cell_refs.chunks(cell_refs.len().div_ceil(threads_for(keys.len())).max(1));
     let began = std::time::Instant::now();
     side_by_side(parts, |cell_refs| cells.read_and_discard(cell_refs));
@@ -81,11 +69,12 @@ pub(crate) fn subtree(
     let plan = snapshot.root().seek(position, Reach::Current, &mut |cursor| {
         let is_above = cursor.position != position;
         let limit = if is_above { Limit::Leaves(usize::MAX) } else { limit };
-        (cursor.position, Plan::new(cursor, Selection::Limit(limit)))
+        (cursor.position, Plan::new(cursor, Selection::Limit(limit), Reads::All))
     });
     let (top, plan) = plan?;
     let left_out = plan.left_out;
-    let found = plan.assemble(cells, HashingBuilder::with_capacity(top, 0, 0));
+    let found =
+        assemble(cells, plan.steps, &plan.cell_refs, HashingBuilder::with_capacity(top, 0, 0));
     let read = found.leaves().len() + found.root().stub_count() - left_out;
     match limit {
         Limit::Leaves(most) if top == position && found.leaves().len() <= most => {
@@ -124,6 +113,7 @@ pub(crate) fn limited(node: Node<'_>, position: Position, limit: Limit) -> Fragm
 struct Plan<'k> {
     steps: Vec<Step<'k>>,
     cell_refs: Vec<CellRef>,
+    reads: Reads,
     /// The cells and holes so far have at least so many leaves and stubs, stale ones included.
     taken: usize,
     /// The stubs that stand for what was not wanted.
@@ -144,11 +134,11 @@ impl Step<'_> {
 }
 
 impl<'k> Plan<'k> {
-    fn new(cursor: Cursor<'_>, selection: Selection<'k>) -> Self {
+    fn new(cursor: Cursor<'_>, selection: Selection<'k>, reads: Reads) -> Self {
         let keys = if let Selection::Keys(keys) = selection { keys.len() } else { 0 };
         let (steps, cell_refs) =
             (Vec::with_capacity(NODES_A_KEY / 2 * keys), Vec::with_capacity(keys));
-        let mut plan = Self { steps, cell_refs, taken: 0, left_out: 0 };
+        let mut plan = Self { steps, cell_refs, reads, taken: 0, left_out: 0 };
         plan.add(cursor, selection);
         plan
     }
@@ -175,6 +165,9 @@ impl<'k> Plan<'k> {
                     self.add(child, selection);
                 }
             }
+            Shape::Cell(cell) if self.reads.skips(cell.id.position, cell.missing) => {
+                self.steps.push(Step::Hash(cell.id.hash));
+            }
             // The last level shows a lone leaf, and a longer base has more than one.
             Shape::Cell(cell) if !is_last_level || cell.base_bytes() <= 2 * MAX_ENTRY_BYTES => {
                 // A cell with holes may have all of its entries in its edits. Stale ones count too,
@@ -190,10 +183,6 @@ impl<'k> Plan<'k> {
                 self.steps.push(Step::Hash(cursor.hash()));
             }
         });
-    }
-
-    fn assemble(self, cells: &Cells, builder: HashingBuilder) -> Fragment {
-        assemble(cells, self.steps, &self.cell_refs, builder)
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kestrel_store::{Error, Version};
+use kestrel_store::{Error, Reads, Version};
 use kestrel_trie::{Fragment, Hole, Key};
 use kestrel_work::{Background, Urgency, awake_time};
 use parking_lot::Mutex;
@@ -31,6 +31,7 @@ pub(crate) struct KeyGroup {
     pub prefixes: Prefixes,
     /// It may have holes, and so is read before the groups that have none.
     is_first: bool,
+    reads: Reads,
     held: OnceLock<Read<Held>>,
 }
 
@@ -42,11 +43,13 @@ pub(crate) struct Held {
 
 impl KeyGroup {
     /// With `sorts_out`, the keys that the store may lack get groups of their own, if there are several.
+    /// Only those are limited to these `reads`.
     pub fn split(
         version: &Version,
         sorted: &[Key],
         doubted: bool,
         sorts_out: bool,
+        reads: Reads,
     ) -> Arc<[Arc<Self>]> {
         let length = if doubted { KEYS_A_SHORT_GROUP } else { KEYS_A_GROUP };
         let groups = |keys: &[Key], is_first| {
@@ -55,6 +58,7 @@ impl KeyGroup {
                 keys: keys.to_vec(),
                 prefixes: Prefixes::of(keys.iter()),
                 is_first,
+                reads: if is_first { reads } else { Reads::All },
                 held: OnceLock::new(),
             };
             Vec::from_iter(keys.chunks(length).map(group).map(Arc::new))
@@ -69,7 +73,7 @@ impl KeyGroup {
     /// Reads it, unless another thread has or is about to have. It blocks.
     pub fn read(&self) -> Read<&Held> {
         let held = self.held.get_or_init(|| {
-            let paths = self.version.prove(&self.keys)?;
+            let paths = self.version.prove_with(&self.keys, self.reads);
             Ok(Held { holes: paths.holes(&self.keys), paths: paths.into() })
         });
         held.as_ref().map_err(Arc::clone)

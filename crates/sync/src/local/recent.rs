@@ -13,7 +13,9 @@ use std::sync::Arc;
 use kestrel_trie::{Fragment, Hash, Key, Update};
 
 use super::prefixes::Prefixes;
-use crate::params::load::{AHEAD_HEIGHTS, KEPT_HEIGHTS, RARELY_NEEDED, REPLACED_HEIGHTS};
+use crate::params::load::{
+    AHEAD_HEIGHTS, KEPT_HEIGHTS, MOST_ENTRIES_FOR_PEERS, RARELY_NEEDED, REPLACED_HEIGHTS,
+};
 use crate::wire::Target;
 
 type Paths = Arc<[Arc<Fragment>]>;
@@ -59,6 +61,12 @@ impl Recent {
     /// `paths` settle `keys` under the version at `height`.
     pub fn add_paths(&mut self, height: u64, keys: Prefixes, paths: Paths) {
         self.add(Entry { height, keys, paths, block: None });
+    }
+
+    /// Whether paths that only a peer wants would displace nothing.
+    pub fn has_room_to_spare(&self) -> bool {
+        let bytes: usize = self.entries.iter().map(Entry::bytes).sum();
+        self.entries.len() < MOST_ENTRIES_FOR_PEERS && bytes < self.most_bytes / 2
     }
 
     /// The block at `height` made `update`. What was kept for its keys alone is no longer needed.

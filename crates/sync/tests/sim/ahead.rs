@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, Priority, Server, Spoil};
-use kestrel_trie::{Key, Lookup, Position, Update};
+use kestrel_trie::{Key, Leaf, Lookup, Position, Update, Value};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::chain::{Block, Chain};
+use crate::chain::{self, Block, Chain};
 use crate::world::{Joiner, SECOND, World, config, millis, server_config, simulate};
 
 fn world() -> World {
@@ -119,6 +120,49 @@ fn a_node_serves_what_it_has_loaded_without_its_store() {
         (0..4).for_each(|host| world.net.host(host, |host| host.server = None));
         second.step().await.unwrap();
     });
+}
+
+#[test]
+fn what_was_read_for_a_peer_is_not_read_again_for_the_block() {
+    simulate(async {
+        let world = World::new(1, Chain::new(1, 20_000, 8, 0.0));
+        let full = world.start(0, world.chain.first_state(), config(1, false));
+        let server = Server::beside(&full.syncer, server_config()).unwrap();
+        world.net.host(full.host, |host| host.server = Some(server));
+        let (joiner, block) = (world.join(config(2, false)), world.chain.grow(1000));
+        hint(&joiner, &block.keys()).await;
+        let (head, reads) = (full.store.head().unwrap(), full.store.stats().reads);
+        let (keys, deadline) = (block.keys(), Instant::now() + SECOND);
+        full.syncer.load(&head, &keys, Priority::Witness, deadline).await.unwrap();
+        assert!(reads > 0 && full.store.stats().reads == reads);
+    });
+}
+
+#[test]
+fn sparse_cells_are_read_ahead_only_if_no_peer_answers() {
+    let leaf = |number: u32| {
+        let mut key = Key::of(&number.to_le_bytes());
+        key.0[..3].fill(0);
+        Leaf { key, value: Value::new(&[1]).unwrap() }
+    };
+    let mut leaves = Vec::from_iter((0..100_000).map(leaf));
+    leaves.sort_by_key(|leaf| leaf.key);
+    let keys = Vec::from_iter(leaves.iter().step_by(350).map(|leaf| leaf.key));
+    let full = chain::open(MemoryDisk::new(), 4);
+    let least = full.load(leaves).unwrap().prove(&keys).unwrap();
+    for has_peer in [true, false] {
+        simulate(async {
+            let world = World::new(1, Chain::new(1, 1, 8, 0.0));
+            has_peer.then(|| world.serve(&full, millis(50), server_config()));
+            let joiner = world.join(config(1, false));
+            let head = joiner.store.jump(0, least.hash()).unwrap();
+            joiner.store.import(&[&least]).unwrap();
+            let reads = joiner.store.stats().reads;
+            hint(&joiner, &keys).await;
+            assert_eq!(joiner.store.stats().reads == reads, has_peer);
+            assert_eq!(joiner.syncer.in_memory(&head, &keys).await, least);
+        });
+    }
 }
 
 /// Hints that are true, false, late or given up, rival blocks, jumps, ground keys, a liar, and
