@@ -16,6 +16,7 @@
 - [Earlier checks of the promises](checks-earlier.md). promises.md lists the promises, and has the results of the last check.
 - [Fault runs, planted bugs and power cuts up to `385e602`](fault-runs.md). The last large batch of fault runs, at `2335ff0`, passed 108 of 114, and none had a wrong answer, a fork or a lost block.
 - [Fuzzing campaigns up to `015288e`](fuzzing.md). Four campaigns found one reply that took too much memory, two overflows and one panic.
+- [The joins at their full length](joins-at-full-length.md). At `c194c90c` five scenarios of joining passed as written, in one run each, also with 1% of packets lost on a stock host.
 - [The model of 300 validators, after streaming](model-of-300-after-streaming.md). Streamed blocks, the mempool's credit and the skipping of absent leaders had never run among more than 31 validators.
 - [The real size after streaming, credit and the faster state layer](real-size-after-streaming.md). Votes of full validators take a third of the time and their heaps are a quarter smaller, but payments are final no sooner, and the peak is carried by half.
 - [The results, the costs of fixes and the limits at `07caa5fc`](results-and-costs-at-07caa5fc.md). A summary of all headline runs up to that commit, and of what the fixes for the audit cost.
