@@ -26,10 +26,9 @@ pub fn targets() -> Vec<Target> {
 /// A file of `--once`, or a key's record.
 fn payments() -> Target {
     let folder = PathBuf::from(env::var_os("SCRATCH").expect("SCRATCH names a folder"));
-    let (transfer, checkpoint) = (CHAIN.transfers[0], Trust::new(&CHAIN.genesis).checkpoint());
+    let transfer = CHAIN.transfers[0];
     let more = [json!({"transfer": transfer, "unused_at": 3, "paid_at": 4})];
-    let once =
-        json!({"transfer": transfer, "unused_at": 3, "more": more, "checkpoint": checkpoint});
+    let once = json!({"transfer": transfer, "unused_at": 3, "more": more});
     let last = json!({"payment": more[0], "stage": {"unproven": 9}, "notes": more[0]});
     let seeds = [once, last].map(|it| it.to_string().into()).into();
     Target::new("json_payments", seeds, move |bytes| {

@@ -1,27 +1,41 @@
 //! A roll without a node, as for a restore.
 
 use bytes::Bytes;
-use kestrel_store::{Error, Store};
+use kestrel_store::{Error, MemoryDisk, Store};
 use kestrel_sync::{Contact, Lane, Syncer, Transport, Unreachable};
+use kestrel_trie::{Hash, Leaf, Position};
+use kestrel_work::blocking;
+use tokio::sync::mpsc;
 
 use crate::blocks::Blocks;
 use crate::config::Config;
-use crate::params::TICK;
+use crate::params::{TICK, WIDTH};
 use crate::report::Missing;
-use crate::roll::{Stop, roll};
+use crate::roll::{Stop, roll, stream};
 use crate::shared::Shared;
 
-/// Closes the holes of the head from the store's own pieces and [`Config::backups`]. Returns the first few
-/// things that it lacked. `progress` is told how far through the keys each sweep is, from 0 to 1.
+/// Gives a `store` without a head the state after the last block, which has this `root`, from
+/// [`Config::backups`]. Returns the first few things that it lacked, and then the store is of no use.
+/// `progress` is told how far through the keys each sweep is, from 0 to 1.
 pub async fn roll_alone(
     store: Store,
+    root: Hash,
     blocks: impl Blocks,
     config: Config,
     mut progress: impl FnMut(f64),
 ) -> Result<Vec<Missing>, Error> {
-    let (syncer, tip) =
-        (Syncer::spawn(store.clone(), NoPeers, Default::default())?, blocks.synced_height());
-    let shared = Shared::new(store, syncer, blocks, NoPeers, config);
+    let (tip, takes_one_sweep) = (blocks.synced_height(), config.fees.account == 0);
+    // A store takes only what has a hash that it knows, for which it would need a sweep more.
+    let rolled = if takes_one_sweep {
+        Store::open_on(MemoryDisk::new(), Default::default())?
+    } else {
+        store.clone()
+    };
+    rolled.jump(tip, root)?;
+    let syncer = Syncer::spawn(rolled.clone(), NoPeers, Default::default())?;
+    let mut shared = Shared::new(rolled, syncer, blocks, NoPeers, config);
+    // Each chunk decodes its piece's whole seal, and here none has to fit a reply.
+    shared.chunk_leaves *= 4;
     let mut tell = async || loop {
         tokio::time::sleep(TICK).await;
         progress(f64::from(*shared.sweep_at.lock()) / 256.0);
@@ -29,7 +43,8 @@ pub async fn roll_alone(
     loop {
         let outcome = tokio::select! {
             biased;
-            outcome = roll(&shared, tip) => outcome,
+            outcome = load(&shared, store.clone(), tip, root), if takes_one_sweep => outcome,
+            outcome = roll(&shared, tip), if !takes_one_sweep => outcome,
             never = tell() => never,
         };
         match outcome {
@@ -38,6 +53,19 @@ pub async fn roll_alone(
             Err(Stop::Overtaken) => {}
         }
     }
+}
+
+/// Writes all leaves as they are rolled, and checks the root afterwards.
+async fn load(shared: &Shared, store: Store, tip: u64, root: Hash) -> Result<Vec<Missing>, Stop> {
+    let (sink, mut chunks) = mpsc::channel::<Vec<Leaf>>(WIDTH);
+    let leaves = std::iter::from_fn(move || chunks.blocking_recv()).flatten();
+    let (missing, head) =
+        tokio::join!(stream(shared, sink), blocking(move || store.load_at(tip, leaves)));
+    let mut missing = missing?;
+    if head?.root() != root {
+        missing.push(Missing::Keys(Position::ROOT));
+    }
+    Ok(missing)
 }
 
 struct NoPeers;

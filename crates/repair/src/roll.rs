@@ -14,7 +14,8 @@ mod sweep;
 mod top;
 
 use kestrel_store::Store;
-use kestrel_trie::Position;
+use kestrel_trie::{Leaf, Position};
+use tokio::sync::mpsc::Sender;
 
 use self::attempt::Roll;
 pub(crate) use self::attempt::Stop;
@@ -37,6 +38,13 @@ pub(crate) async fn roll(shared: &Shared, tip: u64) -> Result<Vec<Missing>, Stop
             return Ok(missing);
         }
     }
+}
+
+/// Gives the leaves of the holes to `sink` in order, and neither hashes nor stores them.
+pub(crate) async fn stream(shared: &Shared, sink: Sender<Vec<Leaf>>) -> Result<Vec<Missing>, Stop> {
+    let mut roll = Roll::new(shared, u64::MAX);
+    roll.sink = Some(sink);
+    Ok(sweep_all(&mut roll).await?.missing)
 }
 
 async fn sweep_all(roll: &mut Roll<'_>) -> Result<Swept, Stop> {

@@ -23,6 +23,8 @@ pub(crate) type Call =
 
 pub(crate) struct Shared {
     pub config: Config,
+    /// A subtree with so many leaves is rolled in parts.
+    pub chunk_leaves: usize,
     pub store: Store,
     pub syncer: Syncer,
     pub shelves: Arc<Shelves>,
@@ -53,6 +55,7 @@ impl Shared {
         let (blocks, look_for_newer) = (Box::new(blocks), LOOK_FOR_NEWER.into());
         let sweep_at = Mutex::default();
         Self {
+            chunk_leaves: config.chunk_leaves(),
             config,
             store,
             syncer,

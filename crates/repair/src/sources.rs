@@ -59,7 +59,7 @@ impl<'a> Sources<'a> {
     /// Adds pieces up to the last of the `good` heights, until all `wanted` keys have a copy of such a
     /// height, or the cover has too many leaves for a chunk, or every disk was asked.
     pub async fn improve(&self, cover: &mut Cover, wanted: &[Position], good: RangeInclusive<u64>) {
-        let (position, most_leaves) = (cover.position, self.shared.config.chunk_leaves());
+        let (position, most_leaves) = (cover.position, self.shared.chunk_leaves);
         let next_request = |cover: &Cover| {
             let newer = cover.heights(wanted).map_or(Some(0), |it| Some(it.first()? + 1))?;
             let request =

@@ -131,7 +131,7 @@ async fn roll(
     let (store, top) = (super::open(home)?, chain.top);
     store.set_synced_blocks(top);
     let root = super::root_at(&chain.blocks, &home.genesis, top);
-    store.jump(top, root.context("the last block does not read back: check the disk")?)?;
+    let root = root.context("the last block does not read back: check the disk")?;
     let config = kestrel_repair::Config {
         fees: home.genesis.fees(),
         backups: Arc::new(move || pieces.clone()),
@@ -146,11 +146,10 @@ async fn roll(
         }
     };
     let tell = |share: f64| {
-        let work = if store.progress() > 0.0 { "writing" } else { "verifying" };
-        progress.tell(format_args!("{work} the state, {:.0}% done", 100.0 * share));
+        progress.tell(format_args!("rebuilding the state, {:.0}% done", 100.0 * share));
     };
     let missing = tokio::select! {
-        missing = roll_alone(store.clone(), chain, config, tell) => missing?,
+        missing = roll_alone(store.clone(), root, chain, config, tell) => missing?,
         failed = upkeep => return failed,
     };
     if let Some(missing) = missing.first() {

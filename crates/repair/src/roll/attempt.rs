@@ -5,8 +5,9 @@ use std::sync::{Arc, Once};
 
 use futures::future::join_all;
 use kestrel_store::{Error, Store};
-use kestrel_trie::Position;
+use kestrel_trie::{Leaf, Position};
 use parking_lot::Mutex;
+use tokio::sync::mpsc::Sender;
 use tokio::time::{Instant, sleep};
 
 use crate::cover::Cover;
@@ -36,6 +37,8 @@ pub(super) struct Roll<'a> {
     pub oldest: Option<u64>,
     pub sources: Sources<'a>,
     pub announced: Once,
+    /// Takes the rolled leaves in place of the store.
+    pub sink: Option<Sender<Vec<Leaf>>>,
     began: Instant,
     /// The share that the store would hold if only this roll had changed it.
     held: f64,
@@ -51,6 +54,7 @@ impl<'a> Roll<'a> {
             oldest: None,
             sources,
             announced: Once::new(),
+            sink: None,
             began,
             held,
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_store::{Error, Store};
-use kestrel_trie::{Fragment, NodeId};
+use kestrel_trie::{Fragment, Leaf, NodeId};
 use parking_lot::Mutex;
 
 use super::top::Top;
@@ -32,6 +32,12 @@ pub(super) enum Rebuilt {
 }
 
 impl Chunk {
+    /// For one that lies in a hole.
+    pub fn leaves(mut self) -> Vec<Leaf> {
+        sort(&mut self.effects);
+        rolled(&self.cover.patches(self.cover.position).expect("it is covered"), &self.effects)
+    }
+
     pub fn rebuild(mut self, store: &Store) -> Result<Vec<(NodeId, Rebuilt)>, Error> {
         sort(&mut self.effects);
         let (mut outcomes, mut matching) = (Vec::new(), Vec::new());

@@ -16,7 +16,7 @@ use crate::effects::sum::{Effect, sort};
 pub(super) async fn learn_more(roll: &mut Roll<'_>) -> Result<bool, Stop> {
     let (shared, mut pending) = (roll.shared, vec![Position::ROOT]);
     let mut scan = Scan::new(shared, roll.new_accounts.clone(), [Position::ROOT].into());
-    let most = shared.config.chunk_leaves();
+    let most = shared.chunk_leaves;
     while let Some((position, head)) = pending.pop().zip(shared.store.head()) {
         roll.check_fill()?;
         match scan.effects(position, roll.oldest.as_slice(), head.height(), most).await {

@@ -91,7 +91,7 @@ impl<'a, 'b> Sweep<'a, 'b> {
             batch.retain(|it| !self.around(*it).is_some_and(|it| self.is_given_up(it)));
             for cover in join_all(batch.into_iter().map(|it| self.gather(it))).await {
                 let position = cover.position;
-                match cover.levels_to_chunks(self.roll.shared.config.chunk_leaves()) {
+                match cover.levels_to_chunks(self.roll.shared.chunk_leaves) {
                     0 => self.take(cover).await?,
                     // The last step is the widest, so that few covers are fetched only for their size.
                     levels => Box::pin(self.divide(position, (levels - 1) % 6 + 1)).await?,
@@ -169,6 +169,13 @@ impl<'a, 'b> Sweep<'a, 'b> {
     }
 
     async fn rebuild(&mut self) -> Result<(), Error> {
+        if let Some(sink) = &self.roll.sink {
+            let worker = &self.roll.shared.worker;
+            for leaves in join_all(self.ready.drain(..).map(|it| worker.run(|| it.leaves()))).await
+            {
+                let _ = sink.send(leaves).await;
+            }
+        }
         let jobs = self.ready.drain(..).map(|chunk| move |store: &Store| chunk.rebuild(store));
         for (hole, outcome) in self.roll.store(jobs.collect()).await?.into_iter().flatten() {
             self.note(hole, outcome);

@@ -23,12 +23,17 @@ impl Store {
     ///
     /// It is durable and sealed once it returns. If it is cut short, there is all of it or no head.
     pub fn load(&self, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
+        self.load_at(0, leaves)
+    }
+
+    /// The same for any height.
+    pub fn load_at(&self, height: u64, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
         let (_maintenance, files) = (self.0.maintenance.lock(), &self.0.files);
         if self.head().is_some() || self.is_opening() {
             return Err(Error::NotEmpty);
         }
         // Recovery would take the runs of a failed load for a part of whatever is written next.
-        let head = self.write_all(leaves).inspect_err(|_| {
+        let head = self.write_all(height, leaves).inspect_err(|_| {
             files.unused(u64::MAX).into_iter().for_each(|name| files.delete(name, u64::MAX));
         })?;
         self.sync()?;
@@ -36,7 +41,7 @@ impl Store {
         Ok(head)
     }
 
-    fn write_all(&self, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
+    fn write_all(&self, height: u64, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
         let mut writer = self.0.writer.lock();
         let (config, sequence) = (&self.0.config, *writer.stored.sequence);
         let make = |(position, leaves): (Position, Vec<Leaf>)| -> Result<Run> {
@@ -61,11 +66,12 @@ impl Store {
         let place =
             |top: Arc<Top>, run: Run| top.with_run(0, run.position, run.subtree, &run.masks);
         let top = runs?.into_iter().fold(Top::empty(), place);
-        let (head, nothing) = (Version::bare(self.0.cells.clone(), 0, top.hash), Draft::default());
+        let (head, nothing) =
+            (Version::bare(self.0.cells.clone(), height, top.hash), Draft::default());
         let before = std::mem::replace(&mut writer.stored.top, top);
         writer.is_suspect = false;
         let target = Target::bare(head.root());
-        let committed = writer.commit(&self.0.files, 0, target, nothing, Cores::ONE, |_| ());
+        let committed = writer.commit(&self.0.files, height, target, nothing, Cores::ONE, |_| ());
         committed.inspect_err(|_| writer.stored.top = before)?;
         head.store(writer.stored.clone());
         self.0.catalog.write().advance(head.clone(), config.retain);
