@@ -133,3 +133,23 @@ impl NewAccounts {
         self.doubted.entry(height).or_default().set(index, is_doubted);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heights_count_as_an_earlier_builds_one_by_one_and_then_all_together() {
+        let mut known = NewAccounts { spares_empty_until: 99, ..NewAccounts::with_fee(5) };
+        for lowest_spared in [7, 14, 21, 28, 35, u64::MAX] {
+            for height in 1..60 {
+                let first = Place { height, index: 0, is_recipient: true };
+                let effect = Effect { key: Key([1; 32]), first, nonce: 0, balance: 3 };
+                known.learn(&[effect], 99, Some(Account { balance: 3, nonce: 0 }));
+                let is_spared = height >= lowest_spared && Tariff::is_for_empty_accounts(height);
+                assert_eq!(known.in_block(height).get(0), !is_spared);
+            }
+            assert_eq!(known.move_upgrade(), lowest_spared < u64::MAX);
+        }
+    }
+}
