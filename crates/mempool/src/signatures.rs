@@ -20,56 +20,92 @@ pub(crate) struct Signatures {
     /// Secret, so that nobody can search for a bad transfer with the fingerprint of a good one.
     salt: [u8; 16],
     good: Mutex<Recent<Fingerprint, ()>>,
+    /// A block comes right behind its last slices. Side by side, both would check the same signatures.
+    all_cores: Mutex<()>,
+}
+
+/// A transfer that is not known to be well signed.
+#[derive(Clone)]
+struct Unknown<'a> {
+    index: usize,
+    transfer: &'a Transfer,
+    fingerprint: Fingerprint,
 }
 
 impl Signatures {
     pub fn new(chain: ChainId) -> Self {
-        Self { chain, salt: rand::random(), good: Mutex::new(Recent::new(TRANSFERS_IN_FLIGHT)) }
+        let good = Mutex::new(Recent::new(TRANSFERS_IN_FLIGHT));
+        Self { chain, salt: rand::random(), good, all_cores: Mutex::default() }
     }
 
     /// Whether every signature holds.
     pub fn all_hold(&self, transfers: &[Transfer]) -> bool {
-        let (places, fingerprints) = self.unknown(transfers);
-        let hold = all_signed(&self.chain, places.iter().map(|&place| &transfers[place]));
-        if hold {
-            self.remember(fingerprints);
-        }
-        hold
+        self.check(&self.unknown(transfers))
     }
 
-    /// The same for a block, on as many cores as it is worth.
+    /// The same for a block or a slice, on as many cores as it is worth.
     pub fn all_hold_in_parallel(&self, transfers: &[Transfer]) -> bool {
-        let threads = threads_for(KEYS_A_SIGNATURE * transfers.len());
-        let parts = transfers.chunks(transfers.len().div_ceil(threads).max(1));
-        !side_by_side(parts, |part| self.all_hold(part)).contains(&false)
+        let mut unknown = in_parts(transfers, 1, |part| self.unknown(part)).concat();
+        if unknown.is_empty() {
+            return true;
+        }
+        let _turn = self.all_cores.lock();
+        self.leave_out_known(&mut unknown);
+        !in_parts(&unknown, KEYS_A_SIGNATURE, |part| self.check(part)).contains(&false)
     }
 
     /// The indices, ascending, of the transfers whose signature does not hold.
     pub fn bad(&self, transfers: &[Transfer]) -> Vec<usize> {
-        let (places, fingerprints) = self.unknown(transfers);
-        let unknown: Vec<_> = places.iter().map(|&place| transfers[place]).collect();
-        let bad = badly_signed(&self.chain, &unknown);
-        let good = (0..).zip(fingerprints).filter(|(index, _)| bad.binary_search(index).is_err());
-        self.remember(good.map(|(_, fingerprint)| fingerprint));
-        bad.into_iter().map(|index| places[index]).collect()
+        let unknown = self.unknown(transfers);
+        let bad = badly_signed(&self.chain, &Vec::from_iter(unknown.iter().map(|it| *it.transfer)));
+        let bad = Vec::from_iter(bad.into_iter().map(|at| unknown[at].index));
+        self.remember(unknown.iter().filter(|it| bad.binary_search(&it.index).is_err()));
+        bad
     }
 
-    /// The indices and fingerprints of the transfers that are not known to be well signed.
-    fn unknown(&self, transfers: &[Transfer]) -> (Vec<usize>, Vec<Fingerprint>) {
-        let fingerprints: Vec<_> = transfers.iter().map(|it| self.fingerprint(it)).collect();
+    fn check(&self, unknown: &[Unknown<'_>]) -> bool {
+        let hold = all_signed(&self.chain, unknown.iter().map(|it| it.transfer));
+        if hold {
+            self.remember(unknown.iter());
+        }
+        hold
+    }
+
+    fn unknown<'a>(&self, transfers: &'a [Transfer]) -> Vec<Unknown<'a>> {
+        let each = |(index, transfer)| Unknown {
+            index,
+            transfer,
+            fingerprint: self.fingerprint(transfer),
+        };
+        let mut unknown = transfers.iter().enumerate().map(each).collect();
+        self.leave_out_known(&mut unknown);
+        unknown
+    }
+
+    fn leave_out_known(&self, unknown: &mut Vec<Unknown<'_>>) {
         let good = self.good.lock();
-        fingerprints.into_iter().enumerate().filter(|(_, it)| good.get(it).is_none()).unzip()
+        unknown.retain(|it| good.get(&it.fingerprint).is_none());
     }
 
-    fn remember(&self, fingerprints: impl IntoIterator<Item = Fingerprint>) {
+    fn remember<'a>(&self, checked: impl Iterator<Item = &'a Unknown<'a>>) {
         let mut good = self.good.lock();
-        fingerprints.into_iter().for_each(|fingerprint| good.insert(fingerprint, ()));
+        checked.for_each(|it| good.insert(it.fingerprint, ()));
     }
 
     fn fingerprint(&self, transfer: &Transfer) -> Fingerprint {
         let hash = Sha256::new_with_prefix(self.salt).chain_update(transfer.to_bytes()).finalize();
         hash.as_chunks().0[0]
     }
+}
+
+/// What `work` makes of each part of `items`, of which one costs as much as so many `keys` of the trie.
+fn in_parts<'a, I: Sync, T: Send>(
+    items: &'a [I],
+    keys: usize,
+    work: impl Fn(&'a [I]) -> T + Sync,
+) -> Vec<T> {
+    let length = items.len().div_ceil(threads_for(keys * items.len()));
+    side_by_side(items.chunks(length.max(1)), work)
 }
 
 #[cfg(test)]
