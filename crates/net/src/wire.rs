@@ -157,6 +157,10 @@ pub(crate) async fn read_body(
         }
         charge(piece.len())?;
         body.flow_control().release_capacity(piece.len()).map_err(|_| CallError::Disconnected)?;
+        // Most of a fill's replies are one frame. A short one is copied, or it would keep a long buffer.
+        if whole.is_empty() && body.is_end_stream() && piece.len() > FRAME_SIZE as usize / 4 {
+            return Ok(piece);
+        }
         whole.extend_from_slice(&piece);
     }
     Ok(whole.freeze())
