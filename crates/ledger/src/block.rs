@@ -5,7 +5,10 @@ pub mod engine;
 mod header;
 mod transition;
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::BufMut;
 use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
@@ -14,7 +17,7 @@ use sha2::{Digest as _, Sha256};
 
 pub use self::{header::Header, transition::Transition};
 use crate::{
-    DecodeError, Digest, MAX_TRANSFERS, Transfer,
+    DecodeError, Digest, MAX_TRANSFERS, Touched, Transfer,
     wire::{list_size, read_list, write_list},
 };
 
@@ -24,6 +27,8 @@ pub struct Block {
     header: Header,
     digest: Digest,
     transfers: Arc<[Transfer]>,
+    /// Needed to load its paths, and again to execute it.
+    touched: Arc<OnceLock<Touched>>,
 }
 
 impl Block {
@@ -38,7 +43,12 @@ impl Block {
     pub fn seal(header: Header, transfers: Vec<Transfer>) -> Self {
         assert!(transfers.len() <= MAX_TRANSFERS, "too many transfers for a block");
         let header = Header { body: body_digest(&transfers), ..header };
-        Self { digest: header.digest(), header, transfers: transfers.into() }
+        Self {
+            digest: header.digest(),
+            header,
+            transfers: transfers.into(),
+            touched: Arc::default(),
+        }
     }
 
     /// The header.
@@ -63,7 +73,11 @@ impl Block {
 
     /// The keys that executing it reads and writes, ascending and distinct.
     pub fn keys(&self) -> Vec<Key> {
-        crate::keys(&self.transfers)
+        self.touched().keys.clone()
+    }
+
+    fn touched(&self) -> &Touched {
+        self.touched.get_or_init(|| Touched::by(&self.transfers))
     }
 }
 

@@ -9,6 +9,7 @@ mod population;
 pub(crate) mod signatures;
 mod transfer;
 
+pub(crate) use self::execute::execute_touching;
 pub use account::{Account, MalformedAccount, Rejection};
 pub use address::{Address, AddressError};
 pub use execute::{ExecuteError, Touched, execute, keys};

@@ -105,7 +105,7 @@ fn a_node_that_cannot_replay_the_one_block_that_it_missed_still_holds_what_it_he
     let execute = |block: &Block| {
         let head = whole.head().unwrap();
         let before = head.prove(&block.keys()).unwrap();
-        let (_, update) = Transition::compute(before, block.transfers(), Fees::default()).unwrap();
+        let (_, update) = Transition::compute(before, block, Fees::default()).unwrap();
         whole.finalize(&whole.stage(&head, update).unwrap()).unwrap();
     };
     // The follower lacks a sender of the tip, and its only peer has no state from before the tip.

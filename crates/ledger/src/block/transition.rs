@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Hash, Update};
 
-use crate::{Digest, ExecuteError, Header, Tariff, Transfer, block::body_digest, execute};
+use crate::{Block, Digest, ExecuteError, Header, Tariff, payments::execute_touching};
 
 /// The root that some transfers lead to from another root.
 ///
@@ -27,17 +27,17 @@ pub struct Transition {
 }
 
 impl Transition {
-    /// Does what [`execute()`] does, and keeps the evidence.
+    /// [Executes](crate::execute()) the transfers of `block`, whatever root it names, and keeps the evidence.
     pub fn compute(
         before: impl Into<Arc<Fragment>>,
-        transfers: &[Transfer],
+        block: &Block,
         fees: impl Into<Tariff>,
     ) -> Result<(Self, Update), ExecuteError> {
-        let fees: Tariff = fees.into();
-        let update = execute(before, transfers, fees)?;
+        let (transfers, fees): (_, Tariff) = (block.transfers(), fees.into());
+        let update = execute_touching(before.into(), transfers, block.touched(), fees)?;
         let (from, to) = (update.before().hash(), update.after().hash());
         let hides_costs = transfers.iter().any(|it| fees.hides_cost(it, update.before()));
-        Ok((Self { from, body: body_digest(transfers), to, hides_costs }, update))
+        Ok((Self { from, body: block.header().body, to, hides_costs }, update))
     }
 
     /// Whether any of its transfers [hides its cost](Tariff::hides_cost).
@@ -78,7 +78,12 @@ mod tests {
 
     use super::*;
     use crate::Fees;
-    use crate::{Account, Address, Block, ChainId, testing::account_key};
+    use crate::testing::{Committee, account_key};
+    use crate::{Account, Address, ChainId, Transfer};
+
+    fn draft(transfers: &[Transfer]) -> Block {
+        Committee::new(4, 100, Hash::EMPTY).propose(Hash::EMPTY, transfers.to_vec(), Vec::new())
+    }
 
     #[test]
     fn protocol_1_pays_empty_accounts_at_some_heights_and_makes_new_ones_at_the_others() {
@@ -93,8 +98,9 @@ mod tests {
         let state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
         let hide = |account, protocol, height| {
             let fees = Fees { transfer: 1, account }.in_block(protocol, height);
-            [empty, new, funded]
-                .map(|it| Transition::compute(state.clone(), &[it], fees).unwrap().0.hides_costs())
+            [empty, new, funded].map(|it| {
+                Transition::compute(state.clone(), &draft(&[it]), fees).unwrap().0.hides_costs()
+            })
         };
         assert_eq!(hide(5, 1, 14), [false, true, false]);
         assert_eq!(hide(5, 1, 15), [true, false, false]);
@@ -109,11 +115,12 @@ mod tests {
         let value = Account { balance: 10, nonce: 0 }.to_value();
         let leaves = [Leaf { key: pay(1).from.key(), value }];
         let state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
-        let compute =
-            |before, transfers: &[_]| Transition::compute(before, transfers, Fees::ZERO).unwrap().0;
+        let compute = |before, transfers: &[_]| {
+            Transition::compute(before, &draft(transfers), Fees::ZERO).unwrap().0
+        };
         let honest = compute(state.clone(), &[pay(1)]);
 
-        let mut chain = crate::testing::Committee::new(4, 100, state.hash());
+        let mut chain = Committee::new(4, 100, state.hash());
         let parent = chain.step().block;
         let block = chain.propose(honest.root(), vec![pay(1)], Vec::new());
         let confirms = |it: Transition, block: &Block| it.confirms(parent.header(), block.header());

@@ -3,9 +3,14 @@
 
 use std::sync::Arc;
 
-use kestrel_trie::{Fragment, Holes, Key, Leaf, Lookup, Position, Update};
+use kestrel_trie::{
+    Fragment, Holes, Key, Leaf, Lookup, Position, Update, side_by_side, threads_for,
+};
 
 use crate::{Account, MalformedAccount, Rejection, Tariff, Transfer};
+
+/// Hashing the addresses of so many transfers takes about as long as one key's path does.
+const TRANSFERS_A_PATH: usize = 4;
 
 /// Why no new root was computed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,33 +46,41 @@ pub fn execute(
     transfers: &[Transfer],
     fees: impl Into<Tariff>,
 ) -> Result<Update, ExecuteError> {
-    let (before, fees) = (before.into(), fees.into());
+    execute_touching(before.into(), transfers, &Touched::by(transfers), fees.into())
+}
+
+/// The same, given the accounts that they touch.
+pub(crate) fn execute_touching(
+    before: Arc<Fragment>,
+    transfers: &[Transfer],
+    Touched { keys, places }: &Touched,
+    fees: Tariff,
+) -> Result<Update, ExecuteError> {
     assert_eq!(before.id().position, Position::ROOT, "a block applies to a whole state");
-    let Touched { keys, places } = Touched::by(transfers);
     #[cfg(feature = "hollow")]
     if let Some(hollow) = crate::hollow::get() {
         return Ok(hollow.execute(before, keys.len()));
     }
 
     let mut accounts = Vec::with_capacity(keys.len());
-    for found in before.get_many(&keys) {
+    for found in before.get_many(keys) {
         accounts.push(match found {
             Lookup::Present(value) => Some(Account::from_value(&value)?),
             Lookup::Absent => None,
-            Lookup::Missing => return Err(Holes(before.holes(&keys)).into()),
+            Lookup::Missing => return Err(Holes(before.holes(keys)).into()),
         });
     }
 
     for (index, (transfer, places)) in transfers.iter().zip(places).enumerate() {
         let invalid = |reason| ExecuteError::Invalid { index, reason };
-        fees.apply(transfer, &mut accounts, places).map_err(invalid)?;
+        fees.apply(transfer, &mut accounts, *places).map_err(invalid)?;
     }
 
     let leaf = |(key, account): (Key, Option<Account>)| Leaf {
         key,
         value: account.expect("a transfer that applies leaves both of its accounts").to_value(),
     };
-    let leaves: Vec<Leaf> = keys.into_iter().zip(accounts).map(leaf).collect();
+    let leaves: Vec<Leaf> = keys.iter().copied().zip(accounts).map(leaf).collect();
     Ok(Update::new(before, &leaves)?)
 }
 
@@ -82,8 +95,10 @@ pub struct Touched {
 impl Touched {
     /// The accounts that `transfers` name.
     pub fn by(transfers: &[Transfer]) -> Self {
-        let named = transfers.iter().flat_map(|transfer| [transfer.from.key(), transfer.to.key()]);
-        let named = Vec::from_iter(named);
+        let hash =
+            |part: &[Transfer]| Vec::from_iter(part.iter().map(|it| [it.from.key(), it.to.key()]));
+        let length = transfers.len().div_ceil(threads_for(transfers.len() / TRANSFERS_A_PATH));
+        let named = side_by_side(transfers.chunks(length.max(1)), hash).concat().into_flattened();
         // Numbers are sorted three times as fast as keys. Each has a key's start, and then its place.
         let place_bits = usize::BITS - named.len().leading_zeros();
         let start = |key: &Key| u64::from_be_bytes(key.0.as_chunks().0[0]) >> place_bits;

@@ -254,7 +254,7 @@ impl State {
         enter(Stage::Hashing);
         blocking(move || {
             let fees = self.chain.tariff(block.height());
-            let (transition, update) = Transition::compute(before, block.transfers(), fees)?;
+            let (transition, update) = Transition::compute(before, &block, fees)?;
             Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
         })
         .await
