@@ -34,8 +34,18 @@ impl<'a> Revealed<'a> {
         revealed
     }
 
+    /// Where the node before the block would tell nothing.
+    pub fn only_after(after: Node<'a>) -> Self {
+        Self { after: unless_stub(after), ..Self::default() }
+    }
+
     pub fn of_block(BeforeAndAfter { before, after }: BeforeAndAfter<'a>) -> Self {
         Self { before: unless_stub(before), after: unless_stub(after), ..Self::default() }
+    }
+
+    /// Whether no other fragment than the block's paths has anything here or below.
+    pub fn is_only_block(&self) -> bool {
+        self.others.is_empty() && self.below.is_empty()
     }
 
     /// Those at the two children of `position`.

@@ -60,11 +60,17 @@ impl<'a> Rewriter<'a> {
 
     /// `old` is the stored cell, unless it is damaged or not needed.
     pub fn rewrite(&mut self, goal: &Goal<'_>, old: Option<(&Cell, CellBytes)>) {
-        let Goal { position, stored, wanted, ref revealed } = *goal;
+        let Goal { position, stored, wanted, ref revealed, follows } = *goal;
         let mut new = std::mem::take(&mut self.new);
         new.clear();
         let held = old.map(|(cell, _)| Held { fringe: cell.fringe(), hash: Some(stored) });
-        add_wanted(&mut new, position, wanted, held.unwrap_or_default(), revealed);
+        match held.zip(revealed.after_block()).filter(|_| follows) {
+            Some((held, after)) => {
+                after.prefetch();
+                add_changed(&mut new, position, held.fringe, after);
+            }
+            None => add_wanted(&mut new, position, wanted, held.unwrap_or_default(), revealed),
+        }
         debug_assert!(new.fringe().is_valid_at(position), "entries are added from left to right");
 
         self.edits.clear();
@@ -190,6 +196,25 @@ fn add_wanted(
     let (left_at, right_at) = position.children();
     add_wanted(new, left_at, left.hash(), held(0), &revealed[0]);
     add_wanted(new, right_at, right.hash(), held(1), &revealed[1]);
+}
+
+/// Adds what a block made of the `old` fringe. It changed nothing where its paths have a stub, so no
+/// hash need be compared.
+fn add_changed(new: &mut Cell, position: Position, old: Fringe<'_>, after: Node<'_>) {
+    match (after.view(), old.uncover(position)) {
+        (View::Stub, _) => new.extend(old),
+        (_, (_, below)) if after.is_whole() || below.is_empty() => add_node(new, position, after),
+        (View::Branch(left, right), (None, _)) => {
+            let (old, (left_at, right_at)) = (old.split(position), position.children());
+            add_changed(new, left_at, old[0], left);
+            add_changed(new, right_at, old[1], right);
+        }
+        // Some of what is stale may count again.
+        _ => {
+            let (held, revealed) = (Held { fringe: old, hash: None }, Revealed::only_after(after));
+            add_wanted(new, position, after.hash(), held, &revealed);
+        }
+    }
 }
 
 /// Adds `fringe`, which has the wanted hash, with whatever the fragments reveal below its stubs.

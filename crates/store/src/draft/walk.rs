@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | has the wanted hash, and is complete | anything | stops: the subtree stays |
 //! | is complete, and a block changed it | the block's paths | follows those, and records edits without reading a cell |
+//! | has holes, and is what a block began with | only the block's paths | follows those, and lists each cell on the way |
 //! | is any other branch | the wanted children, or the stored ones give the wanted hash | unmasks it if need be, and goes on with both sides |
 //! | is any other branch | nothing | masks it with the wanted hash. What is below stays, as stale state |
 //! | is any other cell | anything | lists it for [`super::rewrite`] |
@@ -56,6 +57,8 @@ pub(super) struct Goal<'a> {
     pub stored: Hash,
     pub wanted: Hash,
     pub revealed: Revealed<'a>,
+    /// Whether all that is revealed is what a block made of the stored subtree.
+    pub follows: bool,
 }
 
 /// How many bytes a cell has in its base, and how many in edits.
@@ -112,7 +115,7 @@ struct Before<'a> {
 }
 
 impl<'a> Before<'a> {
-    /// The one at a cell below it, which the block changes.
+    /// The one at a stored node below it, to which the paths lead.
     fn at(self, cell: Position) -> Node<'a> {
         let mut sides = (self.position.depth()..cell.depth()).map(|it| cell.first_key().side(it));
         sides.try_fold(self.node, |it, side| it.child(side)).expect("it has the stored branches")
@@ -142,17 +145,17 @@ impl<'a> Walk<'a> {
         if stored == wanted && (is_complete || revealed.adds_nothing_to(wanted)) {
             return;
         }
-        let goal = Goal { position, stored, wanted, revealed };
+        let goal = Goal { position, stored, wanted, revealed, follows: false };
         if self.part_depth == Some(position.depth()) {
             return self.found.parts.push(goal);
         }
         let only_divides = self.part_depth.is_some();
-        if is_complete
+        if (is_complete || goal.revealed.is_only_block())
             && !only_divides
             && let Some(block) = goal.revealed.block_between(stored, wanted)
         {
             let before = Before { position, node: block.before, leaves: block.before.leaves() };
-            return self.follow_block(cursor, block.after, before);
+            return self.follow_to_holes(cursor, block.after, before);
         }
         if let Some(after) = goal.revealed.after_block().filter(|_| !only_divides) {
             self.look_ahead(cursor, after);
@@ -203,6 +206,38 @@ impl<'a> Walk<'a> {
         self.found.cell_refs.push(CellRef { is_for_key, ..cell.cell_ref() });
     }
 
+    /// Follows a block's paths from the subtree that it began with. That is nearly all of a joiner's
+    /// blocks, and unlike [`Self::visit`] it needs the paths `before` only at a mask.
+    fn follow_to_holes(&mut self, cursor: Cursor<'_>, after: Node<'a>, before: Before<'a>) {
+        if after.is_stub() {
+            return;
+        }
+        if cursor.missing() == Share::NONE {
+            return self.follow_block(cursor, after, before);
+        }
+        self.look_ahead(cursor, after);
+        cursor.open(|cursor, shape| match (shape, after.view()) {
+            (Shape::Cell(cell), _) => self.list_changed(&cell, after),
+            (Shape::Branch { children, masked: false }, View::Branch(left, right)) => {
+                self.follow_to_holes(children[0], left, before);
+                self.follow_to_holes(children[1], right, before);
+            }
+            (Shape::Branch { children, masked }, _) => {
+                let (NodeId { position, hash: stored }, wanted) = (cursor.id(), after.hash());
+                let revealed =
+                    Revealed::of_block(BeforeAndAfter { before: before.at(position), after });
+                let goal = Goal { position, stored, wanted, revealed, follows: false };
+                self.visit_branch(&goal, children, masked);
+            }
+        });
+    }
+
+    fn list_changed(&mut self, cell: &CellAt<'_>, after: Node<'a>) {
+        let (NodeId { position, hash: stored }, wanted) = (cell.id, after.hash());
+        let revealed = Revealed::only_after(after);
+        self.list_cell(cell, Goal { position, stored, wanted, revealed, follows: true });
+    }
+
     /// Records what a block did to a complete subtree, to which no other fragment can add. That is
     /// nearly all that a full node ever writes.
     ///
@@ -244,9 +279,7 @@ impl<'a> Walk<'a> {
             self.found.records.push(position, change);
         } else {
             // The cell has grown too large, or has too many edits, and must be written anew.
-            let revealed =
-                Revealed::of_block(BeforeAndAfter { before: before.at(position), after });
-            self.list_cell(cell, Goal { position, stored, wanted, revealed });
+            self.list_changed(cell, after);
         }
     }
 }
