@@ -4,6 +4,7 @@
 use kestrel_trie::{Node, NodeId, Position, View};
 
 use super::cells::Cells;
+use crate::params::CELLS_A_LISTING;
 use crate::share::Share;
 use crate::tree::{CellRef, Cursor, Shape, Snapshot};
 
@@ -19,10 +20,17 @@ pub(crate) fn list_missing(
     let mut listing = Listing { from, depth, limit, found: Vec::new(), cell_refs: Vec::new() };
     listing.in_tree(snapshot.root());
     let cell_refs = std::mem::take(&mut listing.cell_refs);
-    cells.verified(&cell_refs, &mut |number, node| match node {
-        Some(node) => listing.in_cell(node.to_fragment().root(), cell_refs[number].id.position),
-        None => listing.found.push((cell_refs[number].id, Share::ALL)),
-    });
+    // A cell may have dozens of holes, and those of later cells all come later.
+    let enough = listing.found.len().saturating_add(limit);
+    let mut batches = cell_refs.chunks(CELLS_A_LISTING);
+    while listing.found.len() < enough
+        && let Some(batch) = batches.next()
+    {
+        cells.verified(batch, &mut |number, node| match node {
+            Some(node) => listing.in_cell(node.to_fragment().root(), batch[number].id.position),
+            None => listing.found.push((batch[number].id, Share::ALL)),
+        });
+    }
     listing.found.sort_unstable_by_key(|(id, _)| id.position);
     listing.found.truncate(limit);
     listing.found
