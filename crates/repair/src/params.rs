@@ -28,6 +28,8 @@ pub const MOST_REPORTED: usize = 16;
 
 /// So many chunks, or blocks, are read and hashed side by side.
 pub const WIDTH: usize = 16;
+/// More holes are listed only if some disk has a piece that may fill one.
+pub const FEW_HOLES: usize = 64;
 /// A piece that is at most so many blocks old is used without asking for a newer one. At the real
 /// size, that is two laps of merges.
 pub const RECENT_BLOCKS: u64 = 7200;

@@ -21,6 +21,7 @@ use self::attempt::Roll;
 pub(crate) use self::attempt::Stop;
 use self::holes::Holes;
 use self::sweep::{Sweep, Swept};
+use crate::params::FEW_HOLES;
 use crate::report::Missing;
 use crate::shared::Shared;
 
@@ -49,10 +50,18 @@ pub(crate) async fn stream(shared: &Shared, sink: Sender<Vec<Leaf>>) -> Result<V
 
 async fn sweep_all(roll: &mut Roll<'_>) -> Result<Swept, Stop> {
     let (shared, most) = (roll.shared, roll.shared.config.most_holes());
+    let list =
+        move |from, most| shared.on_store(move |store: &Store| Holes::list(store, from, most));
+    // A joiner whose fill is only slow has millions of holes, and the first few will do for a report.
+    if let Some(first) = list(Position::ROOT, FEW_HOLES).await?
+        && first.positions.len() == FEW_HOLES
+        && !roll.sources.may_fill_holes(first.height).await
+    {
+        return Sweep::run(roll, &first).await;
+    }
     let (mut from, mut all, mut last) = (Some(Position::ROOT), Swept::default(), None);
     while let Some(start) = from {
-        let list = move |store: &Store| Holes::list(store, start, most);
-        let Some(holes) = shared.on_store(list).await? else { break };
+        let Some(holes) = list(start, most).await? else { break };
         let swept = Sweep::run(roll, &holes).await?;
         if !swept.has_divided || last.as_ref() == Some(&holes.positions) {
             from = holes.positions.last().and_then(Position::next);

@@ -7,13 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_limit::{ConcurrencyLimiter, FairShare, Quota, Ties};
 use kestrel_store::Store;
-use kestrel_trie::Position;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::config::{Config, Worker};
-use crate::cover::overlap;
 use crate::params::{A_REQUEST, MOST_REQUESTS, SERVED_BYTES_A_SECOND};
 use crate::shelves::Shelves;
 use crate::wire::{Pieces, Reply};
@@ -67,12 +65,6 @@ impl Server {
 
 /// It leaves out what the asker's fill can get here, so that a slow fill is not joined by a second download.
 fn answer(shelves: &Shelves, request: &Pieces) -> Bytes {
-    let is_held = |position: Position| {
-        shelves.store.missing(position, position.depth(), 1).ok().flatten().is_some_and(|missing| {
-            missing.head.height() >= request.tip
-                && missing.subtrees.iter().all(|hole| overlap(hole.position, position).is_none())
-        })
-    };
-    let found = if is_held(request.position) { Vec::new() } else { shelves.read(request, is_held) };
+    let found = shelves.read_unheld(request);
     Reply(found.iter().map(|(height, it)| (*height, it.encode().into())).collect()).encode()
 }

@@ -43,7 +43,23 @@ impl Shelves {
         pieces
     }
 
-    /// The fragments that answer `request`, but for pieces whose part of it `is_needless`.
+    /// The fragments that answer `request`, but for pieces of keys that the store holds at its tip or above.
+    pub fn read_unheld(&self, request: &Pieces) -> Found {
+        let is_held = |position: Position| {
+            self.store.missing(position, position.depth(), 1).ok().flatten().is_some_and(
+                |missing| {
+                    missing.head.height() >= request.tip
+                        && missing
+                            .subtrees
+                            .iter()
+                            .all(|hole| overlap(hole.position, position).is_none())
+                },
+            )
+        };
+        if is_held(request.position) { Vec::new() } else { self.read(request, is_held) }
+    }
+
+    /// The same, but for pieces whose part of it `is_needless`.
     pub fn read(&self, request: &Pieces, is_needless: impl Fn(Position) -> bool) -> Found {
         let (mut cover, mut found) = (Cover::new(request.position), Vec::new());
         let is_wanted = |piece: &Piece| {

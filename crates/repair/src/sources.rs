@@ -52,6 +52,14 @@ impl<'a> Sources<'a> {
             || !self.survey(heights).await.is_empty()
     }
 
+    /// Whether some disk has a piece up to `height` of keys that its own node lacks.
+    pub async fn may_fill_holes(&self, height: u64) -> bool {
+        let (shelves, request) =
+            (self.shared.shelves.clone(), Pieces { tip: 0, ..self.any(0..=height) });
+        !self.shared.worker.run(move || shelves.read_unheld(&request)).await.is_empty()
+            || !self.peers.get_or_init(|| self.survey(0..=height)).await.is_empty()
+    }
+
     fn any(&self, heights: RangeInclusive<u64>) -> Pieces {
         Pieces { position: Position::ROOT, heights, tip: self.tip, most_leaves: 1 }
     }
