@@ -187,3 +187,18 @@ fn memory_stays_bounded_although_nobody_calls_maintain() {
     }
     assert!(store.stats().merged_bytes > 0 && store.check().unwrap().is_sound());
 }
+
+#[test]
+fn listing_some_holes_reads_far_fewer_cells_than_it_lists() {
+    let (full, joiner) = (loaded(100_000), blank());
+    joiner.jump(0, full.head().unwrap().root()).unwrap();
+    finalize_in_all(&[&full, &joiner], &random_changes(100_000, 8000, 1));
+    let reads = [1000, usize::MAX].map(|limit| {
+        let before = joiner.stats().reads;
+        assert!(
+            joiner.missing(Position::ROOT, 256, limit).unwrap().unwrap().subtrees.len() >= 1000
+        );
+        joiner.stats().reads - before
+    });
+    assert!(5 * reads[0] < reads[1], "{reads:?}");
+}
