@@ -115,6 +115,11 @@ struct Before<'a> {
 }
 
 impl<'a> Before<'a> {
+    /// For the two children of the walk's `position`.
+    fn split(self, position: Position) -> [Self; 2] {
+        <[_; 2]>::from(position.split(self.leaves)).map(|leaves| Self { leaves, ..self })
+    }
+
     /// The one at a stored node below it, to which the paths lead.
     fn at(self, cell: Position) -> Node<'a> {
         let mut sides = (self.position.depth()..cell.depth()).map(|it| cell.first_key().side(it));
@@ -219,8 +224,9 @@ impl<'a> Walk<'a> {
         cursor.open(|cursor, shape| match (shape, after.view()) {
             (Shape::Cell(cell), _) => self.list_changed(&cell, after),
             (Shape::Branch { children, masked: false }, View::Branch(left, right)) => {
-                self.follow_to_holes(children[0], left, before);
-                self.follow_to_holes(children[1], right, before);
+                let before = before.split(cursor.position);
+                self.follow_to_holes(children[0], left, before[0]);
+                self.follow_to_holes(children[1], right, before[1]);
             }
             (Shape::Branch { children, masked }, _) => {
                 let (NodeId { position, hash: stored }, wanted) = (cursor.id(), after.hash());
@@ -255,9 +261,9 @@ impl<'a> Walk<'a> {
         cursor.open(|_, shape| match (shape, after.view()) {
             (Shape::Cell(cell), _) => self.edit_cell(&cell, after, before),
             (Shape::Branch { children, masked: false }, View::Branch(left, right)) => {
-                let leaves = cursor.position.split(before.leaves);
-                self.follow_block(children[0], left, Before { leaves: leaves.0, ..before });
-                self.follow_block(children[1], right, Before { leaves: leaves.1, ..before });
+                let before = before.split(cursor.position);
+                self.follow_block(children[0], left, before[0]);
+                self.follow_block(children[1], right, before[1]);
             }
             _ => {
                 unreachable!("a complete subtree has no mask, and a block reveals what it changes")

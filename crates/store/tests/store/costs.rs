@@ -202,3 +202,19 @@ fn listing_some_holes_reads_far_fewer_cells_than_it_lists() {
     });
     assert!(5 * reads[0] < reads[1], "{reads:?}");
 }
+
+#[test]
+fn a_store_with_holes_logs_hardly_more_for_a_block_than_a_complete_one() {
+    let (full, joiner) = (loaded(20_000), blank());
+    let head = full.head().unwrap();
+    joiner.jump(0, head.root()).unwrap();
+    joiner.import(&[head.subtree(Position::ROOT, Limit::Levels(8)).unwrap().unwrap()]).unwrap();
+    let subtrees = joiner.missing(Position::ROOT, 8, 256).unwrap().unwrap().subtrees;
+    for id in subtrees.chunks(4).flat_map(|four| &four[1..]) {
+        joiner.import(&[head.subtree(id.position, ALL).unwrap().unwrap()]).unwrap();
+    }
+    let before = [&full, &joiner].map(|store| store.stats().log_bytes);
+    finalize_in_all(&[&full, &joiner], &random_changes(20_000, 4000, 1));
+    let logged = [full.stats().log_bytes - before[0], joiner.stats().log_bytes - before[1]];
+    assert!(logged[1] < logged[0] * 11 / 10, "{logged:?}");
+}
