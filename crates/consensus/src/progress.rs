@@ -60,6 +60,17 @@ impl Progress {
         state.entry.as_ref().filter(|_| is_past && state.entered.elapsed() > delay).cloned()
     }
 
+    /// The present view and when it began, if it has no proposal yet. `None` once every validator has had
+    /// a turn since the last final block, so that the views of a halt do not race.
+    pub fn awaits_proposal(&self, roster: &Roster) -> Option<(Round, Instant)> {
+        let State { round, finalized, entered, .. } = *self.state.borrow();
+        let (epoch, view) = (round.epoch(), round.view().get());
+        let decided = finalized.max(Round::new(epoch, View::zero())).view().get();
+        let is_open = epoch == roster.epoch && view <= decided + roster.set.len() as u64;
+        (is_open && !self.status.proposed.lock().contains(&(epoch.get(), view)))
+            .then_some((round, entered))
+    }
+
     pub fn finalized(&self) -> Round {
         self.state.borrow().finalized
     }

@@ -45,8 +45,8 @@ pub(crate) struct Context {
     /// Ends the task that is spawned with this, and those of its children.
     scope: CancellationToken,
     clock: fn() -> SystemTime,
-    /// An engine opens its journal, and so enters its first view, only once this is cancelled.
-    pub gate: Option<CancellationToken>,
+    /// Ends the present view of an engine that is made with this, as if its time were up.
+    pub alarm: Option<clock::Alarm>,
 }
 
 struct Shared {
@@ -72,7 +72,7 @@ pub(crate) fn run<T>(
         shared,
         scope: CancellationToken::new(),
         clock: clock::steady,
-        gate: None,
+        alarm: None,
     };
     builder.build().map_err(Error::Start)?.block_on(async {
         let _tasks = context.guard_tasks();
@@ -100,10 +100,10 @@ impl Supervisor for Context {
         Name::default()
     }
 
-    fn child(&self, _: &'static str) -> Self {
-        let (sockets, shared, gate) =
-            (self.sockets.clone(), self.shared.clone(), self.gate.clone());
-        Self { sockets, shared, scope: self.scope.child_token(), clock: self.clock, gate }
+    fn child(&self, name: &'static str) -> Self {
+        let (sockets, shared) = (self.sockets.clone(), self.shared.clone());
+        let alarm = self.alarm.clone().filter(|_| name == clock::VOTER);
+        Self { sockets, shared, scope: self.scope.child_token(), clock: self.clock, alarm }
     }
 
     fn with_attribute(self, _: &'static str, _: impl Display) -> Self {

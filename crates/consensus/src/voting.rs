@@ -1,7 +1,7 @@
 //! From another validator's proposal to this node's vote on the wire.
 //!
 //! A `review` gathers, executes and syncs a block whose parent is `certified`. The `outbox` sends
-//! the votes to collectors, and `liveness` tells the engine who has voted although it did not hear them.
+//! the votes to collectors, and `liveness` tells which leaders are absent.
 
 pub(crate) mod certified;
 pub(crate) mod liveness;

@@ -3,7 +3,7 @@
 //! The engine asks each question once. `false` means invalid for good, so to abstain is to leave
 //! the question open until the engine withdraws it.
 
-use std::{future::pending, sync::Arc};
+use std::{future::pending, sync::Arc, time::Instant};
 
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -166,6 +166,9 @@ impl Reporter for Adapter {
             Activity::Nullification(nullification) => {
                 let entry = AnyCertificate::Nullification(nullification.clone());
                 if let Some(took) = progress.pass(roster, &entry) {
+                    if took >= self.reviews.timing.block {
+                        self.reviews.outbox.liveness.lock().roll_call = Some(Instant::now());
+                    }
                     self.reviews.block_size.lock().view_failed(took);
                     self.reviews.publish_block_limit(roster);
                 }

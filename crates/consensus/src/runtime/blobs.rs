@@ -74,9 +74,6 @@ impl Storage for Context {
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         if let Some(epoch) = epoch_of(partition) {
-            if let Some(gate) = &self.gate {
-                gate.cancelled().await;
-            }
             return Ok(self
                 .votes()
                 .views(epoch)

@@ -1,13 +1,21 @@
 //! The time by which the engine's timeouts and the mesh's rate limits run. No step of the wall clock moves it.
 
 use std::{
-    sync::LazyLock,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant, SystemTime},
 };
 
 use commonware_runtime::{Clock, Supervisor};
+use futures::{FutureExt, future::BoxFuture};
 
 use super::Context;
+
+/// The part of the engine that votes. It sleeps only until its view times out, and anew after each event.
+/// The protocol is safe whenever a timeout comes.
+pub(super) const VOTER: &str = "voter";
+
+/// Makes what ends a sleep before its time.
+pub(crate) type Alarm = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// The wall clock's first reading, plus the monotonic time since.
 pub(crate) fn steady() -> SystemTime {
@@ -36,7 +44,9 @@ impl Clock for Context {
         &self,
         deadline: SystemTime,
     ) -> impl Future<Output = ()> + Send + 'static + use<> {
-        tokio::time::sleep(deadline.duration_since(self.current()).unwrap_or_default())
+        let alarm = self.alarm.as_ref().map_or_else(|| std::future::pending().boxed(), |it| it());
+        tokio::time::timeout(deadline.duration_since(self.current()).unwrap_or_default(), alarm)
+            .map(drop)
     }
 }
 

@@ -22,7 +22,6 @@ use commonware_utils::NZUsize;
 use kestrel_ledger::MAX_VALIDATORS;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::channel::Inlet;
 use crate::{error::Error, params::BLOCKED_FOR};
@@ -52,8 +51,6 @@ struct State {
 /// One epoch's messages.
 #[derive(Debug)]
 pub(crate) struct Feed {
-    /// What comes before the queue, and a guard that is dropped once all of that has been taken.
-    first: Option<(Vec<Message<PublicKey>>, DropGuard)>,
     queue: mpsc::Receiver<Message<PublicKey>>,
     blocked: Blocked,
 }
@@ -68,12 +65,12 @@ pub(crate) struct Purging<B> {
 
 impl Demux {
     /// Sorts what arrives, and shows each message to `notice` first.
-    pub async fn run(&self, inlet: Inlet, notice: impl Fn(&PublicKey, &IoBuf)) -> Error {
+    pub async fn run(&self, inlet: Inlet, notice: impl Fn(&PublicKey, Epoch, &IoBuf)) -> Error {
         let take = |peer: PublicKey, mut bytes: IoBuf| {
             if let Ok(epoch) = Epoch::read(&mut bytes)
                 && bytes.len() <= MAX_VOTE
             {
-                notice(&peer, &bytes);
+                notice(&peer, epoch, &bytes);
                 self.deliver(peer, epoch, bytes);
             }
         };
@@ -94,7 +91,7 @@ impl Demux {
                 state.deliver(peer.clone(), epoch, bytes);
             }
         }
-        Feed { first: None, queue: receiver, blocked: self.blocked.clone() }
+        Feed { queue: receiver, blocked: self.blocked.clone() }
     }
 
     pub fn purging<B>(&self, blocker: B) -> Purging<B> {
@@ -134,24 +131,11 @@ impl State {
     }
 }
 
-impl Feed {
-    /// Puts `messages` ahead of all others. The result is cancelled when the reader asks for more.
-    pub fn begin_with(&mut self, messages: Vec<Message<PublicKey>>) -> CancellationToken {
-        let taken = CancellationToken::new();
-        self.first = Some((messages, taken.clone().drop_guard()));
-        taken
-    }
-}
-
 impl Receiver for Feed {
     type Error = io::Error;
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> io::Result<Message<PublicKey>> {
-        if let Some(message) = self.first.as_mut().and_then(|(messages, _)| messages.pop()) {
-            return Ok(message);
-        }
-        self.first = None;
         while let Some((peer, bytes)) = self.queue.recv().await {
             if self.blocked.lock().get(&peer).is_none_or(|since| since.elapsed() >= BLOCKED_FOR) {
                 return Ok((peer, bytes));
@@ -185,17 +169,6 @@ mod tests {
         fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
             unreachable!("the test does not subscribe")
         }
-    }
-
-    #[tokio::test]
-    async fn a_feed_says_when_its_reader_has_dealt_with_the_first_messages() {
-        let [first, queued] = [0, 1].map(|node| node_key(node).mesh().public_key());
-        let (demux, epoch) = (Demux::default(), Epoch::new(0));
-        demux.deliver(queued.clone(), epoch, IoBuf::default());
-        let mut feed = demux.open(epoch);
-        let taken = feed.begin_with(vec![(first.clone(), IoBuf::default())]);
-        assert_eq!((feed.recv().await.unwrap().0, taken.is_cancelled()), (first, false));
-        assert_eq!((feed.recv().await.unwrap().0, taken.is_cancelled()), (queued, true));
     }
 
     #[tokio::test]

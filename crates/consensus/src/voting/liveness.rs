@@ -1,12 +1,14 @@
-//! Tells the engine who is alive, where it cannot hear that for itself.
+//! Tells that a view's leader is absent, so that the view need not be waited out.
 //!
-//! The engine skips a leader at once if it has lately heard from a quorum and not from that leader.
-//! When votes go to collectors it hears from few. But a certificate shows that its signers have
-//! just voted, so each is put before the engine as a *heartbeat*: a vote in view 0, which it notes as
-//! activity and then drops unchecked. A heartbeat leaves this process only to [wake](super::waking) the others.
+//! A leader is absent if a quorum has lately been heard and it has not. When votes go to collectors few are
+//! heard directly, so a certificate speaks for its signers. It leaves out the slowest third, so those who are
+//! about to lead also *give notice* to everyone. A [newcomer](crate::transport::newcomers) counts only by its notice.
 //!
-//! A certificate leaves out the slowest third, so those who are about to lead also send a real vote
-//! to everyone. A [newcomer](crate::transport::newcomers) does not until it has settled, and is skipped meanwhile.
+//! A view that times out may mean that many have just crashed. So its end is a *roll call*: those whose
+//! turns are near give notice at once, and what was heard before no longer counts. A slow leader may so lose a
+//! turn, but the quorum that ended the view never does.
+
+use std::{collections::HashMap, time::Instant};
 
 use commonware_codec::{Encode, FixedSize};
 use commonware_consensus::types::{Epoch, Participant, Round, View};
@@ -14,7 +16,7 @@ use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_runtime::IoBuf;
 
 use crate::{
-    params::{HEARTBEAT_VIEWS, NOTICE},
+    params::{NOTICE, Timing},
     roster::Roster,
     signing::scheme::Guarded,
     transport::routes::Routes,
@@ -24,69 +26,137 @@ use crate::{
 pub(crate) const NULLIFY: u8 = 1;
 const NO_SIGNATURE: [u8; <Guarded as Scheme>::Signature::SIZE] = [0; _];
 
-/// A message for the engine's vote channel, and whom it is to seem from.
-pub(crate) type Heartbeat = (PublicKey, IoBuf);
-
-/// The heartbeats in a certificate for `view`. A newcomer whose turn is near is left out, if someone whose
-/// turn is far can be named in its place to make up the quorum. Otherwise it passes its turn itself.
-pub(crate) fn certified(
-    roster: &Roster,
-    view: View,
-    signers: &[usize],
-    newcomers: &[usize],
-) -> Vec<Heartbeat> {
-    let (view, size) = (view.get(), roster.set.len() as u64);
-    let leader = |ahead| roster.turn(view + ahead).leader;
-    let (near, far) = (1..=HEARTBEAT_VIEWS.min(size / 3), (HEARTBEAT_VIEWS + 1..=size).rev());
-    let resting = near.map(leader).filter(|it| newcomers.contains(it) && signers.contains(it));
-    let (silenced, stand_ins): (Vec<_>, Vec<_>) =
-        resting.zip(far.map(leader).filter(|it| !signers.contains(it))).unzip();
-    let vouched = signers.iter().copied().filter(|index| !silenced.contains(index));
-    heartbeats(roster, vouched.chain(stand_ins))
+/// No I/O: time is an argument.
+#[derive(Default)]
+pub(crate) struct Liveness {
+    /// When each validator's last vote or certificate came, and the last certificate that it had signed.
+    spoke: HashMap<PublicKey, Instant>,
+    signed: HashMap<PublicKey, Instant>,
+    pub roll_call: Option<Instant>,
+    pub skipped: Option<Round>,
 }
 
-/// A vote that the engine notes as activity, and as nothing more.
+impl Liveness {
+    pub fn heard(&mut self, validator: &PublicKey, now: Instant) {
+        self.spoke.insert(validator.clone(), now);
+    }
+
+    pub fn certified<'a>(&mut self, signers: impl Iterator<Item = &'a PublicKey>, now: Instant) {
+        self.signed.extend(signers.map(|signer| (signer.clone(), now)));
+    }
+
+    /// Forgets those who have left the set.
+    pub fn keep(&mut self, roster: &Roster) {
+        for times in [&mut self.spoke, &mut self.signed] {
+            times.retain(|validator, _| roster.voters().position(validator).is_some());
+        }
+    }
+
+    /// Whether the leader of `round` is, in which this node has been since it `entered`.
+    pub fn is_absent(
+        &self,
+        (roster, routes, timing): (&Roster, &Routes, Timing),
+        (round, entered): (Round, Instant),
+        now: Instant,
+    ) -> bool {
+        let (index, leader) = (roster.turn(round.view().get()).leader, roster.leader(round));
+        let answered = self.roll_call.filter(|at| now >= *at + timing.retry());
+        let called = answered.and_then(|at| at.checked_sub(timing.block));
+        let since = entered.checked_sub(timing.silence()).max(called);
+        let is_in = |times: &HashMap<_, _>, validator| times.get(validator).copied() > since;
+        let has_signed = || {
+            is_in(&self.signed, leader)
+                && !routes.newcomers(roster, timing.probation()).contains(&index)
+        };
+        let is_there = if routes.is_connected(leader) {
+            // An epoch's first leaders could not give notice.
+            is_in(&self.spoke, leader) || round.view().get() <= NOTICE || has_signed()
+        } else {
+            has_signed() && self.signed.get(leader) == self.signed.values().max()
+        };
+        let others = (0..roster.set.len()).filter(|&it| it != index && Some(it) != roster.me());
+        let heard = others.map(|other| &roster.voters()[other]);
+        let heard = heard.filter(|&other| is_in(&self.spoke, other) || is_in(&self.signed, other));
+        !is_there && roster.me() != Some(index) && heard.count() + 1 >= roster.set.quorum()
+    }
+}
+
+/// A vote that the engine notes as activity, and then drops unchecked.
 pub(crate) fn heartbeat(epoch: Epoch) -> IoBuf {
     let never = Round::new(epoch, View::zero());
     (NULLIFY, never, Participant::new(0), NO_SIGNATURE).encode().into()
 }
 
-fn heartbeats(roster: &Roster, alive: impl Iterator<Item = usize>) -> Vec<Heartbeat> {
-    let vote = heartbeat(roster.epoch);
-    let others = alive.filter(|&index| Some(index) != roster.me());
-    others.map(|index| (roster.voters()[index].clone(), vote.clone())).collect()
-}
-
-/// What a new engine should know of the epoch before, or it would wait for absent first leaders.
-/// Those could not give notice, so they get the benefit of the doubt if they are connected.
-pub(crate) fn inherited(roster: &Roster, routes: &Routes) -> Vec<Heartbeat> {
-    let is_alive = |&index: &usize| {
-        let validator = &roster.voters()[index];
-        let leads_early = || (1..=NOTICE).any(|view| roster.turn(view).leader == index);
-        routes.is_prompt(validator) || (leads_early() && routes.is_connected(validator))
-    };
-    heartbeats(roster, (0..roster.set.len()).filter(is_alive))
-}
-
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::testing::Committee;
+    use std::time::Duration;
+
+    use kestrel_ledger::{engine::round, testing::Committee};
     use kestrel_trie::Hash;
+    use tokio::sync::watch;
 
     use super::*;
 
-    #[test]
-    fn a_quorum_seems_alive_and_no_absent_leader_whose_turn_is_near_does() {
-        let roster = Roster::first_of(&Committee::new(22, 100, Hash([0; 32])));
-        let others = Vec::from_iter((0..22).filter(|&index| Some(index) != roster.me()));
-        let signers = &[&others[..14], roster.me().as_slice()].concat();
-        for view in 0..22 {
-            let alive = certified(&roster, View::new(view), signers, &others[..7]);
-            assert_eq!(alive.len() + 1, roster.set.quorum());
-            for leader in (1..=HEARTBEAT_VIEWS).map(|ahead| roster.turn(view + ahead).leader) {
-                let is_named = alive.iter().any(|(key, _)| *key == roster.voters()[leader]);
-                assert!(signers.contains(&leader) || !is_named);
-            }
+    /// What a node knows in a view that it entered at 10,000 ms.
+    #[derive(Clone, Copy)]
+    struct Case {
+        is_connected: bool,
+        spoke: u64,
+        signed: u64,
+        /// How many of the other five have just signed a certificate.
+        others: usize,
+        follows_timeout: bool,
+    }
+
+    const LIVE: Case =
+        Case { is_connected: true, spoke: 8000, signed: 8000, others: 4, follows_timeout: false };
+
+    impl Case {
+        /// At once, and half a second later.
+        fn is_absent(self) -> [bool; 2] {
+            let roster = Roster::first_of(&Committee::new(7, 100, Hash([0; 32])));
+            let (start, timing) = (Instant::now(), Timing { block: Duration::from_secs(1) });
+            let at = |ms| start + Duration::from_millis(ms);
+            let me = &roster.voters()[roster.me().unwrap()];
+            let turn =
+                (9..).map(|view| round(0, view)).find(|it| roster.leader(*it) != me).unwrap();
+            let (leader, peers) =
+                (roster.leader(turn), roster.voters().iter().filter(|it| *it != me));
+            let connected = peers.clone().filter(|it| self.is_connected || *it != leader);
+            let routes = Routes::new(watch::channel(connected.cloned().collect()).1, 0, timing);
+
+            let roll_call = self.follows_timeout.then(|| at(10_000));
+            let mut liveness = Liveness { roll_call, ..Liveness::default() };
+            liveness.heard(leader, at(self.spoke));
+            liveness.certified([leader].into_iter(), at(self.signed));
+            liveness.certified(peers.filter(|it| *it != leader).take(self.others), at(10_000));
+            [10_000, 10_500].map(|now| {
+                liveness.is_absent((&roster, &routes, timing), (turn, at(10_000)), at(now))
+            })
         }
+    }
+
+    #[test]
+    fn a_leader_is_absent_after_a_long_silence_but_only_if_a_quorum_is_there() {
+        let silent = Case { spoke: 5000, signed: 5000, ..LIVE };
+        assert_eq!(silent.is_absent(), [true; 2]);
+        assert_eq!(Case { spoke: 6000, ..silent }.is_absent(), [false; 2]);
+        assert_eq!(Case { signed: 6000, ..silent }.is_absent(), [false; 2]);
+        assert_eq!(Case { others: 3, ..silent }.is_absent(), [false; 2]);
+    }
+
+    #[test]
+    fn a_closed_connection_counts_at_once_unless_others_still_hear_the_leader() {
+        let closed = Case { is_connected: false, spoke: 9900, signed: 9900, ..LIVE };
+        assert_eq!(closed.is_absent(), [true; 2]);
+        assert_eq!(Case { signed: 10_000, ..closed }.is_absent(), [false; 2]);
+    }
+
+    #[test]
+    fn after_a_timeout_a_leader_has_half_a_second_to_answer_unless_it_voted_for_that() {
+        let called = Case { follows_timeout: true, ..LIVE };
+        assert_eq!(called.is_absent(), [false, true]);
+        assert_eq!(Case { spoke: 10_400, ..called }.is_absent(), [false; 2]);
+        assert_eq!(Case { signed: 10_000, ..called }.is_absent(), [false; 2]);
     }
 }
