@@ -8,7 +8,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_utils::ordered::Set;
-use kestrel_ledger::{Leaders, MeshKey, ValidatorSet};
+use kestrel_ledger::{Genesis, Header, Leaders, MeshKey, ValidatorSet};
 
 use crate::event::Turn;
 
@@ -35,6 +35,18 @@ impl Roster {
     pub fn first_of(committee: &kestrel_ledger::testing::Committee) -> Self {
         let me = kestrel_ledger::testing::node_key(0).mesh_key();
         Self::new(Epoch::zero(), committee.set().clone(), &me)
+    }
+
+    /// That of the next epoch, if `header` ends this one, and the set and the protocol stay.
+    pub fn after(&self, header: &Header, genesis: &Genesis) -> Option<Self> {
+        let (epoch, protocol) =
+            (self.epoch.next(), |it: Epoch| self.set.protocol_in(it.get(), genesis));
+        let stays = header.changes.is_empty() && protocol(epoch) == protocol(self.epoch);
+        (stays && genesis.epochs().is_last(header.height)).then(|| Self {
+            epoch,
+            leaders: self.set.leaders(epoch.get()).into(),
+            ..self.clone()
+        })
     }
 
     pub fn voters(&self) -> &Voters {

@@ -14,7 +14,7 @@ use std::{
     time::Instant,
 };
 
-use commonware_consensus::types::Round;
+use commonware_consensus::types::{Round, View};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
 use commonware_parallel::{Rayon, Strategy};
@@ -53,6 +53,8 @@ pub(crate) struct Relay<S = Outlet> {
     strategy: Rayon,
     timing: Timing,
     pub uplink: Mutex<Uplink>,
+    /// The next epoch's roster, from the first sight of a block that ends this one. That block may lose.
+    coming: Mutex<Option<Roster>>,
     opened: UnboundedSender<Arc<Stream>>,
     streams: Mutex<BTreeMap<Round, Arc<Stream>>>,
     /// Each peer's latest messages for rounds that are not near yet.
@@ -74,7 +76,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         strategy: Rayon,
         timing: Timing,
     ) -> (Self, UnboundedReceiver<Arc<Stream>>) {
-        let ((opened, announced), (streams, early)) = (unbounded_channel(), Default::default());
+        let ((opened, announced), (coming, streams, early)) =
+            (unbounded_channel(), Default::default());
         let (key, uplink) = (key.mesh().clone(), Uplink::new(timing).into());
         (
             Self {
@@ -86,6 +89,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
                 strategy,
                 timing,
                 uplink,
+                coming,
                 opened,
                 streams,
                 early,
@@ -101,7 +105,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     ) -> Error {
         let receive = async {
             while let Ok((peer, bytes)) = inlet.recv().await {
-                if self.receive(&peer, bytes).is_err() {
+                if self.receive(&peer, bytes).is_err() && self.coming.lock().is_none() {
                     tracing::warn!(%peer, "a validator sent an invalid piece");
                     blocker.block(peer);
                 }
@@ -117,6 +121,21 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             () = receive => Error::Stopped(Part::Transport),
             never = look_after => never,
         }
+    }
+
+    /// Takes the slices of the first turn of `roster` from now on. `None` if its epoch has begun.
+    pub fn expect(&self, roster: &Roster) -> Option<()> {
+        let mut coming = self.coming.lock();
+        (self.progress.current()?.0.epoch < roster.epoch).then(|| *coming = Some(roster.clone()))
+    }
+
+    /// An epoch begins. Forgets what was taken for it under another set.
+    pub fn begin(&self, roster: &Roster) {
+        let mut coming = self.coming.lock();
+        self.streams
+            .lock()
+            .retain(|round, it| round.epoch() < roster.epoch || it.roster.set == roster.set);
+        *coming = None;
     }
 
     /// The stream of `round`, which lasts while it is recent or held.
@@ -213,7 +232,9 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         if let Some(stream) = self.streams.lock().get(&round) {
             return Some(stream.clone());
         }
-        let (roster, now) = self.progress.current()?;
+        let coming = self.coming.lock().clone().filter(|it| it.epoch == round.epoch());
+        let start = Round::new(round.epoch(), View::zero());
+        let (roster, now) = coming.map(|it| (it, start)).or_else(|| self.progress.current())?;
         let next = || self.routes.turns_after(&roster, now).next().map_or(0, |turn| turn.view);
         let is_near = self.is_recent(round, now) && (round <= now || round.view().get() <= next());
         is_near.then(|| self.open(&roster, round))

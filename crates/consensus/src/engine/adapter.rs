@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 use crate::{
     blocks::store::Blocks,
     coding::shard_counts,
-    proposing::proposer::Proposer,
+    proposing::{builder::Builder, proposer::Proposer},
     roster::Roster,
     signing::scheme::{AnyCertificate, Guarded},
     voting::review::Reviews,
@@ -38,8 +38,8 @@ pub(crate) struct Adapter {
 }
 
 impl Adapter {
-    pub fn new(roster: Roster, reviews: Arc<Reviews>) -> Self {
-        let proposer = Arc::new(Proposer::new(reviews.clone(), roster.clone()));
+    pub fn new(roster: Roster, reviews: Arc<Reviews>, builder: Builder) -> Self {
+        let proposer = Arc::new(Proposer::new(reviews.clone(), roster.clone(), builder));
         Self { roster, blocks: reviews.blocks.clone(), reviews, proposer }
     }
 

@@ -14,6 +14,7 @@ use commonware_consensus::types::{Round, View};
 use commonware_utils::SystemTimeExt;
 use futures::FutureExt;
 use kestrel_ledger::{Transition, engine::Context};
+use kestrel_safety::Permission;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::unbounded_channel;
 use tokio_util::task::AbortOnDropHandle;
@@ -29,7 +30,6 @@ use crate::{
 #[derive(Clone)]
 pub(crate) struct Builder {
     reviews: Arc<Reviews>,
-    roster: Roster,
     early: Arc<Mutex<Early>>,
     /// Held by the draft that is being built.
     outgoing: Arc<tokio::sync::Mutex<Option<Outgoing>>>,
@@ -38,6 +38,8 @@ pub(crate) struct Builder {
 struct Early {
     /// The latest turn that the engine has opened. It is too late to begin early for it.
     opened: Round,
+    /// The round of the latest parent that was begun on.
+    followed: Round,
     work: Option<(Context, AbortOnDropHandle<Option<Draft>>)>,
 }
 
@@ -50,46 +52,46 @@ pub(crate) struct Draft {
 }
 
 impl Builder {
-    pub fn new(reviews: Arc<Reviews>, roster: Roster) -> Self {
-        let early = Early { opened: Round::zero(), work: None };
-        Self { reviews, roster, early: Arc::new(Mutex::new(early)), outgoing: Arc::default() }
+    pub fn new(reviews: Arc<Reviews>) -> Self {
+        let early = Early { opened: Round::zero(), followed: Round::zero(), work: None };
+        Self { reviews, early: Arc::new(Mutex::new(early)), outgoing: Arc::default() }
     }
 
     /// Begins on a child of the block under `review`, if this node is the next to lead that is neither
-    /// absent nor new.
-    pub fn follow(&self, review: Arc<Review>) {
-        let next = self.reviews.outbox.routes.turns_after(&self.roster, review.round).next();
-        if let Some(turn) = next.filter(|turn| Some(turn.leader) == self.roster.me()) {
-            self.begin(Round::new(review.round.epoch(), View::new(turn.view)), review);
+    /// absent nor new. That may be in the next epoch.
+    pub async fn follow(self, mut roster: Roster, review: Arc<Review>) -> Option<()> {
+        let Reviews { genesis, guard, blocks, outbox, .. } = &*self.reviews;
+        let (parent, mut after) = (review.placed_block().await?, review.round);
+        if genesis.epochs().is_last(parent.inner().height()) {
+            roster = roster.after(parent.inner().header(), genesis)?;
+            after = Round::new(roster.epoch, View::zero());
+            blocks.relay.expect(&roster)?;
         }
-    }
-
-    fn begin(&self, turn: Round, review: Arc<Review>) {
-        let (leader, view) = (self.roster.leader(turn).clone(), review.round.view());
-        let context = Context { round: turn, leader, parent: (view, review.commitment) };
+        let turn = outbox.routes.turns_after(&roster, after).next()?;
+        let round = Round::new(roster.epoch, View::new(turn.view));
+        let leader = roster.leader(round).clone();
+        let context = Context { round, leader, parent: (after.view(), review.commitment) };
+        let may_lead = Some(turn.leader) == roster.me()
+            && guard.permission(review.round, roster.voters()) == Permission::Everything;
         let mut early = self.early.lock();
-        let has_begun = |(begun, _): &(Context, _)| *begun == context || begun.parent.0 > view;
-        if turn <= early.opened || early.work.as_ref().is_some_and(has_begun) {
-            return;
+        let has_begun = early.work.as_ref().is_some_and(|(begun, _)| *begun == context);
+        if may_lead && !has_begun && round > early.opened && review.round >= early.followed {
+            let work = tokio::spawn(self.clone().build(roster, context.clone(), parent));
+            (early.followed, early.work) =
+                (review.round, Some((context, AbortOnDropHandle::new(work))));
         }
-        let (builder, expected) = (self.clone(), context.clone());
-        let work = tokio::spawn(async move {
-            let parent = review.placed_block().await?;
-            let is_last = builder.reviews.genesis.epochs().is_last(parent.inner().height());
-            if is_last { None } else { builder.build(context, parent).await }
-        });
-        early.work = Some((expected, AbortOnDropHandle::new(work)));
+        Some(())
     }
 
     /// The block for a turn that has opened. It is ready, and all of it is sent, by about the time that it is due.
-    pub async fn finish(&self, context: Context, parent: Coded) -> Option<Draft> {
-        let draft = self.draft(context, parent).await?;
+    pub async fn finish(&self, roster: &Roster, context: Context, parent: Coded) -> Option<Draft> {
+        let draft = self.draft(roster, context, parent).await?;
         let outgoing = self.outgoing.lock().await.take()?;
         outgoing.close(draft.block.inner()).await;
         Some(draft)
     }
 
-    async fn draft(&self, context: Context, parent: Coded) -> Option<Draft> {
+    async fn draft(&self, roster: &Roster, context: Context, parent: Coded) -> Option<Draft> {
         let early = {
             let mut early = self.early.lock();
             early.opened = early.opened.max(context.round);
@@ -102,26 +104,26 @@ impl Builder {
         {
             return Some(draft);
         }
-        self.clone().build(context, parent).await
+        self.clone().build(roster.clone(), context, parent).await
     }
 
-    async fn build(self, context: Context, parent: Coded) -> Option<Draft> {
+    async fn build(self, roster: Roster, context: Context, parent: Coded) -> Option<Draft> {
         let Reviews { host, blocks, schedule, timing, .. } = &*self.reviews;
         tracing::debug!(target: "turn", "began");
         let mut outgoing = self.outgoing.lock().await;
-        outgoing.take_if(|it| it.stream.round != context.round);
-        let stream = blocks.relay.open(&self.roster, context.round);
+        let stream = blocks.relay.open(&roster, context.round);
+        outgoing.take_if(|it| !Arc::ptr_eq(&it.stream, &stream));
         let outgoing = outgoing.get_or_insert(Outgoing::new(blocks.relay.clone(), stream));
 
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = schedule.lock().due(parent.height(), asked);
         let cut = due.checked_sub(schedule.lock().head_start()).map_or(asked, |cut| cut.max(asked));
-        let limit = self.reviews.block_limit(&self.roster);
+        let limit = self.reviews.block_limit(&roster);
         let (relay, round, sent) = (blocks.relay.clone(), context.round, outgoing.sent.len());
         let ((slices, chosen), named) = (unbounded_channel(), context.parent);
         let slot = Slot {
             context,
-            set: self.roster.set.clone(),
+            set: roster.set.clone(),
             timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
             sent: outgoing.sent.iter().take(limit).copied().collect(),
             limit: outgoing.room(limit),
@@ -137,7 +139,7 @@ impl Builder {
             tokio::try_join!(propose.map(|it| it.ok_or(())), send).ok()?;
         tracing::debug!(target: "turn", "built");
         let built = Instant::now();
-        let block = blocks.encode(block, &self.roster.set).await;
+        let block = blocks.encode(block, &roster.set).await;
         Some(Draft { block, transition, due, coded_in: built.elapsed() })
     }
 }

@@ -6,7 +6,7 @@ use kestrel_consensus::{
     Abstention,
     adversary::{Behaviour, Plan},
 };
-use kestrel_ledger::Block;
+use kestrel_ledger::{Address, Block, Transfer, testing::node_key};
 
 use crate::{UNHURRIED, byzantine::is_by, network::Network, record::Log};
 
@@ -46,6 +46,22 @@ async fn every_validator_reads_a_transfer_once_and_executes_it_before_the_header
         let distinct: HashSet<_> = read.iter().map(|it| (it.nonce, it.amount)).collect();
         assert!(*node != 0 && distinct.len() == read.len());
     }
+}
+
+#[tokio::test]
+async fn an_epochs_first_block_is_read_before_the_epoch_begins() {
+    let mut network = Network::new(7, 0, 2);
+    let set = network.genesis().validators();
+    let leads =
+        |node: &usize| set.index_of(&node_key(*node).mesh_key()) == Some(set.leaders(1).of(1));
+    let leader = (0..7).find(leads).expect("a member");
+    network.behaviour(leader).transfers.store(1, SeqCst);
+    let last = network.genesis().epochs().last(0);
+    (0..7).for_each(|node| network.behaviour(node).lacks_height.store(last, SeqCst));
+    network.start(0..7);
+    let has_it = |read: &&Vec<Transfer>| read.iter().any(|it| it.to == Address([1; 32]));
+    network.until("its transfer", |log| log.read.values().filter(has_it).count() == 6).await;
+    assert!(network.height() < last);
 }
 
 #[tokio::test]
