@@ -1,4 +1,4 @@
-//! A subtree that the fill has queued, and one that is on its way.
+//! A subtree that the fill has queued.
 
 use std::time::Instant;
 
@@ -6,7 +6,6 @@ use kestrel_trie::{NodeId, Position};
 
 use super::messages::Want;
 use super::plan::Plan;
-use crate::peers::PeerId;
 use crate::wire::Target;
 
 pub(super) struct Chunk {
@@ -47,24 +46,4 @@ pub(super) enum Origin {
     /// It was of the sweep, but a peer has failed at it, or the sweep has been past it. Perhaps nobody in reach has it.
     Retry,
     Offer,
-}
-
-pub(super) struct Flight {
-    pub chunk: Chunk,
-    pub peer: PeerId,
-    /// How much of the window it takes up.
-    pub bytes: f64,
-    pub is_split: bool,
-    /// Since when it has waited for its peer. A chunk to repair waits for this node in between.
-    pub sent: Option<Instant>,
-    pub is_trial: bool,
-    pub is_late: bool,
-    pub arrived: bool,
-}
-
-impl Flight {
-    /// Trials and late chunks may never come. They are outside the window, and nothing waits for them.
-    pub fn is_expected(&self) -> bool {
-        !self.is_trial && !self.is_late
-    }
 }

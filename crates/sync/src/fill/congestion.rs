@@ -47,8 +47,9 @@ pub(super) struct Congestion {
     queued: VecDeque<Duration>,
     next_send: Option<Instant>,
     next_probe: Option<Instant>,
-    /// When each chunk of the last [`LATELY`] was asked for, and its bytes.
+    /// When each chunk of the last [`LATELY`] was asked for, and how many of `all_sent` came before it.
     sent: VecDeque<(Instant, f64)>,
+    all_sent: f64,
     /// When the window last held a chunk back. It grows only while it is what limits the rate.
     last_full: Option<Instant>,
     /// Since the last line of the log.
@@ -67,6 +68,7 @@ impl Congestion {
             next_send: None,
             next_probe: None,
             sent: VecDeque::new(),
+            all_sent: 0.0,
             last_full: None,
             longest_queue: Duration::ZERO,
             job,
@@ -83,7 +85,7 @@ impl Congestion {
     /// How many bytes were asked for lately, and so are likely to be soon.
     pub fn lately(&mut self, now: Instant) -> f64 {
         while self.sent.pop_front_if(|(sent, _)| now > *sent + LATELY).is_some() {}
-        self.sent.iter().map(|(_, bytes)| bytes).sum()
+        self.sent.front().map_or(0.0, |(_, before)| self.all_sent - before)
     }
 
     /// When a chunk is late, so that others are asked for in its place.
@@ -126,7 +128,8 @@ impl Congestion {
         if self.next_send.is_none() {
             self.job.background().start_slowly();
         }
-        self.sent.push_back((now, bytes));
+        self.sent.push_back((now, self.all_sent));
+        self.all_sent += bytes;
         // A window is spread over nearly a round trip. Sent at once, it would all be queue.
         let spacing = self.latency.mul_f64(0.9 * bytes / self.window());
         self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + spacing.min(LATELY));
