@@ -2,7 +2,7 @@
 //!
 //! Nothing else in this crate makes a [`Fragment`] from a reply.
 
-use kestrel_store::verify_export;
+use kestrel_store::verify_export_by;
 use kestrel_trie::{Fragment, Fringe, Hole, Key, Leaf, Node, NodeId, PathVerifier, Position, View};
 
 use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
@@ -117,7 +117,12 @@ pub(crate) fn differences(body: Body, parts: usize) -> Result<Option<Vec<bool>>,
 /// Checks the reply to a request for the subtree `id`, or for its changes since `old`.
 ///
 /// Changes may rebuild a subtree with another hash. The store takes only its parts that are right.
-pub(crate) fn subtree(body: Body, id: NodeId, old: Option<Old>) -> Result<Fragment, Failure> {
+pub(crate) fn subtree(
+    hash: impl FnOnce(Position, Fringe<'_>) -> Option<Fragment>,
+    body: Body,
+    id: NodeId,
+    old: Option<Old>,
+) -> Result<Fragment, Failure> {
     match (body, old) {
         (Body::Fragments(bytes), _) => {
             let mut bytes = &bytes[..];
@@ -125,20 +130,25 @@ pub(crate) fn subtree(body: Body, id: NodeId, old: Option<Old>) -> Result<Fragme
             fragment.ok().filter(|_| bytes.is_empty()).ok_or(Failure::Lie)
         }
         (Body::Export(bytes), _) => {
-            verify_export(&bytes, id, MAX_LEAVES, MAX_NODES_A_CHUNK / 2).ok_or(Failure::Lie)
+            verify_export_by(hash, &bytes, id, [MAX_LEAVES, MAX_NODES_A_CHUNK / 2])
+                .ok_or(Failure::Lie)
         }
-        (Body::Leaves(bytes), Some(Old { same, leaves: old })) => {
+        (Body::Leaves(bytes), Some(Old { same, mut leaves })) => {
             // Nothing is ever deleted, so the parts are the old leaves with the new laid over.
-            let mut leaves = wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)?;
-            leaves.extend(old);
-            leaves.sort_by_key(|leaf| leaf.key);
-            leaves.dedup_by_key(|leaf| leaf.key);
+            let old = leaves.len();
+            for leaf in wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)? {
+                match leaves[..old].binary_search_by(|it| it.key.cmp(&leaf.key)) {
+                    Ok(at) => leaves[at] = leaf,
+                    Err(_) => leaves.push(leaf),
+                }
+            }
+            leaves.sort_by(|a, b| a.key.cmp(&b.key));
             let fringe = Fringe { leaves: &leaves, stubs: &same };
             // Two made-up keys can ask for 500 nodes. Real ones like them come with the whole subtree.
             if 2 * fringe.branches_among_leaves(id.position) > MAX_NODES_A_LEAF * leaves.len() {
                 return Err(Failure::Mismatch);
             }
-            Fragment::from_fringe(id.position, fringe).ok_or(Failure::Lie)
+            hash(id.position, fringe).ok_or(Failure::Lie)
         }
         (other, _) => Err(unexpected(other)),
     }
@@ -163,7 +173,12 @@ mod tests {
         let trusted = Fragment::from_leaves(Position::ROOT, &[leaf(0, 1), leaf(1, 2)]).unwrap();
         let mend = |changed: &[Leaf]| {
             let old = Old { same: Vec::new(), leaves: vec![leaf(0, 1), leaf(1, 1)] };
-            subtree(Body::Leaves(wire::encode_leaves(changed.iter())), trusted.id(), Some(old))
+            subtree(
+                Fragment::from_fringe,
+                Body::Leaves(wire::encode_leaves(changed.iter())),
+                trusted.id(),
+                Some(old),
+            )
         };
         assert_eq!(mend(&[leaf(1, 2)]), Ok(trusted.clone()));
         assert_ne!(mend(&[leaf(1, 3)]).unwrap().id(), trusted.id());
@@ -179,7 +194,13 @@ mod tests {
             twins.iter_mut().for_each(|twin| twin.key.0[31] ^= 1);
             let all = Fragment::from_leaves(Position::ROOT, &[&old[..], &twins].concat()).unwrap();
             let old = Old { same: Vec::new(), leaves: old.clone() };
-            subtree(Body::Leaves(wire::encode_leaves(twins.iter())), all.id(), Some(old)).err()
+            subtree(
+                Fragment::from_fringe,
+                Body::Leaves(wire::encode_leaves(twins.iter())),
+                all.id(),
+                Some(old),
+            )
+            .err()
         };
         assert_eq!(with_twins(3), None);
         assert_eq!(with_twins(100), Some(Failure::Mismatch));

@@ -27,6 +27,6 @@ pub fn believed(body: &Body, hole: &Hole, old: &[Leaf]) -> Vec<Fragment> {
     let found = [Some(64), None].map(|bits| check::paths(body.clone(), holes, bits));
     let pieces = found.into_iter().flatten().flat_map(|found| found.pieces);
     let old = check::Old { same: Vec::new(), leaves: old.to_vec() };
-    let subtree = check::subtree(body.clone(), hole.id, Some(old));
+    let subtree = check::subtree(Fragment::from_fringe, body.clone(), hole.id, Some(old));
     pieces.chain(subtree.ok().filter(|it| it.id() == hole.id)).collect()
 }

@@ -11,6 +11,8 @@
 //! shared        3      0              depth 2: b = (empty, a)      depth 0:     (c, 1000)
 //! ```
 
+mod bundles;
+
 use std::hint::select_unpredictable;
 
 use crate::grouped::grouped;
@@ -143,6 +145,15 @@ impl Verifier {
 }
 
 impl Forest {
+    /// That of one subtree, and its top.
+    fn of_one(position: Position, fringe: Fringe<'_>) -> Option<(Self, u32)> {
+        let mut verifier = Verifier::with_capacity(fringe.leaves.len() + fringe.stubs.len());
+        let number = verifier.read(fringe, NodeId { position, hash: Hash::EMPTY })?;
+        let forest = verifier.finish();
+        let top = forest.unchecked(number)?.0.top;
+        Some((forest, top))
+    }
+
     /// `None` unless the fragment with this number hashes to what was trusted.
     #[inline]
     pub fn tree(&self, number: usize) -> Option<Checked<'_>> {
@@ -303,10 +314,7 @@ impl Checked<'_> {
 impl Fragment {
     /// The subtree at `position` that has this fringe. `None` unless it is valid there.
     pub fn from_fringe(position: Position, fringe: Fringe<'_>) -> Option<Self> {
-        let mut verifier = Verifier::with_capacity(fringe.leaves.len() + fringe.stubs.len());
-        let number = verifier.read(fringe, NodeId { position, hash: Hash::EMPTY })?;
-        let forest = verifier.finish();
-        let top = forest.unchecked(number)?.0.top;
+        let (forest, top) = Forest::of_one(position, fringe)?;
         Some(forest.into_fragment(position, top))
     }
 }

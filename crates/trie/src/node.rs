@@ -119,7 +119,7 @@ impl<'a> Node<'a> {
                     View::Branch(left.node(leaves.0), right.node(leaves.1))
                 }
                 (_, [leaf]) => View::Leaf(leaf),
-                _ if self.is_whole() => View::Empty,
+                (_, []) if self.is_whole() => View::Empty,
                 _ => View::Stub,
             },
         }

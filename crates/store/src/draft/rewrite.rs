@@ -32,7 +32,7 @@ use crate::config::Config;
 use crate::error::Result;
 use crate::files::{Extent, Files, Lifetime};
 use crate::log::record::{Address, Batch, Change, Content};
-use crate::params::LEAVES_WORTH_FINDING;
+use crate::params::{LEAF_BYTES, LEAVES_WORTH_FINDING};
 use crate::share::Share;
 
 /// Complete cells that an earlier draft of the same change has put in a heap already.
@@ -79,6 +79,7 @@ impl<'a> Rewriter<'a> {
                 && self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position)
         });
         if !can_edit {
+            self.bytes.reserve(LEAF_BYTES * new.leaves.len());
             self.divide(NodeId { position, hash: wanted }, new.fringe(), revealed);
         } else if wanted != stored || !self.edits.is_empty() {
             let (missing, content) =

@@ -5,7 +5,7 @@
 //! `docs/sync.md` gives the bytes.
 
 use bytes::{Buf, BufMut};
-use kestrel_trie::{Fragment, Hash, Key, NodeId, Position, Value};
+use kestrel_trie::{Fragment, Fringe, Hash, Key, NodeId, Position, Value};
 
 use super::cells::Cells;
 use crate::cell::{Cell, leaf_at};
@@ -82,9 +82,19 @@ pub fn verify_export(
     most_leaves: usize,
     most_branches: usize,
 ) -> Option<Fragment> {
+    verify_export_by(Fragment::from_fringe, bytes, trusted, [most_leaves, most_branches])
+}
+
+/// The same with another way to `hash`, such as [`Store::hash_chunk`](crate::Store::hash_chunk).
+pub fn verify_export_by(
+    hash: impl FnOnce(Position, Fringe<'_>) -> Option<Fragment>,
+    bytes: &[u8],
+    trusted: NodeId,
+    [most_leaves, most_branches]: [usize; 2],
+) -> Option<Fragment> {
     let all = decode(bytes, trusted.position.first_key(), most_leaves)?;
     (all.fringe().branches_among_leaves(trusted.position) <= most_branches).then_some(())?;
-    Fragment::from_fringe(trusted.position, all.fringe()).filter(|it| it.id() == trusted)
+    hash(trusted.position, all.fringe()).filter(|it| it.id() == trusted)
 }
 
 fn decode(mut bytes: &[u8], mut before: Key, most_leaves: usize) -> Option<Cell> {

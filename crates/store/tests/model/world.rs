@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use kestrel_store::{Config, Disk, Error, Limit, MemoryDisk, Store, Version};
-use kestrel_trie::{Fragment, Hash, Key, Lookup, NodeId, Position};
+use kestrel_trie::{Fragment, Fringe, Hash, Key, Lookup, NodeId, Position};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -241,7 +241,13 @@ impl World {
     }
 
     fn import(&mut self, pieces: &[Fragment]) -> Result<(), Error> {
-        self.store.import(pieces)?;
+        let as_chunk = |piece: &Fragment| {
+            let fringe = Fringe { leaves: piece.leaves(), stubs: &piece.stubs() };
+            let chunk = self.store.hash_chunk(piece.position(), fringe).unwrap();
+            assert_eq!(chunk.id(), piece.id());
+            if piece.hash().0[0] < 128 { chunk } else { piece.clone() }
+        };
+        self.store.import(&Vec::from_iter(pieces.iter().map(as_chunk)))?;
         self.learn(self.owed().block, pieces.iter().flat_map(revealed).collect());
         Ok(())
     }

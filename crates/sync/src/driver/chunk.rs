@@ -110,7 +110,8 @@ impl<T: Transport> Job<T> {
         let keep = move |store: &Store| {
             // The stubs of a rebuilt subtree are the cells that did not change.
             let is_rebuilt = matches!(body, Body::Leaves(_));
-            let chunk = check::subtree(body, id, old).map_err(|failure| (failure, None))?;
+            let chunk = check::subtree(|at, fringe| store.hash_chunk(at, fringe), body, id, old);
+            let chunk = chunk.map_err(|failure| (failure, None))?;
             if chunk.id() != id {
                 return Err((Failure::Mismatch, Some(Arc::new(chunk))));
             }

@@ -5,7 +5,7 @@ use kestrel_trie::{Fragment, Key, Position, Side, View};
 
 use crate::params::fill::{
     CHUNK_LEVELS, FIRST_REPAIR_SHARE, HASH_BYTES, LEAF_BYTES, MAX_CHUNK_DEPTH, MOST_LEVELS_HIGHER,
-    TOP_BELOW_CHUNKS,
+    TOP_BELOW_CHUNKS, WORTH_A_DIGEST,
 };
 use crate::wire::MAX_LEVELS;
 
@@ -87,11 +87,12 @@ impl Plan {
         self.log_size = log_size;
     }
 
-    /// The bytes that the subtree at `position` is expected to take, if this share of it is `stored`
-    /// and needs only to be repaired.
+    /// The bytes that the subtree at `position` is expected to take, if this share of it is `stored`.
+    /// That leaves out each cell that a block has touched since the jump, so it tells only whether the
+    /// subtree needs just a repair.
     pub fn bytes(&self, position: Position, stored: f64) -> f64 {
         let leaves = (self.log_size - position.depth() as f64).exp2().max(1.0);
-        leaves * LEAF_BYTES * (1.0 - stored + stored * self.repair_share)
+        leaves * LEAF_BYTES * if stored >= WORTH_A_DIGEST { self.repair_share } else { 1.0 }
     }
 
     pub fn bytes_of_levels(levels: usize) -> f64 {
@@ -100,7 +101,7 @@ impl Plan {
 
     /// The repair of the subtree at `position` took so many bytes.
     pub fn on_changes(&mut self, position: Position, stored: f64, bytes: f64) {
-        if stored >= 0.75 {
+        if stored >= WORTH_A_DIGEST {
             let share = (bytes / self.bytes(position, 0.0)).min(1.0);
             self.repair_share += (share - self.repair_share) / 8.0;
         }

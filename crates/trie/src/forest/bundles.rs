@@ -1,0 +1,59 @@
+//! Fragments without the branches that nobody is going to look at.
+//!
+//! A store keeps only the leaves of its small subtrees, so making their nodes is wasted: it takes half as
+//! long as hashing them. A *bundle* is such a subtree as one node. It is whole and has its leaves, but
+//! shows as a stub, so a lookup in it finds nothing.
+
+use super::Forest;
+use crate::node::{Slot, Slots};
+use crate::{Fragment, Fringe, NodeId, Position};
+
+impl Fragment {
+    /// [`Self::from_fringe`], with a bundle for each whole branch that `is_bundle`. That is asked of all
+    /// other branches too, in pre-order.
+    pub fn bundled(
+        position: Position,
+        fringe: Fringe<'_>,
+        mut is_bundle: impl FnMut(NodeId, Fringe<'_>) -> bool,
+    ) -> Option<Self> {
+        let ((forest, top), mut own) = (Forest::of_one(position, fringe)?, Vec::new());
+        let shown = Fringe { leaves: &forest.leaves, ..fringe };
+        forest.add_bundled(&mut own, top, position, shown, &mut is_bundle);
+        Some(Self { position, slots: Slots { own, sides: None }, leaves: forest.leaves })
+    }
+
+    /// Whether any of its nodes is a bundle.
+    pub fn has_bundles(&self) -> bool {
+        self.root().all_slots().any(|slot| slot.nodes == 1 && slot.leaves > 1)
+    }
+}
+
+impl Forest {
+    /// Adds the subtree of `node`, which has this fringe, and returns its top.
+    fn add_bundled(
+        &self,
+        slots: &mut Vec<Slot>,
+        node: u32,
+        position: Position,
+        fringe: Fringe<'_>,
+        is_bundle: &mut impl FnMut(NodeId, Fringe<'_>) -> bool,
+    ) -> Slot {
+        let (hash, is_whole) = (self.hashes[node as usize], fringe.stubs.is_empty());
+        let slot = match self.children(node) {
+            Some([left, right]) if !(is_bundle(NodeId { position, hash }, fringe) && is_whole) => {
+                let (at, fringes) = (position.children(), fringe.split(position));
+                let left = self.add_bundled(slots, left, at.0, fringes[0], is_bundle);
+                let right = self.add_bundled(slots, right, at.1, fringes[1], is_bundle);
+                Slot::branch(hash, &left, &right)
+            }
+            _ => Slot {
+                hash,
+                nodes: 1,
+                leaves: fringe.leaves.len() as u32,
+                stubs: (!is_whole).into(),
+            },
+        };
+        slots.push(slot);
+        slot
+    }
+}
