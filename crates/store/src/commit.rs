@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use kestrel_trie::Hash;
-use parking_lot::Mutex;
 
 use crate::config::Config;
 use crate::cores::Cores;
@@ -22,27 +21,13 @@ use crate::share::Share;
 use crate::tree::index::Mode;
 use crate::tree::top::Top;
 use crate::tree::{Cursor, Shape, Snapshot};
+use crate::watch::Watch;
 
 /// A version as it was when it last was the head.
 #[derive(Clone)]
 pub(crate) struct Restorable {
     pub height: u64,
     pub snapshot: Snapshot,
-}
-
-type Frames = Mutex<Vec<Arc<Frame>>>;
-
-/// What a draft or a merge works from without the writer's lock, and what it has missed.
-pub(crate) struct Watch {
-    pub snapshot: Snapshot,
-    frames: Arc<Frames>,
-}
-
-impl Watch {
-    /// Those that were committed after the snapshot, oldest first.
-    pub fn frames(&self) -> Vec<Arc<Frame>> {
-        self.frames.lock().clone()
-    }
 }
 
 pub(crate) struct Writer {
@@ -54,8 +39,6 @@ pub(crate) struct Writer {
     pub restorable: VecDeque<Restorable>,
     /// The sequence numbers of all snapshots that somebody may hold, in order.
     pins: Vec<Weak<u64>>,
-    /// Each new frame is added to these, for as long as their [`Watch`] lives.
-    watches: Vec<Weak<Frames>>,
     merges: Schedule,
     /// The most that any head has lacked since the last sync began. A power cut may leave any.
     pub most_missing: Share,
@@ -79,7 +62,6 @@ impl Writer {
             stored: Snapshot { sequence: Arc::new(0), top: Top::empty() },
             restorable: VecDeque::new(),
             pins: Vec::new(),
-            watches: Vec::new(),
             merges: Schedule::default(),
             most_missing: Share::ALL,
             has_stale_state: false,
@@ -91,14 +73,8 @@ impl Writer {
         }
     }
 
-    pub fn watch(&mut self) -> Watch {
-        let watch = Watch { snapshot: self.stored.clone(), frames: Arc::default() };
-        self.watches.retain(|watch| watch.strong_count() > 0);
-        self.watches.push(Arc::downgrade(&watch.frames));
-        watch
-    }
-
-    /// Writes the frame that makes the head this height and root. If that fails nothing has changed.
+    /// Writes the frame that makes the head this height and root, if one is needed. If that fails nothing
+    /// has changed.
     ///
     /// `announce` is told how much that head will lack, before a power cut could leave it.
     pub fn commit(
@@ -109,14 +85,14 @@ impl Writer {
         draft: Draft,
         cores: Cores,
         announce: impl FnOnce(Share),
-    ) -> Result<()> {
+    ) -> Result<Option<Frame>> {
         if self.is_poisoned {
             return Err(Error::Poisoned);
         }
         let (Draft { records, extents, is_block, .. }, root) = (draft, target.root);
         let (sequence, top) = (*self.stored.sequence + 1, self.stored.top.clone());
         if self.is_head(height, root) && records.all().is_empty() && !self.has_stale_suspicion() {
-            return Ok(());
+            return Ok(None);
         }
         let oldest = self.still_restorable(height, root).next().map(|it| &it.snapshot);
         let restore = oldest.map_or(sequence, |oldest| *oldest.sequence);
@@ -156,7 +132,7 @@ impl Writer {
         }
 
         let bytes = (records.all().most_bytes() + crown.len()) as u64;
-        let frame = Arc::new(Frame::new(header, records, &extents));
+        let frame = Frame::new(header, records, &extents);
         let (before, top) = (top.sizes.bases, self.replayed(&top, &frame, cores));
         if is_block {
             self.merges.earn(bytes, &self.config);
@@ -166,9 +142,7 @@ impl Writer {
         }
         self.advance(&header, top);
         assert_eq!(self.stored.top.hash, root, "the records do not give the root");
-        let watches = self.watches.iter().filter_map(Weak::upgrade);
-        watches.for_each(|frames| frames.lock().push(frame.clone()));
-        Ok(())
+        Ok(Some(frame))
     }
 
     /// Whether the last frame calls the store suspect, although the search has ended since.

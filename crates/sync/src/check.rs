@@ -135,14 +135,15 @@ pub(crate) fn subtree(
         }
         (Body::Leaves(bytes), Some(Old { same, mut leaves })) => {
             // Nothing is ever deleted, so the parts are the old leaves with the new laid over.
-            let old = leaves.len();
+            let (old, mut at) = (leaves.len(), 0);
             for leaf in wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)? {
-                match leaves[..old].binary_search_by(|it| it.key.cmp(&leaf.key)) {
-                    Ok(at) => leaves[at] = leaf,
-                    Err(_) => leaves.push(leaf),
+                at += leaves[at..old].iter().take_while(|it| it.key < leaf.key).count();
+                match leaves[..old].get_mut(at).filter(|it| it.key == leaf.key) {
+                    Some(same) => *same = leaf,
+                    None => leaves.push(leaf),
                 }
             }
-            leaves.sort_by(|a, b| a.key.cmp(&b.key));
+            leaves.sort_by_key(|leaf| leaf.key);
             let fringe = Fringe { leaves: &leaves, stubs: &same };
             // Two made-up keys can ask for 500 nodes. Real ones like them come with the whole subtree.
             if 2 * fringe.branches_among_leaves(id.position) > MAX_NODES_A_LEAF * leaves.len() {

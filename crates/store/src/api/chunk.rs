@@ -4,7 +4,7 @@ use kestrel_trie::{Fragment, Fringe, NodeId, Position};
 
 use super::Store;
 use crate::share::Share;
-use crate::tree::{Cursor, Reach, Shape};
+use crate::tree::{CellRef, Cursor, Reach, Shape};
 
 impl Store {
     /// [`Fragment::from_fringe`] for [`Self::import`], with a [bundle](Fragment::bundled) for each future
@@ -15,17 +15,27 @@ impl Store {
         };
         let mut stored = Vec::new();
         head.root().seek(position, Reach::Stale, &mut |cursor| list(cursor, &mut stored));
-        let mut stored = stored.into_iter().peekable();
         // The last node whose hash the head shares.
         let mut wanted = None::<Position>;
         Fragment::bundled(position, fringe, |id, fringe| {
-            while stored.next_if(|(it, _)| it.position < id.position).is_some() {}
-            let here = stored.next_if(|(it, _)| it.position == id.position);
             wanted.take_if(|it| !it.contains(&id.position));
-            // Inside a cell the head's hash would take a read.
-            let is_same = here.map_or(id.position == position, |(it, _)| it == id);
-            wanted = wanted.or(is_same.then_some(id.position));
-            let is_branch = here.is_some_and(|(_, is_branch)| is_branch);
+            let mut is_branch = false;
+            while let Some((node, kind)) = stored.pop_if(|(it, _)| it.position <= id.position) {
+                wanted = wanted.or((node == id).then_some(id.position));
+                match kind {
+                    Stored::Branch => is_branch = node.position == id.position,
+                    // Its stubs lie beside the paths that have changed.
+                    Stored::Holey(cell)
+                        if wanted.is_none() && node.position.contains(&id.position) =>
+                    {
+                        self.0.cells.decoded(&[cell], &mut |_, cell| {
+                            let stubs = cell.into_iter().flat_map(|cell| &cell.stubs);
+                            stored.extend(stubs.rev().map(|stub| (*stub, Stored::Other)));
+                        });
+                    }
+                    _ => {}
+                }
+            }
             wanted.is_some() && !is_branch && self.0.config.fits_cell(fringe, id.position.depth())
         })
     }
@@ -42,12 +52,23 @@ impl Store {
     }
 }
 
-/// Adds each node from `cursor` down in pre-order, with whether it is a branch.
-fn list(cursor: Cursor<'_>, found: &mut Vec<(NodeId, bool)>) {
+enum Stored {
+    Branch,
+    Holey(CellRef),
+    Other,
+}
+
+/// Adds each node from `cursor` down, so that they can be popped in pre-order.
+fn list(cursor: Cursor<'_>, found: &mut Vec<(NodeId, Stored)>) {
     cursor.open(|cursor, shape| {
-        found.push((cursor.id(), matches!(shape, Shape::Branch { .. })));
-        if let Shape::Branch { children, .. } = shape {
-            children.into_iter().for_each(|child| list(child, found));
-        }
+        let kind = match shape {
+            Shape::Branch { children, .. } => {
+                children.into_iter().rev().for_each(|child| list(child, found));
+                Stored::Branch
+            }
+            Shape::Cell(cell) if cell.missing != Share::NONE => Stored::Holey(cell.cell_ref()),
+            Shape::Cell(_) => Stored::Other,
+        };
+        found.push((cursor.id(), kind));
     });
 }

@@ -200,7 +200,7 @@ impl Store {
             }
             // Two statements, so that the first lock is released before the writer's is taken.
             let damaged = cells.damaged.lock().clone();
-            let watch = self.0.writer.lock().watch();
+            let watch = self.0.watches.begin(|| self.0.writer.lock().stored.clone());
             let lost = self.still_damaged(&watch.snapshot, &damaged);
             if !lost.is_empty() && files.is_away() {
                 break;

@@ -133,33 +133,33 @@ fn a_repair_that_begins_while_the_store_opens_does_not_take_the_state_for_a_smal
     });
 }
 
-/// A third of the accounts come from a sparse peer, and then the rest from a complete one.
-fn fill_from_a_sparse_peer_and_then_a_complete_one(leaves: usize) {
+/// A third of the accounts come from a sparse peer, and then the rest from a complete one. Returns the bytes
+/// received, and the least that would do: a proof of that third, and the other accounts.
+fn fill_from_a_sparse_peer_and_then_a_complete_one(leaves: usize) -> (u64, u64) {
     simulate(async {
         let world = World::new(2, Chain::new(2, leaves, 8, 0.0));
-        peer_with(&world, world.chain.keys().into_iter().step_by(3), 10);
+        let (head, keys) = (world.chain.store.head().unwrap(), world.chain.keys());
+        let third = Vec::from_iter(keys.iter().copied().step_by(3));
+        peer_with(&world, third.iter().copied(), 10);
         let joiner = join(&world);
         sleep(100 * SECOND).await;
         world.honest(millis(50));
         timeout(60 * SECOND, joiner.syncer.completed()).await.unwrap();
-        let received = joiner.syncer.stats().fill.received;
-        assert!(
-            received <= 40 * leaves as u64 + 1_000_000,
-            "{received}, more than the whole state"
-        );
-    });
+        let size = |keys: &[Key]| head.prove(keys).unwrap().encode().len() as u64;
+        (joiner.syncer.stats().fill.received, size(&third) + size(&keys) * 2 / 3)
+    })
 }
 
 #[test]
 fn what_came_from_sparse_peers_is_not_fetched_again_from_a_complete_one() {
-    fill_from_a_sparse_peer_and_then_a_complete_one(50_000);
+    let (received, _) = fill_from_a_sparse_peer_and_then_a_complete_one(50_000);
+    assert!(received <= 40 * 50_000 + 1_000_000, "{received}, more than the whole state");
 }
 
-/// A known issue. Those hashes grow with the state, and the megabyte that is to spare does not.
 #[test]
-#[should_panic(expected = "more than the whole state")]
-fn the_hashes_that_prove_scattered_accounts_fit_within_the_size_of_the_state() {
-    fill_from_a_sparse_peer_and_then_a_complete_one(100_000);
+fn scattered_accounts_cost_only_the_hashes_that_prove_them() {
+    let (received, least) = fill_from_a_sparse_peer_and_then_a_complete_one(100_000);
+    assert!(received <= least * 104 / 100, "{received}, where {least} would do");
 }
 
 #[test]
