@@ -133,17 +133,12 @@ pub(crate) fn subtree(
             verify_export_by(hash, &bytes, id, [MAX_LEAVES, MAX_NODES_A_CHUNK / 2])
                 .ok_or(Failure::Lie)
         }
-        (Body::Leaves(bytes), Some(Old { same, mut leaves })) => {
+        (Body::Leaves(bytes), Some(Old { same, leaves: old })) => {
             // Nothing is ever deleted, so the parts are the old leaves with the new laid over.
-            let (old, mut at) = (leaves.len(), 0);
-            for leaf in wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)? {
-                at += leaves[at..old].iter().take_while(|it| it.key < leaf.key).count();
-                match leaves[..old].get_mut(at).filter(|it| it.key == leaf.key) {
-                    Some(same) => *same = leaf,
-                    None => leaves.push(leaf),
-                }
-            }
+            let mut leaves = wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)?;
+            leaves.extend(old);
             leaves.sort_by_key(|leaf| leaf.key);
+            leaves.dedup_by_key(|leaf| leaf.key);
             let fringe = Fringe { leaves: &leaves, stubs: &same };
             // Two made-up keys can ask for 500 nodes. Real ones like them come with the whole subtree.
             if 2 * fringe.branches_among_leaves(id.position) > MAX_NODES_A_LEAF * leaves.len() {
