@@ -58,8 +58,9 @@ impl Fragment {
     pub fn stubs(&self) -> Vec<NodeId> {
         fn walk(node: Node<'_>, position: Position, stubs: &mut Vec<NodeId>) {
             match node.view() {
+                _ if node.is_whole() => {}
                 View::Stub => stubs.push(NodeId { position, hash: node.hash() }),
-                View::Branch(left, right) if !node.is_whole() => {
+                View::Branch(left, right) => {
                     walk(left, position.child(Side::Left), stubs);
                     walk(right, position.child(Side::Right), stubs);
                 }
