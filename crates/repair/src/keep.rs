@@ -8,9 +8,7 @@ use kestrel_store::{Sealed, Store};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::params::{
-    FETCH_REST, FILL_GAINS, FILL_TRIAL, LEAST_COPY, MOST_BLOCKS_FOR_DURABILITY, TICK,
-};
+use crate::params::{FETCH_REST, LEAST_COPY, MOST_BLOCKS_FOR_DURABILITY, TICK};
 use crate::shared::Shared;
 
 /// Blocks to fetch in the background.
@@ -88,28 +86,8 @@ pub(crate) async fn fetch(shared: &Shared, wanted: &Wanted, delay: Duration) -> 
         tokio::select! {
             biased;
             _ = wanted.wait_for(Option::is_none) => continue,
-            () = fetch_beside_the_fill(shared, heights) => {}
+            () = shared.blocks.fetch(heights) => {}
         }
         sleep(FETCH_REST).await;
     }
-}
-
-/// A long fetch crowds out the fill, although a quick fill and its seals would make the node durable sooner.
-/// So such a fetch rests once, for as long as the fill is quick.
-async fn fetch_beside_the_fill(
-    Shared { store, blocks, .. }: &Shared,
-    heights: RangeInclusive<u64>,
-) {
-    let fill_gains = async |share: f64| {
-        let before = store.progress();
-        sleep(FILL_TRIAL).await;
-        store.progress() >= before + share
-    };
-    tokio::select! {
-        biased;
-        () = blocks.fetch(heights.clone()) => return,
-        true = fill_gains(FILL_GAINS.0) => {}
-    }
-    while fill_gains(FILL_GAINS.1).await {}
-    blocks.fetch(heights).await;
 }

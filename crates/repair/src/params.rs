@@ -61,10 +61,6 @@ pub const MOST_REQUESTS: usize = 32;
 pub const MOST_BLOCKS_FOR_DURABILITY: u64 = 32_768;
 /// The pause before blocks that did not come are asked for again.
 pub const FETCH_REST: Duration = Duration::from_secs(1);
-/// A fetch that has taken so long rests if the fill has gained the first share of the keys meanwhile, and for
-/// as long as it then gains the second each time. So it rests for at most 33 s.
-pub const FILL_TRIAL: Duration = Duration::from_secs(3);
-pub const FILL_GAINS: (f64, f64) = (0.005, 0.1);
 /// With the fill off, pieces of a smaller share of the keys keep no blocks: nothing would ever replace them.
 pub const LEAST_COPY: f64 = 0.5;
 
