@@ -6,7 +6,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Instant};
 
-use kestrel_ledger::{Block, Draft, engine::Context};
+use kestrel_ledger::{Block, Draft, Genesis, Header, Transfer, ValidatorSet, engine::Context};
 use kestrel_trie::Hash;
 use tokio::{sync::mpsc::UnboundedReceiver, task::JoinSet};
 
@@ -82,9 +82,7 @@ impl Reviews {
         self.certified.any_of(&[parent.1]).await;
         let context = Context { round: *round, leader: roster.leader(*round).clone(), parent };
         let parent = self.blocks.recent(parent.1)?.inner_shared();
-        let state_root = Hash([0; 32]);
-        let draft = Draft { context, timestamp: 0, state_root, transfers, changes: Vec::new() };
-        Some((Block::child(parent.header(), &roster.set, &self.genesis, draft), parent))
+        Some((child(parent.header(), (&roster.set, &self.genesis), context, transfers)?, parent))
     }
 
     async fn execute_ahead(&self, stream: &Stream, draft: Block, parent: Arc<Block>) {
@@ -92,5 +90,47 @@ impl Reviews {
         if self.host.execute_ahead(draft.into(), stream.roster.set.clone(), ancestors).await {
             self.schedule.lock().executed_in(began.elapsed());
         }
+    }
+}
+
+/// `None` if no block of this turn can follow that `parent`. The child of an epoch's last block may have
+/// other fees, and a later vote would rest on its execution under the old ones.
+fn child(
+    parent: &Header,
+    (set, genesis): (&ValidatorSet, &Genesis),
+    context: Context,
+    transfers: Vec<Transfer>,
+) -> Option<Block> {
+    let state_root = Hash([0; 32]);
+    let draft = Draft { context, timestamp: 0, state_root, transfers, changes: Vec::new() };
+    let block = Block::child(parent, set, genesis, draft);
+    block.header().check_follows(parent, set, genesis).ok().map(|()| block)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::{
+        Action,
+        engine::round,
+        testing::{Committee, candidate},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_child_of_a_handover_is_executed_ahead_only_under_the_new_set() {
+        let mut chain = Committee::new(4, 8, Hash::EMPTY);
+        let (old, change) = (chain.set().clone(), chain.change(Action::Add(candidate(4))));
+        chain.extend(Hash::EMPTY, Vec::new(), vec![change]);
+        while *chain.set() == old {
+            chain.step();
+        }
+        let next = chain.propose(Hash::EMPTY, Vec::new(), Vec::new());
+        let is_executed = |set, epoch| {
+            let context = Context { round: round(epoch, 9), ..next.header().context.clone() };
+            child(chain.head().header(), (set, chain.genesis()), context, Vec::new()).is_some()
+        };
+        assert!(is_executed(chain.set(), 1));
+        assert!(!is_executed(&old, 0) && !is_executed(&old, 1));
     }
 }
