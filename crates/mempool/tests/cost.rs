@@ -55,7 +55,7 @@ async fn cost_of_a_block() {
             note("take, in ten slices", began);
             let parent = state.prove(Position::ROOT, &keys(&candidates)).unwrap();
             let began = Instant::now();
-            let chosen = draft.select(&candidates, &parent);
+            let chosen = draft.select(&candidates, &parent, kestrel_ledger::Fees::ZERO.into());
             note("select", began);
             let began = Instant::now();
             assert!(chosen.len() == size && mempool.all_signed(&chosen, 2));

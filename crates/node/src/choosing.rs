@@ -134,15 +134,11 @@ impl Choosing<'_> {
         if candidates.is_empty() {
             return candidates;
         }
-        let (keys, mut candidates) = blocking(move || (keys(&candidates), candidates)).await;
+        let (keys, candidates) = blocking(move || (keys(&candidates), candidates)).await;
         let (accounts, draft) =
             (self.state.syncer.in_memory(parent, &keys).await, self.draft.clone());
         let tariff = self.state.chain.tariff(parent.height() + 1);
-        blocking(move || {
-            candidates.retain(|it| !tariff.hides_cost(it, &accounts));
-            draft.lock().select(&candidates, &accounts)
-        })
-        .await
+        blocking(move || draft.lock().select(&candidates, &accounts, tariff)).await
     }
 
     /// Nothing can be chosen before the parent is executed, so until then there is always time.

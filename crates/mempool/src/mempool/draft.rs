@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use kestrel_ledger::{Block, Transfer};
+use kestrel_ledger::{Block, Tariff, Transfer};
 use kestrel_trie::Fragment;
 use parking_lot::MutexGuard;
 
@@ -46,9 +46,16 @@ impl Draft {
         in_order(taken.unwrap_or_default())
     }
 
-    /// Those of `candidates` that apply to `parent` after all that was selected before.
-    pub fn select(&mut self, candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
-        let chosen = self.selection.select(candidates, parent);
+    /// Those of `candidates` that apply to `parent` after all that was selected before, and
+    /// [hide no cost](Tariff::hides_cost).
+    pub fn select(
+        &mut self,
+        candidates: &[Transfer],
+        parent: &Fragment,
+        tariff: Tariff,
+    ) -> Vec<Transfer> {
+        let plain = candidates.iter().copied().filter(|it| !tariff.hides_cost(it, parent));
+        let chosen = self.selection.select(&Vec::from_iter(plain), parent);
         let refused = self.picking.on_selected(candidates, &chosen);
         if !refused.is_empty()
             && let Some(mut pool) = self.mempool.pool_for(self.serial)
@@ -64,5 +71,34 @@ impl Drop for Draft {
         if let Some(mut pool) = self.mempool.pool_for(self.serial) {
             pool.inbox.rewind();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::{Fees, testing::Committee};
+    use kestrel_trie::Hash;
+
+    use super::*;
+    use crate::{
+        Config, Round,
+        testing::{pay, state},
+    };
+
+    #[test]
+    fn payments_that_wait_for_another_height_leave_the_blocks_room_to_other_peers() {
+        let mempool =
+            Mempool::new(Committee::new(4, 100, Hash::EMPTY).genesis(), Config::default());
+        let [payer, other] = [1, 2].map(|it| std::net::IpAddr::from([10, 0, it, 0]));
+        let (pool, round) = (&mempool.0.pool, Round { epoch: 0, view: 9 });
+        pool.lock().inbox.limit = 1000;
+        let to_empty = Vec::from_iter((0..1000).map(|nonce| pay(1, 2, 1, nonce)));
+        pool.lock().add_relayed(payer, (round, 1000), &to_empty);
+
+        let (mut draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]));
+        let (taken, tariff) = (draft.take(1000), Fees { transfer: 0, account: 5 }.in_block(1, 1));
+        assert_eq!((taken.len(), draft.select(&taken, &parent, tariff).len()), (1000, 0));
+        let room = pool.lock().credit(other, 1000).room();
+        assert!(room > 500, "{room}");
     }
 }
