@@ -29,6 +29,8 @@ pub fn targets() -> Vec<Target> {
     vec![
         Target::stable("net_hello", vec![net::hello_from(77, Lane::Bulk)], net::hello),
         Target::stable("net_greeting", addresses.map(Vec::from).into(), net::greeting),
+        // The code's tables are made at its first use.
+        Target::new("quic_parity", vec![net::short_group()], net::parity).with_slack(16 << 20),
         Target::canonical("chain_request", chain::requests(), chain::request),
         Target::canonical("chain_reply", of_tips(chain::replies).concat(), chain::reply),
         Target::canonical("chain_record", of_tips(chain::records).concat(), chain::record),

@@ -12,6 +12,7 @@
 - [A late reply is excused while it keeps pace with the link](keeping-pace.md). Every connection reports its bytes to one meter of the node's link.
 - [What one validator may send](mesh-rates.md). On the mesh, which connects the validators, each peer has one budget of 32 messages for each block time.
 - [Both ports share one set of sockets and names](ordinary-hosts.md). The mesh no longer uses its library's sockets.
+- [Urgent data gets parity where packets are lost](parity.md). Under QUIC, a sender adds Reed-Solomon parity to its datagrams on a path that loses over 0.3% of them by itself.
 - [Paying for the disk](paying-for-the-disk.md). A caller that is not a validator is charged for the time that the disk takes to read its paths.
 - [Paying for work as it is done](paying-for-work.md). A request for state is charged step by step, on the thread that does the work.
 - [A flood of queries costs packets](query-floods.md). Queries for accounts can also go over HTTP/2, and the API lets only 128 new connections wait.

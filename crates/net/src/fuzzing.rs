@@ -8,6 +8,7 @@ use crate::{
     book::Source,
     directory::Directory,
     discovery::{self, GREETING},
+    quic::parity::{Group, Received},
     wire::{Identity, PASS_HEADER},
 };
 
@@ -54,4 +55,25 @@ pub fn hello_from(instance: u64, lane: Lane) -> Vec<u8> {
 /// Whether QUIC would be dialled with this ticket.
 pub fn ticket(bytes: &[u8]) -> bool {
     crate::quic::read_ticket(bytes).is_ok()
+}
+
+/// Takes datagrams, each after a byte with its length. Says whether a lost one could be rebuilt.
+pub fn parity(mut bytes: &[u8]) -> bool {
+    let (mut received, mut has_rebuilt) = (Received::default(), false);
+    while let Some(&length) = bytes.split_off_first()
+        && let Some(datagram) = bytes.split_off(..usize::from(length))
+    {
+        received.add(datagram);
+        has_rebuilt |= received.rebuild().is_some();
+    }
+    has_rebuilt
+}
+
+/// A group without its first datagram, in the form that [`parity`] takes.
+pub fn short_group() -> Vec<u8> {
+    let (mut group, [lost, kept]) = (Group::default(), [vec![0x40; 30], vec![0x41; 20]]);
+    group.add(&lost);
+    group.add(&kept);
+    let datagrams = [kept].into_iter().chain(group.parity(0.01).expect("it is not empty"));
+    datagrams.flat_map(|datagram| [vec![datagram.len() as u8], datagram].concat()).collect()
 }

@@ -5,6 +5,8 @@
 //! [redeems](Quic::redeem) it at the UDP port of the same number. So nothing is sent to an address that
 //! TCP has not proven, and no socket is opened until a ticket needs it.
 
+mod mending;
+pub(crate) mod parity;
 mod secret;
 mod window;
 
@@ -18,8 +20,8 @@ use std::{
 
 use parking_lot::Mutex;
 use quinn::{
-    ClientConfig, Connection, ConnectionId, Endpoint, EndpointConfig, Incoming, ServerConfig,
-    TokioRuntime, TransportConfig,
+    ClientConfig, Connection, ConnectionId, Endpoint, EndpointConfig, Incoming, Runtime as _,
+    ServerConfig, TokioRuntime, TransportConfig,
     rustls::{
         RootCertStore,
         pki_types::{CertificateDer, PrivateKeyDer},
@@ -32,7 +34,11 @@ use tokio::{
     task::JoinSet,
 };
 
-use self::{secret::Secret, window::Windows};
+use self::{
+    mending::{Mending, Paths},
+    secret::Secret,
+    window::{Window, Windows},
+};
 use crate::params::RECEIVE_BUFFER;
 
 const TICKET_ID_LEN: usize = 16;
@@ -55,6 +61,7 @@ static THREAD: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
 pub(crate) struct Quic {
     secret: Secret,
     tickets: Tickets,
+    paths: Arc<Paths>,
     identity: OnceLock<(CertificateDer<'static>, ServerConfig)>,
     listening: Mutex<HashMap<SocketAddr, JoinSet<()>>>,
     /// For each family, in the order in which they are to be used.
@@ -63,8 +70,8 @@ pub(crate) struct Quic {
 
 impl Default for Quic {
     fn default() -> Self {
-        let (tickets, identity, listening, dialling) = Default::default();
-        Self { secret: Secret(rand::random()), tickets, identity, listening, dialling }
+        let (tickets, paths, identity, listening, dialling) = Default::default();
+        Self { secret: Secret(rand::random()), tickets, paths, identity, listening, dialling }
     }
 }
 
@@ -107,6 +114,13 @@ impl Quic {
         Ok(self.next_dialler(remote)?.connect_with(config, remote, NAME)?.await?)
     }
 
+    /// Has parity sent with what is written to `connection` now, if its path loses packets.
+    pub fn protect(&self, connection: &Connection) {
+        if let Ok(window) = connection.congestion_state().into_any().downcast::<Window>() {
+            self.paths.note(connection.remote_address(), window.own_loss());
+        }
+    }
+
     fn next_dialler(&self, remote: SocketAddr) -> Result<Endpoint, Error> {
         let any: IpAddr = if remote.is_ipv4() {
             Ipv4Addr::UNSPECIFIED.into()
@@ -136,9 +150,11 @@ impl Quic {
 
     fn endpoint(&self, socket: Socket, server: Option<ServerConfig>) -> Result<Endpoint, Error> {
         let (mut config, secret) = (EndpointConfig::default(), self.secret);
-        config.cid_generator(move || Box::new(secret));
+        // Without that bit set, QUIC drops parity unread.
+        config.cid_generator(move || Box::new(secret)).grease_quic_bit(false);
         let _on_thread = thread()?.enter();
-        Ok(Endpoint::new(config, server, socket.into(), Arc::new(TokioRuntime))?)
+        let socket = Mending::new(TokioRuntime.wrap_udp_socket(socket.into())?, self.paths.clone());
+        Ok(Endpoint::new_with_abstract_socket(config, server, socket, Arc::new(TokioRuntime))?)
     }
 }
 

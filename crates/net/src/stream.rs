@@ -60,6 +60,7 @@ pub struct Writer {
 }
 
 struct Outgoing {
+    quic: Arc<Quic>,
     connection: Connection,
     stream: SendStream,
     is_bulk: bool,
@@ -117,11 +118,12 @@ impl Upgrade {
         self,
         connection: impl Future<Output = Result<Connection, Error>> + Send + 'static,
     ) {
-        let Self { remote, mut reader, writer, is_bulk, .. } = self;
+        let Self { quic, remote, mut reader, writer, is_bulk, .. } = self;
         let streams = async move {
             let connection = connection.await?;
             let stream = connection.open_uni().await?;
             let _ = writer.send(Outgoing {
+                quic,
                 connection: connection.clone(),
                 stream,
                 is_bulk,
@@ -204,11 +206,14 @@ impl AsyncWrite for Writer {
             SockRef::from(tcp.as_ref()).set_tcp_keepalive(&probes)?;
             *count = Some(written.to_be_bytes().into());
         }
-        let Some(Outgoing { connection, stream, count: Some(count), .. }) = quic else {
+        let Some(Outgoing { quic, connection, stream, is_bulk, count: Some(count) }) = quic else {
             let length = ready!(Pin::new(tcp).poll_write_vectored(cx, slices))?;
             *written += length as u64;
             return Poll::Ready(Ok(length));
         };
+        if !*is_bulk {
+            quic.protect(connection);
+        }
         // Room for the round trips that make up a loss. The rest stays where it can be cancelled or overtaken.
         connection.set_send_window(3 * connection.stats().path.cwnd + u64::from(FRAME_SIZE));
         while !count.is_empty() {

@@ -29,6 +29,8 @@ const LIGHT_LOSS: f64 = 0.04;
 const HEAVY_LOSS: f64 = 0.1;
 /// So many lost bytes can be chance, however few were sent.
 const CHANCE: f64 = 3e3;
+/// The link's own loss is that of about so many of the latest bytes.
+const REMEMBERED: f64 = 4e6;
 const SHORT_QUEUE: Duration = Duration::from_millis(20);
 const LONG_QUEUE: Duration = Duration::from_millis(50);
 /// For so long after a cut, the window grows slowly.
@@ -45,6 +47,8 @@ pub(super) struct Window {
     /// The best round trips of the last span and of this one, and when this one began.
     best: [Duration; 2],
     span: Instant,
+    /// The bytes that were lately lost and sent while the path had room.
+    with_room: [f64; 2],
 }
 
 /// From one acknowledgement to that of a packet sent after it, or to the end of the burst. A long queue
@@ -63,7 +67,13 @@ struct Round {
 impl Window {
     fn new(now: Instant) -> Self {
         let (round, best) = (Round::default(), [Duration::MAX; 2]);
-        Self { bytes: FIRST, round, cut: None, best, span: now }
+        Self { bytes: FIRST, round, cut: None, best, span: now, with_room: [0.0; 2] }
+    }
+
+    /// The share of packets that the link loses by itself.
+    pub fn own_loss(&self) -> f64 {
+        let [lost, sent] = self.with_room;
+        ((lost - CHANCE) / sent.max(SAMPLE)).clamp(0.0, HEAVY_LOSS)
     }
 
     fn acked(&mut self, now: Instant, sent: Instant, bytes: u64) {
@@ -91,12 +101,19 @@ impl Window {
 
     fn judge(&mut self, now: Instant) {
         let Round { acked, lost, took, most_in_flight: used, .. } = std::mem::take(&mut self.round);
-        if acked == 0.0 || used < SAMPLE.min(self.bytes / 4.0) {
+        if acked == 0.0 {
             return;
         }
         let loss = (lost - CHANCE).max(0.0) / (acked + lost);
         let (best, took) = (self.best(), Duration::from_secs_f64(took / acked));
         let queue = took.saturating_sub(best);
+        if queue < SHORT_QUEUE && loss < HEAVY_LOSS {
+            let [was_lost, was_sent] = self.with_room.map(|it| it / (acked / REMEMBERED).exp());
+            self.with_room = [was_lost + lost, was_sent + acked + lost];
+        }
+        if used < SAMPLE.min(self.bytes / 4.0) {
+            return;
+        }
         let overflows = loss > if queue > SHORT_QUEUE { LIGHT_LOSS } else { HEAVY_LOSS };
         if overflows || queue > LONG_QUEUE {
             let drained = (best + SHORT_QUEUE).div_duration_f64(took).min(1.0);
