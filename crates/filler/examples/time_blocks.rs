@@ -28,7 +28,6 @@ const REAL_ACCOUNTS: u64 = 1_500_000_000;
 const SPENDERS: u64 = 3_000_000;
 const BATCHES: usize = 8;
 const BLOCKS_AHEAD: u64 = 2;
-const WARM_UP: u64 = 10;
 const STAGES: [&str; 5] = ["ahead", "gather", "execute", "store", "upkeep"];
 
 #[derive(Parser)]
@@ -42,6 +41,9 @@ struct Options {
     transfers: u64,
     #[arg(long, default_value_t = 20)]
     blocks: u64,
+    /// Blocks before those.
+    #[arg(long, default_value_t = 10)]
+    warm_up: u64,
     #[arg(long, default_value = "old")]
     receivers: Receivers,
     #[arg(long)]
@@ -141,8 +143,7 @@ impl Node {
         while store.maintain()? {}
         marks.push(clocks(epoch)?);
         for (spent, marks) in spent.iter_mut().zip(marks.windows(2)) {
-            let counts = f64::from(head.height() >= WARM_UP);
-            (0..3).for_each(|at| spent[at] += counts * (marks[1][at] - marks[0][at]));
+            (0..3).for_each(|at| spent[at] += marks[1][at] - marks[0][at]);
         }
         Ok(next.root())
     }
@@ -161,8 +162,8 @@ impl Node {
 #[tokio::main(worker_threads = 2)]
 async fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    let Options { scale, transfers, blocks, .. } = options;
-    ensure!(2 * transfers * (WARM_UP + blocks + BLOCKS_AHEAD) <= SPENDERS, "too many transfers");
+    let Options { scale, transfers, blocks, warm_up, .. } = options;
+    ensure!(2 * transfers * (warm_up + blocks + BLOCKS_AHEAD) <= SPENDERS, "too many transfers");
     // As in a node.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 10_000);
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, 1 << 20);
@@ -195,7 +196,10 @@ async fn main() -> anyhow::Result<()> {
     joiner.store.jump(0, full.store.head().context("no head")?.root())?;
 
     let mut coming: VecDeque<_> = (0..BLOCKS_AHEAD).map(|height| block(&options, height)).collect();
-    for height in 0..WARM_UP + blocks {
+    for height in 0..warm_up + blocks {
+        if height == warm_up {
+            (full.spent, joiner.spent) = Default::default();
+        }
         let last = block(&options, height + BLOCKS_AHEAD);
         let hinted: Vec<_> = last.iter().flat_map(|it| [it.from.key(), it.to.key()]).collect();
         coming.push_back(last);
@@ -206,7 +210,7 @@ async fn main() -> anyhow::Result<()> {
     println!("µs of CPU (and of wall time) for a transfer. The full node's include the filler's");
     full.print("full", blocks * transfers);
     options.joiner.then(|| joiner.print("joiner", blocks * transfers));
-    let (stats, all) = (full.store.stats(), ((WARM_UP + blocks) * transfers) as f64);
+    let (stats, all) = (full.store.stats(), ((warm_up + blocks) * transfers) as f64);
     let [reads, merged] = [stats.reads, stats.merged_bytes].map(|it| it as f64 / all);
     println!(
         "{reads:.2} reads and {merged:.0} bytes merged a transfer, {} bytes",
