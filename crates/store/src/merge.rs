@@ -9,10 +9,9 @@ mod schedule;
 
 use std::sync::Arc;
 
-use kestrel_trie::{Hash, Position, Verifier};
+use kestrel_trie::{Hash, Position};
 
 pub(crate) use self::schedule::{Aim, Caller, Schedule};
-use crate::cell::{Cell, Eighths, eighth_at};
 use crate::read::cells::Cells;
 use crate::run::RunWriter;
 use crate::tree::top::{Kind, Sizes, Top};
@@ -53,44 +52,15 @@ impl Unit {
         snapshot.root().seek(self.position, Reach::Stale, &mut |cursor| outline.add(cursor));
         let mut run = RunWriter::new(self.position, &self.masks, self.bytes as usize);
         let (mut branches, mut is_sound) = (outline.branches.into_iter().peekable(), true);
-        let mut batch = Vec::new();
         cells.decoded(&outline.cell_refs, &mut |number, cell| {
-            is_sound &= cell.is_some();
-            batch.extend(cell.map(|cell| (number, &outline.cell_refs[number], cell.clone())));
-            if batch.len() < CELLS_A_BATCH && number + 1 < outline.cell_refs.len() {
-                return;
+            while let Some((_, mask)) = branches.next_if(|(before, _)| *before == number) {
+                run.push_branch(mask);
             }
-            for (eighths, (number, cell_ref, cell)) in eighths(&batch).iter().zip(batch.drain(..)) {
-                while let Some((_, mask)) = branches.next_if(|(before, _)| *before == number) {
-                    run.push_branch(mask);
-                }
-                run.push_cell(cell_ref.id, cell_ref.missing, cell.fringe(), eighths);
-            }
+            let CellRef { id, missing, .. } = outline.cell_refs[number];
+            is_sound &= cell.inspect(|cell| run.push_cell(id, missing, cell.fringe())).is_some();
         });
         is_sound.then(|| run.finish())
     }
-}
-
-const CELLS_A_BATCH: usize = 48;
-/// Smaller cells, and smaller eighths, are not worth the hashes.
-const LEAST_LEAVES: [usize; 2] = [28, 3];
-
-/// Those worth keeping of each whole cell that has the right hash. Only the outdated are computed.
-fn eighths(batch: &[(usize, &CellRef, Cell)]) -> Vec<Eighths> {
-    let (mut verifier, mut stubs) = (Verifier::with_capacity(50 * batch.len()), Vec::new());
-    let trees = Vec::from_iter(batch.iter().map(|(_, CellRef { id, .. }, cell)| {
-        (cell.stubs.is_empty() && cell.leaves.len() >= LEAST_LEAVES[0]).then_some(())?;
-        verifier.read(cell.fringe_for(id.position, 0, &mut stubs), *id)
-    }));
-    let forest = verifier.finish();
-    Vec::from_iter(batch.iter().zip(trees).map(|((_, cell_ref, cell), tree)| {
-        let (tree, mut counts) = (tree.and_then(|tree| forest.tree(tree)), [0; 8]);
-        let top = cell_ref.id.position;
-        cell.leaves.iter().for_each(|it| counts[crate::cell::eighth_of(&it.key, top.depth())] += 1);
-        std::array::from_fn(|at| {
-            tree.filter(|_| counts[at] >= LEAST_LEAVES[1])?.hash_at(eighth_at(top, at))
-        })
-    }))
 }
 
 #[derive(Default)]

@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut};
 use kestrel_trie::{Fragment, Fringe, Hash, NodeId, Position};
 use twox_hash::XxHash3_64;
 
-use crate::cell::{Cell, Editor, Eighths};
+use crate::cell::{Cell, Editor};
 use crate::config::Config;
 use crate::files::{CellFile, Name};
 use crate::share::Share;
@@ -46,7 +46,7 @@ impl RunWriter {
             extras.put_u8(mask.is_some().into());
             mask.iter().for_each(|hash| extras.put_slice(&hash.0));
         }
-        let cells = Vec::with_capacity(bytes + bytes / 3);
+        let cells = Vec::with_capacity(bytes + bytes / 8);
         Self { cells, hashes: Vec::new(), tags: Vec::new(), extras }
     }
 
@@ -55,9 +55,9 @@ impl RunWriter {
         mask.iter().for_each(|hash| self.extras.put_slice(&hash.0));
     }
 
-    pub fn push_cell(&mut self, id: NodeId, missing: Share, fringe: Fringe<'_>, eighths: &Eighths) {
+    pub fn push_cell(&mut self, id: NodeId, missing: Share, fringe: Fringe<'_>) {
         let start = self.cells.len();
-        Editor::new(id.position, &mut self.cells).base_with(fringe, eighths);
+        Editor::new(id.position, &mut self.cells).base(fringe);
         let length =
             u16::try_from(self.cells.len() - start).ok().filter(|it| *it < MASKED - PARTIAL);
         let length = length.expect("a cell is divided before 32 KB");

@@ -119,11 +119,6 @@ impl Verifier {
         Some(trees.len() - 1)
     }
 
-    /// How many leaves and stubs wait to be hashed.
-    pub fn entries(&self) -> usize {
-        self.0.ends.len() - 1
-    }
-
     /// Hashes all that was read.
     pub fn finish(self) -> Forest {
         let mut forest = self.0;
@@ -300,14 +295,6 @@ impl Forest {
 }
 
 impl Checked<'_> {
-    /// The hash of its branch or stub at `position`, if it has one.
-    pub fn hash_at(self, position: Position) -> Option<Hash> {
-        let mut sides = (self.position.depth()..position.depth()).map(|it| position.bits.side(it));
-        let child =
-            |node, side| Some(self.forest.children(node)?[usize::from(side == Side::Right)]);
-        Some(self.forest.hashes[sides.try_fold(self.top, child)? as usize])
-    }
-
     /// All of its nodes.
     pub fn to_fragment(self) -> Fragment {
         let mut builder = Builder::new(self.position);

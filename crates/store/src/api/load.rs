@@ -89,6 +89,6 @@ fn push(run: &mut RunWriter, config: &Config, node: Node<'_>, position: Position
             push(run, config, left, at.0);
             push(run, config, right, at.1);
         }
-        _ => run.push_cell(NodeId { position, hash: node.hash() }, Share::NONE, fringe, &[None; 8]),
+        _ => run.push_cell(NodeId { position, hash: node.hash() }, Share::NONE, fringe),
     }
 }

@@ -176,12 +176,7 @@ impl<'k> Plan<'k> {
                 self.taken += (cell.base_bytes() + edits) / MAX_ENTRY_BYTES;
                 self.steps.push(Step::Cell(selection));
                 let is_for_key = matches!(selection, Selection::Keys(_));
-                let bit = |key| 1 << crate::cell::eighth_of(key, cell.id.position.depth());
-                let eighths = match selection {
-                    Selection::Keys(keys) => keys.iter().fold(0, |bits, key| bits | bit(key)),
-                    Selection::Limit(_) => u8::MAX,
-                };
-                self.cell_refs.push(CellRef { is_for_key, eighths, ..cell.cell_ref() });
+                self.cell_refs.push(CellRef { is_for_key, ..cell.cell_ref() });
             }
             _ => {
                 self.taken += 1;

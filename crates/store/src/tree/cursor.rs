@@ -83,8 +83,6 @@ pub(crate) struct CellRef {
     pub edits: Vec<u8>,
     /// The cell is wanted for a key and not for a scan, so it may well be wanted again soon.
     pub is_for_key: bool,
-    /// A bit for each eighth whose leaves are wanted.
-    pub eighths: u8,
 }
 
 impl CellRef {
@@ -119,7 +117,6 @@ impl CellAt<'_> {
             base,
             edits: self.index.edits(self.address),
             is_for_key: false,
-            eighths: u8::MAX,
         }
     }
 }
