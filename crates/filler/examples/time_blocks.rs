@@ -211,11 +211,9 @@ async fn main() -> anyhow::Result<()> {
     full.print("full", blocks * transfers);
     options.joiner.then(|| joiner.print("joiner", blocks * transfers));
     let (stats, all) = (full.store.stats(), ((warm_up + blocks) * transfers) as f64);
-    let [reads, merged] = [stats.reads, stats.merged_bytes].map(|it| it as f64 / all);
-    println!(
-        "{reads:.2} reads and {merged:.0} bytes merged a transfer, {} bytes",
-        stats.head_bytes
-    );
+    let counts = [stats.reads, stats.merged_bytes, joiner.syncer.stats().witness.received];
+    let [reads, merged, fetched] = counts.map(|it| it as f64 / all);
+    println!("a transfer: {reads:.2} reads, {merged:.0} bytes merged and {fetched:.0} fetched");
     let status = fs::read_to_string("/proc/self/status")?;
     let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default();
     println!("{peak}  root {}", full.store.head().context("no head")?.root());
