@@ -4,6 +4,8 @@
 //! above them are added. A part is also small enough for the allocator to have the memory of an earlier
 //! one at hand. One array of tens of megabytes would often be fresh memory, which the kernel must clear.
 
+use prefetch_index::prefetch_index;
+
 use crate::cores::{shared_out, threads_for};
 use crate::node::{Slot, Slots};
 use crate::params::KEYS_A_PART;
@@ -24,8 +26,11 @@ impl Fragment {
         divide: impl Fn(Position, &S) -> Option<[S; 2]>,
         build: impl Fn(Position, &[K], &S) -> Self + Sync,
     ) -> Self {
-        // A copy has no room to spare, and leaves the builder's memory in the cache for the next part.
-        let build = |(at, keys, source): &Part<'_, K, S>| build(*at, keys, source).clone();
+        let build = |(at, keys, source): &Part<'_, K, S>| {
+            (0..keys.len()).for_each(|index| prefetch_index(keys, index));
+            // A copy has no room to spare, and leaves the builder's memory in the cache for the next part.
+            build(*at, keys, source).clone()
+        };
         if keys.len() <= KEYS_A_PART {
             return build(&(position, keys, source));
         }

@@ -122,6 +122,7 @@ impl Node<'_> {
     #[inline]
     pub fn is_path(self, depth: usize, keys: &[Key]) -> bool {
         let [key] = keys else { return false };
+        self.prefetch_if_small();
         let (end, bottom) = self.follow(key, depth);
         !end.is_stub()
             && self.node_count() == 2 * (bottom - depth) + 1
