@@ -52,14 +52,14 @@ impl Selection {
             found.map(|(key, it)| self.changed.get(key).map_or(read(it), |it| Some(Some(*it))));
         let (is_known, mut accounts): (Vec<_>, Vec<_>) =
             found.map(|account| (account.is_some(), account.flatten())).unzip();
-        let apply = |(transfer, [from, to]): (&Transfer, [usize; 2])| {
-            let is_known = is_known[from] && is_known[to];
-            (is_known && self.fees.apply(transfer, &mut accounts, [from, to]).is_ok())
-                .then_some(*transfer)
+        let apply = |(transfer, [from, to]): &(&Transfer, [usize; 2])| {
+            is_known[*from]
+                && is_known[*to]
+                && self.fees.apply(transfer, &mut accounts, [*from, *to]).is_ok()
         };
-        let chosen = candidates.iter().zip(places).filter_map(apply).collect();
-        self.changed
-            .extend(keys.into_iter().zip(accounts).filter_map(|(key, it)| Some((key, it?))));
+        let (chosen, places): (_, Vec<_>) = candidates.iter().zip(places).filter(apply).unzip();
+        let changed = places.into_iter().flatten().filter_map(|at| Some((keys[at], accounts[at]?)));
+        self.changed.extend(changed);
         chosen
     }
 }

@@ -4,16 +4,20 @@
 //! and hands those transfers that apply to consensus, which sends them on. A batch that has not been read
 //! in time is left to the next leader, and no more is taken than the link carries. So a slow disk, peer or
 //! link makes a block smaller, and hardly later.
+//!
+//! Most transfers do not depend on the parent. Those leave before it is executed, so the others are never idle.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Either::Left, Shared, select};
+use futures::{FutureExt, StreamExt, stream};
 use kestrel_consensus::Slot;
 use kestrel_ledger::{Transfer, keys};
 use kestrel_mempool::Draft;
 use kestrel_store::Version;
+use kestrel_trie::Fragment;
 use kestrel_work::{blocking, finished};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -55,24 +59,34 @@ pub async fn choose(
     let choosing = Choosing { state, slot, draft, parent, room: slot.limit.into() };
     let (taken, mut batches) = unbounded_channel::<Batch>();
     let sift = async {
-        let parent = choosing.parent.clone().await?;
-        let mut chosen = choosing.select(&parent, slot.sent.clone()).await;
+        let mut chosen = choosing.select(slot.sent.clone()).await?;
         let limit = chosen.len() + slot.limit;
         let too_late = choosing.time_is_up(slot.deadline).then(|()| sleep(CUT_GRACE)).shared();
-        while chosen.len() < limit
-            && let Some((candidates, reading)) = batches.recv().await
-        {
-            tokio::select! {
-                biased;
-                () = reading => {}
-                () = too_late.clone() => continue,
-            }
-            let (tried, applied) = (candidates.len(), choosing.select(&parent, candidates).await);
-            choosing.room.fetch_add(tried - applied.len(), Relaxed);
+        let in_time = |(candidates, reading): Batch| {
+            select(reading, too_late.clone()).map(|it| matches!(it, Left(_)).then_some(candidates))
+        };
+        let mut read = pin!(stream::poll_fn(|it| batches.poll_recv(it)).filter_map(in_time));
+        let mut send = |applied: Vec<Transfer>| {
             chosen.extend(&applied);
             let _ = slot.slices.send(applied);
+            chosen.len() < limit
+        };
+
+        let (mut early, mut candidates) =
+            (read.as_mut().take_until(choosing.parent.clone()), Vec::new());
+        while let Some(batch) = early.next().await {
+            let (applied, others) = choosing.select_early(batch).await;
+            candidates.extend(others);
+            send(applied);
         }
-        Ok((parent, chosen))
+        let parent = choosing.parent.clone().await?;
+        loop {
+            let (tried, applied) = (candidates.len(), choosing.select(candidates).await?);
+            choosing.room.fetch_add(tried - applied.len(), Relaxed);
+            let next = if send(applied) { read.next().await } else { None };
+            let Some(next) = next else { return Ok((parent, chosen)) };
+            candidates = next;
+        }
     };
     tokio::select! {
         chosen = sift => chosen,
@@ -130,18 +144,35 @@ impl Choosing<'_> {
     }
 
     /// Those of `candidates` that have been read, and apply after all that were chosen before.
-    async fn select(&self, parent: &Version, candidates: Vec<Transfer>) -> Vec<Transfer> {
+    async fn select(&self, candidates: Vec<Transfer>) -> Result<Vec<Transfer>, Failure> {
         if candidates.is_empty() {
-            return candidates;
+            return Ok(candidates);
         }
-        let (keys, candidates) = blocking(move || (keys(&candidates), candidates)).await;
-        let (accounts, draft) =
-            (self.state.syncer.in_memory(parent, &keys).await, self.draft.clone());
+        let parent = self.parent.clone().await?;
+        let ((accounts, candidates), draft) =
+            (self.accounts(&parent, candidates).await, self.draft.clone());
         let tariff = self.state.chain.tariff(parent.height() + 1);
-        blocking(move || draft.lock().select(&candidates, &accounts, tariff)).await
+        Ok(blocking(move || draft.lock().select(&candidates, &accounts, tariff)).await)
     }
 
-    /// Nothing can be chosen before the parent is executed, so until then there is always time.
+    /// Those that apply whatever the parent's execution finds, and the others.
+    async fn select_early(&self, candidates: Vec<Transfer>) -> (Vec<Transfer>, Vec<Transfer>) {
+        // Under protocol 1 a recipient's account decides whether a transfer may go in.
+        let is_enough = |head: &Version| !self.state.chain.tariff(head.height() + 1).spares_empty;
+        let Some(head) = self.state.head().filter(is_enough) else {
+            return (Vec::new(), candidates);
+        };
+        let ((accounts, candidates), draft) =
+            (self.accounts(&head, candidates).await, self.draft.clone());
+        blocking(move || draft.lock().select_early(candidates, &accounts)).await
+    }
+
+    async fn accounts(&self, under: &Version, of: Vec<Transfer>) -> (Fragment, Vec<Transfer>) {
+        let (keys, of) = blocking(move || (keys(&of), of)).await;
+        (self.state.syncer.in_memory(under, &keys).await, of)
+    }
+
+    /// The block cannot be executed before its parent, so until then there is always time.
     async fn time_is_up(&self, time: std::time::Instant) {
         let _ = self.parent.clone().await;
         sleep_until(time.into()).await;

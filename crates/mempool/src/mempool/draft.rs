@@ -46,6 +46,20 @@ impl Draft {
         in_order(taken.unwrap_or_default())
     }
 
+    /// Those of `candidates` that are sure to apply, going by an `earlier` state that only pending blocks
+    /// follow, and the others. Accounts that send nothing in those blocks can only have become richer.
+    pub fn select_early(
+        &mut self,
+        mut candidates: Vec<Transfer>,
+        earlier: &Fragment,
+    ) -> (Vec<Transfer>, Vec<Transfer>) {
+        let apart = candidates.iter().filter(|it| !self.picking.pending.touches(it));
+        let chosen = self.selection.select(&Vec::from_iter(apart.copied()), earlier);
+        let mut rest = chosen.iter().peekable();
+        candidates.retain(|it| rest.next_if_eq(&it).is_none());
+        (chosen, candidates)
+    }
+
     /// Those of `candidates` that apply to `parent` after all that was selected before, and
     /// [hide no cost](Tariff::hides_cost).
     pub fn select(
@@ -100,5 +114,26 @@ mod tests {
         assert_eq!((taken.len(), draft.select(&taken, &parent, tariff).len()), (1000, 0));
         let room = pool.lock().credit(other, 1000).room();
         assert!(room > 500, "{room}");
+    }
+
+    #[test]
+    fn only_what_the_parent_cannot_spoil_is_selected_early_and_the_rest_is_not_lost() {
+        let chain = Committee::new(4, 60, Hash::EMPTY);
+        let parent =
+            Block::seal(chain.genesis().block().header().clone(), vec![pay(1, 3, 900, 0).1]);
+        let mut draft = Mempool::new(chain.genesis(), Config::default()).draft(&[parent.into()]);
+        let [rival, to_sender, apart, funded, next] =
+            [(1, 4, 0), (2, 1, 0), (5, 4, 0), (3, 4, 0), (1, 4, 1)]
+                .map(|(from, to, nonce)| pay(from, to, 50, nonce).1);
+
+        let before = state([(1, 1000, 0), (2, 1000, 0), (5, 1000, 0)]);
+        let (early, rest) =
+            draft.select_early(vec![rival, to_sender, apart, funded, next], &before);
+        assert_eq!(early, [apart]);
+        let after = state([(1, 100, 1), (2, 1000, 0), (3, 900, 0), (5, 1000, 0)]);
+        assert_eq!(
+            draft.select(&[rest, early].concat(), &after, Fees::default().into()),
+            [to_sender, funded, next]
+        );
     }
 }

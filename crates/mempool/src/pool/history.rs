@@ -26,6 +26,11 @@ impl Spent {
         Self(nonces)
     }
 
+    /// Whether those blocks take from either of the transfer's accounts.
+    pub fn touches(&self, transfer: &Transfer) -> bool {
+        self.0.contains_key(&transfer.from) || self.0.contains_key(&transfer.to)
+    }
+
     /// Whether those blocks have used the transfer's nonce, by itself or by another.
     pub fn covers(&self, transfer: &Transfer) -> bool {
         self.0.get(&transfer.from).is_some_and(|next| transfer.nonce < *next)

@@ -16,7 +16,7 @@ use super::{
 
 pub(crate) struct Picking {
     /// The block's ancestors that are not final yet.
-    pending: Spent,
+    pub pending: Spent,
     own: Cursor,
     /// All that was handed out, each with its lane until that has been charged for a refusal.
     taken: HashMap<TransferId, Option<Source>>,
