@@ -15,13 +15,13 @@ use futures::future::{BoxFuture, Either::Left, Shared, select};
 use futures::{FutureExt, StreamExt, stream};
 use kestrel_consensus::Slot;
 use kestrel_ledger::{Transfer, keys};
-use kestrel_mempool::Draft;
+use kestrel_mempool::{Draft, Mempool};
 use kestrel_store::Version;
 use kestrel_trie::Fragment;
 use kestrel_work::{blocking, finished};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::params::{CUT_GRACE, TAKE_INTERVAL};
@@ -46,6 +46,18 @@ struct Choosing<'a> {
     parent: Shared<BoxFuture<'a, Result<Version, Failure>>>,
     /// The slot's limit, less the candidates that are chosen or may yet be.
     room: AtomicUsize,
+}
+
+/// A leader has more to do than a voter, and only part of a block time for it. So it reads what it has
+/// been sent for its turn whenever nobody is subscribed to `busy`.
+pub async fn read_when_idle(state: &State, mempool: &Mempool, busy: watch::Sender<()>) -> ! {
+    loop {
+        let transfers = mempool.unread(BATCH_A_CORE).await;
+        busy.closed().await;
+        if state.is_ready() && !state.syncer.is_disk_slow() {
+            state.read_ahead(blocking(move || keys(&transfers)).await).await;
+        }
+    }
 }
 
 /// The state after the `parent`, and the transfers of its child.

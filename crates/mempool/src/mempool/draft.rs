@@ -8,6 +8,7 @@ use parking_lot::MutexGuard;
 
 use super::Mempool;
 use crate::{
+    params::TICK,
     pool::{Picking, Pool, Spent, in_order},
     select::Selection,
 };
@@ -29,6 +30,20 @@ impl Mempool {
         let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
         let selection = Selection::new(self.0.genesis.fees());
         Draft { mempool: self.clone(), serial, picking, selection }
+    }
+
+    /// Waits for about `most` of the transfers that peers have sent for a coming turn. Each comes once.
+    pub async fn unread(&self, most: usize) -> Vec<Transfer> {
+        loop {
+            let Self(shared) = self.clone();
+            let unread =
+                kestrel_work::blocking(move || shared.pool.lock().inbox.unread(most)).await;
+            if !unread.is_empty() {
+                return unread;
+            }
+            // Looking walks the whole inbox, and hundreds of peers may be calling.
+            tokio::join!(self.0.arrived.notified(), tokio::time::sleep(2 * TICK));
+        }
     }
 
     /// The pool, unless a later draft has it.

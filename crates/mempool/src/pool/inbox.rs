@@ -54,6 +54,7 @@ struct Item {
     round: Round,
     since: u64,
     uses_credit: bool,
+    is_read: bool,
 }
 
 #[derive(Clone, Default)]
@@ -228,7 +229,14 @@ impl Inbox {
             let uses_credit =
                 source.is_some() && self.held.insert(id) && !history.is_in_flight(&transfer);
             lane.live += usize::from(uses_credit);
-            lane.waiting.push_back(Item { id, transfer, round, since: history.clock, uses_credit });
+            lane.waiting.push_back(Item {
+                id,
+                transfer,
+                round,
+                since: history.clock,
+                uses_credit,
+                is_read: false,
+            });
         }
         // Peers that came early had larger shares than they have now. They will offer the rest again.
         let (whole, waiting) = (self.wanted(0, history), self.peers().map(|it| it.waiting.len()));
@@ -269,6 +277,19 @@ impl Inbox {
         self.lanes.remove(&None);
         self.lanes.values_mut().for_each(Lane::rewind);
         self.filled = 0;
+    }
+
+    /// About `most` that a draft is likely to take soon, each only once.
+    pub fn unread(&mut self, most: usize) -> Vec<Transfer> {
+        let live = self.peers().map(|lane| lane.live).sum::<usize>().max(1);
+        let next = self.lanes.values_mut().flat_map(|lane| {
+            let unread = lane.waiting.iter_mut().filter(|it| it.uses_credit && !it.is_read);
+            unread.take((most * lane.live).div_ceil(live))
+        });
+        Vec::from_iter(next.map(|item| {
+            item.is_read = true;
+            item.transfer
+        }))
     }
 
     /// How many of this node's own transfers the draft has yet to pass.
