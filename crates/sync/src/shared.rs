@@ -49,7 +49,7 @@ impl Shared {
         Ok(Self {
             local: Local::new(store.clone(), config.recent_bytes),
             store,
-            reader: Reader::start(config, turns.clone())?,
+            reader: Reader::start(config)?,
             fill: Arc::new(turns.job(workers.pool(Purpose::Fill).threads())),
             turns,
             ahead: Pool::start("sync-ahead", config.threads, threads, Urgency::Answer)?,

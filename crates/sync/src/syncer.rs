@@ -203,7 +203,7 @@ impl Syncer {
         self.shared.turns.report_pressure(pressure);
     }
 
-    /// Keeps background work and reading ahead off the cores until the result is dropped, within
+    /// Keeps background work off the cores until the result is dropped, within
     /// limits. Hold one while a block is being executed or built.
     pub fn pause_fill(&self) -> Pause {
         self.shared.turns.pause()

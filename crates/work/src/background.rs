@@ -43,7 +43,7 @@ impl Blocks {
     }
 }
 
-/// While one lives, no job begins a piece of work, and no further run of keys is read ahead.
+/// While one lives, no job begins a piece of work, and no paths that were fetched ahead are verified.
 #[must_use = "the pause ends when this is dropped"]
 pub struct Pause(watch::Sender<Blocks>);
 
@@ -98,12 +98,12 @@ impl Background {
         Waiting(&self.blocks)
     }
 
-    /// Whether reading ahead has to give way now.
+    /// Whether a block needs the cores now.
     pub fn is_hashing(&self) -> bool {
         self.blocks.borrow().need_the_cores()
     }
 
-    /// Waits until a piece of reading ahead may be done.
+    /// Waits until none does.
     pub async fn after_hashing(&self) {
         let mut blocks = self.blocks.subscribe();
         let _ = timeout(MAX_WAIT, blocks.wait_for(|blocks| !blocks.need_the_cores())).await;

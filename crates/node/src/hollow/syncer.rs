@@ -186,7 +186,7 @@ impl Model {
         let read = |run| {
             let unread = unread.clone();
             async move {
-                if priority == Priority::Ahead {
+                if priority == Priority::Ahead && !self.store.is_complete() {
                     self.turns.after_hashing().await;
                 }
                 let pay =

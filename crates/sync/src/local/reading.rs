@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kestrel_store::{Error, Reads, Version};
 use kestrel_trie::{Fragment, Hole, Key};
-use kestrel_work::{Background, Urgency, awake_time};
+use kestrel_work::{Urgency, awake_time};
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, timeout};
@@ -93,7 +93,6 @@ impl KeyGroup {
 pub(crate) struct Reader {
     /// By priority.
     pools: [Pool; 3],
-    turns: Background,
     /// Held by the load ahead that is reading.
     line: tokio::sync::Mutex<()>,
     /// By all steps since the start.
@@ -103,7 +102,7 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub fn start(config: &Config, turns: Background) -> io::Result<Self> {
+    pub fn start(config: &Config) -> io::Result<Self> {
         let (threads, cores) = (config.threads, config.threads.cores());
         Ok(Self {
             pools: [
@@ -111,7 +110,6 @@ impl Reader {
                 Pool::start("read-ahead", threads, cores.min(8), Urgency::Soon)?,
                 Pool::start("read-query", threads, cores.div_ceil(2).min(4), Urgency::Answer)?,
             ],
-            turns,
             line: Default::default(),
             spent: Mutex::default(),
             #[cfg(feature = "adversary")]
@@ -135,15 +133,6 @@ impl Reader {
     fn count(&self, step: Spent) {
         let all = &mut *self.spent.lock();
         (all.awake, all.asleep) = (all.awake + step.awake, all.asleep + step.asleep);
-    }
-
-    /// Waits while a block is being hashed, if the reading is ahead of its own.
-    async fn give_way(&self, priority: Priority) {
-        if priority == Priority::Ahead && self.turns.is_hashing() {
-            let began = Instant::now();
-            self.turns.after_hashing().await;
-            self.count(Spent { awake: began.elapsed(), ..Spent::default() });
-        }
     }
 
     /// Reads a group, and tells where the time went.
@@ -206,10 +195,6 @@ impl Reading {
             let most = if self.progress().is_congested() { 1 } else { 2 * threads };
             let more = groups.by_ref().take(most.saturating_sub(steps.len()));
             steps.extend(more.map(|group| async move {
-                // The first do not give way to a block, so that peers can answer while that is hashed.
-                if !group.is_first {
-                    reader.give_way(self.priority).await;
-                }
                 (group.keys.len(), reader.step(self.priority, group).await)
             }));
             let Some((keys, (result, spent))) = steps.next().await else {
