@@ -28,6 +28,14 @@ pub trait Blocks: Send + Sync + 'static {
     /// Brings what is lacking of `heights` to this node's disk, as far as anyone delivers.
     async fn fetch(&self, heights: RangeInclusive<u64>);
 
+    /// The same for blocks that nobody is waiting for, so that votes come first.
+    async fn fetch_in_background(&self, heights: RangeInclusive<u64>) {
+        self.fetch(heights).await;
+    }
+
+    /// Whether long fetches in the background are to leave the link to the fill.
+    fn give_way(&self, _gives_way: bool) {}
+
     /// No block above `height` may be deleted, and peers must be given those. Before the first call
     /// that holds for every block.
     fn keep_above(&self, height: Option<u64>);

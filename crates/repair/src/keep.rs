@@ -8,7 +8,9 @@ use kestrel_store::{Sealed, Store};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::params::{FETCH_REST, LEAST_COPY, MOST_BLOCKS_FOR_DURABILITY, TICK};
+use crate::params::{
+    FETCH_REST, LEAST_COPY, MOST_BLOCKS_FOR_DURABILITY, QUICK_FILL, STANDSTILL, TICK,
+};
 use crate::shared::Shared;
 
 /// Blocks to fetch in the background.
@@ -57,7 +59,12 @@ pub fn needs_blocks_above(store: &Store, fill: bool) -> Option<u64> {
 
 pub(crate) async fn keep(shared: &Shared, wanted: &Wanted) -> Infallible {
     let Shared { store, blocks, report, config, .. } = shared;
+    let mut lately_held = [store.progress(); QUICK_FILL.1];
     loop {
+        lately_held.rotate_right(1);
+        let earlier = std::mem::replace(&mut lately_held[0], store.progress());
+        blocks.give_way(lately_held[0] >= earlier + QUICK_FILL.0 && !store.is_complete());
+
         store.set_synced_blocks(blocks.synced_height());
         let floor = needs_blocks_above(store, config.fill);
         blocks.keep_above(floor);
@@ -76,17 +83,23 @@ pub(crate) async fn keep(shared: &Shared, wanted: &Wanted) -> Infallible {
     }
 }
 
-/// Fetches blocks once they have been wanted for `delay`, and for as long as any are.
-pub(crate) async fn fetch(shared: &Shared, wanted: &Wanted, delay: Duration) -> Infallible {
+/// Fetches blocks for as long as any are wanted. Unless that `is_urgent`, it first waits, since a seal may do.
+pub(crate) async fn fetch(
+    Shared { blocks, .. }: &Shared,
+    wanted: &Wanted,
+    is_urgent: bool,
+) -> Infallible {
     let mut wanted = wanted.subscribe();
     loop {
         let _ = wanted.wait_for(Option::is_some).await;
-        sleep(delay).await;
+        sleep(if is_urgent { Duration::ZERO } else { STANDSTILL }).await;
         let Some(heights) = wanted.borrow().clone() else { continue };
+        let fetch =
+            if is_urgent { blocks.fetch(heights) } else { blocks.fetch_in_background(heights) };
         tokio::select! {
             biased;
             _ = wanted.wait_for(Option::is_none) => continue,
-            () = shared.blocks.fetch(heights) => {}
+            () = fetch => {}
         }
         sleep(FETCH_REST).await;
     }

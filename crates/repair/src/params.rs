@@ -59,6 +59,9 @@ pub const MOST_REQUESTS: usize = 32;
 
 /// After nine hours the blocks outweigh the state, and to seal anew is the quicker way to be durable.
 pub const MOST_BLOCKS_FOR_DURABILITY: u64 = 32_768;
+/// A fill that gains this share of the keys in so many ticks is done within 100 s. Its seals then make the node
+/// durable about as soon as a long fetch of blocks would, so that gives way.
+pub const QUICK_FILL: (f64, usize) = (0.02, 8);
 /// The pause before blocks that did not come are asked for again.
 pub const FETCH_REST: Duration = Duration::from_secs(1);
 /// With the fill off, pieces of a smaller share of the keys keep no blocks: nothing would ever replace them.

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kestrel_ledger::Block;
 use kestrel_store::Store;
@@ -12,7 +11,6 @@ use crate::blocks::Blocks;
 use crate::catch_up::{CatchUp, Lag, Step, is_served};
 use crate::config::Config;
 use crate::keep::{Wanted, fetch, keep};
-use crate::params::STANDSTILL;
 use crate::report::Report;
 use crate::shared::Shared;
 use crate::standstill::roll_at_standstills;
@@ -45,8 +43,8 @@ impl Repair {
             biased;
             never = keep(shared, &above_pieces) => never,
             // A node that has just jumped needs its link to get on duty.
-            never = fetch(shared, &above_pieces, STANDSTILL) => never,
-            never = fetch(shared, &self.catch_up.wanted, Duration::ZERO) => never,
+            never = fetch(shared, &above_pieces, false) => never,
+            never = fetch(shared, &self.catch_up.wanted, true) => never,
             never = roll_at_standstills(shared) => never,
         }
     }

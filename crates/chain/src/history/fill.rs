@@ -17,7 +17,7 @@ use crate::{
     archive::{Heights, set_of},
     error::Absent,
     offers::Offers,
-    params::{HEDGE, MAX_BARE, MAX_LIES, MAX_REQUESTS, MAX_REST},
+    params::{HEDGE, MAX_BARE, MAX_LIES, MAX_REQUESTS, MAX_REST, SHORT_FETCH_BYTES},
     shared::Shared,
     wire::{BLOCK_BYTES, BLOCKS, MAX_BLOCKS, Span},
 };
@@ -25,7 +25,7 @@ use crate::{
 /// Fetches every block at `heights` that is missing and is to be kept, and proves those that are held. A
 /// block that no peer gives does not hold up the older ones, but is an error in the end.
 pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> Result<(), Absent> {
-    let floor = if mode.is_background() { shared.floor() } else { shared.lowest_kept() };
+    let floor = if mode.goes_below_floor { shared.lowest_kept() } else { shared.floor() };
     let (bottom, top) = (floor.max(*heights.start()), shared.height().min(*heights.end()));
     if let Err(error) = mode.run(shared, move |it| it.archive.blocks.recover(bottom..=top)).await {
         tracing::warn!(%error, "cannot write damaged blocks again");
@@ -91,9 +91,15 @@ async fn fill_gap(shared: &Arc<Shared>, gap: Heights, mode: Mode) -> Result<(), 
     let mut pace = Pace::new(mode.requests, shared.usual_record_size());
     // `bare` counts the blocks in a row that have come without a certificate.
     let (mut downloads, mut bare) = (FuturesOrdered::new(), 0);
-    let mut liars = Vec::new();
+    let (mut liars, mut fetched) = (Vec::new(), 0);
     loop {
-        while unasked >= bottom && downloads.len() < pace.requests {
+        let gives_way =
+            mode.is_background() && fetched > SHORT_FETCH_BYTES && *shared.gives_way.borrow();
+        if gives_way && downloads.is_empty() && unasked >= bottom {
+            let _ = shared.gives_way.subscribe().wait_for(|gives_way| !gives_way).await;
+            continue;
+        }
+        while unasked >= bottom && downloads.len() < pace.requests && !gives_way {
             let span =
                 Span { top: unasked, bottom: unasked.saturating_sub(pace.blocks - 1).max(bottom) };
             downloads.push_back(ask(span, Vec::new()));
@@ -109,7 +115,7 @@ async fn fill_gap(shared: &Arc<Shared>, gap: Heights, mode: Mode) -> Result<(), 
                     expected = record.block.header().parent;
                 }
                 keep(shared, records).await.or(Err(rest.top))?;
-                rest.top -= count as u64;
+                (rest.top, fetched) = (rest.top - count as u64, fetched + bytes);
                 let is_short = rest.top >= rest.bottom && bytes < BLOCK_BYTES;
                 if mode.is_background() && (bare > MAX_BARE || is_short) {
                     note_poor(shared, &peer);

@@ -25,11 +25,15 @@ pub(crate) struct Mode {
     pub(super) requests: usize,
     /// How long a peer may send nothing before another is asked as well.
     hedge: Duration,
+    /// Whether it also takes the blocks that only the state keeps.
+    pub(super) goes_below_floor: bool,
 }
 
-pub(crate) const URGENT: Mode = Mode { lane: Lane::Urgent, requests: MAX_REQUESTS, hedge: HEDGE };
+pub(crate) const URGENT: Mode =
+    Mode { lane: Lane::Urgent, requests: MAX_REQUESTS, hedge: HEDGE, goes_below_floor: true };
 pub(crate) const BACKGROUND: Mode =
-    Mode { lane: Lane::Bulk, requests: 1, hedge: HEDGE.saturating_mul(5) };
+    Mode { lane: Lane::Bulk, requests: 1, hedge: HEDGE.saturating_mul(5), goes_below_floor: false };
+pub(crate) const FOR_THE_STATE: Mode = Mode { goes_below_floor: true, ..BACKGROUND };
 
 impl Mode {
     pub(super) fn is_background(self) -> bool {

@@ -38,6 +38,14 @@ impl Blocks for ChainBlocks {
         let _ = self.0.download(heights).await;
     }
 
+    async fn fetch_in_background(&self, heights: RangeInclusive<u64>) {
+        self.0.download_in_background(heights).await;
+    }
+
+    fn give_way(&self, gives_way: bool) {
+        self.0.give_way(gives_way);
+    }
+
     fn keep_above(&self, height: Option<u64>) {
         self.0.keep_above(height);
     }
