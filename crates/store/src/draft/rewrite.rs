@@ -61,6 +61,15 @@ impl<'a> Rewriter<'a> {
     /// `old` is the stored cell, unless it is damaged or not needed.
     pub fn rewrite(&mut self, goal: &Goal<'_>, old: Option<(&Cell, CellBytes)>) {
         let Goal { position, stored, wanted, ref revealed, follows } = *goal;
+        let whole = || revealed.node(wanted).filter(Node::is_whole);
+        if let Some(leaves) = old.is_none().then(whole).flatten().map(|node| node.leaves()) {
+            self.bytes.reserve(LEAF_BYTES * leaves.len());
+            return self.divide(
+                NodeId { position, hash: wanted },
+                Fringe { leaves, stubs: &[] },
+                revealed,
+            );
+        }
         let mut new = std::mem::take(&mut self.new);
         new.clear();
         let held = old.map(|(cell, _)| Held { fringe: cell.fringe(), hash: Some(stored) });
@@ -79,7 +88,6 @@ impl<'a> Rewriter<'a> {
                 && self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position)
         });
         if !can_edit {
-            self.bytes.reserve(LEAF_BYTES * new.leaves.len());
             self.divide(NodeId { position, hash: wanted }, new.fringe(), revealed);
         } else if wanted != stored || !self.edits.is_empty() {
             let (missing, content) =

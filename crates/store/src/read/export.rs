@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut};
 use kestrel_trie::{Fragment, Fringe, Hash, Key, NodeId, Position, Value};
 
 use super::cells::Cells;
-use crate::cell::{Cell, leaf_at};
+use crate::cell::{Cell, Editor, leaf_at};
 use crate::params::MAX_ENTRY_BYTES;
 use crate::run::take_hash;
 use crate::share::Share;
@@ -40,9 +40,7 @@ pub(crate) fn export(
             (last, is_sound) = (Some(number), is_sound && cell.is_some());
             for leaf in cell.into_iter().flat_map(|cell| &cell.leaves) {
                 let shared = (before.shared_bits(&leaf.key) / 8).min(MOST_SHARED_BYTES);
-                out.push(A_SHARED_BYTE * shared as u8 + leaf.value.as_bytes().len() as u8);
-                out.extend_from_slice(&leaf.key.0[shared..]);
-                out.extend_from_slice(leaf.value.as_bytes());
+                Editor { known: shared, out: &mut out }.leaf(A_SHARED_BYTE * shared as u8, leaf);
                 (before, leaves) = (leaf.key, leaves + 1);
             }
         }
