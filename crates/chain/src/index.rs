@@ -104,26 +104,34 @@ impl TransferIndex {
         }
     }
 
-    /// Waits up to `patience` for the index to take in the blocks that the node holds, and for those
-    /// to be linked to the set of its tip.
+    /// Waits up to `patience` for the index to take in the blocks that the node holds.
     pub async fn catch_up(&self, patience: Duration) {
         let (tip, mut changes) = (*self.window().end(), self.contents.subscribe());
+        let _ = timeout(patience, changes.wait_for(|it| it.caught_up_at >= Some(tip))).await;
+    }
+
+    /// Looks for a transfer in what has been indexed so far. If its block is of a set whose end this node
+    /// has missed, it waits up to `patience` for the headers between.
+    pub async fn find(&self, id: TransferId, patience: Duration) -> Search {
+        let (search, lacks_a_block) = self.search_in_turn(id).await;
+        if lacks_a_block && timeout(patience, self.linked()).await.is_ok() {
+            return self.search_in_turn(id).await.0;
+        }
+        search
+    }
+
+    async fn linked(&self) {
         let (newest_set, mut tips) =
             (self.chain.shared.lineage().latest().serial(), self.chain.tip());
         let mut linked_to = self.chain.shared.linked_to.subscribe();
-        let both = async {
-            drop(changes.wait_for(|it| it.caught_up_at >= Some(tip)).await);
-            // A handover that it had missed comes before the tip from which it can link.
-            let is_new = |tip: &Tip| tip.next_set.serial() >= newest_set;
-            drop(tips.wait_for(|tip| tip.as_ref().is_none_or(is_new)).await);
-            let set = tips.borrow().as_ref().map(|it| it.next_set.digest());
-            drop(linked_to.wait_for(|linked| set.is_none_or(|set| set == *linked)).await);
-        };
-        let _ = timeout(patience, both).await;
+        // A handover that it had missed comes before the tip from which it can link.
+        let is_new = |tip: &Tip| tip.next_set.serial() >= newest_set;
+        drop(tips.wait_for(|tip| tip.as_ref().is_none_or(is_new)).await);
+        let set = tips.borrow().as_ref().map(|it| it.next_set.digest());
+        drop(linked_to.wait_for(|linked| set.is_none_or(|set| set == *linked)).await);
     }
 
-    /// Looks for a transfer in what has been indexed so far.
-    pub async fn find(&self, id: TransferId) -> Search {
+    async fn search_in_turn(&self, id: TransferId) -> (Search, bool) {
         let window = self.window();
         // The search keeps its turn to the end, even if the caller gives up.
         let (turn, this) = (self.turn.clone().acquire_owned().await, self.clone());
@@ -140,10 +148,10 @@ impl TransferIndex {
         self.chain.shared.floor().max(tip.saturating_sub(self.blocks) + 1)..=tip
     }
 
-    /// Blocks on the disk.
-    fn search(&self, id: &TransferId, window: RangeInclusive<u64>) -> Search {
+    /// Also says whether a block that may hold it was not to be had. Blocks on the disk.
+    fn search(&self, id: &TransferId, window: RangeInclusive<u64>) -> (Search, bool) {
         let Contents { tables, draft, mut covered, .. } = self.contents.borrow().clone();
-        let mut candidates = draft.candidates(id);
+        let (mut candidates, mut lacks_a_block) = (draft.candidates(id), false);
         for table in tables {
             match table.candidates(&*self.disk, id) {
                 Ok(heights) => candidates.extend(heights),
@@ -157,14 +165,18 @@ impl TransferIndex {
             let shared = &self.chain.shared;
             match shared.read_believed(height) {
                 Ok(record) if record.block.transfers().iter().any(|it| it.id() == *id) => {
-                    return Search::Found(height);
+                    return (Search::Found(height), false);
                 }
                 Ok(_) => {}
-                Err(_) => covered.remove(height..=height),
+                Err(_) => {
+                    covered.remove(height..=height);
+                    lacks_a_block = true;
+                }
             }
         }
         let searched = clip(&covered, window.clone());
-        Search::NotFound { whole_window: window.is_empty() || searched == [window], searched }
+        let whole_window = window.is_empty() || searched == [window];
+        (Search::NotFound { whole_window, searched }, lacks_a_block)
     }
 
     /// Indexes one block. False if there is none to index now.

@@ -31,3 +31,6 @@ const fn percent_of_a_block(percent: u64) -> Duration {
 }
 
 const _: () = assert!(2 * USUAL_WAIT.as_millis() < VOTE_DEADLINE.as_millis());
+
+/// How long the lookup of a transfer waits for the headers above its block. Clients wait twice as long.
+pub(crate) const LINK_PATIENCE: Duration = Duration::from_secs(5);

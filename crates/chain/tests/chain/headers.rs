@@ -4,10 +4,11 @@ use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
 
 use bytes::{Buf, Bytes};
 use futures::future::join_all;
-use kestrel_chain::{Absent, verify_archive};
+use kestrel_chain::{Absent, Search, TransferIndex, verify_archive};
 use kestrel_ledger::{Action, Header, Trust, Wire, testing};
 use kestrel_net::{Lane, ServiceId};
-use tokio::time::sleep;
+use kestrel_trie::Hash;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     history::holds_all,
@@ -236,8 +237,11 @@ async fn a_node_that_has_missed_a_change_of_the_set_serves_its_own_blocks_before
 }
 
 #[tokio::test]
-async fn a_node_that_jumps_past_a_change_of_the_set_serves_its_old_blocks_without_the_bulk_lane() {
-    let mut world = World::new();
+async fn a_node_that_jumps_past_a_change_of_the_set_finds_its_old_transfers_without_the_bulk_lane()
+{
+    let (mut world, key) = (World::new(), testing::account_key(0));
+    let transfer = key.transfer(world.genesis().chain_id(), key.address(), 1, 0);
+    world.tips.push(world.committee.extend(Hash([1; 32]), vec![transfer], Vec::new()));
     world.grow(3);
     let away = world.start_full(FOLLOWER).await.stop();
     world.change(Action::Add(testing::candidate(4)));
@@ -245,12 +249,24 @@ async fn a_node_that_jumps_past_a_change_of_the_set_serves_its_old_blocks_withou
     let source = world.start_full(0).await;
     let headers = Vec::from_iter(world.tips.iter().map(|it| it.block.header().clone()));
     source.network.register(ServiceId::new("blocks"), |_, _, _| std::future::pending());
+    let (release, released) = tokio::sync::watch::channel(false);
     source.network.register(ServiceId::new("headers"), move |_, lane, mut span: Bytes| {
         let [top, bottom] = [(); 2].map(|()| span.get_u64() as usize);
         let reply = list_of(&Vec::from_iter(headers[bottom - 1..top].iter().rev().cloned()));
-        async move { if lane == Lane::Bulk { std::future::pending().await } else { reply } }
+        let mut released = released.clone();
+        async move {
+            drop(released.wait_for(|it| *it && lane != Lane::Bulk).await);
+            reply
+        }
     });
     let node = world.start(FOLLOWER, Options { dir: Some(away), ..Options::default() });
     node.reaches(world.height()).await;
-    eventually(async || node.chain.block(2).await.is_ok()).await;
+    let index = TransferIndex::new(node.chain.clone(), node.dir.path().join("index"), 100);
+    tokio::spawn(index.clone().run(tokio::runtime::Handle::current()));
+    let patience = Duration::from_secs(90);
+    index.catch_up(patience).await;
+    let mut search = std::pin::pin!(index.find(transfer.id(), patience));
+    assert!(timeout(Duration::from_millis(200), &mut search).await.is_err());
+    release.send_replace(true);
+    assert_eq!(search.await, Search::Found(1));
 }

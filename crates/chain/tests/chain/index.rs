@@ -43,7 +43,7 @@ impl Running {
 
     async fn find(&self, height: u64, nonce: u64) -> Search {
         self.0.catch_up(Duration::from_secs(90)).await;
-        self.0.find(transfer(height, nonce).id()).await
+        self.0.find(transfer(height, nonce).id(), Duration::from_secs(90)).await
     }
 
     async fn finds_all(&self, heights: RangeInclusive<u64>) {
