@@ -1,7 +1,7 @@
 //! A roll without a node, as for a restore.
 
 use bytes::Bytes;
-use kestrel_store::{Error, MemoryDisk, Store};
+use kestrel_store::{Error, Store};
 use kestrel_sync::{Contact, Lane, Syncer, Transport, Unreachable};
 use kestrel_trie::{Hash, Leaf, Position};
 use kestrel_work::blocking;
@@ -24,16 +24,14 @@ pub async fn roll_alone(
     config: Config,
     mut progress: impl FnMut(f64),
 ) -> Result<Vec<Missing>, Error> {
+    // A store imports only what has a hash that it knows, which takes a sweep more than a load. But
+    // with an account fee the first sweep may be wrong.
     let (tip, takes_one_sweep) = (blocks.synced_height(), config.fees.account == 0);
-    // A store takes only what has a hash that it knows, for which it would need a sweep more.
-    let rolled = if takes_one_sweep {
-        Store::open_on(MemoryDisk::new(), Default::default())?
-    } else {
-        store.clone()
-    };
-    rolled.jump(tip, root)?;
-    let syncer = Syncer::spawn(rolled.clone(), NoPeers, Default::default())?;
-    let mut shared = Shared::new(rolled, syncer, blocks, NoPeers, config);
+    if !takes_one_sweep {
+        store.jump(tip, root)?;
+    }
+    let syncer = Syncer::spawn(store.clone(), NoPeers, Default::default())?;
+    let mut shared = Shared::new(store, syncer, blocks, NoPeers, config);
     // Each chunk decodes its piece's whole seal, and here none has to fit a reply.
     shared.chunk_leaves *= 4;
     let mut tell = async || loop {
@@ -43,7 +41,7 @@ pub async fn roll_alone(
     loop {
         let outcome = tokio::select! {
             biased;
-            outcome = load(&shared, store.clone(), tip, root), if takes_one_sweep => outcome,
+            outcome = load(&shared, tip, root), if takes_one_sweep => outcome,
             outcome = roll(&shared, tip), if !takes_one_sweep => outcome,
             never = tell() => never,
         };
@@ -56,11 +54,12 @@ pub async fn roll_alone(
 }
 
 /// Writes all leaves as they are rolled, and checks the root afterwards.
-async fn load(shared: &Shared, store: Store, tip: u64, root: Hash) -> Result<Vec<Missing>, Stop> {
+async fn load(shared: &Shared, tip: u64, root: Hash) -> Result<Vec<Missing>, Stop> {
+    let store = shared.store.clone();
     let (sink, mut chunks) = mpsc::channel::<Vec<Leaf>>(WIDTH);
     let leaves = std::iter::from_fn(move || chunks.blocking_recv()).flatten();
     let (missing, head) =
-        tokio::join!(stream(shared, sink), blocking(move || store.load_at(tip, leaves)));
+        tokio::join!(stream(shared, tip, root, sink), blocking(move || store.load_at(tip, leaves)));
     let mut missing = missing?;
     if head?.root() != root {
         missing.push(Missing::Keys(Position::ROOT));

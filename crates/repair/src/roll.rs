@@ -14,7 +14,7 @@ mod sweep;
 mod top;
 
 use kestrel_store::Store;
-use kestrel_trie::{Leaf, Position};
+use kestrel_trie::{Hash, Leaf, Position};
 use tokio::sync::mpsc::Sender;
 
 use self::attempt::Roll;
@@ -41,11 +41,17 @@ pub(crate) async fn roll(shared: &Shared, tip: u64) -> Result<Vec<Missing>, Stop
     }
 }
 
-/// Gives the leaves of the holes to `sink` in order, and neither hashes nor stores them.
-pub(crate) async fn stream(shared: &Shared, sink: Sender<Vec<Leaf>>) -> Result<Vec<Missing>, Stop> {
-    let mut roll = Roll::new(shared, u64::MAX);
+/// Gives all leaves at `tip` to `sink` in order, and neither hashes nor stores them.
+pub(crate) async fn stream(
+    shared: &Shared,
+    tip: u64,
+    root: Hash,
+    sink: Sender<Vec<Leaf>>,
+) -> Result<Vec<Missing>, Stop> {
+    let mut roll = Roll::new(shared, tip);
     roll.sink = Some(sink);
-    Ok(sweep_all(&mut roll).await?.missing)
+    let all = Holes { height: tip, positions: [Position::ROOT].into(), hashes: vec![root] };
+    Ok(Sweep::run(&mut roll, &all).await?.missing)
 }
 
 async fn sweep_all(roll: &mut Roll<'_>) -> Result<Swept, Stop> {

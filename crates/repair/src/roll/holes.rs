@@ -11,7 +11,7 @@ pub(super) struct Holes {
     pub height: u64,
     /// In order.
     pub positions: Arc<[Position]>,
-    hashes: Vec<Hash>,
+    pub hashes: Vec<Hash>,
 }
 
 impl Holes {

@@ -120,7 +120,9 @@ impl<'a, 'b> Sweep<'a, 'b> {
                 self.ready.push(Chunk { cover, effects, holes, new_accounts });
             }
             // The lost blocks may not have touched these holes.
-            Err(Unfit::Lacks(blocks @ Missing::Blocks(_))) if self.around(position).is_none() => {
+            Err(Unfit::Lacks(blocks @ Missing::Blocks(_)))
+                if self.around(position).is_none() && self.roll.sink.is_none() =>
+            {
                 let chunk = Chunk { cover, effects: Vec::new(), holes, new_accounts: None };
                 self.roll.store(vec![|store: &Store| chunk.rebuild(store)]).await?;
                 self.lacks(blocks);
