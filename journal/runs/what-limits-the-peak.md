@@ -56,6 +56,6 @@ Blocks also swing. One of 65,000 makes the next leader's parent late, its block 
 
 ## What we would try
 
-Less CPU time first: [the hashes of a cell's eighths](../state/block-cost.md), and a profile of the short-lived threads, for which our one recording failed. Then let the next leader read while its parent is still being streamed.
+Less CPU time first: [the hashes of a cell's eighths](../state/block-cost.md), and [a profile](profile-of-a-node.md) of the short-lived threads, for which our one recording failed. Then let the next leader read while its parent is still being streamed.
 
 At 15,000 a second a full node took 117 to 167 µs a transfer with a joiner to serve, against an aim of 45 without the filler's own. The fill made 74 to 77 MB/s over its first 20 s, and 49 on a busy host, against an aim of 95. Why was not traced.
