@@ -1,11 +1,11 @@
 //! Ed25519 checks under ZIP 215, where a batch and a single check always agree. Were they to
 //! differ, a crafted signature could split the validators.
 
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
+use commonware_cryptography::{BatchEntry, BatchVerifier, PublicKey, ed25519};
+use commonware_cryptography_curve25519::signing::VerifyingKey;
 use commonware_parallel::Sequential;
 
-use super::transfer::{PAYLOAD_SIZE, namespace};
+use super::transfer::namespace;
 use crate::{Address, ChainId, Signature, Transfer, Wire};
 
 /// A failed batch is checked again in groups of this size, and a failed group one by one. A single
@@ -21,21 +21,19 @@ impl Transfer {
 
 /// Whether every signature holds. Takes any iterator, so that those already checked can be left out.
 pub fn all_signed<'a>(chain: &ChainId, transfers: impl IntoIterator<Item = &'a Transfer>) -> bool {
-    let claims: Vec<_> = transfers.into_iter().map(Claim::from).collect();
-    claims.is_empty() || batch_holds(&namespace(chain), &claims)
+    let transfers = Vec::from_iter(transfers);
+    transfers.is_empty() || batch_holds(&namespace(chain), &transfers)
 }
 
 /// The indices, ascending, of the transfers whose signature does not hold.
 pub fn badly_signed(chain: &ChainId, transfers: &[Transfer]) -> Vec<usize> {
-    let claims: Vec<_> = transfers.iter().map(Claim::from).collect();
-    let namespace = namespace(chain);
-    if claims.len() > GROUP && batch_holds(&namespace, &claims) {
+    if transfers.len() > GROUP && all_signed(chain, transfers) {
         return Vec::new();
     }
     let mut bad = Vec::new();
-    for (start, group) in (0..).step_by(GROUP).zip(claims.chunks(GROUP)) {
-        if !batch_holds(&namespace, group) {
-            let failed = (start..).zip(group).filter(|(_, claim)| !claim.holds(&namespace));
+    for (start, group) in (0..).step_by(GROUP).zip(transfers.chunks(GROUP)) {
+        if !all_signed(chain, group) {
+            let failed = (start..).zip(group).filter(|(_, transfer)| !transfer.is_signed(chain));
             bad.extend(failed.map(|(index, _)| index));
         }
     }
@@ -48,52 +46,136 @@ pub(crate) fn holds(
     message: &[u8],
     signature: &Signature,
 ) -> bool {
-    let (key, signature) = decode(signer, signature);
-    key.verify(namespace, message, &signature)
+    decode::<VerifyingKey>(signer, signature)
+        .is_some_and(|(key, signature)| key.verify(namespace, message, &signature))
 }
 
-struct Claim {
-    key: VerifyingKey,
-    payload: [u8; PAYLOAD_SIZE],
-    signature: signing::Signature,
+/// As a library's types. One refuses a key that is no curve point here, and the other when it checks.
+fn decode<K: PublicKey>(signer: &Address, signature: &Signature) -> Option<(K, K::Signature)> {
+    Some((Wire::from_bytes(&signer.0).ok()?, Wire::from_bytes(&signature.0).ok()?))
 }
 
-impl Claim {
-    fn holds(&self, namespace: &[u8]) -> bool {
-        self.key.verify(namespace, &self.payload, &self.signature)
-    }
-}
-
-impl From<&Transfer> for Claim {
-    fn from(transfer: &Transfer) -> Self {
-        let (key, signature) = decode(&transfer.from, &transfer.signature);
-        Self { key, payload: transfer.payload(), signature }
-    }
-}
-
-/// As the library's types. A key that is no curve point decodes too, and fails the check.
-fn decode(signer: &Address, signature: &Signature) -> (VerifyingKey, signing::Signature) {
-    (
-        Wire::from_bytes(&signer.0).expect("any 32 bytes decode"),
-        Wire::from_bytes(&signature.0).expect("any 64 bytes decode"),
-    )
-}
-
-fn batch_holds(namespace: &[u8], claims: &[Claim]) -> bool {
+fn batch_holds(namespace: &[u8], transfers: &[&Transfer]) -> bool {
     #[cfg(feature = "hollow")]
     if let Some(hollow) = crate::hollow::get() {
-        return hollow.all_signed(claims.len());
+        return hollow.all_signed(transfers.len());
     }
+    if has_only_avx2() {
+        batch_holds_by::<ed25519::PublicKey>(namespace, transfers)
+    } else {
+        batch_holds_by::<VerifyingKey>(namespace, transfers)
+    }
+}
+
+/// The first library has vector code for AVX-512 and ARM only. See journal/mempool/signatures.md.
+fn has_only_avx2() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => {
+            is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma")
+        }
+        _ => { false }
+    }
+}
+
+fn batch_holds_by<K: PublicKey + BatchVerifier>(namespace: &[u8], transfers: &[&Transfer]) -> bool {
+    let claim = |it: &&Transfer| Some((decode::<K>(&it.from, &it.signature)?, it.payload()));
+    let Some(claims) = transfers.iter().map(claim).collect::<Option<Vec<_>>>() else {
+        return false;
+    };
     // Whoever can predict the weights can make two bad signatures cancel, so they are never seeded.
-    VerifyingKey::verify_batch(
+    K::verify_batch(
         &mut rand::rng(),
-        claims,
-        |_, claim| BatchEntry {
+        &claims,
+        |_, ((public_key, signature), message)| BatchEntry {
             namespace,
-            message: &claim.payload,
-            public_key: &claim.key,
-            signature: &claim.signature,
+            message,
+            public_key,
+            signature,
         },
         &Sequential,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use sha2::{Digest, Sha512};
+
+    use super::*;
+    use crate::testing::account_key;
+
+    const CHAIN: ChainId = ChainId([0; 32]);
+
+    fn crafted(key: [u8; 32], commitment: [u8; 32], response: [u8; 32]) -> Transfer {
+        let signature = Signature([commitment, response].concat().try_into().unwrap());
+        Transfer { from: Address(key), to: Address([7; 32]), amount: 1, nonce: 0, signature }
+    }
+
+    /// What a single check says, and the batches of both libraries too.
+    fn verdict(transfer: &Transfer) -> bool {
+        let honest = account_key(0).transfer(&CHAIN, Address([7; 32]), 1, 0);
+        let (alone, batch) = (transfer.is_signed(&CHAIN), [&honest, transfer]);
+        assert_eq!(
+            batch_holds_by::<VerifyingKey>(&namespace(&CHAIN), &batch),
+            alone,
+            "{transfer:?}"
+        );
+        assert_eq!(
+            batch_holds_by::<ed25519::PublicKey>(&namespace(&CHAIN), &batch),
+            alone,
+            "{transfer:?}"
+        );
+        alone
+    }
+
+    #[test]
+    fn all_processors_agree_on_points_of_small_order_and_on_odd_encodings() {
+        // Those points, and every y that is not reduced, with either sign.
+        let unreduced =
+            (0xed..=0xff).map(|low| std::array::from_fn(|i| if i == 0 { low } else { 0xff }));
+        let mut points = std::collections::BTreeSet::new();
+        for mut point in EIGHT_TORSION.iter().map(|it| it.compress().0).chain(unreduced) {
+            points.insert(point);
+            point[31] ^= 0x80;
+            points.insert(point);
+        }
+        let pairs =
+            points.iter().flat_map(|key| points.iter().map(|it| crafted(*key, *it, [0; 32])));
+        // ZIP 215 counts 14 encodings of points of small order.
+        assert_eq!(pairs.filter(verdict).count(), 14 * 14);
+    }
+
+    #[test]
+    fn all_processors_agree_on_points_of_mixed_order_and_on_unreduced_responses() {
+        let (secret, nonce) = (Scalar::from(5u8), Scalar::from(9u8));
+        for pair in 0..64 {
+            let mixed = |scalar, torsion: usize| {
+                (EdwardsPoint::mul_base(scalar) + EIGHT_TORSION[torsion]).compress().0
+            };
+            let (key, commitment) = (mixed(&secret, pair / 8), mixed(&nonce, pair % 8));
+            let payload = crafted(key, commitment, [0; 32]).payload();
+            let message = commonware_utils::union_unique(&namespace(&CHAIN), &payload);
+            let hash = Sha512::digest([&commitment, &key, &message[..]].concat());
+            let response =
+                (nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret).to_bytes();
+            assert!(verdict(&crafted(key, commitment, response)));
+
+            let (order_less_one, mut carry) = ((-Scalar::ONE).to_bytes(), 1 << 8);
+            let plus_order = std::array::from_fn(|i| {
+                carry = (carry >> 8) + u16::from(response[i]) + u16::from(order_less_one[i]);
+                carry.to_le_bytes()[0]
+            });
+            assert!(!verdict(&crafted(key, commitment, plus_order)));
+        }
+    }
+
+    #[test]
+    fn all_processors_refuse_a_transfer_with_a_changed_byte() {
+        for byte in 0..96 {
+            let mut transfer = account_key(1).transfer(&CHAIN, Address([7; 32]), 1, 0);
+            *transfer.from.0.iter_mut().chain(&mut transfer.signature.0).nth(byte).unwrap() ^= 0x80;
+            assert!(!verdict(&transfer));
+        }
+    }
 }
