@@ -35,6 +35,26 @@ the system's randomness, never from a seed: whoever knows them can make two forg
 
 A block's signatures are now [checked on all cores, and each only once](mempool-backlog.md).
 
+## Without AVX-512
+
+That library has vector code only for AVX-512 with IFMA, and for ARM. On [22 machines with neither](../runs/separate-machines.md), its portable code took about 15% of a node's four
+virtual cores, or 40 µs a transfer, and votes waited up to 650 ms for it. On such processors a batch now goes to `commonware-cryptography`, which follows ZIP 215 too, and has AVX2 through `curve25519-dalek`.
+Both were in the build already.
+
+These are µs a signature, with the decoding of its key. Each cell has three runs on a busy EPYC, and each of those is the least of 15. A patched copy of the first library ignored AVX-512.
+
+| Batch | Portable | AVX2 |
+|--:|---|---|
+| 24 | 46, 30, 42 | 24, 21, 23 |
+| 128 | 34, 31, 31 | 22, 19, 20 |
+| 512 | 29, 28, 24 | 21, 23, 15 |
+| 4,096 | 19, 18, 19 | 16, 16, 16 |
+
+A core's part of a slice has a few hundred, so this saves about a quarter. It is still four times what AVX-512 takes.
+
+The price is that validators on different processors run different code for one verdict. The tests in `ledger/payments/signatures.rs` compare both with the single check, on every encoding of a point of small order,
+on points of mixed order, and on scalars that are not reduced.
+
 ## Finding the forged ones
 
 A block with a bad signature is simply invalid. A client's batch has to be sorted into good and bad. In ms for 3,000

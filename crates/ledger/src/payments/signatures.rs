@@ -67,7 +67,7 @@ fn batch_holds(namespace: &[u8], transfers: &[&Transfer]) -> bool {
     }
 }
 
-/// The first library has vector code for AVX-512 and ARM only. See journal/mempool/signatures.md.
+/// [`VerifyingKey`] has vector code for AVX-512 and ARM only. See journal/mempool/signatures.md.
 fn has_only_avx2() -> bool {
     cfg_select! {
         target_arch = "x86_64" => {
