@@ -42,6 +42,8 @@ struct Case {
     censor_every: u64,
     /// So many more addresses tell every leader of the longest backlog, and send nothing.
     liars: u8,
+    /// How long a leader takes over a call that has transfers.
+    busy_ms: u64,
     /// The most transfers in a block.
     block_limit: usize,
     /// No block is made for so many seconds at the start.
@@ -272,7 +274,9 @@ fn run(case: Case) -> Figures {
                     let (credit, pause) =
                         (pool.credit(origin, backlog), pause_for(pool.inbox.origins()));
                     let ack = Some(Ack { status, taken, credit, pause });
-                    after(one_way_ms(from, to), Happening::Reply { to: from, turn, began, ack });
+                    let delay =
+                        one_way_ms(from, to) + if batch.is_empty() { 0 } else { case.busy_ms };
+                    after(delay, Happening::Reply { to: from, turn, began, ack });
                 }
                 Happening::Reply { to, turn, began, ack } => {
                     nodes[to].router.on_ack(now, &turn, began, ack);
@@ -358,6 +362,7 @@ fn plain(validators: usize, rate: u64, seconds: u64) -> Case {
         followers: 0,
         censor_every,
         liars: 0,
+        busy_ms: 0,
         block_limit,
         halt: 0,
         busiest_entries: usize::MAX,
@@ -471,4 +476,9 @@ fn a_deep_backlog_is_forwarded_about_twice_although_blocks_end_by_time() {
     let case = Case { block_limit: 2100, is_uneven: true, halt: 10, senders: 20_000, cold, ..case };
     // A leader is sent more than the limit, and uses two thirds of that on average.
     assert!(run(case).copies < 2.1);
+}
+
+#[test]
+fn busy_leaders_are_not_sent_more_copies() {
+    assert!(run(Case { busy_ms: 350, ..plain(7, 300, 15) }).copies < 1.5);
 }

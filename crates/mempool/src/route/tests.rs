@@ -85,6 +85,12 @@ fn turns_that_are_over_absent_or_silent_do_not_count() {
 }
 
 #[test]
+fn leaders_that_grow_slow_bring_no_further_ones_a_load() {
+    let mut bench = Bench::in_step();
+    assert_eq!(bench.run(2500, |_| None), [(3, 5), (4, 5)]);
+}
+
+#[test]
 fn new_transfers_do_not_wait_for_an_answer_but_stay_within_the_credit() {
     let mut bench = Bench::new(1);
     bench.turns.truncate(1);
