@@ -4,7 +4,7 @@
   A leader keeps one plain queue (a *lane*) for each peer, and a transfer that does not apply takes no room in its block.
 - **Main figure.** After 3 s at four times the load, 21 modelled validators of 31 forwarded each transfer 2.5 times and
   cleared the backlog in 14 s. Before, they forwarded it 7.4 times, and had not cleared it after 25 s.
-- **Status.** Current. Clients that resend to further nodes behind a long backlog still cause over three copies.
+- **Status.** Current, but for what a second turn is fed: see [halves](halves.md).
 
 Code: `crates/mempool/src/route.rs`, and `pool/inbox.rs`, `pool/outbox.rs` and `pool/picking.rs` beside it.
 

@@ -104,7 +104,7 @@ two that lost half their time to their hosts. We replaced a third as the first r
   in five blocks, so it submitted 43,700 a second, spread over the full nodes. In the first run of the outages, a backlog of 866,000 drained at 19,750 a second.
 - **We cannot say how much of that difference is the machines'.** The builds differ too, in [overlapping calls](../mempool/overlapping-calls.md) and in the leader's credit, and neither change was
   measured alone in a large set. The model could do that. We took no profile here.
-- We did not trace `settles` or `true-margin`. The first report of the latter in each run is from one node at the start of the chain.
+- [Forwarding](../mempool/halves.md) and [`settles`](model-of-300-with-halves.md#why-filling-validators-led-on-the-real-machines) were traced later. We did not trace `true-margin` then. The first report of the latter in each run is from one node at the start of the chain.
 
 So the answer to the second question is that 99 joiners hardly slow 201 servers on a chain that is keeping up. Four such cores leave too little to spare for one that is not.
 
