@@ -62,8 +62,6 @@ struct Lane {
     waiting: VecDeque<Item>,
     /// How many of those use credit.
     live: usize,
-    /// How many of its transfers another lane had first.
-    copies: usize,
     /// What the peer last said it had in its outbox, and when.
     backlog: usize,
     heard: u64,
@@ -80,13 +78,12 @@ impl Lane {
     }
 
     fn used(&self) -> usize {
-        self.live + self.copies + self.refused / REFUSED_TO_A_CREDIT
+        self.live + self.refused / REFUSED_TO_A_CREDIT
     }
 
     /// A backlog of junk gives no weight.
     fn weight(&self) -> usize {
-        let copied = self.backlog * self.copies / self.len().max(self.copies).max(1);
-        if 2 * self.refused > self.taken { 0 } else { self.backlog - copied }
+        if 2 * self.refused > self.taken { 0 } else { self.backlog }
     }
 
     /// Undoes all that a draft has done.
@@ -229,9 +226,8 @@ impl Inbox {
         self.lane(source, backlog, history.clock);
         let lane = self.lanes.entry(source).or_default();
         for &(id, transfer) in batch {
-            let is_copy = source.is_some() && !self.held.insert(id);
-            lane.copies += usize::from(is_copy);
-            let uses_credit = source.is_some() && !is_copy && !history.is_in_flight(&transfer);
+            let uses_credit =
+                source.is_some() && self.held.insert(id) && !history.is_in_flight(&transfer);
             lane.live += usize::from(uses_credit);
             lane.waiting.push_back(Item {
                 id,
@@ -257,15 +253,12 @@ impl Inbox {
     /// After a new block: drops what is used or was sent for a turn that is past, and counts the rest.
     pub fn sweep(&mut self, history: &History) {
         self.held.clear();
-        let copies = std::cell::Cell::new(0);
         let mut keep = |item: &mut Item| {
             let stays = item.round > history.round
                 && history.clock < item.since + RELAYED_BLOCKS
                 && !history.is_used(&item.transfer);
-            let is_first = stays && self.held.insert(item.id);
-            let is_live = stays && !history.is_in_flight(&item.transfer);
-            copies.set(copies.get() + usize::from(is_live && !is_first));
-            item.uses_credit = is_live && is_first;
+            item.uses_credit =
+                stays && self.held.insert(item.id) && !history.is_in_flight(&item.transfer);
             stays
         };
         self.lanes.retain(|source, lane| {
@@ -273,7 +266,6 @@ impl Inbox {
                 lane.passed.retain_mut(&mut keep);
                 lane.waiting.retain_mut(&mut keep);
                 lane.recount();
-                lane.copies = copies.take();
             }
             lane.len() > 0 || history.clock < lane.heard + ANNOUNCED_BLOCKS
         });
