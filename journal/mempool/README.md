@@ -7,7 +7,7 @@
 - [Telling a leader the backlog before sending it](announcing-backlogs.md). A validator tells each coming leader how many transfers it has waiting, some turns before it sends any.
 - [Credit, lanes and a queue for each client](credit-and-lanes.md). A node feeds one leader at a time, against that leader's credit, from one queue for each client's address.
 - [Fees](fees.md). Genesis fixes two fees: one for every transfer, and one more for a transfer that creates an account.
-- [Two halves of the senders take turns behind a backlog](halves.md). Behind a backlog, the leader after next is sent one block's worth from one half of all senders.
+- [A leader is sent one block, also behind a backlog](halves.md). Behind a backlog, the leader after next is sent one block's worth from one half of all senders, and the halves alternate by height.
 - [Transfers that never apply](mempool-junk.md). Junk is transfers that will never apply.
 - [Overlapping calls to the next leader](overlapping-calls.md). A node sends the next leader what is new as often as that leader asks, without waiting for its last answer.
 - [Checking transfers](signatures.md). Signatures of transfers are checked in batches, under the rules of ZIP 215.
