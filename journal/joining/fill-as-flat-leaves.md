@@ -4,6 +4,7 @@ A server sends a chunk as a flat list of its leaves, the joiner hashes them once
 
 Serving takes 1.1 ms of CPU a MB where it took 2.5, and importing about 6.3 where it took 8.6. **Both miss their aims of 1 and 5,
 and so does a fill of 1.5 billion accounts,** which ran at 192 MB a second and needs 480. After one more change, 94 million ran at 505.
+[A fast fill](a-fast-fill.md) and [back after ten minutes](ten-minutes-away.md) go on from here.
 
 ## The problem
 

@@ -1,0 +1,71 @@
+# What a fast fill spends its time on
+
+A chunk is hashed without the branches inside its cells, is drafted without the writer's lock, and costs the scheduler the same however many are in flight.
+
+In short runs at the real size on 10 Gbit/s, the fill went from 387 and 433 MB a second to 516, and its threads from about 9 ms of CPU a MB to about 6.6.
+**The aim of 5 ms is missed,** and a third of that gain was luck with fresh memory.
+
+## The problem
+
+With [flat leaves](fill-as-flat-leaves.md), a joiner of eight cores [filled 1.5 billion accounts](../runs/against-385e602.md) at 330 to 399 MB a second, where two minutes need 480.
+It took about 13 ms a MB, and the benchmark of the store only 6 to 8.5. We suspected that sealing hashed the state again. It does not: all upkeep was under 2% of the node.
+
+## Conditions
+
+Four validators with 1.5 billion computed accounts and 15,000 transfers a second shared 16 virtual cores with the lab, unpinned, at 50 to 150 ms and 10 Gbit/s. The joiner's files were in memory.
+The machine's other 16 cores were overloaded. Each run filled for 25 s, of which 10 were profiled. Rates leave out the first 6 s. **Each row is one run.**
+
+| Build | MB a second | In seconds 4 to 6 | Fetched in 25 s, GB |
+|---|--:|--:|--:|
+| `c194c90c`, in a run whose fill was starved, for a reason that we did not find | 91 | 33 | 1.9 |
+| `c194c90c` | 433 | 149 | 8.3 |
+| `c194c90c` | 387 | 236 | 7.6 |
+| With the first two changes. For its last 8 s it was starved too, at a load average of 150 | 367, then 26 | 180 | 5.0 |
+| **With the first four** | **516** | **318** | **10.3** |
+
+## Where the time went
+
+These are ms of CPU a MB in the third run. Its eight threads for the fill ran only 3.4 at a time, although a thousand chunks were always waiting.
+
+| Work | ms |
+|---|--:|
+| SHA-256, and arranging its input | 2.8 |
+| Reading the leaves, and finding the branches | 1.3 |
+| Making a node of every branch | 0.9 |
+| Memory that the virtual machine touched for the first time, for the files | 0.9; in the last run 0.05 |
+| Copying leaves, and encoding cells | 0.6 |
+| The log, the tree, writing, allocating and waking threads | 2.6 |
+| The scheduler, on another thread | 0.4 |
+
+## The changes
+
+| Change | Its gain by itself |
+|---|---|
+| The scheduler keeps its sums, where each event went through 1,300 flights and as many queued chunks (`d59298d6`) | It fell from 0.4 to 0.05 ms a MB |
+| *Bundles:* a future cell is one node, with its leaves and no branches (`7eed18f8`, `83363f8c`) | Hashing and importing fell from 4.73, 4.41, 4.81 to 4.06, 3.74, 4.16 ms a MB. Those are medians of 128 chunks, with both ways in turn in one process |
+| A draft starts from the readers' snapshot, and takes the writer's lock only to commit (`83363f8c`) | Imports held that lock for a third of the time, and 2.4 threads were waiting for it. 1.4 of those only wanted a snapshot |
+| One path tells that a subtree lacks its top, where all its cells were read and hashed (`83363f8c`) | Not timed by itself. It had taken about a second of CPU time while the link was idle |
+| Leaves are copied once less on the joiner, and with fixed lengths on the server (`8564b58e`) | Not timed by itself |
+
+A bundle is useless where a block has changed the cell since the chunk was asked for, since the import then needs the subtrees beside the changed path. At this rate that is so in about one chunk in six (calculated).
+
+- **Our first version opened all branches below a stored cell with another hash.** Where chunks had grown old, that cost more than making every node. It now reads that cell, whose stubs name the subtrees that are still wanted.
+- **If the head moves after the hashing,** the import hashes the chunk again without bundles. So a wrong guess costs time and no download.
+- **The store's model test lost nodes** once half of its imports had bundles: `Fragment::stubs` had listed a bundle as a stub.
+- **A second way to import,** which writes whole chunks, was again not built. Bundles go through the same walk as everything else.
+
+The benchmark of the store imports a chunk together with its path, and so makes no bundles.
+
+## One gigabit
+
+The same fill made 89 to 91 MB a second over its first 40 s on 1 Gbit/s, against an aim of 95. That was the short window, and we changed nothing in its pace.
+
+| | MB a second |
+|---|--:|
+| 1 Gbit/s | 125 |
+| Less 52 bytes of headers in each packet of 1,500 | 120.7 |
+| Less witnesses (8.0), blocks (1.9) and transfers (0.6), as measured in the last run above | 110.2 |
+| Over 40 s, if the first 4.5 go to the first votes and to opening the window | 98 |
+| Over 120 s | 106 |
+
+[A run of 120 s](../runs/joins-at-full-length.md) at `c194c90c` made 101, which is 95% of that. The rest would take a longer queue or an earlier start, and payments had 22 ms to spare at p99.
