@@ -4,6 +4,7 @@
 
 ## Entries
 
+- [What a fast fill spends its time on](a-fast-fill.md). A chunk is hashed without the branches inside its cells, is drafted without the writer's lock, and costs the scheduler the same however many are in flight.
 - [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
 - [A joiner behind a backlog works on the newest block](behind-a-backlog.md). An incomplete node weighs a jump again at each new tip, by the witnesses that its lag would take.
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
@@ -25,6 +26,7 @@
 - [Serving state](serving.md). A node serves state to its peers within one budget for bytes and CPU time.
 - [A disk that is too slow is raced against peers](slow-disks.md). When reading a block's keys from disk would take too long, a node also asks its peers for whatever is still unread.
 - [A crowd of followers feeds itself](swarm.md). When hundreds of followers join at once (a crowd), the validators together give them a fixed total rate.
+- [Back after ten minutes](ten-minutes-away.md). A returning node fetches the blocks that it skipped in the background, and after its state if that is quickly mended.
 - [The fill's window in bytes](window-in-bytes.md). The fill, a joiner's background download, limits what it has asked for and not yet received (its window) in bytes, and no longer in chunks, the subtrees that it asks for.
 - [Witnesses and cold queries](witnesses.md). A joiner asks its peers for a block's paths by key, and says for each key how deep its own knowledge goes.
 
