@@ -173,6 +173,11 @@ impl Flow {
         self.link.0.lock().total.at(now)
     }
 
+    /// The same, if that is so much that the link may be full.
+    pub fn busy_link_rate(&self, now: Instant) -> Option<f64> {
+        Some(self.link_rate(now)).filter(|rate| *rate > SHARE * self.link.0.lock().capacity)
+    }
+
     /// Takes the time of a ping. Every connection should have one at least every 6 s.
     pub fn pinged(&self, now: Instant, round_trip: Duration) {
         let (mut own, mut link) = (self.own.lock(), self.link.0.lock());
