@@ -227,7 +227,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         Ok(())
     }
 
-    /// The stream of `round` if it is open, recent, or no later than the next turn of a leader that is there.
+    /// The stream of `round` if it is open, recent, or no later than the next turn of another leader that is there.
+    /// This node may not know that its own turn is being skipped.
     fn near(&self, round: Round) -> Option<Arc<Stream>> {
         if let Some(stream) = self.streams.lock().get(&round) {
             return Some(stream.clone());
@@ -235,7 +236,12 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         let coming = self.coming.lock().clone().filter(|it| it.epoch == round.epoch());
         let start = Round::new(round.epoch(), View::zero());
         let (roster, now) = coming.map(|it| (it, start)).or_else(|| self.progress.current())?;
-        let next = || self.routes.turns_after(&roster, now).next().map_or(0, |turn| turn.view);
+        let next = || {
+            self.routes
+                .turns_after(&roster, now)
+                .find(|it| Some(it.leader) != roster.me())
+                .map_or(0, |turn| turn.view)
+        };
         let is_near = self.is_recent(round, now) && (round <= now || round.view().get() <= next());
         is_near.then(|| self.open(&roster, round))
     }
