@@ -156,9 +156,6 @@ impl State {
         let is_near = |head: &Version| head.height() + BARE_LAG >= self.tip_height();
         let Some(head) = self.head().filter(is_near) else { return true };
         let read = self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE);
-        let is_about_to_jump = || Some(*self.skipped.borrow()) > self.head().map(|it| it.height());
-        let read =
-            async { if is_about_to_jump() { std::future::pending().await } else { read.await } };
         self.until_a_jump(read).await.is_some()
     }
 
@@ -189,10 +186,9 @@ impl State {
     }
 
     async fn until_a_jump<T>(&self, load: impl Future<Output = T>) -> Option<T> {
-        let mut skipped = self.skipped.subscribe();
         tokio::select! {
             biased;
-            _ = skipped.changed() => None,
+            () = self.jumped.notified() => None,
             loaded = load => Some(loaded),
         }
     }
@@ -243,7 +239,8 @@ impl State {
     }
 
     async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
-        if block.height() <= *self.skipped.borrow() {
+        let is_passed = |head: Version| block.height() <= head.height().min(self.tip_height());
+        if self.head().is_some_and(is_passed) {
             return Err(Missing::Overtaken.into());
         }
         let (began, _pause) = (Instant::now(), self.syncer.pause_fill());
