@@ -8,10 +8,10 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_ledger::{BLOCK_TIME, unix_ms};
+use kestrel_ledger::unix_ms;
 use kestrel_net::{Lane, Peer};
 use kestrel_safety::LEASE;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::selection::{Offer, Selection};
 use crate::{
@@ -19,7 +19,6 @@ use crate::{
     head::{ask, take},
     intake::News,
     params::{CONSENSUS_PATIENCE, RETRY_PAUSE, ROTATION},
-    settle::take_head,
     shared::Shared,
     wire::{Slot, Want},
 };
@@ -47,7 +46,6 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
     let mut peer_changes = shared.network.peer_changes();
     let (started, mut rotate_at) = (Instant::now(), Instant::now() + ROTATION.start);
     let mut tip = shared.tip.subscribe();
-    let mut has_consensus = shared.consensus_heard.lock().take().is_some();
     while shared.height() == after {
         let (now, current) = (Instant::now(), shared.is_in_touch());
         let peers = shared.peers();
@@ -87,9 +85,6 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
                 selection.brought_nothing(peer, Slot::Full, now);
             }
             Some((reply, News::Header { timestamp })) => {
-                if std::mem::take(&mut has_consensus) && current && reply.height() == after + 1 {
-                    leave_to_consensus(shared, after).await;
-                }
                 // This only decides which peer is asked first, and proves nothing.
                 let recent = Duration::from_millis(timestamp.abs_diff(unix_ms())) < LEASE;
                 selection.offered(
@@ -104,16 +99,6 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
         }
     }
     selection.feed().cloned()
-}
-
-/// If just one block is new, it was the chain that was silent. Consensus most likely has that block, or its
-/// slices are on their way.
-async fn leave_to_consensus(shared: &Arc<Shared>, after: u64) {
-    let (mut tip, patience) = (shared.tip.subscribe(), shared.network.sockets().allow(BLOCK_TIME));
-    if shared.height() == after && timeout(patience, tip.changed()).await.is_err() {
-        // What fails here is fetched.
-        let _ = take_head(shared).await;
-    }
 }
 
 /// Whether a reply with a newer header should have had the block too.

@@ -35,7 +35,7 @@ async fn repeat<F: Future<Output = io::Result<()>>>(step: impl Fn() -> F) {
 }
 
 /// Makes a voted block the tip, if its header is known to be final and nobody has sent the block.
-pub(crate) async fn take_head(shared: &Arc<Shared>) -> io::Result<()> {
+async fn take_head(shared: &Arc<Shared>) -> io::Result<()> {
     let take = |it: &Shared| {
         let Certified { header, certificate } = it.newest_header()?;
         (header.height > it.height()).then_some(())?;
