@@ -25,7 +25,7 @@ use tokio::time::sleep;
 /// The time over which rates are averaged. It bridges the wait for a lost packet.
 const MEMORY: Duration = Duration::from_millis(200);
 const SHARE: f64 = 0.25;
-const DRIP: f64 = 0.02;
+const DRIP: f64 = 0.1;
 /// In bytes a second: 100 and 0.25 Mbit/s.
 const FIRST_CAPACITY: f64 = 12.5e6;
 const LEAST_CAPACITY: f64 = 31.25e3;
