@@ -25,7 +25,6 @@ use tokio::time::sleep;
 /// The time over which rates are averaged. It bridges the wait for a lost packet.
 const MEMORY: Duration = Duration::from_millis(200);
 const SHARE: f64 = 0.25;
-const DRIP: f64 = 0.1;
 /// In bytes a second: 100 and 0.25 Mbit/s.
 const FIRST_CAPACITY: f64 = 12.5e6;
 const LEAST_CAPACITY: f64 = 31.25e3;
@@ -172,13 +171,6 @@ impl Flow {
     /// The bytes a second that all connections on its link have lately received.
     pub fn link_rate(&self, now: Instant) -> f64 {
         self.link.0.lock().total.at(now)
-    }
-
-    /// The same, if that is so much that the link may be full, and this connection has more than a drip of it.
-    pub fn busy_link_rate(&self, now: Instant) -> Option<f64> {
-        let (own, link) = (self.own.lock(), self.link.0.lock());
-        let total = link.total.at(now);
-        (total > SHARE * link.capacity && own.rate.at(now) > DRIP * total).then_some(total)
     }
 
     /// Takes the time of a ping. Every connection should have one at least every 6 s.

@@ -136,9 +136,8 @@ impl<W> Lookups<W> {
             }
             job.finish(now, peers, &mut self.actions);
         }
-        let mut hedged = self.jobs.values().map(Job::hedged_keys).sum();
         for job in self.jobs.values_mut() {
-            job.poll(now, &mut hedged, peers, &mut self.actions);
+            job.poll(now, peers, &mut self.actions);
         }
         std::mem::take(&mut self.actions)
     }

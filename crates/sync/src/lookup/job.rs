@@ -16,7 +16,7 @@ use super::{Action, Call, CallId, Load, stripe};
 use crate::check::{Failure, Found};
 use crate::params::lookup::{
     GIVE_UP, LOOK_AGAIN, MANY_KEYS, MAX_CALLS_A_STRIPE, PATIENCE, PATIENCE_A_KEY, RACE_AFTER,
-    RACE_EVERY, RATE_A_HEDGED_KEY, RETRY_SAME_PEER,
+    RACE_EVERY, RETRY_SAME_PEER,
 };
 use crate::peers::{Choice, Fault, PeerId, Peers};
 use crate::priority::Priority;
@@ -183,20 +183,7 @@ impl<W> Job<W> {
         });
     }
 
-    /// How many of its keys have been asked for again, of a peer that is not late yet.
-    pub fn hedged_keys(&self) -> usize {
-        let is_hedged = |it: &&Stripe| it.calls.iter().skip(1).any(|call| !call.late);
-        self.stripes.iter().filter(is_hedged).map(|it| stripe::count_keys(&it.holes)).sum()
-    }
-
-    /// All jobs together have so many keys `hedged`.
-    pub fn poll(
-        &mut self,
-        now: Instant,
-        hedged: &mut usize,
-        peers: &mut Peers,
-        actions: &mut Vec<Action<W>>,
-    ) {
+    pub fn poll(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
         if now >= self.deadline && self.waiter.is_some() {
             let mut calls = self.stripes.iter().flat_map(|stripe| &stripe.calls);
             if self.priority != Priority::Query && calls.any(|call| call.flow.keeps_pace(now)) {
@@ -210,18 +197,11 @@ impl<W> Job<W> {
             stripe.watch(now, peers, actions);
             let wanted = stripe.calls.iter().all(|call| call.late && call.due.is_some())
                 && stripe.calls.len() < MAX_CALLS_A_STRIPE;
-            // On a full link all calls are late together, and to repeat them all would keep it full.
-            let lacks_room = |call: &Pending| {
-                let rate = call.flow.busy_link_rate(now);
-                rate.is_some_and(|rate| *hedged as f64 > rate / RATE_A_HEDGED_KEY)
-            };
             if wanted
-                && (self.priority == Priority::Query || !stripe.calls.iter().any(lacks_room))
                 && now < self.deadline
                 && let Some(choice) = self.next_peer(now, index, index..index + 1, peers)
                 && !self.stripes[index].has_recovered(now)
             {
-                *hedged += stripe::count_keys(&self.stripes[index].holes);
                 self.call(now, index, choice, actions);
             }
         }
