@@ -100,8 +100,9 @@ impl Executions {
         Some(checked(self.find(block)?, block))
     }
 
-    pub fn is_done(&mut self, block: &Block) -> bool {
-        self.find(block).is_some_and(|outcome| outcome.peek().is_some())
+    /// `None` if it has not begun.
+    pub fn is_done(&mut self, block: &Block) -> Option<bool> {
+        self.find(block).map(|outcome| outcome.peek().is_some())
     }
 
     /// An execution that lacked data does not count, so that the next caller tries again.
