@@ -6,6 +6,8 @@
 
 - [Attacking the store](attacking-the-store.md). The store deletes files on the evidence of the last entry in its log.
 - [What a block costs the state layer](block-cost.md). A block's proof is built in small parts by key range, cells are hashed from the bottom up without making their nodes, and no format has changed.
+- [A state that is read from the disk](cold-disk.md). A transfer between cold accounts takes two reads of 2.4 KB.
+- [A cheaper block, and why cells keep no hashes of their eighths](eighths-and-lone-paths.md). A transfer costs a full node's state layer 31 µs of CPU time, down from 37, and a blank joiner's 32, down from 45.
 - [The filler behind the disk](filler.md). To test a state that is too large for the machine, we put a special disk, the filler, under the store.
 - [Making the first accounts](first-accounts.md). A test network's accounts follow from a seed, and only those that spend get a key.
 - [Old versions at a bounded cost](old-versions.md). The store keeps 120 old versions of the state.

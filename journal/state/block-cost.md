@@ -4,7 +4,7 @@ A block's proof is built in small parts by key range, cells are hashed from the 
 
 A transfer costs a full node's state layer 38 µs of CPU time, down from 65, and a blank joiner's 48, down from 61. The filler is about 7 µs of the 38, and was 16 of the 65.
 On 8 cores, gathering and hashing take 2.3 µs of wall time, down from 9.8. **The aims for a whole node, 45 and 60 µs, are out of reach of this alone:** at `385e602`
-a full node spent 33 µs outside the state layer.
+a full node spent 33 µs outside the state layer. [A later entry](eighths-and-lone-paths.md) has newer figures, and tries two of the options below.
 
 ## The problem
 
