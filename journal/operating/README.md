@@ -9,6 +9,7 @@
 - [Warnings about the host](host-warnings.md). A node reports seven kinds of problem with its machine in its status, and logs each once.
 - [Refusing mistakes that cannot be undone](irreversible-mistakes.md). Input that a person types is refused unless it is clearly what was meant.
 - [Running it as an operator would](operating.md). We ran the systemd unit, the alerts and the runbook for real, and fixed what they told the operator.
+- [A restore sweeps once, and checks the root afterwards](restoring-in-one-sweep.md). `db restore` streams the rolled accounts into the store's bulk load.
 - [Upgrading, and opening slowly](upgrading.md). A node that finds a state in the first store's layout tells the operator to run one command, `kestrel db reset`.
 - [Knowing who is signing](who-is-signing.md). Each validator tells the others whether it has voted lately, in one more byte of its keep-alive messages.
 

@@ -12,7 +12,7 @@
 - [Recovery in the node: no restart, no census, no mark](recovery-in-the-node.md). The node leaves holes, jumps and the keeping of blocks to one repair.
 - [Replacing machines is safe by default](replacing-machines.md). A blank validator holds its first vote while the state is scarce, and `/health/ready` fails while a node lacks something scarce that it can get.
 - [Seals: dating the state where it lies](seals.md). Each range of the state has a seal: a small file with a height, the path from that height's root, and each cell's hash and place.
-- [Showing that nothing is lost](showing-that-nothing-is-lost.md). The checks of the new recovery were run again, and three false statuses and refusals were traced to their causes.
+- [Showing that nothing is lost](showing-that-nothing-is-lost.md). The five reproductions of lost data, eleven rolling replacements and the upgrade all passed.
 - [Three ways to catch up, on real processes](three-ways-back.md). A node that was away still jumps to the newest root and compares the hashes of its cells with a peer's.
 - [A join takes as long with sealed pieces as without](timing-the-new-recovery.md). A blank validator was on duty after 1.9 s at the test size, and after 1.8 to 2.3 s at the real size, as it was at `385e602`.
 

@@ -2,6 +2,7 @@
 
 - **Decision.** A roll works out from the recipients' accounts which transfers made them. No digest, file or message has
   a bitmap. In return, a new chain with an account fee may have no empty account in its genesis, and protocol 2 charges the fee for those of older chains.
+  Until their switch, [a block's height](#until-the-switch) tells empty recipients from new ones.
 - **Main figure.** On such a chain, rolling one range over 600 full blocks takes 22.7 s instead of 3.6 s.
 
 ## The problem
@@ -100,10 +101,35 @@ accept just before the switch can spoil a block after it.
 From seed 1,000 on, half of the random storms have empty accounts beside any fee. Seeds 1,000 to 1,799 passed at their first run.
 `an_empty_account_costs_the_fee_from_the_switch_on_for_votes_replays_and_restores` takes real nodes across the switch.
 
+## Until the switch
+
+We checked the argument above again, and it holds for a block that exists. But this build went on making such blocks until the governors switched, and the table of ideas misses that a leader is free to choose its transfers.
+
+| Option | Why not |
+|---|---|
+| Keep the pieces of the upgrade, or a proven list of the empty accounts | The fault model lets every disk that has them be wiped. It would narrow the loss, and not close it |
+| Pay no empty account until the switch | A valid transfer might never become final, against P23 |
+| Switch without the governors | Against P15 |
+| The leader picks one kind of recipient for its block, and marks it in the timestamp | It costs an ordinary chain nothing, but a steady stream of one kind can starve the other |
+| **The height picks the kind** | Built. The others were only reasoned |
+
+With an account fee under protocol 1, a block whose height seven divides pays empty accounts and makes no new one, and every other block does the reverse. Then the block alone settles each doubt.
+No format changes, and each such block is valid by the old rules. The period is odd, so that it does not fall in step with anything that alternates.
+
+The price lasts until the switch. The first payment to an empty account waits up to six blocks, and one new account in seven waits a block. A sender that alternates the two kinds gets two payments into seven blocks.
+
+- **A faulty leader** gets no honest vote towards notarizing another block. One that is notarized already is accepted, since the earlier build may have left it so.
+- **Nothing says where the earlier build's blocks end.** A roll first takes all heights at their word. If the hash is wrong it gives up the lowest that mattered, four times, and then all. That adds up to five rounds to a roll over old blocks, which we have not timed.
+
+`from_the_upgrade_on_a_roll_needs_no_older_piece_of_an_empty_account` is the example above without any switch. With a roll that ignores heights it had not ended after 170 s.
+The tests of the leader and of the voter failed without their parts too. From seed 20,000 on, the storms have empty accounts under either protocol, and the first 300 passed. A first batch of 400 was starved, and cut off.
+
 ## What remains
 
-Blocks of protocol 1 cannot change, so the older pieces and the guesses stay for them. To delete those would lose states that can be had today.
+The blocks that `385e602` made cannot change, so the older pieces and the guesses stay for them. **That case is within the fault model,** and no build can close it.
+A node seals whatever height it has at its upgrade. So it takes a piece from below such a block, as of a node that was behind then, and the loss of every newer copy of that range.
+If over about 28 of that build's blocks lie above the piece, the later payments to empty accounts are in doubt again too.
 
-With 40 doubts in a hole of 300,000 accounts, the guesses reach about three empty accounts (reasoned). If a range's last copy is from before the switch, its senders paid more than that between the two,
+With 40 doubts in a hole of 300,000 accounts, the guesses reach about three empty accounts (reasoned). If a range's last copy is from before the upgrade, its senders paid more than that between the two,
 and no disk has a piece of those from before their payments, the node names the payers' keys as missing, and deletes
 nothing. Any old snapshot settles all of them, and so does the state of genesis. A replay from a whole state is not affected.
