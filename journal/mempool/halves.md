@@ -11,7 +11,7 @@
 That is 8.1 copies, or about 120,000 for a block of 15,000. The leaders' logs show a cut 0.5 to 0.8 s after they began, and a third of the blocks end on a whole batch, so those ran out of time.
 The machines could carry about the load, and the copies took time from each leader just when it needed it. We cannot say how much, since no profile was taken.
 
-There were four causes:
+The copies had four causes:
 
 1. The second turn had credit for two blocks, from the front of the outbox, which the first leader was about to use.
 2. Between its cut and its proposal a leader had emptied its inbox, and still said that its turn was coming. So it gave credit for another whole block.
@@ -60,6 +60,14 @@ The third cause showed in a run of the model whose host was starved: up to 260,0
 The median wait rose by up to 160 ms there. A follower now takes up to 3 s, not 0.4, to pass two leaders in a row that hang just after they were greeted.
 
 **[Overlapping calls](overlapping-calls.md) were no cause.** Without them, the copies in all eleven simulated cases were within 0.05. `a563b639` touches only the leader's window for slices, and was not run apart.
+
+## Slow machines still drain slowly
+
+    kestrel-lab model scenarios/model/backlog.toml --validators 10 --blank 3 --set model.slowdown=3.2 --set model.slowness=2
+
+That takes two minutes on two cores, and shows the real run's symptom. At a load of 15,000, `c194c90c` drained 15,641 a second with 3.88 copies. `8597bd37`, in which leaders also read ahead, drained 16,967 with 1.97. Each is one run.
+So **forwarding was not the main reason why that backlog stayed.** Likewise, 22 slow real machines forwarded 2.07 copies at `5a61dcb4`, and drained only 11,500 to 17,000 a second.
+Nearly all of the 40 blocks that we looked at there ended on a whole batch or at the limit: their leaders lacked time, and not transfers.
 
 ## What failed, and what was not built
 
