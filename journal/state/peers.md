@@ -5,7 +5,7 @@
 - **Main figure.** At 160 million accounts in 6 GiB of memory, a block takes 71 to 112 ms from its keys to its root with
   Kestrel, 98 to 120 ms with nomt, and **20 to 22 ms with QMDB**. We use the least memory and disk, and reopen in 2 s
   against QMDB's nearly six minutes. We copy 20 million changing accounts in 34 s, against its 50 to 56 s.
-- **Status.** Current, as measured at `143ea53`. The last section is an older comparison with our earlier store.
+- **Status.** Measured at `143ea53`, and [repeated at smaller sizes](#again-after-the-work-on-a-blocks-cost). The last section is an older comparison with our earlier store.
 
 QMDB and nomt are two other Merkle stores for blockchains. All figures are from [`benches/peers`](../../benches/peers),
 with nomt 1.0.5 and commonware's QMDB 2026.10.0. Values have 6 bytes. A block changes 6,000 keys, 90% of them among 5%
@@ -87,6 +87,25 @@ same machines.
 | Verifying it and computing the root, ms of CPU | **14 to 23** | 28 to 30 | |
 
 Kestrel's files were all in the page cache here, which its 0.4 GB leaves out.
+
+## Again, after the work on a block's cost
+
+The aims were to halve QMDB's lead of four times from the keys to the root, and to be twice as fast as nomt. **We were 2.8 to 7.9 times as fast as nomt. QMDB led by 1.1 to 5.8 times:** by under two on four cores and
+at 60 million accounts, and by over three on one core at 20 million.
+
+    kestrel-peers --parts commit --retain 60 --seed 11 --aging 100 --blocks 100 --turns 1 --cores 3 [--accounts 60000000]
+
+The build was about `d2960569`, on a shared virtual Zen 5 at a load average of 90 to 170. Each figure is one run. The row of four cores had 70 and 50 blocks. At 20 million, the three ran at the same time on one disk.
+
+| Keys to root, p50; CPU a block, ms | Kestrel | nomt | QMDB |
+|---|--:|--:|--:|
+| 20 million, four reserved cores | 17.8; 74 | 59; 393 | **11.2; 25** |
+| 20 million, one core that other work shared | 62; 71 | 173; 330 | **10.7; 17** |
+| The same, Kestrel alone on a quieter core | 35; 66 | | |
+| 60 million, one such core, in turn | 33; 66 | 257; 461 | **30; 33** |
+
+**Memory was not capped, which favours us.** Our files were in the page cache, and the rivals had only their own caches at the benchmark's defaults. At 60 million QMDB read 14 MB a block from the disk, and it was newly loaded,
+which is its slowest. The run with 160 million accounts in 6 GiB needs a machine to itself, and was not repeated.
 
 ## Copying 20 million accounts while they change
 
