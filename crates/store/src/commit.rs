@@ -110,7 +110,7 @@ impl Writer {
             height,
             root,
             missing,
-            has_stale_state: self.has_stale_state || (is_jump && top.hash != Hash::EMPTY),
+            has_stale_state: self.has_stale_state || (is_jump && !top.is_bare()),
             suspect: self.is_suspect,
         };
         // A recovery must find the head's crown, but a fill writes too many frames for each to have it.

@@ -9,6 +9,7 @@ use parking_lot::RwLock;
 use super::index::{self, Index};
 use crate::config::Config;
 use crate::cores::Cores;
+use crate::params::MAX_ENTRY_BYTES;
 use crate::share::Share;
 
 /// Stands for "no frame" where the oldest of some frames is meant.
@@ -64,6 +65,12 @@ impl Age {
 }
 
 impl Top {
+    /// Whether it is empty, or one hole with nothing below it.
+    pub fn is_bare(&self) -> bool {
+        let bytes = self.sizes.bases + self.sizes.overlay;
+        self.hash == Hash::EMPTY || self.missing == Share::ALL && bytes <= MAX_ENTRY_BYTES as u64
+    }
+
     /// The empty trie, before any frame.
     pub fn empty() -> Arc<Self> {
         Self::of_index(Index::new(None, 1), Age::of_run(0))

@@ -218,3 +218,14 @@ fn a_store_with_holes_logs_hardly_more_for_a_block_than_a_complete_one() {
     let logged = [full.stats().log_bytes - before[0], joiner.stats().log_bytes - before[1]];
     assert!(logged[1] < logged[0] * 11 / 10, "{logged:?}");
 }
+
+#[test]
+fn jumps_leave_no_stale_state_until_something_was_held() {
+    let (head, joiner) = (loaded(100).head().unwrap(), blank());
+    joiner.jump(0, loaded(99).head().unwrap().root()).unwrap();
+    joiner.jump(1, head.root()).unwrap();
+    assert!(!joiner.has_stale_state());
+    joiner.import(&[head.prove(&[leaf(0, 0).key]).unwrap()]).unwrap();
+    joiner.jump(2, loaded(101).head().unwrap().root()).unwrap();
+    assert!(joiner.has_stale_state());
+}
