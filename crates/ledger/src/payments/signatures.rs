@@ -178,4 +178,29 @@ mod tests {
             assert!(!verdict(&transfer));
         }
     }
+
+    /// There the challenge depends on the point's very bytes.
+    #[test]
+    fn all_processors_agree_on_an_odd_commitment_of_a_sound_key_in_batches_of_any_size() {
+        let secret = Scalar::from(5u8);
+        let key = EdwardsPoint::mul_base(&secret).compress().0;
+        let unreduced_identity = std::array::from_fn(|i| if i == 0 { 0xee } else { 0xff });
+        let signed = |hashed: [u8; 32]| {
+            let payload = crafted(key, hashed, [0; 32]).payload();
+            let message = commonware_utils::union_unique(&namespace(&CHAIN), &payload);
+            let hash = Sha512::digest([&hashed, &key, &message[..]].concat());
+            let response = Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+            crafted(key, unreduced_identity, response.to_bytes())
+        };
+        let [good, bad] = [unreduced_identity, EIGHT_TORSION[0].compress().0].map(signed);
+        assert!(verdict(&good) && !verdict(&bad));
+        for holds in [batch_holds_by::<VerifyingKey>, batch_holds_by::<ed25519::PublicKey>] {
+            for size in [1, 9, 300, 1500] {
+                let mut batch = vec![&good; size];
+                assert!(holds(&namespace(&CHAIN), &batch));
+                batch[size - 1] = &bad;
+                assert!(!holds(&namespace(&CHAIN), &batch));
+            }
+        }
+    }
 }
