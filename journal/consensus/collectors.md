@@ -34,7 +34,7 @@ rejected four other options by reasoning:
 | A tree that aggregates on the way | More hops, and the engine takes only single votes and whole certificates |
 | Send at once to all if no certificate comes in a round trip | A slow block would then bring back the full cost when it hurts most |
 
-**Skipping absent leaders.** The consensus engine skips a leader only if it has lately heard from a quorum, but not from
+**Skipping absent leaders** ([since replaced](absent-leaders.md)). The consensus engine skips a leader only if it has lately heard from a quorum, but not from
 that leader. With collectors it hears from few validators. So we present the signers of each new certificate to it as
 votes in view 0, which it notes as activity and then drops. This depends on the order of checks in the engine's pinned
 release. If that order changed, each absent leader would cost 1.5 s, and nothing else would break.
