@@ -128,8 +128,7 @@ impl Builder {
             sent: outgoing.sent.iter().take(limit).copied().collect(),
             limit: outgoing.room(limit),
             cut,
-            // Behind a backlog the head start also counts the time by which this node's reading trailed others.
-            deadline: cut.max(asked + timing.reading()).max(due - timing.reading()),
+            deadline: cut.max(timing.deadline(asked, due)),
             slices,
             allowed: Box::new(move || relay.allows(round).saturating_sub(sent)),
         };
