@@ -72,12 +72,12 @@ impl Schedule {
     ///
     /// To build a block is to execute it. A validator leads seldom, so it goes by the others' blocks.
     ///
-    /// There is no margin. An early block makes its payers wait and leaves less time for reading, and
-    /// a late one is made up for by the next.
+    /// Only half of that counts. What a slow leader leaves by cutting early waits a whole block, and a late
+    /// block is made up for by the next.
     pub fn head_start(&self) -> Duration {
         let mut executions = self.executions;
         executions.sort_unstable();
-        (executions[1] + self.sealing).min(self.block_time / 2)
+        (executions[1] / 2 + self.sealing).min(self.block_time / 2)
     }
 
     /// Records how long another leader's block took to execute, from the arrival of its last transfers.
@@ -128,7 +128,7 @@ mod tests {
         let mut pace = Schedule::new(SECOND);
         [1, 50, 900].into_iter().for_each(|ms| pace.executed_in(Duration::from_millis(ms)));
         pace.sealed_in(Duration::from_millis(10));
-        assert_eq!(pace.head_start(), Duration::from_millis(80));
+        assert_eq!(pace.head_start(), Duration::from_millis(55));
     }
 
     #[test]
