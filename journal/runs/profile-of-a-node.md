@@ -61,6 +61,34 @@ To compare builds in spite of that, the four validators of one network each ran 
 
 The first change had a bug for a few minutes: it did not narrow the old leaves on its way down, so it logged changed leaves whole. Every answer was right, and no test saw it. One now compares the log's growth.
 
+## All changes together
+
+`c194c90c` against `5acadc83`, which also has the changes to the state layer, the leader, the mempool and the fill. They ran alternately on 32 virtual cores with nothing else, three times each, with a new load seed for each pair.
+The scenarios were shortened: the ramp took 6 s, the join came within 20 blocks, and the windows are given below. **Every run failed its verdict.** None broke a promise or logged an error.
+
+| | `c194c90c` | `5acadc83` | Aim |
+|---|---|---|--:|
+| **15,000 a second, four cores, 34 s** | | | |
+| Duty, s | 2.13, 1.83, 1.78 | 1.89, 1.86, 1.91 | 3 |
+| Final at p50; at p99, ms | 969, 956, 936; 1,604, 1,596, 1,539 | 900, 898, 889; 1,490, 1,535, 1,482 | 1,000; 1,600 |
+| A full node, with the filler and serving, µs a transfer | 128, 131, 128 | 109, 105, 102 | 45 without the filler |
+| The joiner, with its fill | 206, 191, 185 | 148, 143, 140 | 60 |
+| The largest heap, GB | 6.12, 6.10, 6.09 | 6.06, 6.09, 6.09 | 6 |
+| The fill, MB a second | 86, 89, 88 | **77, 78, 78** | 95 |
+| **50,100 offered, six cores, a limit of 65,535, 30 s** | | | |
+| Carried a second | 31,166, 30,761, 31,176 | 42,213, 40,491, 42,989 | 98% |
+| The same for 10 s in which the joiner is needed | 29,514, 25,643, 27,545 | 40,019, 33,369, 33,494 | 95% |
+| Heights that it missed, of 37 to 40; no run showed duty | 5, 5, 5 | 5, 4, 5 | |
+| A full node; the joiner, µs | 133, 139, 136; 147, 134, 140 | 107, 114, 105; 99, 103, 95 | |
+| The largest heap, GB | 7.9, 7.8, 7.9 | 8.5, 8.4, 8.4 | |
+| **10 Gbit/s, the first 22 s** | | | |
+| The fill, MB a second | 317, 319, 348 | 419, 422, 405 | |
+| Heights that the joiner missed, of 20 to 22 | 1, 2, 1 | 1, 1, 1 | |
+| Share of the transfers that became final | 0.996, 0.995, 0.996 | 0.962, 0.964, 0.994 | 0.98 |
+
+**The fill on 1 Gbit/s got slower.** We first blamed the longer witnesses, but those add only 1.2 MB a second. One cause was found by reading: a blank node now jumps twice, and the store took the second jump for one that leaves an old state.
+The whole fill then ran as a repair, in which each chunk waits for a thread before it is asked for, and less of the top is fetched. `8039c1a8` mends that. How much of the loss it explains was not measured.
+
 ## Floors, and what is left
 
 - **Signatures.** On a quiet core, a place in a batch takes 6.5 µs among 24, 5.4 among 187, 3.4 among 375, 2.9 among 1,020 and 2.6 among 16,000. A quiet node took 5.0. Larger batches would make transfers or votes wait.
