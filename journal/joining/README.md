@@ -7,7 +7,7 @@
 - [What a fast fill spends its time on](a-fast-fill.md). A chunk is hashed without the branches inside its cells, is drafted without the writer's lock, and costs the scheduler the same however many are in flight.
 - [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
 - [A joiner behind a backlog works on the newest block](behind-a-backlog.md). An incomplete node weighs a jump again at each new tip, by the witnesses that its lag would take.
-- [A blank validator begins with no debt](behind-a-burst.md). A blank node jumps over the large blocks that were on their way when it started.
+- [A blank validator skips the blocks that it is too late for](behind-a-burst.md). A blank node jumps over the large blocks that were on their way when it started.
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
 - [The fill as flat leaves](fill-as-flat-leaves.md). A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
 - [The fill's pace](fill-pace.md). The fill, a joiner's background download of the state, has no fixed rate.

@@ -1,7 +1,7 @@
 # A joiner behind a backlog works on the newest block
 
 - **Decision.** An incomplete node weighs a jump again at each new tip, by the witnesses that its lag would take. A jump ends the loads that it overtakes.
-- **Status.** Current. It is not enough on 50 Mbit/s, where the link fills with repeats of large blocks.
+- **Status.** Current. It is not enough on 50 Mbit/s, where the link fills with repeated requests.
 
 ## The problem
 
@@ -55,3 +55,28 @@ The blocks themselves had about 15 MB. Slices that share the link with a witness
 
 The last step took away some of that. It was reverted because in a large set some long message is nearly always arriving, so every missed block would wait 3 s, and one faulty peer could cause the same. That is reasoned, and not measured.
 The follower cannot simply wait longer either: its 2 s are what keeps a node current when consensus stalls. The remedy is one fetcher of blocks for both, which knows what is already arriving.
+
+## A second look
+
+**The count above is wrong.** The status lists under `blocks` all that the state port carried and no other purpose claimed, which includes every cancelled reply.
+With each request logged, the follower asked for blocks one to six times after the start. But 110,000 to 195,000 keys were asked for *again*, about as many as all blocks had. Each batch is given time for its own keys only, and eight share the link.
+Consensus does fetch some blocks twice, by their round and by their digest.
+
+The halt on 50 Mbit/s then ran once for each row, mostly on three shared cores. Duty is the first of eight or ten votes in a row, and a star marks QUIC. Leaders and the mempool changed between the rows, so they compare poorly.
+
+| Build | Duty, s | Finality p99, s | Keys asked for again | Kept |
+|---|--:|--:|--:|---|
+| `c194c90c` | 16.3 | 9.6 | | |
+| [The steps for a burst](behind-a-burst.md) | 16.5 | 5.0 | 127,000 | Yes |
+| After a silent view, the follower leaves the next block to consensus for a second (`851470bf`) | 16.1, 22.1 | 8.4, 7.8 | 195,000 | No |
+| A new node gives up a large block a second after it is final, and its fill has no least share (`02353617`) | 14.4, 21.9\* | 7.5, 3.0 | 110,000 | No. On slow cores it could give up every block |
+| That, with a limit on repeats while the link is busy (`7a6f26c7`) | 15.2, 23.1\* | 9.7, 10.8 | 22,000, 36,000 | No. Five dripping liars then cost 684 ms in place of 524, which failed their test |
+| `c8264d46`, with none of those three | 16.6, 18.6\* | 8.1, 3.3 | | |
+
+Two more runs shared their cores with a compiler, and showed no duty. One with the first and third trials, and a core for each node, took 14.3 s. So **P19's 15 s are still missed,** and one fetcher of blocks was not built.
+A block of 32,000 and its witness take this link 3 s. The likely remedy is a window over all requests for paths, which would keep the queue short enough for slices and certificates.
+
+**Payments waited for the joiner's turns.** With the parent not executed, it neither proposed nor passed, so each fourth view timed out, and the next block came after 2 to 3 s. Since `73b75fc8` it passes once the parent has been final for 0.3 s
+and its block is due. That was not timed by itself, and it helps little when the certificate is late too.
+
+Behind 5 s of four times the load, on 200 Mbit/s with 1% lost, `c8264d46` was on duty after 2.0, 1.9 and 1.9 s, with payments at 1.5 s at p99. The four nodes shared three cores, so the joiner could use more than one.

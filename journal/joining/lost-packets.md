@@ -1,7 +1,7 @@
 # Late votes where packets are lost
 
 - **Decision.** The next leader is fed as soon as its parent's transfers are known. A joiner fetches each slice's paths at once, and from near peers.
-- **Status.** Current.
+- **Status.** Current. [Parity](../network/parity.md) came later.
 
 ## The problem
 

@@ -98,4 +98,4 @@ The fill's rate hardly follows the loss, so the cores probably bound it, as they
 - Nothing tells an operator that UDP is blocked, except the debug log.
 - A validator that floods UDP shares one thread with the others' votes.
 - The simulator gives no UDP sockets, so it tests only the fallback. Fault scenarios reach QUIC only with `--set links.mtu=1500`.
-- A lost packet still costs its message a round trip. Parity packets would save that.
+- A lost packet still costs its message a round trip. [Parity](parity.md) has since saved that.
