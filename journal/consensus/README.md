@@ -7,6 +7,7 @@
 - [Knowing that a leader has crashed](absent-leaders.md). Kestrel, and not the engine, decides that a leader is absent: by a closed connection, by 4.5 s of silence, or by a roll call after a view has timed out.
 - [A quorum that has forgotten is no evidence](blank-disks.md). A validator that has lost its disk says so when it reports the newest block.
 - [One limit on blocks, set by the governors](block-limit.md). A block ends when its time is up, or at a limit that genesis sets and the governors change.
+- [Spreading a leader's work](busy-leader.md). A coming leader reads its transfers whenever it is idle, and sends those that its parent cannot spoil before it has executed that parent.
 - [Votes to collectors, blocks through relays](collectors.md). In a set of over 20 validators, each vote goes to three collectors, who send the certificate to everyone.
 - [Consensus, laid out by job](consensus-layout.md). `consensus` has one folder for each job, and each imports only those below it.
 - [Never signing twice after an empty or an old disk](double-signing.md). Every start of a validator assumes that an earlier process cast votes of which the disk knows nothing.

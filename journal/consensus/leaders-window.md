@@ -39,3 +39,9 @@ Each network had one core for its four nodes, on a [busy host](../joining/lost-p
 That is three quarters of the 681 of whole blocks, which was one run in other conditions. At 1,500 there was no gain in transfers.
 
 `a563b639` then left the credit alone while the others' blocks hold 4,096 or more, so that one stall of a fast leader does not starve its next turns. That is reasoned, and has only its unit test.
+
+## Later
+
+We ran four validators on 8 Mbit/s again, with an MTU of 1,500, two cores and release builds, for 40 s. `c194c90c` carried 878, 1,040 and 865 transfers a second, with gaps of up to 7.2 s.
+With the mempool's halves, [the roll call](absent-leaders.md) and [the leader's new timing](busy-leader.md), they carried 981, 810 and 677, with gaps of up to 9.0 s. That is no better, and may be worse.
+Views still fail when a leader sends about 6,000 transfers at once. The window shrinks only if the *quickest* third of its relays is late, and we would next try judging by the quorum.
