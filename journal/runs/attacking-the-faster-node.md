@@ -42,6 +42,7 @@ There the roll has used up its guesses of the upgrade's height, and doubts the l
 | Whole networks, 9000 to 9059 | `88b43f29` | 60 of 60 |
 | With 22 validators, 9100 to 9111 | `5acadc83` | 12 of 12 |
 | With eight kinds of fault, 9200 to 9239. No simulated block is large enough for a blank node to jump over it, so `MANY_TRANSFERS` was 1 | `5d976213` | 40 of 40 |
+| With `--one-copy`, 9300 to 9339 | `1279cbf4` | 40 of 40 |
 | Repair, 61000 to 62499 | `88b43f29` | 1,500 of 1,500 |
 | The store's model, and its races and wrecked logs, from 7100 | `88b43f29` | 10 of 10, and 8 of 8 |
 | The store's interleavings on a rotting disk, 7100 to 7199 | `99daedd7` | **98 of 100** |
