@@ -23,6 +23,8 @@ The machine's other 16 cores were overloaded. Each run filled for 25 s, of which
 | With the first two changes. For its last 8 s it was starved too, at a load average of 150 | 367, then 26 | 180 | 5.0 |
 | **With the first four** | **516** | **318** | **10.3** |
 
+On a quiet machine, three alternating runs of `c194c90c` and of `5acadc83`, which has other changes too, gave 319 and 419 MB a second over the first 22 s. No run here filled the whole state.
+
 ## Where the time went
 
 These are ms of CPU a MB in the third run. Its eight threads for the fill ran only 3.4 at a time, although a thousand chunks were always waiting.
@@ -58,7 +60,7 @@ The benchmark of the store imports a chunk together with its path, and so makes 
 
 ## One gigabit
 
-The same fill made 89 to 91 MB a second over its first 40 s on 1 Gbit/s, against an aim of 95. That was the short window, and we changed nothing in its pace.
+The same fill made 89 to 91 MB a second over its first 40 s on 1 Gbit/s, against an aim of 95. That was the short window.
 
 | | MB a second |
 |---|--:|
@@ -69,3 +71,20 @@ The same fill made 89 to 91 MB a second over its first 40 s on 1 Gbit/s, against
 | Over 120 s | 106 |
 
 [A run of 120 s](../runs/joins-at-full-length.md) at `c194c90c` made 101, which is 95% of that. The rest would take a longer queue or an earlier start, and payments had 22 ms to spare at p99.
+
+### It then fell
+
+Over 34 s on a quiet machine, `5acadc83` made **77, 78 and 78 MB a second, where `c194c90c` made 86, 89 and 88.**
+
+We guessed that witnesses now came in sharper bursts, for which the window shrank. So a window of over 4 MB now shrinks only for a queue that has lasted 200 ms (`11ea8831`).
+That landed before it could be measured, and **one pair of runs of 22 s then showed no gain.**
+
+| | Fill after 8 s, MB a second | Witnesses, MB a second | Finality p50; p99, ms | Cold query p50, ms |
+|---|--:|--:|--:|--:|
+| The window shrinks at once | 96.5 | 13.0 | 830; 1,561 | 66 |
+| After 200 ms | 92.6 | 13.0 | 841; 1,477 | 70 |
+
+The link was nearly full, and witnesses had grown from 8.2 MB a second. We see two reasons in the code, and have measured neither by itself.
+
+- Both joiners jumped twice, and then took their empty stores for stale ones, which fetch a shallower top. `8039c1a8` ends that, and these runs lacked it.
+- A load ahead [skips sparse cells](../state/eighths-and-lone-paths.md#2-sparse-cells) from depth 17 on. Those are the cells that hold the top's levels 17 to 22, so each path is fetched five hashes longer.
