@@ -19,9 +19,9 @@ use std::time::{Duration, Instant};
 use kestrel_work::Job;
 
 use crate::params::congestion::{
-    BACKLOG_A_THREAD, BURST, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, LEAST_RATE,
-    LEAST_SHARE, LEAST_WINDOW_FOR_BURSTS, LONGEST_LATENCY, MAX_IN_FLIGHT, MAX_SPLIT_LEVELS,
-    MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES, SLACK, SLOW_START, TARGET_QUEUE,
+    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, LEAST_RATE, LEAST_SHARE,
+    LONGEST_LATENCY, MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES,
+    SLACK, SLOW_START, TARGET_QUEUE,
 };
 
 /// The chunks that have been asked for and are not yet stored.
@@ -42,8 +42,6 @@ pub(super) struct Congestion {
     /// The bytes a second that the whole node is receiving.
     pub link_rate: f64,
     has_met_queue: bool,
-    /// Since when the queue has been over its target.
-    long_since: Option<Instant>,
     /// From asking to having, smoothed over all peers.
     latency: Duration,
     queued: VecDeque<Duration>,
@@ -65,7 +63,6 @@ impl Congestion {
             window: FIRST_WINDOW,
             link_rate: 0.0,
             has_met_queue: false,
-            long_since: None,
             latency: FIRST_LATENCY,
             queued: VecDeque::new(),
             next_send: None,
@@ -167,14 +164,10 @@ impl Congestion {
         let gain = (spare / self.latency.max(FEEDBACK).as_secs_f64()).max(-0.5);
         self.has_met_queue |= gain < 0.0;
         let gain = if self.has_met_queue { gain } else { gain.max(SLOW_START) };
-        self.long_since = (gain < 0.0).then(|| self.long_since.unwrap_or(now));
-        let is_standing = self
-            .long_since
-            .is_some_and(|since| now >= since + BURST || self.window < LEAST_WINDOW_FOR_BURSTS);
         // A short queue shows room only if the window was really used. Peers that lack most of
         // what is asked for answer at once with next to nothing.
         let was_full = self.last_full.is_some_and(|at| now < at + 2 * self.latency);
-        if is_standing || (gain >= 0.0 && was_full && bytes >= expected / 2.0) {
+        if gain < 0.0 || (was_full && bytes >= expected / 2.0) {
             self.window = (self.window + gain * bytes.min(expected)).clamp(MIN_WINDOW, MAX_WINDOW);
         }
     }
