@@ -76,15 +76,24 @@ The same fill made 89 to 91 MB a second over its first 40 s on 1 Gbit/s, against
 
 Over 34 s on a quiet machine, `5acadc83` made **77, 78 and 78 MB a second, where `c194c90c` made 86, 89 and 88.**
 
-We guessed that witnesses now came in sharper bursts, for which the window shrank. So a window of over 4 MB now shrinks only for a queue that has lasted 200 ms (`11ea8831`).
-That landed before it could be measured, and **one pair of runs of 22 s then showed no gain.**
+We guessed that witnesses now came in sharper bursts, for which the window shrank. So in `11ea8831` a window of over 4 MB shrank only for a queue that had lasted 200 ms.
+That landed before it could be measured, and **one pair of runs of 22 s then showed no gain.** We reverted it.
 
 | | Fill after 8 s, MB a second | Witnesses, MB a second | Finality p50; p99, ms | Cold query p50, ms |
 |---|--:|--:|--:|--:|
 | The window shrinks at once | 96.5 | 13.0 | 830; 1,561 | 66 |
 | After 200 ms | 92.6 | 13.0 | 841; 1,477 | 70 |
 
-The link was nearly full, and witnesses had grown from 8.2 MB a second. We see two reasons in the code, and have measured neither by itself.
+The link was nearly full, and witnesses had grown from 8.2 MB a second. We saw two reasons in the code.
 
 - Both joiners jumped twice, and then took their empty stores for stale ones, which fetch a shallower top. `8039c1a8` ends that, and these runs lacked it.
-- A load ahead [skips sparse cells](../state/eighths-and-lone-paths.md#2-sparse-cells) from depth 17 on. Those are the cells that hold the top's levels 17 to 22, so each path is fetched five hashes longer.
+- A load ahead [skipped sparse cells](../state/eighths-and-lone-paths.md#2-sparse-cells) from depth 17 on. Those are the cells that hold the top's levels 17 to 22, so each path was fetched five hashes longer.
+
+The second was the cause, and the rule now begins at depth 22. The benchmark that chose 17 has no fill, and so no top. These are bytes of witness a transfer, at the real size and 6,000 transfers a second, with `8039c1a8` in both. Each row is one run.
+
+| From depth | Blocks 1 to 5 of the join | 6 to 10 | 11 to 15 | 16 to 20 |
+|--:|--:|--:|--:|--:|
+| 17 | 1,068 | 867 | 863 | 863 |
+| 22 | 1,060 | 792 | 537 | 601 |
+
+At 15,000 a second that is about 4.5 MB a second less. The machine was busy, and the second run stalled for 3.9 s, so the pair says nothing of times. We expect the joiner to give back much of the 6 µs a transfer that the rule had saved.

@@ -1,7 +1,7 @@
 # Two questions for separate machines
 
 - **Decision.** We borrow many machines only for two questions that one machine cannot answer.
-- **Main figure.** In the best run, 97 of 99 joiners among 300 were on duty within 3.7 s, and payments took 2.7 s at p99. On slower machines, the same scenario never cleared its backlog. All six runs missed a limit.
+- **Main figure.** In the best run, 97 of 99 joiners among 300 were on duty within 3.7 s, and payments took 2.7 s at p99. On slower machines, the same scenario never cleared its backlog. All eight runs missed a limit.
 - **Status.** Current.
 
 ## The questions
@@ -118,3 +118,31 @@ So the answer to the second question is that 99 joiners hardly slow 201 servers 
 | Joiners that led made blocks of 5,000 to 8,000 | A leader's window began at 8,192 | `a5eae763` | |
 
 A leader that has just crashed still costs 1.5 s, until it has been silent for 4.5 s. So three in a row make a gap of over 5 s.
+
+## 22 validators again
+
+Once `real` and `lossy` [had passed on one machine](joins-at-full-length.md), we asked the first question again. It was meant to show whether [a joiner's jump](../joining/behind-a-burst.md),
+[knowing a crashed leader](../consensus/absent-leaders.md) and, in the second run, [the busy leader](../consensus/busy-leader.md) close the misses above.
+Both runs are `herd-22-real-size`, with an MTU of 1,500 and 0.1% lost, also of the lab's packets. **They differ in their machines as well as their builds.** The peak still fails on one machine, so we again left out `herd-22-peak`.
+
+| | Aim | `5a61dcb4`, seed `a31f400b` | `11ea8831`, seed `37becacd` |
+|---|--:|---|---|
+| AVX-512 | | no | yes |
+| Cores that a full node used before the burst | | 1.6 to 2.2 | 0.8 to 1.8 |
+| Payments then, at p50; p99, s | | 2.0; 8.9, behind the start's backlog | 1.3; 3.4 |
+| The burst drained at | | 15,700 a second, so never | 22,500, in 17 s |
+| Duty: the median; the slowest, s | 5 | **12.3; 47.9** | **7.5; 8.0** |
+| The slowest fill, MB a second | 38 | **8** | **29** |
+| Payments at p99, from 25 s after the join | 3 s | **17.4** | **4.9** |
+| Seven crash: the largest gap, s | 5 | 3.0 | 1.3 |
+| Payments at p99, from 20 s after that | 3 s | **23.9** | **4.7** |
+| Other misses | | 0.96 blocks a second, 77% of the load, 97% of votes on time | |
+| The checker | | `duty`, 11 times | `duty`, once: a full node's vote of 1.01 s |
+
+**Both failed,** and both had a joiner that received over 100 MB before duty. The checker found nothing else. The gap after a crash is closed: it had been 9.3 s.
+
+- **In the first, leaders ran out of time while a third of all cores stood idle.** Blocks swung between 1,279 and 32,000 transfers, and ended on whole batches. A profile also showed signatures at 40 µs a transfer, which led to [a second library](../mempool/signatures.md#without-avx-512).
+  The second set of machines happened to have AVX-512, so no run shows what either change does for the slower kind.
+- **In the second, blocks behind the burst were mostly full, which is harder on a joiner.** Its first witnesses of 32,000 transfers took 0.8 to 1.3 s, and each vote then waited for its parent. From the seventh block on they kept up.
+  Over a third of a joiner's cores went to the kernel, with the tunnel and fresh pages.
+- **Steady payments were slower than in the earlier run,** which had 1.1 and 1.8 s. Blocks were even and on time. But the lab's own requests took 0.5 to 2.0 s at p99 to be answered, by node. We did not find out whether that is the lab's lossy TCP or the nodes, so a regression is not ruled out.

@@ -56,6 +56,8 @@ Large loads ahead now leave out a cell that holds under 2% of its keys, and read
 
 The price is bytes: 859 a transfer against 780, over a join's first 16 blocks. So the rule holds only from depth 17, where a path is still shorter than those of the first blocks. By our calculation, cells at the test size are hardly ever that sparse.
 
+On a real joiner the price was five times that, so [the depth is now 22](../joining/a-fast-fill.md#it-then-fell). The joiner's figures in this entry are from before that.
+
 ### Paths that were read for a peer
 
 Half of a server's time for witnesses went into reading the store. We took that to mean that the joiner had heard of the transfers first, and that the server read them again a moment later. It now keeps such paths, while that displaces nothing.
