@@ -11,6 +11,7 @@
 - [The benchmarks as they stood at `6fd42fcf`](benchmarks-at-6fd42fcf.md). This was the page of benchmarks before the redesign had run on separate machines.
 - [Earlier benchmarks](benchmarks-earlier.md). These are the oldest runs.
 - [Benchmarks from the first release to `385e602`](benchmarks-until-385e602.md). Every kind of run up to `385e602`, with its conditions and its failures.
+- [Checking the faster node from outside](checking-the-faster-node.md). At `11ea8831` every promise held in every run from outside, also on a chain of `385e602` with empty accounts and an account fee.
 - [Checking the last build from outside](checking-the-last-build.md). At `159e75fc` no run from outside had a wrong answer, a fork, a double payment or lost data.
 - [Checking the streamed blocks from outside](checking-the-streamed-blocks.md). At `40f65fb0` no run from outside had a wrong answer, a fork, a double payment or lost data, but one clean stop ended in an abort.
 - [The long checks before the release](checks-before-the-release.md). An hour's run was level and the upgrade was right.

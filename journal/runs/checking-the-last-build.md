@@ -44,7 +44,7 @@ The command came from `cargo install --locked --git`, and ran outside the checko
 |---|---|--:|--:|--:|--:|---|
 | `promise_check.py` | `eaadf4c9` | 5 | 202,875 | 71,388 | 90 | **Failed P35 once.** The other 28 held |
 | The same, with liars | `4466bfb4` | 4 | 230,492 | 66,321 | 92 | All 29 held |
-| The same, for 25 minutes | `11f6e48c` | | | | | Had not ended when this was written |
+| The same, for 25 minutes | `11f6e48c` | 4 | 492,269 | 135,308 | 241 | All 29 held |
 | The extension | `88fa7836` | 4 | 231,401 | 62,225 | 78 | All held |
 | The extension | `25303427` | 7 | 219,584 | 88,742 | 80 | All held |
 | Its trial, on an earlier debug build | `trial1` | 4 | 45,981 | 35,744 | 27 | All held |
