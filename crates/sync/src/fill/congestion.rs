@@ -162,11 +162,7 @@ impl Congestion {
         self.longest_queue = self.longest_queue.max(delay);
         let spare = TARGET_QUEUE.as_secs_f64() - delay.as_secs_f64();
         let gain = (spare / self.latency.max(FEEDBACK).as_secs_f64()).max(-0.5);
-        // While the connections speed up too, the excess waits at the peers, where no probe sees it.
-        if gain < 0.0 && !self.has_met_queue {
-            self.has_met_queue = true;
-            self.window /= 2.0;
-        }
+        self.has_met_queue |= gain < 0.0;
         let gain = if self.has_met_queue { gain } else { gain.max(SLOW_START) };
         // A short queue shows room only if the window was really used. Peers that lack most of
         // what is asked for answer at once with next to nothing.
