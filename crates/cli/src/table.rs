@@ -5,7 +5,7 @@
 use std::{fs::File, io::Read, path::Path, str};
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ByteRecord, Reader, ReaderBuilder, Terminator, Trim};
+use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
 use encoding_rs_io::DecodeReaderBytes;
 use kestrel_ledger::Address;
 
@@ -37,8 +37,8 @@ pub fn read<const N: usize>(
     while rows.read_byte_record(&mut row)? {
         let line = (rows.position().line() - 1).max(rows.position().record());
         let mut take = || match header {
-            _ if row.iter().all(<[u8]>::is_empty) => Ok(()),
-            Some((columns, width)) => each(line, fields(&row, columns, width)?),
+            _ if row.as_slice().trim_ascii().is_empty() => Ok(()),
+            Some((columns, width)) => each(line, fields(&row, columns, width, end[0])?),
             None => as_header(&row, names).map(|found| header = found),
         };
         take().with_context(|| format!("line {line}"))?;
@@ -53,9 +53,10 @@ pub fn number(field: &str) -> Result<u64> {
     })
 }
 
+/// It must not trim: a line end at the edge of a field may be all that shows a row inside quotation marks.
 fn reader<R: Read>(text: R, delimiter: u8, end: u8) -> Reader<R> {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).terminator(Terminator::Any(end)).trim(Trim::All);
+    builder.delimiter(delimiter).terminator(Terminator::Any(end));
     builder.has_headers(false).flexible(true).from_reader(text)
 }
 
@@ -88,9 +89,13 @@ fn fields<const N: usize>(
     row: &ByteRecord,
     columns: [usize; N],
     width: usize,
+    end: u8,
 ) -> Result<[&str; N]> {
+    // The last field of a line from Windows ends in a carriage return.
+    let spans_lines =
+        |field: &[u8]| field.contains(&end) || field.trim_ascii().iter().any(is_line_end);
     ensure!(
-        !row.iter().any(|field| field.iter().any(is_line_end) && has_address(field)),
+        !row.iter().any(|field| spans_lines(field) && has_address(field)),
         "a quotation mark before its end is never closed, and takes in other rows"
     );
     // With one more, an amount such as 5,000 would be read as 5.
@@ -159,5 +164,31 @@ mod tests {
             let said = rows(text, String::into_bytes).unwrap_err();
             assert!(said.contains(cause), "{said}");
         }
+    }
+
+    #[test]
+    fn stray_quotation_marks_never_drop_a_row() {
+        const NOTES: [&str; 4] = ["x", "\"", "\" ", "\"x"];
+        for layout in ["@,7,#", "#,@,7", "7,#,@"] {
+            let header = layout.replace('@', "address").replace('7', "amount").replace('#', "note");
+            for (end, mix) in
+                ["\n", "\r\n", "\r"].into_iter().flat_map(|it| (0..64).map(move |mix| (it, mix)))
+            {
+                let lines = [0, 2, 4].map(|shift| layout.replace('#', NOTES[mix >> shift & 3]));
+                let text = format!("{header}{end}{}{end}", lines.join(end));
+                match rows(&text, String::into_bytes) {
+                    Ok(read) => assert_eq!(read.len(), 3, "{text:?}"),
+                    Err(said) => assert!(mix > 0 && said.starts_with("line "), "{text:?}: {said}"),
+                }
+            }
+        }
+    }
+
+    /// Expected to fail: see `docs/known-issues.md`.
+    #[test]
+    #[should_panic(expected = "1,500 was read")]
+    fn an_amount_with_a_comma_is_refused_in_a_row_that_lacks_its_last_cell() {
+        let read = rows("name,address,amount,note\nBob,@,1,500\n", String::into_bytes);
+        assert!(read.is_err(), "1,500 was read as {read:?}");
     }
 }
