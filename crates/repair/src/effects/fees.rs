@@ -113,6 +113,15 @@ impl NewAccounts {
         self.answer(place, is_new, spares_empty && (is_new || may_be_overcharged));
     }
 
+    /// Drops the answers, for when older blocks come into view. Those may hold a key's real first transfer,
+    /// and `learn` would never again look at the one that it had taken for the first.
+    pub fn forget(&mut self) {
+        self.blocks.clear();
+        self.doubted.clear();
+        self.open.clear();
+        self.has_changed = true;
+    }
+
     /// Takes the upgrade to have come later, and in the end after all blocks. False if no answer rests on that.
     pub fn move_upgrade(&mut self) -> bool {
         let (Some(lowest), moves) = (self.lowest_spared.take(), self.upgrade.1) else {

@@ -111,6 +111,7 @@ impl<'a, 'b> Sweep<'a, 'b> {
     }
 
     async fn take(&mut self, cover: Cover) -> Result<(), Stop> {
+        self.reach_back(&cover).await?;
         let (position, effects) = (cover.position, self.effects(&cover).await);
         *self.roll.shared.sweep_at.lock() = position.first_key().0[0];
         let holes = self.holes.at(position).map(|index| self.holes.id(index)).collect();
@@ -140,16 +141,29 @@ impl<'a, 'b> Sweep<'a, 'b> {
         Ok(())
     }
 
+    /// With an account fee, starts to ask anew who paid it if `cover` has the oldest piece so far.
+    async fn reach_back(&mut self, cover: &Cover) -> Result<(), Error> {
+        if self.roll.shared.config.fees.account == 0 {
+            return Ok(());
+        }
+        let wanted = &self.holes.positions[self.holes.at(cover.position)];
+        if let Ok(dates) = cover.heights(wanted)
+            && self.roll.oldest.is_none_or(|oldest| dates[0] < oldest)
+        {
+            // The chunks that wait lack the older blocks too, so they must not answer afterwards.
+            self.rebuild().await?;
+            self.roll.oldest = Some(dates[0]);
+            self.roll.new_accounts.lock().forget();
+        }
+        Ok(())
+    }
+
     /// Gets the effects that the holes in `cover` need.
     async fn effects(&mut self, cover: &Cover) -> Result<Vec<Effect>, Unfit> {
         let (roll, last) = (&mut *self.roll, self.holes.height);
         let wanted = &self.holes.positions[self.holes.at(cover.position)];
         let mut dates = cover.heights(wanted).map_err(|keys| Unfit::Lacks(Missing::Keys(keys)))?;
-        let (first, has_account_fee) = (dates[0], roll.shared.config.fees.account > 0);
-        if has_account_fee && roll.oldest.is_none_or(|oldest| first < oldest) {
-            roll.oldest = Some(first);
-            roll.new_accounts.lock().has_changed = true;
-        }
+        let first = dates[0];
         dates.extend(roll.oldest);
         let read = async {
             fetch(roll.shared, first + 1..=last, &mut self.lost_block).await?;
