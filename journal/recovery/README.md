@@ -24,6 +24,7 @@
 - [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
 - [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
+- [A roll kept a wrong guess about who paid the account fee](bug-roll-kept-a-wrong-fee-guess.md). A sound backup could fail to restore, because an answer about the fee outlived the range of blocks that it was made for.
 - [A rotten file of the state stayed while the chain was idle](bug-rotten-file-stays-on-an-idle-chain.md). A node that had found rot in its log or in the hashes of a run did not replace that file unless blocks had transfers.
 - [A slow fill had all of its holes listed](bug-slow-fill-listed-every-hole.md). A healthy joiner whose fill was slow read all its partial cells and listed their holes in memory, again and again, though nothing could be rolled.
 - [A snapshot could hold no accounts](bug-snapshot-without-accounts.md). `kestrel db snapshot` reported success on a node that was still filling.

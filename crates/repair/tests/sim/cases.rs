@@ -17,7 +17,7 @@ const STORE: kestrel_store::Config = kestrel_store::Config {
     page_cache_bytes: 0,
     file_bytes: 4 << 10,
 };
-const FOUR: Setup = Setup {
+pub const FOUR: Setup = Setup {
     seed: 4,
     nodes: 4,
     liars: 0,

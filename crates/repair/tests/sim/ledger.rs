@@ -84,6 +84,29 @@ impl Ledger {
         self.push(transfers, table);
     }
 
+    /// Adds a block in which new accounts get less than the account fee, those of four blocks ago get
+    /// more, and those of five blocks ago each make another.
+    pub fn grow_cohorts(&mut self) {
+        let (mut table, height) = (self.heights.last().unwrap().1.clone(), self.tip() + 1);
+        let (rich, Fees { transfer: fee, account: due }) = (self.addresses[0], self.fees);
+        let mut transfers = Vec::new();
+        for index in 0..20 {
+            let made_at = |at: u64| Address(ChaCha8Rng::seed_from_u64(at << 32 | index).random());
+            let mut payments = vec![(rich, made_at(height), 1)];
+            payments.extend((height > 4).then(|| (rich, made_at(height - 4), 2 * due)));
+            payments
+                .extend((height > 5).then(|| (made_at(height - 5), Address(self.rng.random()), 1)));
+            for (from, to, amount) in payments {
+                let cost = amount + fee + if table.contains_key(&to.key()) { 0 } else { due };
+                let Account { balance, nonce } = table[&from.key()];
+                table.insert(from.key(), Account { balance: balance - cost, nonce: nonce + 1 });
+                table.entry(to.key()).or_default().balance += amount;
+                transfers.push(Transfer { from, to, amount, nonce, signature: Signature([0; 64]) });
+            }
+        }
+        self.push(transfers, table);
+    }
+
     /// Given the state `before` the block, it leaves out what a leader would.
     fn pay(&mut self, table: &mut Table, before: Option<&Fragment>) -> Option<Transfer> {
         let (from, is_new) = (self.any_address(), self.rng.random_bool(0.3));

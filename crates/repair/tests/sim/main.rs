@@ -9,6 +9,7 @@ mod liar;
 mod net;
 mod oracle;
 mod process;
+mod restores;
 mod run;
 mod seeds;
 mod switched;
