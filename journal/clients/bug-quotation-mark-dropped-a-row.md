@@ -15,3 +15,8 @@ at a field's edge only the file's own terminator counts. The cost is that a file
 **Test.** `stray_quotation_marks_never_drop_a_row` tries 576 files: four notes in each of three rows, three orders of
 columns and three line ends. Each must give all rows or name a line. It failed before the fix, with two rows of three.
 The tester's case on real processes fails on `441817a2`, and passes with the fix.
+
+**What the first fix got wrong.** A second independent tester (a model) dropped a row with a lone carriage return in a file
+of line feeds, and found that an address cell with a pasted line break was newly refused. So a carriage return is now
+overlooked only at the end of a row, and a cell that is read as one address is let through. The guard still misses a row
+whose address does not parse (M14), which is open.

@@ -91,11 +91,16 @@ fn fields<const N: usize>(
     width: usize,
     end: u8,
 ) -> Result<[&str; N]> {
-    // The last field of a line from Windows ends in a carriage return.
-    let spans_lines =
-        |field: &[u8]| field.contains(&end) || field.trim_ascii().iter().any(is_line_end);
+    let hides_a_row = |(place, field): (usize, &[u8])| {
+        // The last field of a line from Windows ends in a carriage return.
+        let inner = if place + 1 == row.len() { field.trim_ascii_end() } else { field };
+        let is_read_whole = || columns.contains(&place) && is_address(field);
+        (field.contains(&end) || inner.iter().any(is_line_end))
+            && has_address(field)
+            && !is_read_whole()
+    };
     ensure!(
-        !row.iter().any(|field| spans_lines(field) && has_address(field)),
+        !row.iter().enumerate().any(hides_a_row),
         "a quotation mark before its end is never closed, and takes in other rows"
     );
     // With one more, an amount such as 5,000 would be read as 5.
@@ -109,8 +114,13 @@ fn is_line_end(byte: &u8) -> bool {
 
 /// Whether a field is an address, or would be split into one and more.
 fn has_address(field: &[u8]) -> bool {
-    let parts = field.split(|byte| DELIMITERS.contains(byte) || is_line_end(byte) || *byte == b'"');
-    parts.flat_map(str::from_utf8).any(|part| part.trim().parse::<Address>().is_ok())
+    field
+        .split(|byte| DELIMITERS.contains(byte) || is_line_end(byte) || *byte == b'"')
+        .any(is_address)
+}
+
+fn is_address(text: &[u8]) -> bool {
+    str::from_utf8(text).is_ok_and(|text| text.trim().parse::<Address>().is_ok())
 }
 
 #[cfg(test)]
@@ -138,6 +148,7 @@ mod tests {
         let latin1 = |text: String| text.chars().map(|it| it as u8).collect();
         for (text, [first, second]) in [
             ("address,amount\n@,7\n@,5", [2, 3]),
+            ("address,amount\r\n\"@\n\",7\r\n@,5\r\n", [3, 4]),
             ("Address;AMOUNT\r\n@;7\r\n\r\n@;\"5\"\r\n", [2, 4]),
             ("address\tamount\r@\t7\r@\t5\r", [2, 3]),
             ("name,amount,address,\n\"Doe, Zo\u{eb}\", 7 ,@,\n\"two\nlines\",5,@,\n,,,\n", [2, 4]),
@@ -152,6 +163,7 @@ mod tests {
     #[test]
     fn whatever_could_be_misread_is_refused_with_its_line() {
         for (text, cause) in [
+            ("n,address,amount\n\",@,1\r\",@,2\n", "is never closed"),
             ("@,7\n", "must name the columns"),
             ("@,7\naddress,amount\n@,5\n", "line 1: a row is above"),
             ("address,amount,Amount\n@,7,5\n", "line 1: two columns"),
@@ -190,5 +202,15 @@ mod tests {
     fn an_amount_with_a_comma_is_refused_in_a_row_that_lacks_its_last_cell() {
         let read = rows("name,address,amount,note\nBob,@,1,500\n", String::into_bytes);
         assert!(read.is_err(), "1,500 was read as {read:?}");
+    }
+
+    /// Expected to fail: see `docs/known-issues.md`.
+    #[test]
+    #[should_panic(expected = "two rows were read")]
+    fn stray_quotation_marks_around_a_mistyped_address_are_refused() {
+        let mistyped = &A.to_string()[..30];
+        let read =
+            rows(&format!("address,note,amount\n@,\",1\n{mistyped},\",2\n"), String::into_bytes);
+        assert!(read.is_err(), "two rows were read as {read:?}");
     }
 }
