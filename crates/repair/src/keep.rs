@@ -53,7 +53,8 @@ pub fn needs_blocks_above(store: &Store, fill: bool) -> Option<u64> {
     }
     match store.sealed() {
         Sealed { whole_from: Some(_), oldest, .. } => oldest,
-        Sealed { share, .. } => (fill || share >= LEAST_COPY).then_some(0),
+        // A doubt about a piece may pass, and a deletion does not.
+        Sealed { claimed, .. } => (fill || claimed >= LEAST_COPY).then_some(0),
     }
 }
 

@@ -54,6 +54,8 @@ pub const SERVED_BYTES_A_SECOND: u32 = 25_000_000;
 /// What a request costs before any byte is sent.
 pub const A_REQUEST: Duration = Duration::from_millis(5);
 pub const MOST_REQUESTS: usize = 32;
+/// A piece whose header takes longer is left out of this reply, which must come within [`SURVEY_TIME`].
+pub const HEADER_TIME: Duration = Duration::from_secs(2);
 
 // Keeping blocks
 

@@ -1,34 +1,79 @@
-//! The pieces on one machine: its store's, and those of its backup folders. It blocks.
+//! The pieces on one machine: its store's, and those of its backup folders.
+//!
+//! A folder may be of another chain, or of the abandoned side of a fork. So a piece covers no key, here or
+//! in a reply, unless it has the root of its header.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
 use std::mem::take;
 use std::sync::Arc;
 
 use kestrel_store::{Piece, Store};
-use kestrel_trie::{Builder, Fragment, Node, Position, View};
+use kestrel_trie::{Builder, Fragment, Hash, Node, Position, View};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::config::{Backups, Config};
+use crate::config::{Backups, Config, Worker};
 use crate::cover::{Cover, overlap};
 use crate::params::{LEAF_BYTES, LIST_BACKUPS};
 use crate::wire::{MAX_PIECES, Pieces};
 
-/// Fragments from the root, each with the height that it says that it is of.
+/// Fragments from the root, each with its height.
 pub(crate) type Found = Vec<(u64, Fragment)>;
 
 pub(crate) struct Shelves {
     pub store: Store,
     backups: Backups,
     listed: Mutex<Option<(Instant, Vec<Piece>)>>,
+    /// The heights and roots of the pieces that a header has contradicted.
+    refuted: Mutex<HashSet<(u64, Hash)>>,
+}
+
+/// Which keys to read pieces of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    All,
+    /// Not those that the store holds at the request's tip or above.
+    Unheld,
 }
 
 impl Shelves {
     pub fn new(store: Store, config: &Config) -> Arc<Self> {
-        Arc::new(Self { store, backups: config.backups.clone(), listed: Mutex::default() })
+        let (listed, refuted) = Default::default();
+        Arc::new(Self { store, backups: config.backups.clone(), listed, refuted })
     }
 
-    /// Those that overlap `within`, newest first.
+    /// The fragments that answer `request`. `root_at` gives the root in a header, if that can be had.
+    pub async fn find<Root: Future<Output = Option<Hash>>>(
+        self: &Arc<Self>,
+        (request, scope): (Pieces, Scope),
+        worker: &Worker,
+        root_at: impl Fn(u64) -> Root,
+    ) -> Found {
+        let mut roots = BTreeMap::new();
+        loop {
+            let (this, request, known) = (self.clone(), request.clone(), roots.clone());
+            let is_undated = move |height| known.get(&height) == Some(&None);
+            let found = worker.run(move || this.read(&request, scope, is_undated)).await;
+            let mut are_true = true;
+            for (height, fragment) in &found {
+                let root = match roots.get(height) {
+                    Some(root) => *root,
+                    None => root_at(*height).await,
+                };
+                roots.insert(*height, root);
+                if root != Some(fragment.hash()) {
+                    self.refuted.lock().extend(root.map(|_| (*height, fragment.hash())));
+                    are_true = false;
+                }
+            }
+            if are_true {
+                return found;
+            }
+        }
+    }
+
+    /// Those that overlap `within` and may be true, newest first. It blocks.
     fn pieces(&self, within: Position) -> Vec<Piece> {
         let (mut pieces, mut listed) = (self.store.pieces(within), self.listed.lock());
         listed.take_if(|(at, _)| at.elapsed() > LIST_BACKUPS);
@@ -39,31 +84,30 @@ impl Shelves {
         pieces.extend(
             backed_up.iter().filter(|it| overlap(it.position(), within).is_some()).cloned(),
         );
+        let refuted = self.refuted.lock();
+        pieces.retain(|it| it.root().is_none_or(|root| !refuted.contains(&(it.height(), root))));
         pieces.sort_by_key(|piece| Reverse(piece.height()));
         pieces
     }
 
-    /// The fragments that answer `request`, but for pieces of keys that the store holds at its tip or above.
-    pub fn read_unheld(&self, request: &Pieces) -> Found {
-        let is_held = |position: Position| {
-            self.store.missing(position, position.depth(), 1).ok().flatten().is_some_and(
-                |missing| {
-                    missing.head.height() >= request.tip
-                        && missing
-                            .subtrees
-                            .iter()
-                            .all(|hole| overlap(hole.position, position).is_none())
-                },
-            )
-        };
-        if is_held(request.position) { Vec::new() } else { self.read(request, is_held) }
+    /// Whether the store holds all keys below `position` at `height` or above. It blocks.
+    fn holds(&self, position: Position, height: u64) -> bool {
+        self.store.missing(position, position.depth(), 1).ok().flatten().is_some_and(|missing| {
+            missing.head.height() >= height
+                && missing.subtrees.iter().all(|hole| overlap(hole.position, position).is_none())
+        })
     }
 
-    /// The same, but for pieces whose part of it `is_needless`.
-    pub fn read(&self, request: &Pieces, is_needless: impl Fn(Position) -> bool) -> Found {
+    /// What would answer `request` if every piece were true. It blocks.
+    fn read(&self, request: &Pieces, scope: Scope, is_undated: impl Fn(u64) -> bool) -> Found {
         let (mut cover, mut found) = (Cover::new(request.position), Vec::new());
+        let is_needless = |position| scope == Scope::Unheld && self.holds(position, request.tip);
+        if is_needless(request.position) {
+            return found;
+        }
         let is_wanted = |piece: &Piece| {
             request.heights.contains(&piece.height())
+                && !is_undated(piece.height())
                 && !is_needless(piece.position().max(request.position))
         };
         for piece in self.pieces(request.position).into_iter().filter(is_wanted) {
@@ -81,7 +125,9 @@ impl Shelves {
                     }
                     is_needed && !has_more
                 });
-                let Some(fragment) = fragment else { break };
+                let Some(fragment) = fragment.filter(|it| Some(it.hash()) == piece.root()) else {
+                    break;
+                };
                 if cover.take(piece.height(), &fragment) {
                     found.push((piece.height(), without_bare_branches(&fragment)));
                 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cover::Cover;
 use crate::params::{BUSY_REST, CALL_TIME, CALLS_A_PEER, SURVEY_TIME};
 use crate::shared::{Call, Shared};
-use crate::shelves::Found;
+use crate::shelves::{Found, Scope};
 use crate::wire::{MAX_REPLY_BYTES, Pieces, Reply};
 
 /// An honest reply has more than ten bytes a node. A false one could ask for four hashes a byte.
@@ -48,15 +48,14 @@ impl<'a> Sources<'a> {
 
     /// Whether some disk says that it has a piece of one of these `heights`.
     pub async fn offer_any(&self, heights: RangeInclusive<u64>) -> bool {
-        !self.read_locally(self.any(heights.clone())).await.is_empty()
+        !self.read_locally(self.any(heights.clone()), Scope::All).await.is_empty()
             || !self.survey(heights).await.is_empty()
     }
 
     /// Whether some disk has a piece up to `height` of keys that its own node lacks.
     pub async fn may_fill_holes(&self, height: u64) -> bool {
-        let (shelves, request) =
-            (self.shared.shelves.clone(), Pieces { tip: 0, ..self.any(0..=height) });
-        !self.shared.worker.run(move || shelves.read_unheld(&request)).await.is_empty()
+        let request = Pieces { tip: 0, ..self.any(0..=height) };
+        !self.read_locally(request, Scope::Unheld).await.is_empty()
             || !self.peers.get_or_init(|| self.survey(0..=height)).await.is_empty()
     }
 
@@ -75,7 +74,7 @@ impl<'a> Sources<'a> {
             (newer <= *good.start() && cover.leaves() < most_leaves).then_some(request)
         };
         let Some(request) = next_request(cover) else { return };
-        for (height, fragment) in self.read_locally(request).await {
+        for (height, fragment) in self.read_locally(request, Scope::All).await {
             cover.take(height, &fragment);
         }
         if next_request(cover).is_none() {
@@ -112,16 +111,9 @@ impl<'a> Sources<'a> {
             .collect()
     }
 
-    /// These too must have their headers' roots.
-    async fn read_locally(&self, request: Pieces) -> Found {
-        let (shelves, mut dated) = (self.shared.shelves.clone(), Vec::new());
-        let found = self.shared.worker.run(move || shelves.read(&request, |_| false)).await;
-        for (height, fragment) in found {
-            if self.root(height).await == Some(fragment.hash()) {
-                dated.push((height, fragment));
-            }
-        }
-        dated
+    async fn read_locally(&self, request: Pieces, scope: Scope) -> Found {
+        let Shared { shelves, worker, .. } = self.shared;
+        shelves.find((request, scope), worker, |height| self.root(height)).await
     }
 
     /// `None` if the peer fails or lies, or has done so before.

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use kestrel_disk::{Disk, File};
-use kestrel_trie::{Fragment, Position};
+use kestrel_trie::{Fragment, Hash, Position};
 use parking_lot::Mutex;
 
 use crate::files::{CellFile, Name, SealName, or_unopened};
@@ -60,6 +60,11 @@ impl Piece {
     /// All of its cells lie below this. It may have holes.
     pub fn position(&self) -> Position {
         self.0.name.position
+    }
+
+    /// The state root that its seal names. `None` until that has been read.
+    pub fn root(&self) -> Option<Hash> {
+        Some(self.0.summary.get()?.root)
     }
 
     /// The names of the files that make a copy of it. Its seal is last.

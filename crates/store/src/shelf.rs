@@ -21,6 +21,8 @@ pub struct Sealed {
     pub newest: Option<u64>,
     /// The part of all keys that have a copy which is not known to be damaged, from 0 to 1.
     pub share: f64,
+    /// The same with the copies that are damaged or cannot be read now, since those may yet be of use.
+    pub claimed: f64,
     /// If every key has such a copy: each has one at this height or above.
     pub whole_from: Option<u64>,
 }
@@ -156,10 +158,15 @@ impl Shelf {
 
     fn sum_up(&mut self) {
         let lacking = self.lacking_from(0);
+        let mut unclaimed = lacking.clone();
+        for shelved in self.pieces.values().filter(|_| !lacking.is_empty()) {
+            shelved.piece.claimed().into_iter().for_each(|stretch| unclaimed.remove(stretch));
+        }
         self.sealed = Sealed {
             oldest: self.pieces.first_key_value().map(|(name, _)| name.height),
             newest: self.pieces.last_key_value().map(|(name, _)| name.height),
             share: 1.0 - share(&lacking),
+            claimed: 1.0 - share(&unclaimed),
             whole_from: self.heights.iter().map(|it| *it.1).min().filter(|_| lacking.is_empty()),
         };
         self.unexplained.retain(|_| !lacking.is_empty());

@@ -447,3 +447,45 @@ fn a_peer_that_shows_a_newer_piece_only_during_a_roll_cannot_end_every_roll() {
         assert!(run.world.process(0).unwrap().store.is_complete());
     });
 }
+
+#[test]
+fn with_the_fill_off_a_damaged_piece_keeps_its_blocks() {
+    let damages = [".seal", ".run"].map(Damage::RotInEveryFile);
+    for damage in damages.into_iter().chain([Damage::Unopenable(".seal")]) {
+        simulate(async {
+            let store = kestrel_store::Config { file_bytes: 1 << 20, ..STORE };
+            let mut run = Run::new(Setup { history: 2, store, ..FOUR }, 4);
+            run.inflict(0, KILL).await;
+            run.pay(30, 10, 1..4).await;
+            run.world.machine(0).has_fill_off = true;
+            run.start(0);
+            run.wait(20 * SECOND).await;
+            assert!(run.world.machine(0).jumped.is_some() && run.world.is_durable(0, 30));
+
+            run.inflict_on(0..1, &[KILL, Fault::Damage(damage)]).await;
+            run.start(0);
+            run.wait(30 * SECOND).await;
+            assert_eq!(run.world.process(0).unwrap().store.sealed().whole_from, None);
+            assert_eq!(run.world.machine(0).archive.blocks.len(), 30, "{damage:?}");
+        });
+    }
+}
+
+#[test]
+fn newer_pieces_of_another_chain_hide_no_true_ones_from_their_node_or_its_peers() {
+    for only_serves in [false, true] {
+        simulate(async {
+            let other = Run::new(Setup { seed: 5, nodes: 0, ..FOUR }, 0);
+            (0..8).for_each(|_| other.grow(10, []));
+            let mut run = Run::new(Setup { nodes: 2, ..FOUR }, 2);
+            run.pay(10, 10, 0..2).await;
+            run.inflict_on(0..2, &[WIPE_STATE]).await;
+            run.world.machine(0).backup = run.backup(3, Position::ROOT);
+            run.world.machine(0).foreign_backup = other.backup(8, Position::ROOT);
+            run.world.machine(0).troubles.has_no_repair = only_serves;
+            (0..2).for_each(|node| run.start(node));
+            run.wait(60 * SECOND).await;
+            assert!(run.world.process(only_serves.into()).unwrap().store.is_complete());
+        });
+    }
+}

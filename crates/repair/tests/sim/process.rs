@@ -41,11 +41,12 @@ pub async fn supervise(world: Arc<World>, index: usize) {
 
 async fn run(world: &Arc<World>, index: usize) -> Result<Infallible, Error> {
     let (life, setup, seed) = (Arc::new(()), &world.setup, world.rng.lock().random());
-    let (inner, backup) = {
+    let (inner, backups, fill) = {
         let mut machine = world.machine(index);
         machine.scrubbed = None;
         machine.archive.unsynced.clear();
-        (machine.disk.clone(), machine.backup.clone())
+        let backups = [machine.backup.clone(), machine.foreign_backup.clone()];
+        (machine.disk.clone(), backups, !machine.has_fill_off)
     };
     let watcher = Arc::downgrade(world);
     inner.on_remove(move |name| {
@@ -58,23 +59,26 @@ async fn run(world: &Arc<World>, index: usize) -> Result<Infallible, Error> {
     let link =
         |service| Link { world: world.clone(), from: index, service, life: Arc::downgrade(&life) };
     let threads = Threads::Inline;
-    let config = kestrel_sync::Config { seed, threads, ..Default::default() };
+    let config = kestrel_sync::Config { seed, threads, fill, ..Default::default() };
     let syncer = Syncer::spawn(store.clone(), link(Service::State), config)?;
     syncer.release_fill();
-    let backup = backup.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
+    let backups =
+        Vec::from_iter(backups.into_iter().flatten().map(|it| Arc::new(it) as Arc<dyn Disk>));
     let config = kestrel_repair::Config {
         fees: setup.fees,
+        fill,
         retain: setup.store.retain as u64,
         memory_bytes: setup.roll_bytes,
         threads,
         backups: Arc::new(move || {
-            backup.iter().flat_map(|it| kestrel_store::pieces_in(it.clone())).flatten().collect()
+            backups.iter().flat_map(|it| kestrel_store::pieces_in(it.clone())).flatten().collect()
         }),
         ..Default::default()
     };
-    let piece_server = kestrel_repair::Server::new(store.clone(), &config);
-    let blocks = NodeBlocks { world: world.clone(), node: index };
-    let repair = Repair::new(store.clone(), syncer.clone(), blocks, link(Service::Pieces), config);
+    let blocks = || NodeBlocks { world: world.clone(), node: index };
+    let piece_server = kestrel_repair::Server::new(store.clone(), blocks(), &config);
+    let repair =
+        Repair::new(store.clone(), syncer.clone(), blocks(), link(Service::Pieces), config);
     let state_server = kestrel_sync::Server::new(store.clone(), server_config(world, index, seed))?;
     let process = Arc::new(Process {
         store: store.clone(),

@@ -85,6 +85,9 @@ pub struct Archive {
 pub struct Machine {
     pub disk: MemoryDisk,
     pub backup: Option<MemoryDisk>,
+    /// A second folder, of another chain.
+    pub foreign_backup: Option<MemoryDisk>,
+    pub has_fill_off: bool,
     pub archive: Archive,
     pub process: Weak<Process>,
     pub troubles: Troubles,
