@@ -8,7 +8,7 @@ use kestrel_store::Piece;
 use kestrel_sync::Threads;
 use kestrel_work::{Background, Job};
 
-use crate::params::WIDTH;
+use crate::params::{FEW_HOLES, WIDTH};
 use crate::wire::MAX_LEAVES;
 
 /// Lists the pieces in some folders. It blocks.
@@ -53,9 +53,11 @@ impl Config {
         (self.memory_bytes >> 12).clamp(64, MAX_LEAVES)
     }
 
-    /// So many holes share a reading of the blocks.
-    pub(crate) fn most_holes(&self) -> usize {
-        (self.memory_bytes >> 9).max(1)
+    /// So many holes share a reading of the blocks, in a roll that has stored so many `accounts`. Any peer
+    /// can claim pieces, so only what they yield makes the list long.
+    pub(crate) fn most_holes(&self, accounts: u64) -> usize {
+        let earned = (self.memory_bytes >> 15).max(FEW_HOLES).max(64 * accounts as usize);
+        earned.min(self.memory_bytes >> 9).max(1)
     }
 
     /// Further pieces are expected within so many blocks of one that was used.

@@ -55,7 +55,7 @@ pub(crate) async fn stream(
 }
 
 async fn sweep_all(roll: &mut Roll<'_>) -> Result<Swept, Stop> {
-    let (shared, most) = (roll.shared, roll.shared.config.most_holes());
+    let shared = roll.shared;
     let list =
         move |from, most| shared.on_store(move |store: &Store| Holes::list(store, from, most));
     // A joiner whose fill is only slow has millions of holes, and the first few will do for a report.
@@ -67,6 +67,8 @@ async fn sweep_all(roll: &mut Roll<'_>) -> Result<Swept, Stop> {
     }
     let (mut from, mut all, mut last) = (Some(Position::ROOT), Swept::default(), None);
     while let Some(start) = from {
+        let most =
+            shared.config.most_holes(shared.report.lock().rolled_accounts - roll.rolled_before);
         let Some(holes) = list(start, most).await? else { break };
         let swept = Sweep::run(roll, &holes).await?;
         if !swept.has_divided || last.as_ref() == Some(&holes.positions) {

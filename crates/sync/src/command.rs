@@ -10,7 +10,6 @@ use crate::lookup::Load;
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
-    Suspend(bool),
 }
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;

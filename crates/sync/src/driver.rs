@@ -65,7 +65,6 @@ struct Driver<T: Transport> {
     peers: Peers,
     lookups: Lookups<Waiter>,
     fill: Option<Fill>,
-    is_suspended: bool,
     is_importing: bool,
     rng: ChaCha8Rng,
 }
@@ -131,7 +130,6 @@ impl<T: Transport> Driver<T> {
             peers: Peers::new(rng.random()),
             lookups: Lookups::new(by_hash),
             fill: config.fill.then(|| Fill::new(now(), Key(rng.random()), job)),
-            is_suspended: false,
             is_importing: false,
             rng,
         }
@@ -147,7 +145,6 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_load(now, load, &mut self.peers);
             }
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
-            Command::Suspend(is_suspended) => self.is_suspended = is_suspended,
         }
     }
 
@@ -203,8 +200,9 @@ impl<T: Transport> Driver<T> {
         for action in self.lookups.poll(now, &mut self.peers) {
             self.do_lookup(action);
         }
+        let lacks_room = self.shared.room.is_used_up();
         let actions = match &mut self.fill {
-            Some(_) if !is_complete && self.is_suspended => Vec::new(),
+            Some(_) if !is_complete && lacks_room => Vec::new(),
             Some(fill) if !is_complete => fill.poll(now, &mut self.peers),
             Some(fill) => {
                 fill.on_complete();
@@ -228,7 +226,7 @@ impl<T: Transport> Driver<T> {
             });
         }
         let tick = now + if is_complete { COMPLETE_TICK } else { INCOMPLETE_TICK };
-        let fill = self.fill.as_ref().filter(|_| !is_complete && !self.is_suspended);
+        let fill = self.fill.as_ref().filter(|_| !is_complete && !lacks_room);
         let fill = fill.and_then(|fill| fill.due(now));
         [self.lookups.due(now), fill].into_iter().flatten().fold(tick, Instant::min)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_limit::LeakyBucket;
 use kestrel_store::Store;
-use kestrel_work::{Background, Job, Urgency};
+use kestrel_work::{Background, Job, Room, Urgency};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     pub turns: Background,
     pub fill: Arc<Job>,
     pub imports: Imports,
+    pub room: Room,
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
     pub cold_queries: Mutex<LeakyBucket>,
@@ -55,6 +56,7 @@ impl Shared {
             ahead: Pool::start("sync-ahead", config.threads, threads, Urgency::Answer)?,
             workers,
             imports: Imports::default(),
+            room: Room::default(),
             stats: Mutex::default(),
             cold_queries: Mutex::default(),
             cold_loads: Mutex::default(),

@@ -193,9 +193,9 @@ impl Syncer {
         self.shared.imports.defer(until.into_std());
     }
 
-    /// While it is suspended, the fill asks for nothing more. Loads go on.
-    pub fn suspend_fill(&self, is_suspended: bool) {
-        let _ = self.commands.send(Command::Suspend(is_suspended));
+    /// What the fill receives is spent from this. While that is used up it asks for nothing more, and loads go on.
+    pub fn room(&self) -> &kestrel_work::Room {
+        &self.shared.room
     }
 
     /// As [`Background::report_pressure`](kestrel_work::Background::report_pressure).

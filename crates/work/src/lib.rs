@@ -13,6 +13,7 @@
 mod background;
 mod meter;
 mod params;
+mod room;
 mod throttle;
 
 use std::{io, num::NonZero, time::Duration};
@@ -23,6 +24,7 @@ use tokio::{runtime, task::JoinHandle};
 pub use self::background::{Background, Job, Pause, Turn, Waiting};
 use self::meter::on_this_meter;
 pub use self::meter::{awake_time, busy_time, cpu_time, metered};
+pub use self::room::Room;
 pub use self::throttle::Throttle;
 
 /// Who waits for a piece of work. The shares are those of a core that one voting thread wants too.

@@ -18,7 +18,7 @@ use crate::sources::Sources;
 
 /// Why a roll ended early.
 pub(crate) enum Stop {
-    /// The fill is moving again, the head has jumped, or a newer piece has turned up.
+    /// The fill is moving again or waits for room, the head has jumped, or a newer piece has turned up.
     Overtaken,
     Store(Error),
 }
@@ -39,6 +39,8 @@ pub(super) struct Roll<'a> {
     pub announced: Once,
     /// Takes the rolled leaves in place of the store.
     pub sink: Option<Sender<Vec<Leaf>>>,
+    /// The accounts that earlier rolls have stored.
+    pub rolled_before: u64,
     began: Instant,
     /// The share that the store would hold if only this roll had changed it.
     held: f64,
@@ -55,6 +57,7 @@ impl<'a> Roll<'a> {
             sources,
             announced: Once::new(),
             sink: None,
+            rolled_before: shared.report.lock().rolled_accounts,
             began,
             held,
         }
@@ -63,7 +66,11 @@ impl<'a> Roll<'a> {
     pub fn check_fill(&self) -> Result<(), Stop> {
         let trickle = LEAST_PACE * (self.began.elapsed() + STANDSTILL).as_secs_f64();
         let moved = (self.shared.store.progress() - self.held).abs();
-        if moved > trickle { Err(Stop::Overtaken) } else { Ok(()) }
+        if moved > trickle || self.shared.syncer.room().is_used_up() {
+            Err(Stop::Overtaken)
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns once the fill moves, or all `wanted` keys can be had at these `heights`. Without this, a liar

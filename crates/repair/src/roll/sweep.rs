@@ -16,7 +16,7 @@ use super::top::Top;
 use crate::cover::Cover;
 use crate::effects::scan::{Scan, Unread};
 use crate::effects::sum::Effect;
-use crate::params::{MOST_REPORTED, RECENT_BLOCKS, WIDTH};
+use crate::params::{LEAF_BYTES, MOST_REPORTED, RECENT_BLOCKS, WIDTH};
 use crate::report::Missing;
 use crate::shared::Shared;
 
@@ -203,6 +203,7 @@ impl<'a, 'b> Sweep<'a, 'b> {
         match outcome {
             Rebuilt::Stored { leaves } => {
                 self.roll.shared.report.lock().rolled_accounts += leaves as u64;
+                self.roll.shared.syncer.room().spend((leaves * LEAF_BYTES) as u64);
             }
             Rebuilt::Mismatch => {
                 self.swept.has_mismatch = true;

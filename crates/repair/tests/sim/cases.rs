@@ -489,3 +489,40 @@ fn newer_pieces_of_another_chain_hide_no_true_ones_from_their_node_or_its_peers(
         });
     }
 }
+
+#[test]
+fn a_node_without_room_neither_rolls_nor_asks_for_a_restore() {
+    for has_backup in [false, true] {
+        simulate(async {
+            let mut run = Run::new(FOUR, 3);
+            run.world.machine(3).backup = run.backup(0, Position::ROOT).filter(|_| has_backup);
+            run.wait(SECOND / 2000).await;
+            let room = run.world.process(3).unwrap().syncer.room().clone();
+            room.allow(0);
+            run.pay(3, 0, 0..4).await;
+            run.wait(400 * SECOND).await;
+            assert_eq!(run.report(3), Report::default());
+            room.allow(u64::MAX);
+            assert!(run.settle().await);
+        });
+    }
+}
+
+/// A roll asks for the keys of all the holes that it has listed.
+#[test]
+fn a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes() {
+    for seed in [6, 10] {
+        simulate(async {
+            let mut run = Run::new(Setup { seed, nodes: 2, liars: 1, ..FOUR }, 0);
+            let (disk, state) = (MemoryDisk::new(), run.world.ledger.lock().state(0));
+            let keys = Vec::from_iter(state.leaves().iter().step_by(4).map(|leaf| leaf.key));
+            let sparse = Store::open_on(disk.clone(), STORE).unwrap();
+            sparse.jump(0, state.hash()).unwrap();
+            sparse.import(&[state.prove(Position::ROOT, &keys).unwrap()]).unwrap();
+            sparse.flush().unwrap();
+            run.world.machine(0).disk = disk.synced_copy();
+            run.wait(30 * SECOND).await;
+            assert!(run.world.machine(0).first_asked_for.unwrap().depth() >= 2);
+        });
+    }
+}

@@ -4,6 +4,7 @@ use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use kestrel_repair::wire::Pieces;
 use kestrel_sync::{Contact, Lane, Transport, Unreachable};
 use rand::RngExt;
 use tokio::time::sleep;
@@ -53,6 +54,9 @@ impl Transport for Link {
         };
         assert!(reply.len() <= max_reply, "a reply is longer than its asker allows");
         if *service == Service::Pieces {
+            if let Some(asked) = Pieces::decode(&request).filter(|it| it.most_leaves > 1) {
+                world.machine(*from).first_asked_for.get_or_insert(asked.position);
+            }
             if !world.honest().contains(&to) {
                 reply = spoil(world, &request, reply).await;
             }

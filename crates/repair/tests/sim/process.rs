@@ -82,6 +82,7 @@ async fn run(world: &Arc<World>, index: usize) -> Result<Infallible, Error> {
     let state_server = kestrel_sync::Server::new(store.clone(), server_config(world, index, seed))?;
     let process = Arc::new(Process {
         store: store.clone(),
+        syncer: syncer.clone(),
         repair: repair.clone(),
         state_server,
         piece_server,

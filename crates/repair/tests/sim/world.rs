@@ -88,6 +88,8 @@ pub struct Machine {
     /// A second folder, of another chain.
     pub foreign_backup: Option<MemoryDisk>,
     pub has_fill_off: bool,
+    /// The keys that it first asked a peer for pieces of, other than in a survey.
+    pub first_asked_for: Option<kestrel_trie::Position>,
     pub archive: Archive,
     pub process: Weak<Process>,
     pub troubles: Troubles,
@@ -111,6 +113,7 @@ pub struct Troubles {
 
 pub struct Process {
     pub store: Store,
+    pub syncer: kestrel_sync::Syncer,
     pub repair: Repair,
     pub state_server: kestrel_sync::Server,
     pub piece_server: kestrel_repair::Server,
