@@ -46,6 +46,7 @@ pub async fn roll_alone(
             never = tell() => never,
         };
         match outcome {
+            Ok(_) if *shared.next_guess.lock() > 0 => {}
             Ok(missing) => return Ok(missing),
             Err(Stop::Store(error)) => return Err(error),
             Err(Stop::Overtaken) => {}

@@ -113,5 +113,5 @@ pub const ASK_AGAIN: Duration = Duration::from_secs(4);
 pub const SEAL_TIME: Duration = Duration::from_secs(1);
 
 /// A node seals at its upgrade, so few blocks of the earlier build lie above a piece. A roll tries so many
-/// heights at which those may end, each for a few sweeps.
+/// heights at which those may end, each for a few sweeps, and the next roll goes on from there.
 pub(crate) const UPGRADE_GUESSES: usize = 4;

@@ -28,6 +28,7 @@ use crate::shared::Shared;
 /// Returns the first few things that it lacked. It leaves to the fill what peers hold at `tip` or above.
 pub(crate) async fn roll(shared: &Shared, tip: u64) -> Result<Vec<Missing>, Stop> {
     let mut roll = Roll::new(shared, tip);
+    roll.new_accounts.lock().first_guess = *shared.next_guess.lock();
     loop {
         let Swept { missing, has_mismatch, .. } = sweep_all(&mut roll).await?;
         let doubts_fees = has_mismatch && shared.config.fees.account > 0;
@@ -36,6 +37,8 @@ pub(crate) async fn roll(shared: &Shared, tip: u64) -> Result<Vec<Missing>, Stop
                 || roll.new_accounts.lock().move_upgrade()
                 || doubts::settle(&roll).await?);
         if !may_gain {
+            let next_guess = roll.new_accounts.lock().next_guess;
+            *shared.next_guess.lock() = if doubts_fees { next_guess } else { 0 };
             return Ok(missing);
         }
     }

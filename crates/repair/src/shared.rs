@@ -36,6 +36,8 @@ pub(crate) struct Shared {
     pub look_for_newer: Mutex<Duration>,
     /// The first byte of the keys that a roll has last come to.
     pub sweep_at: Mutex<u8>,
+    /// Where the last roll stopped guessing at the end of an earlier build's blocks. 0 if it did not run out.
+    pub next_guess: Mutex<u64>,
 }
 
 impl Shared {
@@ -66,6 +68,7 @@ impl Shared {
             report,
             look_for_newer,
             sweep_at,
+            next_guess: Mutex::default(),
         }
     }
 

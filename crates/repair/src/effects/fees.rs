@@ -9,7 +9,8 @@
 //!
 //! Older chains may have empty accounts in their genesis, and of those nothing is left either. Protocol 1
 //! charged no fee for them, so there the block's height tells the two apart. That is not so for the blocks of
-//! earlier builds, and nothing says where those end. In them an answer from a later copy stays in doubt.
+//! earlier builds, in which an answer from a later copy stays in doubt. Nothing says where those end. But a
+//! block is one of them if an older copy shows that it broke the rule, and from there on each height is tried.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +28,11 @@ pub(crate) struct NewAccounts {
     pub spares_empty_until: u64,
     /// The blocks up to this height are taken to be an earlier build's, and how often that has been raised.
     upgrade: (u64, usize),
-    /// Since then, the lowest height that made a recipient count as empty and not as new.
+    /// Earlier rolls have tried the heights below this for it.
+    pub first_guess: u64,
+    /// The same for the next roll, if this one has run out of guesses, and else 0.
+    pub next_guess: u64,
+    /// Since it was raised, the lowest height that made a recipient count as empty and not as new.
     lowest_spared: Option<u64>,
     blocks: BTreeMap<u64, Bitmap>,
     /// The transfers whose answers are in doubt.
@@ -94,6 +99,10 @@ impl NewAccounts {
         let undone = &effects[..effects.partition_point(|effect| effect.first.height <= height)];
         let spares_empty = place.height <= self.spares_empty_until;
         let held = held.filter(|it| spares_empty || !it.is_empty());
+        let is_for_empty = Tariff::is_for_empty_accounts(place.height);
+        if spares_empty && held.map_or(is_for_empty, |it| it.is_empty() && !is_for_empty) {
+            self.note_earlier_build(place.height);
+        }
         let Some(held) = held else { return self.answer(place, true, false) };
         if held.is_empty() {
             return self.refute(place);
@@ -105,12 +114,17 @@ impl NewAccounts {
         // the next would take a round for each.
         let is_new = may_be_new && left <= 0;
         let goes_by_height = spares_empty && place.height > self.upgrade.0;
-        if is_new && goes_by_height && Tariff::is_for_empty_accounts(place.height) {
+        if is_new && goes_by_height && is_for_empty {
             self.lowest_spared = self.lowest_spared.into_iter().chain([place.height]).min();
             return self.answer(place, false, false);
         }
         let may_be_overcharged = may_be_new && left % fee == 0 && left / fee <= sent.into();
         self.answer(place, is_new, spares_empty && (is_new || may_be_overcharged));
+    }
+
+    fn note_earlier_build(&mut self, height: u64) {
+        self.upgrade.0 = self.upgrade.0.max(height);
+        self.has_changed |= self.lowest_spared.take_if(|lowest| *lowest <= height).is_some();
     }
 
     /// Drops the answers, for when older blocks come into view. Those may hold a key's real first transfer,
@@ -127,7 +141,10 @@ impl NewAccounts {
         let (Some(lowest), moves) = (self.lowest_spared.take(), self.upgrade.1) else {
             return false;
         };
-        self.upgrade = (if moves < UPGRADE_GUESSES { lowest } else { u64::MAX }, moves + 1);
+        self.upgrade = (lowest.max(self.first_guess), moves + 1);
+        if moves == UPGRADE_GUESSES {
+            self.next_guess = std::mem::replace(&mut self.upgrade.0, u64::MAX);
+        }
         true
     }
 

@@ -20,7 +20,9 @@ static ANY_HEADER: LazyLock<Header> =
 pub struct Ledger {
     fees: Fees,
     upgrade_at: u64,
+    pays_empty_from: u64,
     switch_at: u64,
+    pub no_new_accounts_in: Option<Position>,
     rng: ChaCha8Rng,
     /// In the order in which they got their accounts.
     addresses: Vec<Address>,
@@ -29,8 +31,16 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(setup: &Setup) -> Self {
-        let Setup { seed, accounts, least_balance: least, fees, upgrade_at, switch_at, .. } =
-            *setup;
+        let Setup {
+            seed,
+            accounts,
+            least_balance: least,
+            fees,
+            upgrade_at,
+            pays_empty_from,
+            switch_at,
+            ..
+        } = *setup;
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let addresses = Vec::from_iter((0..accounts).map(|_| Address(rng.random())));
         let balances = [least, least + 2 * fees.account, 500, 100_000, 100_000];
@@ -39,7 +49,16 @@ impl Ledger {
             (address.key(), Account { balance, nonce: 0 })
         };
         let table = addresses.iter().enumerate().map(account).collect();
-        let mut ledger = Self { fees, upgrade_at, switch_at, rng, addresses, heights: Vec::new() };
+        let mut ledger = Self {
+            fees,
+            upgrade_at,
+            pays_empty_from,
+            switch_at,
+            rng,
+            addresses,
+            no_new_accounts_in: None,
+            heights: Vec::new(),
+        };
         ledger.push(Vec::new(), table);
         ledger
     }
@@ -111,8 +130,12 @@ impl Ledger {
     fn pay(&mut self, table: &mut Table, before: Option<&Fragment>) -> Option<Transfer> {
         let (from, is_new) = (self.any_address(), self.rng.random_bool(0.3));
         let to = if is_new { Address(self.rng.random()) } else { self.any_address() };
-        let is_due =
-            is_new || self.tip() + 1 >= self.switch_at && table[&to.key()] == Account::default();
+        let is_empty = !is_new && table[&to.key()] == Account::default();
+        let is_barred = is_new && self.no_new_accounts_in.is_some_and(|it| it.covers(&to.key()));
+        if is_barred || is_empty && self.tip() + 1 < self.pays_empty_from {
+            return None;
+        }
+        let is_due = is_new || is_empty && self.tip() + 1 >= self.switch_at;
         let fee = self.fees.transfer + if is_due { self.fees.account } else { 0 };
         let Account { balance, nonce } = table[&from.key()];
         let most = balance.checked_sub(fee).filter(|most| *most > 0)?.min(1 << 20);

@@ -45,7 +45,7 @@ async fn run(world: &Arc<World>, index: usize) -> Result<Infallible, Error> {
         let mut machine = world.machine(index);
         machine.scrubbed = None;
         machine.archive.unsynced.clear();
-        let backups = [machine.backup.clone(), machine.foreign_backup.clone()];
+        let backups = [machine.backup.clone(), machine.second_backup.clone()];
         (machine.disk.clone(), backups, !machine.has_fill_off)
     };
     let watcher = Arc::downgrade(world);

@@ -44,6 +44,7 @@ fn draw_setup(seed: u64, rng: &mut ChaCha8Rng) -> Setup {
         accounts,
         least_balance: u64::from(fees.account > 0 && upgrade_at > 0),
         fees,
+        pays_empty_from: 0,
         upgrade_at,
         switch_at,
         store: kestrel_store::Config {

@@ -31,6 +31,8 @@ pub struct Setup {
     pub fees: Fees,
     /// The first height at which no block hides what a transfer cost.
     pub upgrade_at: u64,
+    /// No earlier block pays an empty account.
+    pub pays_empty_from: u64,
     /// The first height of protocol 2.
     pub switch_at: u64,
     pub store: kestrel_store::Config,
@@ -85,8 +87,8 @@ pub struct Archive {
 pub struct Machine {
     pub disk: MemoryDisk,
     pub backup: Option<MemoryDisk>,
-    /// A second folder, of another chain.
-    pub foreign_backup: Option<MemoryDisk>,
+    /// The oracle does not read it, so it may be of another chain.
+    pub second_backup: Option<MemoryDisk>,
     pub has_fill_off: bool,
     /// The keys that it first asked a peer for pieces of, other than in a survey.
     pub first_asked_for: Option<kestrel_trie::Position>,
