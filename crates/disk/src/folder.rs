@@ -1,13 +1,19 @@
 //! A real folder.
 
+mod rescue;
+
+use std::collections::BTreeSet;
 use std::fs::{self, TryLockError};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
+
+use self::rescue::WINDOW;
 use crate::aligned::Aligned;
 use crate::traits::{Disk, File};
 
@@ -22,6 +28,14 @@ struct RealFile {
     file: fs::File,
     is_in_memory: bool,
     alignment: AtomicUsize,
+    id: OnceLock<rescue::Id>,
+}
+
+/// What the device has of a file that cannot be read directly.
+struct Reread {
+    file: RealFile,
+    /// The windows that have been dropped from the cache.
+    dropped: Mutex<BTreeSet<u64>>,
 }
 
 impl Folder {
@@ -54,11 +68,11 @@ impl Folder {
         }
     }
 
-    fn file(&self, file: fs::File) -> Arc<RealFile> {
+    fn file(&self, file: fs::File) -> RealFile {
         // Reading ahead of one record would fetch dozens that nobody wants.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-        Arc::new(RealFile { file, is_in_memory: self.is_in_memory, alignment: 1.into() })
+        RealFile::new(file, self.is_in_memory)
     }
 }
 
@@ -81,11 +95,12 @@ impl Disk for Folder {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.file(fs::File::open(self.path.join(name))?))
+        Ok(Arc::new(self.file(fs::File::open(self.path.join(name))?)))
     }
 
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.file(fs::File::options().read(true).write(true).open(self.path.join(name))?))
+        let file = fs::File::options().read(true).write(true).open(self.path.join(name))?;
+        Ok(Arc::new(self.file(file)))
     }
 
     fn open_on_device(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -93,14 +108,14 @@ impl Disk for Folder {
         // A direct read first writes any of its bytes that are only in the cache.
         if !self.is_in_memory && !file.make_direct() {
             file.sync()?;
-            file.uncache();
+            return Ok(Arc::new(Reread { file, dropped: Mutex::default() }));
         }
-        Ok(file)
+        Ok(Arc::new(file))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.remove(name)?;
-        Ok(self.file(fs::File::create_new(self.path.join(name))?))
+        Ok(Arc::new(self.file(fs::File::create_new(self.path.join(name))?)))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -120,6 +135,51 @@ impl Disk for Folder {
 }
 
 impl RealFile {
+    fn new(file: fs::File, is_in_memory: bool) -> Self {
+        Self { file, is_in_memory, alignment: 1.into(), id: OnceLock::new() }
+    }
+
+    fn id(&self) -> io::Result<rescue::Id> {
+        if let Some(id) = self.id.get() {
+            return Ok(*id);
+        }
+        let about = self.file.metadata()?;
+        Ok(*self.id.get_or_init(|| (about.dev(), about.ino())))
+    }
+
+    /// Drops the window at `start` from the cache, and rescues what the device lacks of it.
+    fn drop_window(&self, start: u64) -> io::Result<()> {
+        rescue::tidy();
+        let (id, handle) = (self.id()?, self.file.try_clone()?);
+        let mut files = rescue::files_like(id).write();
+        let window = start..self.size()?.clamp(start, start + WINDOW);
+        let (_, rescued) = files.entry(id).or_insert((handle, Default::default()));
+        let uncache = || self.uncache(start, WINDOW.try_into().ok());
+        rescued.across(&|at, into| self.read_from_kernel(at, into), window, uncache);
+        files.retain(|_, (_, rescued)| !rescued.is_empty());
+        Ok(())
+    }
+
+    /// Makes a `change` to the file, and then to its rescued sectors.
+    fn change(
+        &self,
+        change: impl FnOnce() -> io::Result<()>,
+        follow: impl FnOnce(&mut rescue::Rescued),
+    ) -> io::Result<()> {
+        let id = self.id()?;
+        let files = rescue::files_like(id).read();
+        if !files.contains_key(&id) {
+            return change();
+        }
+        drop(files);
+        let mut files = rescue::files_like(id).write();
+        change()?;
+        if let Some((_, rescued)) = files.get_mut(&id) {
+            follow(rescued);
+        }
+        Ok(())
+    }
+
     /// Has later reads go past the cache, and leaves that as it is. False if it cannot be done.
     fn make_direct(&self) -> bool {
         #[cfg(target_os = "linux")]
@@ -139,12 +199,20 @@ impl RealFile {
     /// The same file, opened again for direct reads.
     fn direct_twin(&self) -> Option<Self> {
         let file = fs::File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd())).ok()?;
-        Some(Self { file, is_in_memory: false, alignment: 1.into() }).filter(Self::make_direct)
+        Some(Self::new(file, false)).filter(Self::make_direct)
     }
 
-    fn uncache(&self) {
+    fn uncache(&self, offset: u64, length: Option<std::num::NonZero<u64>>) {
         #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+        let _ = rustix::fs::fadvise(&self.file, offset, length, rustix::fs::Advice::DontNeed);
+    }
+
+    fn read_from_kernel(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        self.read_once(offset, buffer).or_else(|error| {
+            // The cache may read a large block as one, so that a bad sector fails its neighbours too.
+            let direct = (self.alignment() == 1).then(|| self.direct_twin()).flatten();
+            direct.ok_or(error)?.read_once(offset, buffer)
+        })
     }
 
     fn read_once(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
@@ -187,19 +255,20 @@ impl File for RealFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        self.read_once(offset, buffer).or_else(|error| {
-            // The cache may read a large block as one, so that a bad sector fails its neighbours too.
-            let direct = (self.alignment() == 1).then(|| self.direct_twin()).flatten();
-            direct.ok_or(error)?.read_once(offset, buffer)
-        })
+        if let Some(id) = rescue::is_in_use().then(|| self.id().ok()).flatten()
+            && let Some((_, rescued)) = rescue::files_like(id).read().get(&id)
+        {
+            return rescued.read(&|at, into| self.read_from_kernel(at, into), offset, buffer);
+        }
+        self.read_from_kernel(offset, buffer)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        self.change(|| self.file.write_all_at(bytes, offset), |it| it.write(offset, bytes))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        self.change(|| self.file.set_len(size), |it| it.truncate(size))
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -207,12 +276,14 @@ impl File for RealFile {
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        (!self.is_in_memory).then(|| self.file.as_fd())
+        let is_rescued = |id| rescue::files_like(id).read().contains_key(&id);
+        let has_rescued = rescue::is_in_use() && self.id().is_ok_and(is_rescued);
+        (!self.is_in_memory && !has_rescued).then(|| self.file.as_fd())
     }
 
     fn bypass_cache(&self) {
         if self.make_direct() {
-            self.uncache();
+            self.uncache(0, None);
         }
     }
 
@@ -224,5 +295,31 @@ impl File for RealFile {
     fn prefetch(&self, offset: u64, length: u64) {
         use rustix::fs::{Advice, fadvise};
         let _ = fadvise(&self.file, offset, length.try_into().ok(), Advice::WillNeed);
+    }
+}
+
+impl File for Reread {
+    fn size(&self) -> io::Result<u64> {
+        self.file.size()
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let mut dropped = self.dropped.lock();
+        for window in offset / WINDOW..(offset + buffer.len() as u64).div_ceil(WINDOW) {
+            if !dropped.contains(&window) {
+                self.file.drop_window(window * WINDOW)?;
+                dropped.insert(window);
+            }
+        }
+        drop(dropped);
+        self.file.read_from_kernel(offset, buffer)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
     }
 }

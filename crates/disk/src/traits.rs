@@ -19,8 +19,8 @@ pub trait Disk: Send + Sync {
     }
     /// Opens a file to read what the device has, once all pending writes have reached it.
     ///
-    /// The page cache may have the last good copy, and is left as it is. Only on a file system
-    /// without direct reads is the file dropped from it.
+    /// The page cache may have the last good copy, and is left as it is. A file system
+    /// without direct reads must drop pages, and this process then keeps those that the device lacks.
     fn open_on_device(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.open(name)
     }

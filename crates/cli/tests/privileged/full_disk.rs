@@ -13,20 +13,26 @@ use serde_json::Value;
 use crate::shell::Shell;
 
 /// A small tmpfs, mounted in a namespace of its own so that it takes no privileges.
-struct SmallDisk {
+pub struct SmallDisk {
     /// Keeps the namespace, until its input closes.
     holder: Child,
     /// The mount as seen from outside.
-    path: PathBuf,
+    pub path: PathBuf,
 }
 
 impl SmallDisk {
     /// `None` on a system that does not let users make namespaces.
     fn mount(at: &Path) -> Option<Self> {
+        let script = r#"mount -t tmpfs -o size=128m small "$0""#;
+        Self::mount_by(at, &["--map-root-user", "--mount"], script)
+    }
+
+    /// Any file system that a `script` mounts at `$0`, in new `namespaces`.
+    pub fn mount_by(at: &Path, namespaces: &[&str], script: &str) -> Option<Self> {
         fs::create_dir(at).unwrap();
-        let script = r#"mount -t tmpfs -o size=128m small "$0" && echo mounted && exec cat"#;
+        let script = format!("{script} && echo mounted && exec cat");
         let mut unshare = Command::new("unshare");
-        unshare.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(at);
+        unshare.args(namespaces).args(["sh", "-c", &script]).arg(at);
         let holder = unshare.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().ok()?;
         let path = format!("/proc/{}/root{}", holder.id(), at.display()).into();
         let mut disk = Self { holder, path };

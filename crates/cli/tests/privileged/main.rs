@@ -3,6 +3,7 @@
 #![expect(clippy::unwrap_used, reason = "a test's helpers may fail as its body does")]
 
 mod full_disk;
+mod hidden_rot;
 #[expect(dead_code, reason = "the other tests of the binary use the rest")]
 #[path = "../cli/shell.rs"]
 mod shell;
@@ -35,8 +36,13 @@ fn main() -> ExitCode {
         give_away(&Shell::new().path("")),
         [root_leaves_no_file_in_the_state_of_another_user]
     );
-    libtest_mimic::run(&Arguments::from_args(), mounting.into_iter().chain(giving).collect())
-        .exit_code()
+    let journaling = trials!(
+        "needs a loop device",
+        hidden_rot::can_mount(),
+        [hidden_rot::without_direct_reads_a_check_finds_hidden_rot_and_saves_the_cached_copy,]
+    );
+    let all = mounting.into_iter().chain(giving).chain(journaling);
+    libtest_mimic::run(&Arguments::from_args(), all.collect()).exit_code()
 }
 
 fn give_away(path: &Path) -> bool {
