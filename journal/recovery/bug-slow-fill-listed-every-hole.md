@@ -20,4 +20,4 @@ Every test of rolling has a small state, in which the list is short. `listing_so
 
 ## What is left
 
-A peer that claims to have a piece can still make a slow joiner list 12 million holes at a time, which takes under 2 GB.
+A peer that claims to have a piece could still make a slow joiner list millions of holes at a time, [until the list had to be earned](bug-claimed-piece-listed-every-hole.md).

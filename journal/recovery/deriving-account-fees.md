@@ -128,7 +128,7 @@ The tests of the leader and of the voter failed without their parts too. From se
 
 The blocks that `385e602` made cannot change, so the older pieces and the guesses stay for them. **That case is within the fault model,** and no build can close it.
 A node seals whatever height it has at its upgrade. So it takes a piece from below such a block, as of a node that was behind then, and the loss of every newer copy of that range.
-If over about 28 of that build's blocks lie above the piece, the later payments to empty accounts are in doubt again too.
+If any of that build's blocks above the piece paid an empty account, the later payments to empty accounts are in doubt again too. [If none did](bug-roll-ran-out-of-guesses.md), the roll succeeds.
 
 With 40 doubts in a hole of 300,000 accounts, the guesses reach about three empty accounts (reasoned). If a range's last copy is from before the upgrade, its senders paid more than that between the two,
 and no disk has a piece of those from before their payments, the node names the payers' keys as missing, and deletes

@@ -6,8 +6,7 @@ use crate::{full_disk::SmallDisk, shell::Shell};
 
 /// An ext4 with `data=journal`, in the file `disk.image`.
 fn mount(shell: &Shell) -> Option<SmallDisk> {
-    let script =
-        r#"mkfs.ext4 -q -b 4096 "$0.image" 64m >/dev/null && mount -o loop,data=journal "$0.image" "$0""#;
+    let script = r#"mkfs.ext4 -q -b 4096 "$0.image" 64m >/dev/null && mount -o loop,data=journal "$0.image" "$0""#;
     SmallDisk::mount_by(&shell.path("disk"), &["--mount"], script)
 }
 

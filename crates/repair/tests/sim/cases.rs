@@ -11,7 +11,7 @@ use crate::faults::{Damage, Fault, Stop, Trouble};
 use crate::run::{Run, simulate};
 use crate::world::{Counts, SECOND, Setup};
 
-const STORE: kestrel_store::Config = kestrel_store::Config {
+pub const STORE: kestrel_store::Config = kestrel_store::Config {
     retain: 4,
     memory_bytes: 1 << 30,
     page_cache_bytes: 0,
@@ -53,7 +53,7 @@ impl Run {
     }
 
     /// A folder with pieces of the keys `within`, as they were at `height`.
-    fn backup(&self, height: u64, within: Position) -> Option<MemoryDisk> {
+    pub fn backup(&self, height: u64, within: Position) -> Option<MemoryDisk> {
         let (disk, state) = (MemoryDisk::new(), self.world.ledger.lock().state(height));
         let keys = Vec::from_iter(within.select(state.leaves()).iter().map(|leaf| leaf.key));
         let store = Store::open_on(disk.clone(), STORE).unwrap();
@@ -69,7 +69,7 @@ impl Run {
     }
 }
 
-const KILL: Fault = Fault::Stop(Stop::Kill);
+pub const KILL: Fault = Fault::Stop(Stop::Kill);
 const WIPE_STATE: Fault = Fault::Stop(Stop::WipeState);
 
 #[test]
@@ -526,57 +526,4 @@ fn a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes() {
             assert!(run.world.machine(0).first_asked_for.unwrap().depth() >= 2);
         });
     }
-}
-
-impl Run {
-    /// One node, of whose state half of the keys are left only as at height 3, and the others only as at the
-    /// tip. Blocks up to 3 are lost.
-    async fn across_an_upgrade(setup: Setup, grows_there: bool) -> Self {
-        let mut run =
-            Run::new(Setup { nodes: 1, least_balance: 0, roll_bytes: 512 << 20, ..setup }, 0);
-        run.inflict(0, KILL).await;
-        let within = Position::ROOT.children().0;
-        run.world.ledger.lock().no_new_accounts_in = Some(within).filter(|_| !grows_there);
-        (0..setup.upgrade_at + 50).for_each(|_| run.grow(60, 0..1));
-        let (head, disk) = (run.world.tip(), MemoryDisk::new());
-        let state = run.world.ledger.lock().state(head);
-        let keys = state.leaves().iter().map(|leaf| leaf.key).filter(|key| !within.covers(key));
-        let store = Store::open_on(disk.clone(), STORE).unwrap();
-        store.jump(head, state.hash()).unwrap();
-        store.import(&[state.prove(Position::ROOT, &Vec::from_iter(keys)).unwrap()]).unwrap();
-        while store.maintain().unwrap() {}
-        run.world.machine(0).disk = disk.synced_copy();
-        run.world.machine(0).backup = run.backup(3, within);
-        run.world.machine(0).archive.blocks.retain(|height| *height > 3);
-        run
-    }
-}
-
-#[test]
-fn a_roll_passes_any_number_of_an_earlier_builds_blocks_that_paid_no_empty_account() {
-    for upgrade_at in [36, 50, 200] {
-        simulate(async {
-            let setup = Setup { upgrade_at, pays_empty_from: upgrade_at, ..FOUR };
-            assert!(Run::across_an_upgrade(setup, true).await.settle().await);
-        });
-    }
-}
-
-#[test]
-fn the_state_of_genesis_settles_an_earlier_builds_blocks_without_the_blocks_between() {
-    simulate(async {
-        let setup = Setup { upgrade_at: 50, ..FOUR };
-        let mut run = Run::across_an_upgrade(setup, true).await;
-        run.world.machine(0).second_backup = run.backup(0, Position::ROOT);
-        assert!(run.settle().await);
-    });
-}
-
-/// No new account falls in the old piece, so that shows of no block that the earlier build made it.
-#[test]
-fn each_roll_goes_on_guessing_where_an_earlier_builds_blocks_end() {
-    simulate(async {
-        let setup = Setup { upgrade_at: 45, pays_empty_from: 45, ..FOUR };
-        assert!(Run::across_an_upgrade(setup, false).await.settle().await);
-    });
 }

@@ -13,4 +13,5 @@ mod restores;
 mod run;
 mod seeds;
 mod switched;
+mod upgrades;
 mod world;

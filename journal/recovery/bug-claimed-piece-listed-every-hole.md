@@ -1,0 +1,13 @@
+# A claimed piece had a joiner list all of its holes
+
+**One peer could raise a slow joiner's memory by over 100 MB, just by saying that it was busy.** A roll now lists 16,384 holes at a time, and more only as it stores accounts.
+
+**How it showed.** [An earlier fix](bug-slow-fill-listed-every-hole.md) had left this open. An independent tester (a model) showed it among 5 million accounts (K11): the peak was 295 and 319 MiB, against 171 without the liar.
+
+**Cause.** Once any peer seemed to have a piece, a roll listed a million holes, so that they could share one reading of the blocks.
+
+**Fix.** Each account that this roll has stored earns 64 holes in the next list, up to the old limit. Our first idea was to verify one offered piece before listing. But any peer can show the true path of one key.
+
+**Cost.** A roll of over 16,384 holes reads its blocks at least once more. That was not timed.
+
+**Test.** `a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes`, with a busy liar and one that shows a true path.
