@@ -20,6 +20,9 @@ apiVersion: v1
 kind: Service
 metadata: {name: kestrel-api}
 spec:
+  # Readiness says whether the next pod may be replaced. An unready pod may answer well, and in a halt
+  # all are unready. A pod refuses what it cannot answer, and clients try again.
+  publishNotReadyAddresses: true
   selector: {app: kestrel}
   ports:
     - {name: api, port: 9000}
@@ -40,6 +43,8 @@ spec:
   replicas: 7
   # No validator is ready without a quorum, so none may wait for the one before it to start.
   podManagementPolicy: Parallel
+  # A rolling update would stop a pod although others are down, and ignores the budget above.
+  updateStrategy: {type: OnDelete}
   selector: {matchLabels: {app: kestrel}}
   template:
     metadata:
@@ -111,13 +116,14 @@ spec:
         - {name: chain, configMap: {name: kestrel-chain}}
         # The mode is 0440.
         - {name: keys, secret: {secretName: kestrel-keys, defaultMode: 288}}
+  # Before Kubernetes 1.32, fsGroup may not apply to ReadWriteOncePod. The node locks its home itself.
   volumeClaimTemplates:
     # It keeps the settings and a recent checkpoint when the data is replaced.
     - metadata: {name: home}
       spec:
-        accessModes: [ReadWriteOncePod]
+        accessModes: [ReadWriteOnce]
         resources: {requests: {storage: 1Gi}}
     - metadata: {name: data}
       spec:
-        accessModes: [ReadWriteOncePod]
+        accessModes: [ReadWriteOnce]
         resources: {requests: {storage: 500Gi}}

@@ -2,7 +2,7 @@
 
 - **Decision.** A blank validator holds its first vote while the state is scarce, and `/health/ready` fails while a node lacks something scarce that it can get.
 - **Main figure.** Before, five validators that were gated on that probe were all wiped within 3.6 s, and the state was lost. Now they are replaced in 35 s, each votes within 2 s, and nothing is lost.
-- **Status.** Current.
+- **Status.** Current for the vote. Readiness now goes by [positive evidence](positive-evidence.md).
 
 ## The problem
 

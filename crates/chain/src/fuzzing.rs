@@ -7,6 +7,7 @@ use kestrel_ledger::{Tip, Wire};
 
 use crate::{
     archive::Archive,
+    copies::claim::Kept,
     folders::Folders,
     framing::{decode_list, encode_list},
     poll::answers::Answers,
@@ -33,8 +34,9 @@ pub fn reply(bytes: &[u8]) -> Option<Vec<u8>> {
     let bytes = Bytes::copy_from_slice(bytes);
     let head = HeadReply::decode(bytes.clone()).map(|reply| reply.encode());
     let poll = Answers::decode(bytes.clone()).map(|answers| answers.encode());
+    let kept = Kept::decode(bytes.clone()).map(|kept| kept.encode());
     let list = decode_list(bytes, MAX_HEADERS).map(|list| encode_list(list.iter()));
-    head.or(poll).or(list).ok().map(Vec::from)
+    head.or(poll).or(kept).or(list).ok().map(Vec::from)
 }
 
 /// The replies of a node at this tip.

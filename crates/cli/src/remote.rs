@@ -115,6 +115,18 @@ impl Remote {
         Ok(self.clients()?.swap_remove(0))
     }
 
+    /// The same, and the node of `$KESTREL_HOME` if only `$KESTREL_API` has put another before it. A recipe
+    /// that waits for a node then acts on that home.
+    pub fn nodes_that_may_be_meant(&self) -> Result<Vec<Client>> {
+        let mut clients = vec![self.client()?];
+        let is_of_a_node = |home: &PathBuf| home.join(home::CONFIG_FILE).exists();
+        if let Some(home) = self.home().filter(|it| self.api.is_empty() && is_of_a_node(it)) {
+            clients.push(Self::of_home(&home).client()?);
+        }
+        clients.dedup_by(|one, other| one.url() == other.url());
+        Ok(clients)
+    }
+
     /// All of the nodes. With only one, its failure is the command's error and needs no warning.
     pub fn nodes(&self) -> Result<Nodes> {
         let clients = self.clients()?;

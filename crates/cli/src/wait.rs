@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use kestrel_client::Overview;
+use futures::future::try_join_all;
+use kestrel_client::{Client, Error, ErrorCode, Overview, Status};
 use kestrel_node::health::{self, Verdict};
 use tokio::time::{Instant, sleep};
 
@@ -45,9 +46,11 @@ enum Condition {
     Complete,
     /// It holds a sealed copy of the whole state, the blocks above it, and its history
     Durable,
+    /// Besides, that history is all of the chain's
+    History,
     /// The chain goes on without it, and another validator holds the state
     SafeToStop,
-    /// Besides, f + 1 other validators hold the state, and two other nodes each of its blocks
+    /// Besides, f + 1 other validators have read the state back, and two other nodes each of its blocks
     SafeToWipe,
 }
 
@@ -57,19 +60,36 @@ fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let client = self.remote.client()?;
+        let clients = self.remote.nodes_that_may_be_meant()?;
+        let waits = clients.iter().map(async |client| match self.wait_on(client).await {
+            Err(error) if clients.len() > 1 => Err(error.context(format!(
+                "KESTREL_API and KESTREL_HOME each name a node, and one is {}",
+                client.url()
+            ))),
+            outcome => outcome,
+        });
+        try_join_all(waits).await.map(drop)
+    }
+
+    async fn wait_on(&self, client: &Client) -> Result<()> {
         let (began, mut reported, mut holds_since) = (Instant::now(), Instant::now(), None);
         loop {
             // A wait outlives a restart of the node.
             let overview =
-                client.overview().await.map_err(|it| format!("{:#}", explain(&client, it)));
+                client.overview().await.map_err(|it| format!("{:#}", explain(client, it)));
             let must_last = match (self.condition, &overview) {
                 (Some(Condition::SafeToStop | Condition::SafeToWipe), Ok(it)) => {
                     NEWS_ARRIVES + NEWS_PER_FAULT * it.status.max_faulty as u32
                 }
                 _ => Duration::ZERO,
             };
-            if let Err(reason) = overview.and_then(|it| self.judge(&it)) {
+            let verdict = match overview.and_then(|it| self.judge(&it).map(|()| it.status)) {
+                Ok(status) if matches!(self.condition, Some(Condition::SafeToWipe)) => {
+                    check_copies(client, &status, began).await?
+                }
+                verdict => verdict.map(drop),
+            };
+            if let Err(reason) = verdict {
                 holds_since = None;
                 if began.elapsed() >= self.timeout {
                     bail!("gave up after {} s: {reason}", began.elapsed().as_secs());
@@ -95,8 +115,20 @@ impl Args {
             Some(Condition::Follower) => health::follower(status, votes),
             Some(Condition::Complete) => health::complete(status),
             Some(Condition::Durable) => health::durable(status),
+            Some(Condition::History) => health::keeps_the_history(status),
             Some(Condition::SafeToStop) => health::safe_to_stop(status),
-            Some(Condition::SafeToWipe) => health::safe_to_wipe(status),
+            Some(Condition::SafeToWipe) => health::seems_safe_to_wipe(status),
         }
     }
+}
+
+/// Asking has the node's peers read their disks, and what they read before the wait `began` does not count.
+async fn check_copies(client: &Client, status: &Status, began: Instant) -> Result<Verdict> {
+    Ok(match client.copies(began.elapsed()).await {
+        Ok(checked) => health::safe_to_wipe(status, &checked),
+        Err(Error::Api(refusal)) if refusal.code == ErrorCode::NotFound => {
+            bail!("{} cannot check its copies: upgrade that node first", client.url())
+        }
+        Err(error) => Err(format!("{:#}", explain(client, error))),
+    })
 }

@@ -107,6 +107,11 @@ impl Client {
         self.json(self.get("/v1/overview")).await
     }
 
+    /// What other disks keep of the node's data, of those read back in the time that the caller has `waited`.
+    pub async fn copies(&self, waited: Duration) -> Result<crate::CheckedCopies, Error> {
+        self.json(self.get(&format!("/v1/copies?waited_ms={}", waited.as_millis()))).await
+    }
+
     /// Succeeds if the node answers queries, and a rolling replacement may go on to the next machine.
     pub async fn ready(&self) -> Result<(), Error> {
         self.bytes(self.get("/health/ready")).await.map(drop)

@@ -139,6 +139,16 @@ impl Network {
         self.discovery.directory.note(|book| book.working_set())
     }
 
+    /// Every address that is known, in the working set or not, in an order in which to try them.
+    pub fn addresses(&self) -> Vec<Peer> {
+        self.discovery.directory.note(|book| book.addresses(Instant::now()))
+    }
+
+    /// Asks a peer for more [addresses](Self::addresses).
+    pub async fn learn_from(&self, peer: &Peer) {
+        let _ = self.discovery.exchange(peer).await;
+    }
+
     /// Signals whenever [`Self::peers`] may have changed.
     pub fn peer_changes(&self) -> watch::Receiver<()> {
         self.discovery.directory.changes.subscribe()

@@ -71,7 +71,7 @@ impl FirstVote {
             let is_member = |key: &&MeshKey| set.index_of(key).is_some();
             let copies = complete.borrow_and_update().iter().filter(is_member).count();
             let situation = Situation {
-                is_complete: state.store.saved().complete && !state.is_behind(),
+                is_complete: state.is_complete() && !state.is_behind(),
                 is_filling: self.fill && self.supply.is_gaining(),
                 has_enough_copies: copies > set.faults(),
                 without_a_block: if height == 0 { Duration::MAX } else { advanced.elapsed() },

@@ -73,3 +73,12 @@ fn log_handover(old: &ValidatorSet, new: &ValidatorSet, own: &MeshKey) {
         _ => {}
     }
 }
+
+/// The height from which a final change gives the set other members or addresses, while that is to come.
+pub fn members_change_at(chain: &Chain) -> Option<u64> {
+    let (tip, epochs) = (chain.tip().borrow().clone()?, chain.genesis().epochs());
+    let coming = tip.next_set.upcoming(tip.block.header(), epochs).ok()?;
+    // At an epoch's last block the next set is known, and has yet to show that it signs.
+    let changed = [&tip.next_set, &coming].into_iter().find(|it| !it.iter().eq(tip.set.iter()));
+    changed.map(|set| epochs.first(set.first_epoch()))
+}

@@ -2,7 +2,7 @@
 //!
 //! The routes under `/health` and `kestrel wait` both judge by these, so they never disagree.
 
-use kestrel_client::{FirstVote, HistoryCopies, Outcome, Role, Status, VoteRecord};
+use kestrel_client::{CheckedCopies, FirstVote, HistoryCopies, Outcome, Role, Status, VoteRecord};
 
 /// Nothing, or the reason.
 pub type Verdict = Result<(), String>;
@@ -14,18 +14,27 @@ fn require(holds: bool, otherwise: impl Into<String>) -> Verdict {
 /// It answers queries, and a rolling replacement may go on to the next machine.
 pub fn ready(status: &Status) -> Verdict {
     answers(status)?;
-    if status.fill_off {
-        return Ok(());
-    }
     has_voted(status)?;
-    // Of so many, f + 1 are left once the next machine has lost its copy.
-    let (copies, plenty) = (status.other_copies, status.max_faulty + 2);
-    let is_offered = copies != Some(0) || status.fill_seconds_left.is_some();
-    if !status.complete && is_offered {
-        state_is_elsewhere(status, plenty).map_err(|why| format!("{}, and {why}", held(status)))?;
+    let cause = if status.fill_off { "its fill is off, " } else { "" };
+    lacks_nothing_scarce(status).map_err(|why| format!("{cause}{why}"))
+}
+
+fn lacks_nothing_scarce(status: &Status) -> Verdict {
+    if !status.complete {
+        // Of so many, f + 1 are left once the next machine has lost its copy.
+        state_is_elsewhere(status, status.max_faulty + 2)
+            .map_err(|why| format!("{}, and {why}", held(status)))?;
     }
-    let blocks = history(status)?.scarce_blocks_left;
-    require(blocks == 0, format!("it has yet to fetch {blocks} blocks that few other nodes hold"))
+    let HistoryCopies { scarce_blocks_left: blocks, lost_blocks: lost, .. } = history(status)?;
+    require(blocks == 0, format!("it has yet to fetch {blocks} blocks that few other nodes hold"))?;
+    let HistoryCopies { scarce_headers_left: headers, first_lost_range, .. } = history(status)?;
+    let search = format!(
+        "it is looking for a node with {lost} old blocks that it is set to keep, first {:?}. If no \
+         disk has them any more, name them under lost_blocks in config.toml",
+        first_lost_range.unwrap_or_default()
+    );
+    require(lost == 0, search)?;
+    require(headers == 0, format!("it has yet to fetch {headers} headers, or their handovers"))
 }
 
 /// It signs votes, and has cast one.
@@ -62,9 +71,19 @@ pub fn durable(status: &Status) -> Verdict {
     })
 }
 
+/// It has every block on its own disk, and is set to keep them.
+pub fn keeps_the_history(status: &Status) -> Verdict {
+    durable(status)?;
+    require(status.keeps_all_blocks, "it has history_blocks, or runs a release that does not say")
+}
+
 /// The chain goes on without it, and somebody else can supply the state.
 pub fn safe_to_stop(status: &Status) -> Verdict {
-    if status.role == Role::Validator && !status.standby {
+    let is_member = status.role == Role::Validator;
+    if !status.standby && (is_member || status.votes_from_height.is_some()) {
+        members_stay(status)?;
+    }
+    if is_member && !status.standby {
         let margin = status.quorum_margin.ok_or("it does not know yet who is signing")?;
         require(margin >= 1, format!("the margin is {margin}, so no validator may stop"))?;
     } else {
@@ -74,12 +93,40 @@ pub fn safe_to_stop(status: &Status) -> Verdict {
     state_is_elsewhere(status, 1)
 }
 
-/// It may stop, f + 1 other validators hold the state, and two other nodes each of its blocks.
-pub fn safe_to_wipe(status: &Status) -> Verdict {
+/// By what the others say, it could be wiped. That is worth [checking](safe_to_wipe).
+pub fn seems_safe_to_wipe(status: &Status) -> Verdict {
     safe_to_stop(status)?;
-    state_is_elsewhere(status, status.max_faulty + 1)?;
-    let blocks = history(status)?.scarce_blocks_held;
-    require(blocks == 0, format!("it holds {blocks} blocks that fewer than two other nodes have"))
+    members_stay(status)?;
+    // Any other node asks all validators only once the check has begun.
+    let hears_all = status.role == Role::Validator && !status.standby;
+    if hears_all { state_is_elsewhere(status, status.max_faulty + 1) } else { Ok(()) }
+}
+
+/// It may stop, f + 1 other validators have read the state back, and its history is on enough other disks.
+pub fn safe_to_wipe(status: &Status, checked: &CheckedCopies) -> Verdict {
+    seems_safe_to_wipe(status)?;
+    let CheckedCopies { state_copies, scarce_blocks, scarce_headers } = *checked;
+    let needed = status.max_faulty + 1;
+    let unread = format!(
+        "only {state_copies} other validators have read a sealed copy of the whole state back from \
+         their disks, of {needed} needed"
+    );
+    require(state_copies >= needed, unread)?;
+    let others = if status.role == Role::Validator { "validators" } else { "nodes" };
+    let scarce = format!(
+        "it holds {scarce_blocks} blocks that fewer than two other {others} are known to keep for as long"
+    );
+    require(scarce_blocks == 0, scarce)?;
+    let scarce = format!("it holds {scarce_headers} headers that too few other validators have");
+    require(scarce_headers == 0, scarce)
+}
+
+/// The margin and the copies are those of the set in office, and say nothing of the next.
+fn members_stay(status: &Status) -> Verdict {
+    match status.members_change_at_height.or(status.votes_from_height) {
+        Some(height) => Err(format!("the validators change at height {height}")),
+        None => Ok(()),
+    }
 }
 
 fn answers(status: &Status) -> Verdict {
@@ -149,41 +196,60 @@ mod tests {
     }
 
     #[test]
-    fn a_joiner_is_not_ready_while_it_lacks_a_state_that_is_scarce_and_offered() {
+    fn a_joiner_is_not_ready_while_it_lacks_a_state_that_is_not_known_to_be_plentiful() {
         let is_ready = [0, 1, 2, 3].map(|copies| ready(&joiner(copies)).is_ok());
-        assert_eq!(is_ready, [true, false, false, true]);
+        assert_eq!(is_ready, [false, false, false, true]);
         assert!(ready(&Status { other_copies: None, ..joiner(4) }).is_err());
-        // Only a follower has it, or several validators have a part each.
-        assert!(ready(&Status { fill_seconds_left: Some(9.0), ..joiner(0) }).is_err());
         assert_eq!(ready(&Status { complete: true, ..joiner(1) }), Ok(()));
     }
 
     #[test]
-    fn scarce_blocks_keep_a_node_from_being_ready_and_lost_ones_do_not() {
+    fn scarce_blocks_and_headers_keep_a_node_from_being_ready_and_so_do_those_it_has_not_found() {
         let none = HistoryCopies::default();
         assert!(ready(&with_history(HistoryCopies { scarce_blocks_left: 1, ..none })).is_err());
+        assert!(ready(&with_history(HistoryCopies { scarce_headers_left: 1, ..none })).is_err());
+        assert!(ready(&with_history(HistoryCopies { lost_blocks: 9, ..none })).is_err());
         assert!(ready(&Status { history_copies: None, ..joiner(4) }).is_err());
-        assert_eq!(ready(&with_history(HistoryCopies { lost_blocks: 9, ..none })), Ok(()));
     }
 
     #[test]
-    fn readiness_waits_for_the_first_vote_unless_the_fill_is_off() {
+    fn readiness_waits_for_the_first_vote_and_for_copies_also_with_the_fill_off() {
         let waiting = Status { first_vote: Some(FirstVote::WaitsForCopies), ..joiner(1) };
         assert!(ready(&waiting).unwrap_err().contains("first vote waits until it, or 2 other"));
         assert!(ready(&Status { first_vote: Some(FirstVote::Due), ..joiner(4) }).is_err());
-        assert_eq!(ready(&Status { fill_off: true, ..waiting }), Ok(()));
+        let without_fill = |copies| ready(&Status { fill_off: true, ..joiner(copies) });
+        assert!(without_fill(2).unwrap_err().contains("its fill is off"));
+        assert_eq!(without_fill(3), Ok(()));
+    }
+
+    const CHECKED: CheckedCopies =
+        CheckedCopies { state_copies: 2, scarce_blocks: 0, scarce_headers: 0 };
+
+    fn allows(status: Status) -> (bool, bool) {
+        (safe_to_stop(&status).is_ok(), safe_to_wipe(&status, &CHECKED).is_ok())
     }
 
     #[test]
     fn wiping_needs_more_than_stopping() {
-        let allows =
-            |status: Status| (safe_to_stop(&status).is_ok(), safe_to_wipe(&status).is_ok());
         assert_eq!(
             [0, 1, 2].map(joiner).map(allows),
             [(false, false), (true, false), (true, true)]
         );
         assert_eq!(allows(Status { quorum_margin: Some(0), ..joiner(4) }), (false, false));
-        let last_blocks = HistoryCopies { scarce_blocks_held: 1, ..HistoryCopies::default() };
-        assert_eq!(allows(with_history(last_blocks)), (true, false));
+        let shortages = [
+            CheckedCopies { state_copies: 1, ..CHECKED },
+            CheckedCopies { scarce_blocks: 1, ..CHECKED },
+            CheckedCopies { scarce_headers: 1, ..CHECKED },
+        ];
+        assert!(shortages.iter().all(|it| safe_to_wipe(&joiner(4), it).is_err()));
+    }
+
+    #[test]
+    fn no_member_of_either_set_may_stop_while_a_final_change_waits() {
+        let member = || Status { members_change_at_height: Some(30), ..joiner(4) };
+        let follower = || Status { role: Role::Follower, ..member() };
+        assert_eq!(allows(member()), (false, false));
+        assert_eq!(allows(Status { votes_from_height: Some(30), ..follower() }), (false, false));
+        assert_eq!(allows(follower()), (true, false));
     }
 }

@@ -98,6 +98,13 @@ impl Inventory {
         clip(&self.unchecked, within)
     }
 
+    /// The heights `within` that are known to be on the disk.
+    pub(crate) fn confirmed(&self, within: Heights) -> RangeInclusiveSet<u64> {
+        let mut held = RangeInclusiveSet::from_iter(self.held(within));
+        self.unchecked.iter().chain(self.unsynced.iter()).for_each(|it| held.remove(it.clone()));
+        held
+    }
+
     pub(super) fn doubted(&self, within: Heights) -> Vec<Heights> {
         clip(&self.doubted, within)
     }

@@ -11,7 +11,7 @@ use kestrel_ledger::{Digest, Header, Tip, Wire};
 
 use super::{
     replies::keep,
-    sources::{BACKGROUND, Mode, URGENT, download, note_poor},
+    sources::{BACKGROUND, Mode, URGENT, download, note_poor, sources},
     survey,
 };
 use crate::{
@@ -244,7 +244,7 @@ async fn offered_certified(shared: &Arc<Shared>, within: Heights, mode: Mode) ->
     tops.sort();
     for (top, peer) in tops.into_iter().rev() {
         let bottom = top.saturating_sub(MAX_BLOCKS as u64 - 1).max(*within.start());
-        let others = shared.peers().into_iter().map(|info| info.peer).filter(|it| it != peer);
+        let others = sources(shared, mode, &[]).into_iter().filter(|it| it != peer);
         let (others, mut span) = (Vec::from_iter(others), Span { top, bottom });
         // The highest may have become final through a descendant.
         while span.top >= bottom

@@ -12,9 +12,10 @@ use tokio::time::Instant;
 
 use crate::{
     framing::decode_list,
-    params::{CALL_TIMEOUT, HEDGE, MAX_REQUESTS, POOR_SOURCE},
+    offers::Offer,
+    params::{CALL_TIMEOUT, HEDGE, MAX_REQUESTS, POOR_SOURCE, RECENT},
     shared::Shared,
-    wire::{MAX_HEADERS, Span},
+    wire::{BLOCKS, MAX_HEADERS, Span},
 };
 
 /// How a gap is fetched.
@@ -71,7 +72,15 @@ pub(super) async fn download(
         (!items.is_empty()).then_some((peer, items))
     };
     let mut calls = FuturesUnordered::new();
-    for peer in sources(shared, mode, failed) {
+    let mut peers = sources(shared, mode, failed);
+    if service == BLOCKS {
+        // Few may keep old blocks, and each of the others would cost a round trip for every request.
+        let offers = shared.copies.offers.lock();
+        let is_old = Some(span.top + RECENT as u64) <= offers.known_to;
+        let lacks = |offer: &Offer| is_old && !offer.served.contains(&span.top);
+        peers.sort_by_key(|peer| offers.by_peer.get(peer).is_some_and(lacks));
+    }
+    for peer in peers {
         calls.push(ask(peer.clone()));
         let late = async {
             shared.network.late(&peer, mode.lane, mode.hedge / 2).await;
@@ -98,10 +107,17 @@ pub(super) fn note_poor(shared: &Shared, peer: &Peer) {
     poor.insert(peer.clone(), Instant::now());
 }
 
-/// The working set in the order of asking, without those that have lately lied or have `failed`.
+/// The working set in the order of asking, and then those that the survey has found beyond it. Without
+/// those that have lately lied or have `failed`.
 pub(super) fn sources(shared: &Shared, mode: Mode, failed: &[Peer]) -> Vec<Peer> {
     let mut peers = shared.peers();
     peers.retain(|info| !failed.contains(&info.peer));
+    let mut far = Vec::from_iter(shared.copies.offers.lock().by_peer.keys().cloned());
+    far.retain(|it| {
+        !failed.contains(it)
+            && !shared.is_distrusted(it)
+            && peers.iter().all(|near| near.peer != *it)
+    });
     let is_follower = !shared.network.is_validator();
     let mut poor = shared.poor_sources.lock();
     poor.retain(|_, at| at.elapsed() < POOR_SOURCE);
@@ -115,5 +131,5 @@ pub(super) fn sources(shared: &Shared, mode: Mode, failed: &[Peer]) -> Vec<Peer>
         };
         (!info.connected, rank)
     });
-    peers.into_iter().map(|info| info.peer).collect()
+    peers.into_iter().map(|info| info.peer).chain(far).collect()
 }

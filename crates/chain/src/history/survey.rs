@@ -1,69 +1,235 @@
-//! Asks the peers which blocks they hold, for [`Offers`].
+//! Asks the peers what they hold, for [`Offers`].
+//!
+//! The working set is always asked. While that leaves this node short of copies, it goes through all other
+//! addresses that it can learn of, and keeps asking those that help.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use kestrel_net::{Lane, PeerInfo};
-use rangemap::RangeInclusiveSet;
-use tokio::time::{Instant, sleep};
+use kestrel_net::{Lane, Peer};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{kept, lacking};
 use crate::{
+    archive::Heights,
+    copies::{self, claim, without},
     framing::decode_list,
-    offers::{Offer, Offers},
-    params::{BACKFILL_RETRY, SURVEY_PERIOD, SURVEY_TRIES},
-    shared::Shared,
+    offers::{Count, Offer, Offers, Set},
+    params::{
+        BACKFILL_RETRY, FAR_FOLLOWERS, MOST_RANGES, SEARCH_AGAIN, SEARCHED_AT_ONCE, SURVEY_PERIOD,
+        SURVEY_TRIES,
+    },
+    shared::{Shared, address},
     wire::{HELD, MAX_RANGES, Span},
 };
 
 /// Keeps the offers fresh, and soon asks about a new gap.
 pub(crate) async fn run(shared: Arc<Shared>) {
-    let has_new_gap = || {
-        let lacking = lacking(&shared, &kept(&shared));
-        lacking.is_some_and(|lacking| shared.offers.lock().of(&lacking).is_none())
+    tokio::join!(refresh(&shared), search(&shared));
+}
+
+async fn refresh(shared: &Shared) {
+    let is_awaited = || {
+        let lacking = lacking(shared, &kept(shared));
+        lacking.is_some_and(|lacking| !shared.copies.offers.lock().knows_of(&lacking))
+            || shared.copies.wipe_since().is_some()
     };
     let mut tries = 0;
     loop {
         shared.caught_up().await;
         let (began, tip) = (Instant::now(), shared.height());
-        let answered = ask_all(&shared).await.by_peer;
+        join_all(whom_to_ask(shared).iter().map(|peer| ask_fully(shared, peer))).await;
         let mut validators = shared.peers().into_iter().filter(|it| it.validator && it.connected);
-        tries = if validators.all(|it| answered.contains_key(&it.peer)) { 0 } else { tries + 1 };
-        if tries == 0 || tries >= SURVEY_TRIES {
-            shared.offers.lock().known_to = Some(tip);
+        {
+            let mut offers = shared.copies.offers.lock();
+            let have_answered = validators.all(|it| offers.by_peer.contains_key(&it.peer));
+            tries = if have_answered { 0 } else { tries + 1 };
+            if tries == 0 || tries >= SURVEY_TRIES {
+                offers.known_to = Some(tip);
+            }
         }
         sleep(BACKFILL_RETRY.start).await;
-        while began.elapsed() < SURVEY_PERIOD && !has_new_gap() {
+        while began.elapsed() < SURVEY_PERIOD && !is_awaited() {
             sleep(BACKFILL_RETRY.start).await;
         }
     }
 }
 
-/// A peer that is connected and gives no answer keeps its last one. Validators are dialled if need be.
+/// Asks a few further addresses at a time, and learns of more from each.
+async fn search(shared: &Shared) {
+    let mut asked = HashMap::<Peer, Instant>::new();
+    loop {
+        sleep(SURVEY_PERIOD).await;
+        shared.caught_up().await;
+        let offers = shared.copies.offers.lock().clone();
+        if Needs::beside(shared, &offers.count(copies::rule(shared))).is_empty() {
+            continue;
+        }
+        let mut peers = shared.network.addresses();
+        asked = peers.iter().filter_map(|peer| asked.remove_entry(peer)).collect();
+        peers.retain(|peer| {
+            let is_due = asked.get(peer).is_none_or(|at| at.elapsed() > SEARCH_AGAIN);
+            is_due && !offers.by_peer.contains_key(peer) && !shared.is_distrusted(peer)
+        });
+        peers.sort_by_key(|peer| asked.get(peer).copied());
+        peers.truncate(SEARCHED_AT_ONCE);
+        asked.extend(peers.iter().map(|peer| (peer.clone(), Instant::now())));
+        let visit = async |peer| {
+            tokio::join!(shared.network.learn_from(peer), ask_fully(shared, peer));
+        };
+        join_all(peers.iter().map(visit)).await;
+    }
+}
+
+/// What this node wants to know of more copies of.
+struct Needs {
+    state: bool,
+    lacking_blocks: Set,
+    held_blocks: Set,
+    headers: Set,
+}
+
+impl Needs {
+    fn beside(shared: &Shared, count: &Count) -> Self {
+        let plenty = shared.lineage().latest().faults() + 2;
+        let (lacking, held) = (copies::wanted_blocks(shared), copies::own_blocks(shared));
+        // Three claims that nobody makes good must not end the search for those who can.
+        let spare = match shared.copies.wipe_since() {
+            Some(_) => count.spare_blocks(),
+            None => count.claimed_twice(),
+        };
+        Self {
+            state: shared.copies.has_state() == Some(false) && count.state_copies() < plenty,
+            lacking_blocks: without(lacking.unwrap_or_default(), &count.plenty(|it| &it.blocks)),
+            held_blocks: without(held.unwrap_or_default(), &spare),
+            headers: without(copies::wanted_headers(shared), &count.plenty(|it| &it.headers)),
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        let heights = [&self.lacking_blocks, &self.held_blocks, &self.headers];
+        !self.state && heights.iter().all(|it| it.is_empty())
+    }
+
+    fn is_helped_by(&self, offer: &Offer) -> bool {
+        let meet = |one: &Set, other: &Set| one.intersection(other).next().is_some();
+        meet(&offer.served, &self.lacking_blocks)
+            || offer.claim.as_ref().is_some_and(|it| {
+                (self.state && it.has_state && it.is_validator)
+                    || meet(&it.blocks, &self.held_blocks)
+                    || meet(&it.headers, &self.headers)
+            })
+    }
+}
+
+/// The working set and those beyond it that help, or before a wipe all validators. Forgets the others.
+fn whom_to_ask(shared: &Shared) -> HashSet<Peer> {
+    let near = shared.peers().into_iter().filter(|info| info.connected || info.validator);
+    let mut peers = HashSet::from_iter(near.map(|info| info.peer));
+    if shared.copies.wipe_since().is_some() {
+        let lineage = shared.lineage();
+        let others = lineage.latest().iter().filter(|it| it.mesh_key != shared.key.mesh_key());
+        peers.extend(others.filter_map(address));
+    }
+    let offers = shared.copies.offers.lock().clone();
+    let mut count = offers.count(copies::rule(shared));
+    count.claims.retain(|(peer, _)| peers.contains(*peer));
+    let needs = Needs::beside(shared, &count);
+    let far = offers.by_peer.iter().filter(|(peer, offer)| {
+        !peers.contains(*peer) && !shared.is_distrusted(peer) && needs.is_helped_by(offer)
+    });
+    let (validators, mut followers): (Vec<_>, Vec<_>) =
+        far.partition(|(peer, _)| shared.network.is_validator_address(peer));
+    // Those that have shown blocks stay, and then those with the oldest. Among equals chance decides,
+    // so that liars cannot hold every place.
+    followers.shuffle(&mut rand::rng());
+    followers.sort_by_cached_key(|(peer, offer)| {
+        let has_shown = offers.shown.keys().any(|(it, _)| it == *peer);
+        (!has_shown, offer.served.first().map_or(u64::MAX, |range| *range.start()))
+    });
+    followers.truncate(FAR_FOLLOWERS);
+    peers.extend(validators.into_iter().chain(followers).map(|(peer, _)| peer.clone()));
+    let is_new = |peer: &Peer| !offers.by_peer.contains_key(peer);
+    shared.copies.offers.lock().by_peer.retain(|peer, _| peers.contains(peer) || is_new(peer));
+    peers
+}
+
+/// Asks at once which blocks the peers serve.
 pub(super) async fn ask_all(shared: &Shared) -> Offers {
-    let peers = shared.peers().into_iter().filter(|info| info.connected || info.validator);
-    let answers = join_all(peers.map(async |info| (ask(shared, &info).await, info))).await;
-    let mut offers = shared.offers.lock();
-    let or_last = |(held, info): (Option<_>, PeerInfo)| {
-        let last = offers.by_peer.remove(&info.peer).filter(|_| info.connected);
-        Some((info.peer, held.or(last)?))
+    join_all(whom_to_ask(shared).iter().map(|peer| ask_what_is_served(shared, peer))).await;
+    shared.copies.offers.lock().clone()
+}
+
+async fn ask_fully(shared: &Shared, peer: &Peer) {
+    let (offers, since) = (&shared.copies.offers, shared.copies.wipe_since());
+    let last = offers.lock().by_peer.get(peer).and_then(|offer| offer.claim.clone());
+    let wanted = last.map_or_else(Default::default, |it| {
+        let may_count =
+            it.is_validator || offers.lock().shown.contains_key(&(peer.clone(), it.key));
+        claim::Request {
+            state: it.is_validator && it.has_state && it.state_read.is_due(since),
+            archive: may_count && it.archive_read.is_due(since),
+        }
+    });
+    let ((), claim) =
+        tokio::join!(ask_what_is_served(shared, peer), claim::ask(shared, peer, wanted));
+    if let Some(offer) = offers.lock().by_peer.get_mut(peer) {
+        offer.claim = claim.or(offer.claim.take());
+    }
+}
+
+/// A member of the working set that gives no answer keeps its last one.
+async fn ask_what_is_served(shared: &Shared, peer: &Peer) {
+    let offers = &shared.copies.offers;
+    let Some([served, _]) = held(shared, peer, shared.lowest_kept()..=shared.height()).await else {
+        if !shared.peers().iter().any(|it| it.connected && it.peer == *peer) {
+            offers.lock().by_peer.remove(peer);
+        }
+        return;
     };
-    offers.by_peer = HashMap::from_iter(answers.into_iter().filter_map(or_last));
-    offers.clone()
+    let helps = &served & &lacking(shared, &kept(shared)).unwrap_or_default();
+    let mut offers = offers.lock();
+    if !helps.is_empty() && !without(helps, &offers.all()).is_empty() {
+        shared.gaps.notify_one();
+    }
+    offers.by_peer.entry(peer.clone()).or_default().served = served;
 }
 
-async fn ask(shared: &Shared, PeerInfo { peer, validator, .. }: &PeerInfo) -> Option<Offer> {
-    let top = shared.height();
-    let request = Span { top, bottom: shared.lowest_kept() }.encode();
-    let reply = shared.network.call_within(peer, HELD, Lane::Urgent, request, SURVEY_PERIOD).await;
-    let lists: [_; 2] = decode_list(reply.ok()?, 2).ok()?.try_into().ok()?;
-    let [served, archived] = lists.map(|list| heights_in(list, top));
-    let is_counted = *validator || !shared.network.is_validator();
-    Some(Offer { served: served?, copied: if is_counted { archived? } else { Default::default() } })
+/// The blocks `within` that a peer serves, and those in its own archive. A full reply may have left out
+/// lower ranges, which are asked for as long as a round allows.
+pub(crate) async fn held(shared: &Shared, peer: &Peer, within: Heights) -> Option<[Set; 2]> {
+    let page = async |top| {
+        let request = Span { top, bottom: *within.start() }.encode();
+        let call = shared.network.call_within(peer, HELD, Lane::Urgent, request, SURVEY_PERIOD);
+        let lists: [_; 2] = decode_list(call.await.ok()?, 2).ok()?.try_into().ok()?;
+        let [served, archived] = lists.map(|list| heights_in(list, top));
+        Some([served?, archived?])
+    };
+    let goes_on_at = |lists: &[Set; 2]| {
+        let full = lists.iter().filter(|it| it.len() == MAX_RANGES);
+        full.filter_map(|it| it.first()?.start().checked_sub(1)).max()
+    };
+    let mut lists = page(*within.end()).await?;
+    let mut next = goes_on_at(&lists);
+    let rest = async {
+        while let Some(top) = next
+            && lists.iter().all(|it| it.len() < MOST_RANGES)
+            && let Some(more) = page(top).await
+        {
+            next = goes_on_at(&more);
+            lists.iter_mut().zip(more).for_each(|(list, more)| list.extend(more));
+        }
+    };
+    let _ = timeout(SURVEY_PERIOD, rest).await;
+    Some(lists)
 }
 
-fn heights_in(list: Bytes, top: u64) -> Option<RangeInclusiveSet<u64>> {
+fn heights_in(list: Bytes, top: u64) -> Option<Set> {
     let spans = decode_list(list, MAX_RANGES).ok()?.into_iter().map(Span::decode);
     let is_possible = |span: &Span| span.bottom <= span.top && span.top <= top;
     spans.map(|span| span.ok().filter(is_possible).map(Span::heights)).collect()

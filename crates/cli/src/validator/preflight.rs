@@ -20,12 +20,13 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// `current` is in office, and `after` will be once `change` has taken effect.
+    /// `current` is in office at `tip`, and `after` will be once `change` has taken effect.
     pub async fn take(
         chain: &ChainId,
         change: &Change,
         current: &ValidatorSet,
         after: &'a ValidatorSet,
+        tip: u64,
     ) -> Result<Self> {
         let began = Instant::now();
         let switch = Some(change).filter(|it| matches!(it.action, Action::Switch(_)));
@@ -34,7 +35,7 @@ impl<'a> Survey<'a> {
             let reports = census::take(chain, after.iter(), switch).await?;
             let verdicts = after.iter().zip(&reports).map(async |(member, report)| {
                 let is_in_place = current.iter().any(|it| it == member);
-                let why = why_absent(member, report, is_in_place, protocol).await?;
+                let why = why_absent(member, report, is_in_place, protocol, tip).await?;
                 Some(format!("{} ({why})", member.state_address))
             });
             let absent = join_all(verdicts).await.into_iter().flatten().collect();
@@ -82,7 +83,7 @@ impl<'a> Survey<'a> {
 
     /// With f + 1 complete validators, an honest one can always give a joiner any part of the state.
     pub fn ensure_state_survives(&self, tip: u64) -> Result<()> {
-        let holds = |it: &&Report| it.health.complete && !is_behind(&it.health, tip);
+        let holds = |it: &&Report| it.health.is_a_copy(tip);
         let complete = self.reports.iter().flatten().filter(holds).count();
         let needed = self.after.faults() + 1;
         ensure!(
@@ -131,6 +132,7 @@ async fn why_absent(
     report: &Result<Report, NoReport>,
     is_in_place: bool,
     protocol: u32,
+    tip: u64,
 ) -> Option<String> {
     let Report { build, health, .. } = match report {
         Ok(report) => report,
@@ -138,10 +140,12 @@ async fn why_absent(
     };
     if !build.speaks(protocol) {
         Some(format!("runs {build}"))
+    } else if !health.keeps_up(tip) {
+        Some("not in touch with the chain".into())
+    } else if health.standby {
+        Some("runs as a standby".into())
     } else if is_in_place {
         (!health.signing).then(|| "not signing".into())
-    } else if !health.following {
-        Some("not in touch with the chain".into())
     } else {
         let is_reached = census::reaches_mesh(member).await;
         (!is_reached).then(|| format!("nothing listens at {}", member.mesh_address))
@@ -155,12 +159,34 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test]
+    async fn a_validator_that_is_cut_off_or_far_behind_would_not_sign_whatever_it_last_did() {
+        let chain = Committee::new(4, 8, kestrel_trie::Hash([0; 32]));
+        let member = chain.set().get(0).unwrap();
+        let would_sign = async |height, following| {
+            let health =
+                Health { height, complete: true, following, signing: true, standby: false };
+            let build = Build::this().clone();
+            let report = Ok(Report { key: member.mesh_key, build, health, ready: None });
+            why_absent(member, &report, true, 2, 500).await.is_none()
+        };
+        assert!(would_sign(499, true).await);
+        assert!(!would_sign(499, false).await);
+        assert!(!would_sign(100, true).await);
+    }
+
     #[test]
     fn a_whole_state_from_long_ago_is_not_counted_as_a_copy() {
         let chain = Committee::new(4, 8, kestrel_trie::Hash([0; 32]));
         let survives = |heights: [u64; 2]| {
             let reports = chain.set().iter().zip(heights).map(|(member, height)| {
-                let health = Health { height, complete: true, following: true, signing: false };
+                let health = Health {
+                    height,
+                    complete: true,
+                    following: true,
+                    signing: false,
+                    standby: false,
+                };
                 Ok(Report {
                     key: member.mesh_key,
                     build: Build::this().clone(),

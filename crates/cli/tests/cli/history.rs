@@ -83,9 +83,7 @@ fn the_test_for_a_safe_history_waits_for_the_gap_of_a_node_that_was_away() {
     validators.hide_history_from(|| {
         machine.restart(&mut shell);
         eventually(|| shell.get(NODE, "/v1/blocks/1").0 == 200);
-        let api = shell.api(NODE);
-        let blanks = [("http://127.0.0.1:9000", api.as_str())];
-        let said = machine.follow(&mut shell, "See that the history is safe", &blanks);
+        let said = machine.follow(&mut shell, "See that the history is safe", &[]);
         assert!(said.contains("history is here"));
         assert_serves(&shell, top);
     });

@@ -55,7 +55,8 @@ fn wait_ends_once_its_condition_holds_and_otherwise_gives_the_reason() {
         shell.ok(&wait(0, &format!("{goal} --timeout 2m")));
     }
     eventually(|| shell.get(0, "/health/durable").0 == 200);
-    eventually(|| shell.get(2, "/health/ready").0 == 200);
+    let scarce = "its fill is off, it holds";
+    eventually(|| shell.text(2, "GET", "/health/ready").1.contains(scarce));
     assert_eq!(shell.get(2, "/health/durable").0, 503);
     shell.fails(&wait(2, "--for complete --timeout 0s"), "% of the state");
     shell.fails(&wait(0, "--height 99999 --timeout 0s"), "its state is at height");
@@ -66,6 +67,7 @@ fn wait_ends_once_its_condition_holds_and_otherwise_gives_the_reason() {
     shell.fails(&wait(0, "--for safe-to-stop --timeout 0s"), "the margin is 0");
     let _rest = (full, third, shell.start_node(&home(2), ""));
     shell.ok(&wait(0, "--for safe-to-wipe --timeout 2m"));
+    eventually(|| shell.get(3, "/health/ready").0 == 200);
 }
 
 /// It closes no connection, so the others notice only its silence.

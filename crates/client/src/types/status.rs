@@ -88,9 +88,13 @@ pub struct Status {
     /// `history_blocks` in its settings bounds them. It is 0 only on a node that is in touch with the
     /// chain, and has written or read every block since its start. Until then it may be null.
     pub history_blocks_left: Option<u64>,
-    /// What those would take of the link and the disk, if they were as large as the newest.
+    /// Whether it is set to keep every block, as it is without `history_blocks`.
+    #[serde(default)]
+    pub keeps_all_blocks: bool,
+    /// What the blocks that are left would take of the link and the disk, if they were as large as the newest.
     pub history_bytes_left: u64,
-    /// How many of the blocks that it is set to keep are scarce or lost. Null until it has asked its peers.
+    /// How many of the blocks that it is set to keep are scarce or lost. Null until it has asked its peers,
+    /// and while it is out of touch.
     pub history_copies: Option<HistoryCopies>,
     /// Transfers in its mempool.
     pub pending_transfers: u64,
@@ -112,6 +116,8 @@ pub struct Status {
     pub next_switch: Option<Switch>,
     /// The first block of the epoch that it waits for, if a final change has made it a validator.
     pub votes_from_height: Option<u64>,
+    /// The first block of another list of validators, while a final change waits for it.
+    pub members_change_at_height: Option<u64>,
     /// How many more validators may fail before the chain halts: those that are signing and can be
     /// called, less the quorum. Negative on a halted chain. Null in its first seconds, and on a
     /// follower that reaches no validator.
@@ -121,7 +127,7 @@ pub struct Status {
     /// The same as `other_copies`, with this node's own. Null unless it is a validator.
     pub complete_validators: Option<u64>,
     /// How many other validators say that they hold the whole state, and can be called. Null in its
-    /// first seconds.
+    /// first seconds. A follower counts those that it has asked, which in a large set are not all.
     pub other_copies: Option<u64>,
     /// How many validators of the current set may be faulty: f.
     #[serde(default)]
@@ -150,12 +156,28 @@ pub enum FirstVote {
 /// Counts of blocks, by what the peers in reach say that they hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryCopies {
-    /// This node holds them, and at most one peer does.
+    /// This node holds them, and at most one peer keeps them for as long.
     pub scarce_blocks_held: u64,
-    /// This node lacks them, and only one or two peers hold them.
+    /// This node lacks them, a peer offers them, and fewer than f + 2 validators keep them for as long.
     pub scarce_blocks_left: u64,
-    /// Neither this node nor any peer holds them.
+    /// This node lacks them, has found no peer that offers them, and they are not declared lost.
     pub lost_blocks: u64,
+    /// The first and the last height of the lowest range of those.
+    pub first_lost_range: Option<[u64; 2]>,
+    /// Headers that this node lacks, and that fewer than f + 2 validators have.
+    #[serde(default)]
+    pub scarce_headers_left: u64,
+}
+
+/// What would be left if a node were wiped. Only disks that have just been read back count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CheckedCopies {
+    /// How many other validators have a sealed copy of the whole state.
+    pub state_copies: u64,
+    /// The node's blocks that neither f + 1 other validators keep, nor two other nodes have shown.
+    pub scarce_blocks: u64,
+    /// Its headers that fewer than f + 1 other validators have, with the handovers among them.
+    pub scarce_headers: u64,
 }
 
 /// Something about a node's machine that its operator should change.

@@ -29,6 +29,7 @@ pub(super) fn router(api: Api) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(status::status))
         .routes(routes!(status::overview))
+        .routes(routes!(status::copies))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::accounts))
         .routes(routes!(transfers::submit))

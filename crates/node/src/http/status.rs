@@ -4,13 +4,15 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::{Json, extract::State};
 use kestrel_chain::{Chain, Lacking};
-use kestrel_client::{ApiError, HistoryCopies, Overview, Peer, Status};
+use kestrel_client::{ApiError, CheckedCopies, HistoryCopies, Overview, Peer, Status, schema};
 use kestrel_net::Build;
 use kestrel_work::blocking;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::{
     Api,
-    reply::{Refusal, Reply},
+    reply::{Query, Refusal, Reply},
     sender::Sender,
 };
 use crate::{governance, health};
@@ -32,13 +34,15 @@ impl Api {
             status.protocol = node.chain.protocol();
             status.next_switch = governance::coming_switch(&node.chain, self.0.genesis.epochs());
             status.votes_from_height = node.chain.joins_set_at();
+            status.members_change_at_height = governance::members_change_at(&node.chain);
             status.block_age_ms = self.block_age().map(|age| age.as_millis() as u64);
             // A node that is out of touch cannot know that it lacks nothing.
             let missing = node.chain.missing_history();
             let missing = missing.filter(|(blocks, _)| *blocks > 0 || node.chain.is_current());
             status.history_blocks_left = missing.map(|(blocks, _)| blocks);
             status.history_bytes_left = missing.map_or(0, |(_, bytes)| bytes);
-            status.history_copies = history_copies(&node.chain);
+            status.keeps_all_blocks = node.chain.keeps_all_blocks();
+            status.history_copies = history_copies(&node.chain, !status.fill_off);
             status.durable &= status.history_blocks_left == Some(0);
             let estimate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
             let estimate = estimate.filter(|_| !status.complete && !status.fill_off);
@@ -60,18 +64,47 @@ impl Api {
     }
 }
 
-fn history_copies(chain: &Chain) -> Option<HistoryCopies> {
-    fn blocks(ranges: &[Lacking], counts: impl Fn(&&Lacking) -> bool) -> u64 {
-        let ranges = ranges.iter().filter(counts);
-        ranges.map(|range| range.heights.end() - range.heights.start() + 1).sum()
-    }
-    let (lacking, scarce) = (chain.lacking_history()?, chain.scarce_history());
-    let not_held = blocks(&lacking, |range| range.copies < 2);
-    Some(HistoryCopies {
-        scarce_blocks_held: blocks(&scarce, |_| true).saturating_sub(not_held),
-        scarce_blocks_left: blocks(&lacking, |range| range.offers > 0 && range.copies < 3),
-        lost_blocks: blocks(&lacking, |range| range.offers == 0),
+/// A node that is out of touch does not ask its peers, and so does not know.
+fn history_copies(chain: &Chain, fetches: bool) -> Option<HistoryCopies> {
+    let (shortfall, scarce) = (chain.shortfall(fetches)?, chain.scarce_history()?);
+    let length = |range: &Lacking| range.heights.end() - range.heights.start() + 1;
+    chain.is_current().then(|| HistoryCopies {
+        scarce_blocks_held: scarce.iter().map(length).sum(),
+        scarce_blocks_left: shortfall.offered_blocks,
+        lost_blocks: shortfall.unfound_blocks,
+        first_lost_range: shortfall.first_unfound,
+        scarce_headers_left: shortfall.headers,
     })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Waited {
+    /// For how long the asker has been waiting. Only disks that were read back in that time count.
+    #[serde(default)]
+    #[param(value_type = Option<schema::Number>)]
+    waited_ms: u64,
+}
+
+/// What other disks are known to keep of this node's data, for `kestrel wait --for safe-to-wipe`.
+///
+/// While it is called every few seconds, the node has its peers read their disks back and show scarce blocks.
+#[utoipa::path(get, path = "/v1/copies", params(Waited), responses(
+    (status = 200, description = "What is known so far", body = CheckedCopies),
+    (status = 400, description = "A bad query string", body = ApiError),
+    (status = 503, description = "The node is starting", body = ApiError),
+))]
+pub(super) async fn copies(
+    State(api): State<Api>,
+    Query(Waited { waited_ms }): Query<Waited>,
+) -> Reply<Json<CheckedCopies>> {
+    let left = api.node()?.chain.after_wipe(Duration::from_millis(waited_ms));
+    let left = left.ok_or_else(|| Refusal::not_yet("the node has not counted its blocks yet"))?;
+    Ok(Json(CheckedCopies {
+        state_copies: left.state_copies as u64,
+        scarce_blocks: left.scarce_blocks,
+        scarce_headers: left.scarce_headers,
+    }))
 }
 
 /// The node's height, its part in the chain, and how far its join has come.
@@ -113,7 +146,7 @@ pub(super) async fn live() -> &'static str {
 
 /// Whether the node answers queries, and a rolling replacement may go on to the next machine.
 ///
-/// With the fill on, a validator must have voted, and the node must hold whatever is scarce and to be had.
+/// A validator must have voted, and the node must hold whatever it does not know to be plentiful.
 #[utoipa::path(get, path = "/health/ready", responses(
     (status = 200, description = "It is so", body = String),
     (status = 503, description = "Why not", body = ApiError),

@@ -145,10 +145,11 @@ impl Participation {
         self.0.lock().signers().is_some_and(Signers::lacks_signers)
     }
 
-    /// How many validators besides `own` can supply the whole state.
+    /// How many validators besides `own` can supply the whole state. `None` unless each has told this node
+    /// itself, on the mesh: two liars among three reports could name any number.
     pub fn other_copies(&self, own: &MeshKey) -> Option<u64> {
         let state = self.0.lock();
-        let signers = state.signers().filter(|_| state.source != Source::Certificates);
+        let signers = state.signers().filter(|_| state.source == Source::FirstHand);
         signers.map(|it| it.other_copies(own))
     }
 

@@ -1,0 +1,203 @@
+//! What a node says that it keeps: the service `kept`, and what its caller makes of the answer.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::{Buf, BufMut, Bytes};
+use kestrel_ledger::MeshKey;
+use kestrel_net::{CallError, Lane, Peer, ServiceId};
+use tokio::time::Instant;
+
+use super::{earlier, handovers_from};
+use crate::{
+    archive::{Heights, Shelf},
+    framing::{Malformed, Reader, Writer},
+    offers::{Claim, ReadBack, Set},
+    params::{RECENT, SHORT_GAP, SURVEY_PERIOD},
+    shared::{Shared, address},
+    wire::Span,
+};
+
+/// The most ranges of blocks, and of headers, in an answer. Lower ones count as not kept.
+const MAX_RANGES: usize = 1024;
+/// The request is a [`Request`], and the reply a [`Kept`].
+pub(crate) const KEPT: ServiceId =
+    ServiceId::new("kept").max_request(2).max_reply(2 * 20 * MAX_RANGES + 128).cost_us(50);
+
+/// What the caller wants read back from the disk.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Request {
+    pub(crate) state: bool,
+    pub(crate) archive: bool,
+}
+
+/// A node's word on its own disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Kept {
+    /// It is the same under each of the node's addresses.
+    pub(crate) key: MeshKey,
+    /// For how many blocks it keeps each one, or `u64::MAX`.
+    pub(crate) keeps: u64,
+    pub(crate) has_state: bool,
+    /// How many milliseconds ago the latest whole reading of the state began, or `u64::MAX`.
+    pub(crate) state_read_ms: u64,
+    /// The same for the archive.
+    pub(crate) archive_read_ms: u64,
+    /// Those that it has synced or read back, and is set to keep.
+    pub(crate) blocks: Vec<Heights>,
+    pub(crate) headers: Vec<Heights>,
+}
+
+impl Kept {
+    pub(crate) fn own(shared: &Shared) -> Self {
+        let (copies, archive, tip) = (&shared.copies, &shared.archive, shared.height());
+        let confirmed = |shelf: &Shelf, from| shelf.inventory().confirmed(from..=tip);
+        let first = handovers_from(shared);
+        let headers = &confirmed(&archive.headers, first) | &confirmed(&archive.blocks, first);
+        let blocks = confirmed(&archive.blocks, shared.floor());
+        let unproven = shared.unproven(&(1..=tip));
+        let [blocks, headers] = [blocks, headers].map(|held| {
+            super::without(held, &unproven).into_iter().rev().take(MAX_RANGES).collect()
+        });
+        let ms = |began: Option<Instant>| {
+            began.map_or(u64::MAX, |it| it.elapsed().as_millis() as u64 + 1)
+        };
+        Self {
+            key: shared.key.mesh_key(),
+            keeps: shared.keep_blocks.unwrap_or(u64::MAX),
+            has_state: copies.has_state() == Some(true),
+            state_read_ms: ms(copies.state_readings.last_began()),
+            archive_read_ms: ms(copies.archive_readings.last_began()),
+            blocks,
+            headers,
+        }
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        let mut out = Writer::default();
+        out.0.put_slice(&self.key.0);
+        out.0.put_u64(self.keeps);
+        out.0.put_u8(self.has_state.into());
+        out.0.put_u64(self.state_read_ms);
+        out.0.put_u64(self.archive_read_ms);
+        for ranges in [&self.blocks, &self.headers] {
+            out.list(ranges.iter().map(|range| Span::from(range.clone()).encode()));
+        }
+        out.finish()
+    }
+
+    pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let (mut reader, mut key) = (Reader::new(bytes), [0; 32]);
+        reader.0.try_copy_to_slice(&mut key)?;
+        let range = |bytes| {
+            let span = Span::decode(bytes)?;
+            (1..=span.top).contains(&span.bottom).then(|| span.heights()).ok_or(Malformed)
+        };
+        let kept = Self {
+            key: MeshKey(key),
+            keeps: reader.0.try_get_u64()?,
+            has_state: *[false, true].get(usize::from(reader.0.try_get_u8()?)).ok_or(Malformed)?,
+            state_read_ms: reader.0.try_get_u64()?,
+            archive_read_ms: reader.0.try_get_u64()?,
+            blocks: reader.list(MAX_RANGES)?.into_iter().map(range).collect::<Result<_, _>>()?,
+            headers: reader.list(MAX_RANGES)?.into_iter().map(range).collect::<Result<_, _>>()?,
+        };
+        reader.end().map(|()| kept)
+    }
+
+    /// The blocks of which it is a copy to a node at `tip` that `keeps` so many. It is none if it drops
+    /// them sooner than that node would.
+    fn copied_blocks(&self, tip: u64, keeps: u64) -> Set {
+        if self.keeps < keeps {
+            return Set::new();
+        }
+        let mut blocks = with_the_newest(&self.blocks, tip);
+        // It may be a moment ahead, and the other node is about to drop the same blocks.
+        let floor = (tip + SHORT_GAP).saturating_sub(keeps) + 1;
+        if blocks.contains(&floor) {
+            blocks.insert(1..=floor);
+        }
+        blocks
+    }
+}
+
+/// A node that has blocks near the `tip` follows the chain, and may have yet to write the newest.
+fn with_the_newest(ranges: &[Heights], tip: u64) -> Set {
+    let mut set = Set::from_iter(ranges.iter().cloned());
+    let top = set.last().map(|range| *range.end());
+    set.extend(
+        top.filter(|top| *top >= tip.saturating_sub(RECENT as u64)).map(|top| top..=u64::MAX),
+    );
+    set
+}
+
+pub(crate) fn register(shared: &Arc<Shared>) {
+    let holder = shared.clone();
+    shared.network.register(KEPT, move |_, _, request: Bytes| {
+        let readings = [&holder.copies.state_readings, &holder.copies.archive_readings];
+        readings
+            .iter()
+            .zip(request)
+            .filter(|(_, flag)| *flag == 1)
+            .for_each(|(it, _)| it.request());
+        std::future::ready(Kept::own(&holder).encode())
+    });
+}
+
+/// `None` if the peer gives no answer, or one in this node's own name.
+pub(crate) async fn ask(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Claim> {
+    let (at, request) = (Instant::now(), vec![wanted.state.into(), wanted.archive.into()]);
+    let call = shared.network.call_within(peer, KEPT, Lane::Urgent, request.into(), SURVEY_PERIOD);
+    let (kept, can_read_back) = match call.await {
+        Err(CallError::NoService) => (earlier::ask(shared, peer).await?, false),
+        reply => (Kept::decode(reply.ok()?).ok()?, true),
+    };
+    let read = |ms| match at.checked_sub(Duration::from_millis(ms)) {
+        _ if !can_read_back => ReadBack::Unable,
+        Some(began) if ms < u64::MAX => ReadBack::Since(began),
+        _ => ReadBack::Never,
+    };
+    let (lineage, tip) = (shared.lineage(), shared.height());
+    let member = lineage.latest().index_of(&kept.key).and_then(|index| lineage.latest().get(index));
+    (kept.key != shared.key.mesh_key()).then(|| Claim {
+        key: kept.key,
+        is_validator: member.and_then(address).as_ref() == Some(peer),
+        at,
+        has_state: kept.has_state,
+        state_read: read(kept.state_read_ms),
+        archive_read: read(kept.archive_read_ms),
+        blocks: kept.copied_blocks(tip, shared.keep_blocks.unwrap_or(u64::MAX)),
+        headers: with_the_newest(&kept.headers, tip),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn kept(keeps: u64, blocks: Heights) -> Kept {
+        Kept {
+            key: MeshKey([7; 32]),
+            keeps,
+            has_state: true,
+            state_read_ms: 5,
+            archive_read_ms: u64::MAX,
+            blocks: vec![blocks],
+            headers: vec![9..=12, 1..=3],
+        }
+    }
+
+    #[test]
+    fn a_claim_survives_the_trip_and_an_empty_range_is_refused() {
+        assert_eq!(Kept::decode(kept(9, 1..=9).encode()), Ok(kept(9, 1..=9)));
+        assert_eq!(Kept::decode(kept(9, Heights::new(9, 1)).encode()), Err(Malformed));
+    }
+
+    #[test]
+    fn a_peer_is_a_copy_only_if_it_keeps_blocks_for_as_long() {
+        let copied = |peer: Kept, keeps| Vec::from_iter(peer.copied_blocks(100, keeps));
+        assert_eq!(copied(kept(86_400, 1..=100), u64::MAX), []);
+        assert_eq!(copied(kept(50, 52..=101), 50), [1..=u64::MAX]);
+        assert_eq!(copied(kept(50, 90..=99), 50), [90..=u64::MAX]);
+        assert_eq!(copied(kept(u64::MAX, 2..=60), u64::MAX), [2..=60]);
+    }
+}

@@ -1,0 +1,103 @@
+use std::time::Duration;
+
+use super::*;
+use crate::archive::{Heights, set_of};
+
+/// A follower's, beside seven validators.
+fn rule() -> Rule {
+    Rule { faults: 2, is_validator: false, now: Instant::now(), read_since: None }
+}
+
+/// Keys under 7 are validators'.
+fn claim(key: u8, blocks: impl IntoIterator<Item = Heights>) -> Claim {
+    Claim {
+        key: MeshKey([key; 32]),
+        is_validator: key < 7,
+        at: Instant::now(),
+        has_state: true,
+        state_read: ReadBack::Never,
+        archive_read: ReadBack::Never,
+        blocks: Set::from_iter(blocks),
+        headers: Set::new(),
+    }
+}
+
+/// Each claim comes from an address of its own.
+fn offers(claims: impl IntoIterator<Item = Claim>) -> Offers {
+    let offer = |(port, claim): (u16, Claim)| {
+        let offer = Offer { served: claim.blocks.clone(), claim: Some(claim) };
+        (format!("a:{port}").parse().unwrap(), offer)
+    };
+    let by_peer = (1..).zip(claims).map(offer).collect();
+    Offers { by_peer, known_to: Some(42), ..Offers::default() }
+}
+
+fn keepers(keys: &[u8]) -> Offers {
+    offers(keys.iter().map(|key| claim(*key, [1..=40])))
+}
+
+/// Every claimant shows what it is asked for.
+fn spare_once_shown(mut offers: Offers, rule: Rule) -> Set {
+    while let Some((peer, key, blocks)) = offers.count(rule).next_to_show(set_of(1..=40), &[]) {
+        offers.shown.entry((peer, key)).or_default().extend(blocks);
+    }
+    offers.count(rule).spare_blocks()
+}
+
+#[test]
+fn offers_are_counted_for_each_height_that_the_peers_were_asked_about() {
+    let (rule, offers) = (rule(), offers([claim(0, [1..=4, 8..=40]), claim(1, [3..=40])]));
+    let counts = offers.of(&set_of(2..=42), rule).unwrap().into_iter();
+    let expected = [(2..=2, 1), (3..=4, 2), (5..=7, 1), (8..=40, 2), (41..=42, 0)];
+    assert_eq!(Vec::from_iter(counts.map(|it| (it.heights, it.offers))), expected);
+    assert_eq!(offers.of(&set_of(2..=43), rule), None);
+}
+
+#[test]
+fn a_node_is_one_copy_under_any_number_of_addresses() {
+    let (rule, aliases) = (rule(), keepers(&[9, 9, 9]));
+    let counted = Lacking { heights: 1..=40, offers: 3, copies: 1 };
+    assert_eq!(aliases.of(&set_of(1..=40), rule), Some(vec![counted]));
+    assert!(aliases.count(rule).claimed_by_three().is_empty());
+    assert!(spare_once_shown(aliases, rule).is_empty());
+    assert_eq!(spare_once_shown(keepers(&[9, 9, 8]), rule), set_of(1..=40));
+}
+
+#[test]
+fn words_alone_count_only_from_more_validators_than_may_lie() {
+    let rule = rule();
+    let counts = |keys: &[u8]| {
+        let offers = keepers(keys);
+        let count = offers.count(rule);
+        [count.spare_blocks(), count.plenty(|it| &it.blocks)].map(|it| !it.is_empty())
+    };
+    assert_eq!(counts(&[0, 1, 7, 8, 9]), [false, false]);
+    assert_eq!(counts(&[0, 1, 2]), [true, false]);
+    assert_eq!(counts(&[0, 1, 2, 3]), [true, true]);
+    assert_eq!(keepers(&[0, 7, 8]).count(rule).state_copies(), 1);
+}
+
+#[test]
+fn a_validator_lets_only_validators_show_its_blocks() {
+    let rule = Rule { is_validator: true, ..rule() };
+    assert!(spare_once_shown(keepers(&[0, 8, 9]), rule).is_empty());
+    assert_eq!(spare_once_shown(keepers(&[0, 1]), rule), set_of(1..=40));
+}
+
+#[test]
+fn a_wipe_counts_only_recent_claims_of_disks_that_were_read_during_the_wait() {
+    let (rule, second) = (rule(), Duration::from_secs(1));
+    let read = ReadBack::Since(rule.now);
+    let offers = offers((0..3).map(|key| Claim {
+        state_read: read,
+        archive_read: read,
+        ..claim(key, [1..=40])
+    }));
+    let counts = |since, now| {
+        let count = offers.count(Rule { read_since: Some(since), now, ..rule });
+        (count.state_copies(), size(&count.spare_blocks()))
+    };
+    assert_eq!(counts(rule.now, rule.now), (3, 40));
+    assert_eq!(counts(rule.now + second, rule.now), (0, 0));
+    assert_eq!(counts(rule.now, Instant::now() + CLAIM_LASTS), (0, 0));
+}

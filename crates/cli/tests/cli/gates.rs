@@ -1,0 +1,133 @@
+//! No gate lets the last copy go or the chain halt, and each opens once that is sure.
+
+use std::{fs, os::unix::fs::FileExt, time::Duration};
+
+use crate::{
+    fleet::{Fleet, home},
+    shell::eventually,
+};
+
+const SCARCE: &str = "blocks that fewer than two other";
+
+/// Four validators and some followers, of which only `keepers` keep more than two blocks.
+fn with_keepers(followers: u16, keepers: &[u16]) -> Fleet {
+    let fleet = Fleet::new(4, followers, "--accounts 300 --history-blocks 2");
+    keepers.iter().for_each(|node| fleet.set(*node, "history_blocks", None));
+    fleet
+}
+
+/// On a busy machine a wait may end for another reason at first. It must never succeed.
+#[track_caller]
+fn assert_refuses(fleet: &Fleet, node: u16, gate: &str, reason: &str) {
+    let wait = format!("wait --for {gate} --timeout 15s --home {}", home(node));
+    eventually(|| {
+        let output = fleet.shell.output(&wait);
+        assert!(!output.status.success(), "{gate} has passed");
+        String::from_utf8_lossy(&output.stderr).lines().last().is_some_and(|it| it.contains(reason))
+    });
+}
+
+#[test]
+fn a_keeper_is_not_ready_without_its_blocks_until_it_finds_them_or_they_are_declared_lost() {
+    let mut fleet = with_keepers(2, &[4, 5]);
+    fleet.start(0..5);
+    fleet.wait(4, "--for durable --height 8");
+    for validator in 0..4 {
+        fleet.wipe(validator);
+        fleet.await_ready(validator);
+        fleet.wait(validator, "--for durable");
+    }
+    let await_search = |fleet: &Fleet| {
+        eventually(|| {
+            let (code, reason) = fleet.shell.text(5, "GET", "/health/ready");
+            assert_eq!(code, 503, "it is ready without block 1");
+            reason.contains("is looking for a node with")
+        });
+    };
+    fleet.stop(4);
+    fleet.start([5]);
+    await_search(&fleet);
+
+    let unfound = format!("[[1, {}]]", fleet.height(0));
+    fleet.stop(5);
+    fleet.set(5, "lost_blocks", Some(&unfound));
+    fleet.start([5]);
+    fleet.await_ready(5);
+
+    fleet.set(5, "lost_blocks", None);
+    fleet.wipe(5);
+    await_search(&fleet);
+    fleet.start([4]);
+    fleet.await_ready(5);
+    assert!(fleet.serves(5, 1));
+}
+
+#[test]
+fn blocks_that_their_holders_are_set_to_drop_are_no_copies() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300 --history-blocks 86400");
+    fleet.set(0, "history_blocks", None);
+    fleet.start(0..4);
+    fleet.wait(0, "--for durable --height 3");
+    assert_refuses(&fleet, 0, "safe-to-wipe", SCARCE);
+    fleet.wait(0, "--for history");
+    assert_refuses(&fleet, 1, "history", "it has history_blocks");
+    fleet.wait(1, "--for safe-to-wipe");
+}
+
+#[test]
+fn a_keeper_with_three_addresses_is_one_copy() {
+    let mut fleet = with_keepers(3, &[4, 5, 6]);
+    let aliases = [(); 2].map(|()| fleet.alias(5, Duration::ZERO).to_string());
+    fleet.set(4, "peers", Some(&format!("{aliases:?}")));
+    fleet.start(0..6);
+    fleet.wait(5, "--for durable --height 3");
+    eventually(|| fleet.status(4)["peers"] == 7);
+    assert_refuses(&fleet, 4, "safe-to-wipe", SCARCE);
+    fleet.start([6]);
+    fleet.wait(4, "--for safe-to-wipe");
+}
+
+#[test]
+fn the_only_sound_state_is_wiped_only_after_the_others_have_found_and_mended_their_rot() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 400000 --copy-state");
+    fleet.start(0..4);
+    (0..4).for_each(|node| fleet.wait(node, "--for durable --height 1"));
+    for node in 1..4 {
+        let files = fs::read_dir(fleet.shell.path(&format!("{}/data/state", home(node)))).unwrap();
+        let files = files.map(|file| file.unwrap().path());
+        let runs = files.filter(|path| path.extension().is_some_and(|it| it == "run"));
+        let (size, path) = runs.map(|path| (path.metadata().unwrap().len(), path)).max().unwrap();
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0; 8192], size / 3).unwrap();
+    }
+    fleet.wait(0, "--for safe-to-wipe");
+    fleet.wipe(0);
+    (0..4).for_each(|node| fleet.wait(node, "--for complete"));
+}
+
+#[test]
+fn a_newcomer_that_the_chain_will_need_may_neither_be_a_standby_nor_stop() {
+    let mut fleet = Fleet::new(4, 1, "--accounts 300 --epoch-blocks 600");
+    fleet.flags.insert(4, "--standby");
+    fleet.start([0, 1, 2, 4]);
+    [0, 1, 2].into_iter().for_each(|node| fleet.wait(node, "--for voting"));
+    fleet.wait(4, "--for complete");
+    fleet.shell.fails(&fleet.addition_of(4), "this would halt the chain");
+    fleet.flags.clear();
+    fleet.stop(4);
+    fleet.start([4]);
+    fleet.wait(4, "--for complete");
+    fleet.shell.ok(&fleet.addition_of(4));
+    assert_refuses(&fleet, 4, "safe-to-stop", "the validators change at height 600");
+}
+
+#[test]
+fn a_wait_goes_by_the_node_of_the_home_too_if_the_environment_names_another() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300");
+    fleet.start(0..3);
+    fleet.wait(0, "--height 1");
+    fleet.shell.variables = vec![("KESTREL_API", fleet.shell.api(0)), ("KESTREL_HOME", home(3))];
+    fleet.shell.fails("wait --height 1 --timeout 0s", &fleet.shell.api(3));
+    fleet.start([3]);
+    fleet.shell.ok("wait --height 1 --timeout 2m");
+}

@@ -1,0 +1,47 @@
+# A gate passes only on positive evidence
+
+- **Decision.** `/health/ready` and `kestrel wait` count a copy only if its holder has said so itself, lately, of data that it has verified, synced and is set to keep. Unknown means no.
+- **Main figure.** Twelve cases in which a gate let data go or halted the chain all end well. A wait for `safe-to-wipe` on a small network takes about 13 s, where it took 10.
+- **Status.** Current. It replaces the counting in [replacing-machines.md](replacing-machines.md#readiness).
+
+## The problem
+
+Independent testers (models) lost blocks or accounts in nine ways while obeying the gates, most of them with no fault. Each time the gate had passed on the absence of bad news:
+nobody whom it asked had the block, two addresses claimed it, or nobody had met rot yet. The entries named `bug-*` here have each case.
+
+## The rule
+
+| Question | Evidence |
+|---|---|
+| May a node be ready without something? | f + 2 other validators claim it. With f liars and the next wipe, one is left |
+| May its copy of the state or of a header go? | f + 1 other validators claim it, and have read their disks since the wait began |
+| May its copy of a block go? | The same, or two nodes have read their disks and have sent it |
+
+A node is its key. A claim counts as a validator's only from the address that the set has for that key, and for 8 s.
+
+## The options
+
+None of those that were not chosen was built.
+
+| Option | Why not |
+|---|---|
+| Ready once every known address has been asked | A keeper that is restarting, or whose address has not spread, gives the same silence as a lost block |
+| Count three followers' claims for readiness | Anyone can run three. Fetching needs nobody's honesty, and always ends. Only a node with its fill off, which cannot fetch, goes by them |
+| Only count beyond f | Three keepers among 31 validators would never be safe to wipe |
+| Ask for a sample of blocks | It misses a liar that lacks few |
+| Sign the claims | A follower can make keys at will, and a validator is already bound by its address |
+| Add to the reply of `held` | Earlier builds refuse a third list. So `kept` is a service of its own |
+| Count no peer of an earlier build | No disk could be replaced by `safe-to-wipe` during an upgrade. They count by their word, and never for a node's readiness without blocks |
+
+## The costs
+
+- Each survey is two small calls a peer and not one. A node that stays short of copies, such as a sole keeper, dials up to four addresses a second for good.
+- A wipe has every complete validator read its disk once. A wipe of one of a few keepers also downloads the history twice.
+- A node whose blocks are lost everywhere is unready until they are declared so. One that lacks state which nobody has is unready for good.
+- With the fill off, a node is unready while fewer than f + 2 other validators are complete.
+
+## What remains
+
+- A liar can show blocks and delete them afterwards. With at most f keepers all may be such liars, so no gate can exclude that.
+- `/health/ready` does not have disks read back.
+- The gates reserve nothing, so two operators can pass them at once.
