@@ -110,7 +110,7 @@ fn damaged_archive() -> Target {
     .with_slack(4 << 20)
 }
 
-/// One intact file gives every record. Otherwise each that is missing is admitted, unless it is among the last.
+/// One intact file gives every record. Otherwise each that is missing is admitted.
 fn damaged_vote_log() -> Target {
     let (disk, written) = (MemoryDisk::new(), [vec![0; 9], vec![1; 4001], vec![2; 500]]);
     consensus::write_vote_log(&disk, &written).unwrap();
@@ -120,7 +120,7 @@ fn damaged_vote_log() -> Target {
     Target::new("vote_damage", seeds, move |harms| {
         let files = damage(intact.clone(), harms);
         let found = consensus::read_vote_log(&store::disk(&files).unwrap()).unwrap();
-        if files.iter().any(|it| intact.contains(it)) {
+        if files.iter().any(|it| !it.1.is_empty() && intact.contains(it)) {
             assert!(found.iter().map(Option::as_deref).eq(written.iter().map(|it| Some(&it[..]))));
         }
         let (mut next, mut is_admitted) = (0, false);
@@ -132,7 +132,7 @@ fn damaged_vote_log() -> Target {
             }
             is_admitted = record.is_none();
         }
-        assert!(next > 0 || is_admitted);
+        assert!(next == written.len() || is_admitted);
         true
     })
     .with_slack(1 << 20)

@@ -24,7 +24,7 @@ We had written that this [cannot be closed](blank-disks.md#what-cannot-be-closed
 | The birth time of `data/` | Misses a copy into a mount point, and one of `consensus/` alone |
 | The birth time of a file from the first start | Misses `cp -a backup/. data` and `rsync`, which keep the file that is there |
 | **The birth time of a file from each start** | Chosen. The backup's file is gone by the time that it is restored, so it is born again |
-| A counter outside `data/` | It is restored with the home, and a home may be read-only |
+| A counter outside `data/` | It is restored with the home, and a home may be read-only. It was [added later](bug-old-data-moved-back.md), for what it does show |
 
 The time is in the *name* of a second file. Contents can rot on all nodes at once, and must not make them all blank. Only a whole stamp that disagrees counts, so nothing
 is synced, and a join waits for no disk. The price is that a power cut just after a start can leave the data unstamped until the next start.
@@ -38,14 +38,17 @@ The state of genesis used to end any blankness, since it marks a founder. It now
 ## The cost
 
 A faithful copy counts too. If more than n - f - 1 validators are copied to new disks at once, the chain waits for [an operator](../../docs/disasters.md#restart-a-halted-chain).
-No node can tell that case from the fork.
+No node can tell that case from the fork. Two remedies were weighed, and neither was built:
+
+- **Going on when all n answer alike.** So do n backups from one earlier stop.
+- **A token that a clean stop leaves in the data and in the home.** A copy that began before the stop can end with the token and still have older votes, and a copy of the whole home has both.
 
 ## What is not noticed
 
-- An image or a snapshot of the whole file system, and an old disk that is mounted again.
-- Old data that is moved back after the newer was deleted.
-- A backup of a running node that is copied over its data with no start in between.
-- A backup from before the first start of this release.
+- An image or a snapshot of the whole file system, an old disk that is mounted again, and data from before this release's first start on it. All are noticed if [the home's note](bug-old-data-moved-back.md) is newer.
+- Without birth times, [a backup of a running node](bug-copy-of-a-running-node.md) that is copied over its data with no start in between.
+
+The first version also missed [hard links](bug-backup-of-hard-links.md), and [a stamp that it could not examine](bug-failed-stat-hid-a-copy.md).
 
 The lab's `restore` leaves the stamps out, so that the fault scenarios still test disks whose age nobody knows. The tests of this rule are in `crates/cli/tests/cli/restored.rs`.
 No test has run on a file system without birth times.

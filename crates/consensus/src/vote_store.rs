@@ -29,7 +29,7 @@ use std::{
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::types::{Epoch, Round, View};
-use kestrel_disk::{Disk, Folder};
+use kestrel_disk::{Disk, Folder, stamp};
 use kestrel_work::blocking;
 use parking_lot::Mutex;
 
@@ -57,7 +57,7 @@ struct Found {
 pub(crate) struct VoteStore {
     pub marks: Arc<Marks>,
     disk: Arc<dyn Disk>,
-    /// Where data format 2 has its [`view_files`].
+    /// Where the [`stamp`] is, and data format 2 has its [`view_files`].
     directory: PathBuf,
     lost_up_to: Option<Round>,
     views: Mutex<Views>,
@@ -162,13 +162,26 @@ impl VoteStore {
     }
 
     fn save(&self, voted: Round) -> io::Result<()> {
-        let (mut log, highest) = (self.log.lock(), voted.max(self.marks.highest()));
+        let log = &mut *self.log.lock();
+        // No copy from before this vote may pass for this disk. The log's sync takes the stamp along.
+        match stamp::renew(&self.directory) {
+            Ok(Some(old)) => side_by_side(|| self.write(log, voted), || old.spoil()).map(drop),
+            Ok(None) => self.write(log, voted),
+            Err(error) => {
+                tracing::debug!(%error, "cannot renew the stamp");
+                self.write(log, voted)
+            }
+        }
+    }
+
+    fn write(&self, log: &mut Option<Log>, voted: Round) -> io::Result<()> {
+        let highest = voted.max(self.marks.highest());
         let unsaved = std::mem::take(&mut *self.unsaved.lock());
         // After a failure nothing more is appended to that log.
         *log = Some(match log.take().filter(|log| !log.is_long()) {
             Some(log) => {
                 side_by_side(
-                    || log.append(&(highest, unsaved).encode()),
+                    || log.append(&*self.disk, &(highest, unsaved).encode()),
                     || self.marks.raise(voted),
                 )?
                 .0

@@ -15,6 +15,7 @@ mod folder;
 #[cfg(feature = "sim")]
 mod memory;
 mod parallel;
+pub mod stamp;
 mod traits;
 
 pub use folder::Folder;

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::{runbook::await_refusal_of_the_last_three, shell::Shell};
+use crate::{runbook::await_refusal_of_the_last_three, shell::Shell, slow_disk::start_with};
 
 /// Runs `script` in each of these homes.
 fn in_homes(shell: &Shell, nodes: impl IntoIterator<Item = u16>, script: &str) {
@@ -17,30 +17,50 @@ fn in_homes(shell: &Shell, nodes: impl IntoIterator<Item = u16>, script: &str) {
 
 /// Runs all four until each has voted for a few more blocks.
 fn run_for_a_while(shell: &Shell) {
+    run_after(shell, || ());
+}
+
+/// The same, and does `job` while they run, before those blocks.
+fn run_after(shell: &Shell, job: impl FnOnce()) {
     let homes = [0, 1, 2, 3].map(|node| format!("net/node{node}"));
     let nodes = homes.each_ref().map(|home| shell.start_node(home, ""));
     homes.iter().for_each(|home| shell.await_status(home, |it| it["voting"] == true));
+    job();
     let goal = shell.get(0, "/v1/status").1["height"].as_u64().unwrap_or(0) + 3;
     homes.iter().for_each(|home| shell.await_status(home, |it| it["height"].as_u64() > Some(goal)));
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
 }
 
-fn three_restored_validators_wait_for_the_fourth(back_up: &str, restore: &str) {
+fn with_three_restored(back_up: &str, restore: &str) -> Shell {
     let shell = Shell::with_testnet("--copy-state");
     run_for_a_while(&shell);
     in_homes(&shell, 1..4, back_up);
     run_for_a_while(&shell);
     in_homes(&shell, 1..4, restore);
-    let _nodes = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
-    (1..4).for_each(|node| shell.await_status(&format!("net/node{node}"), |_| true));
-    await_refusal_of_the_last_three(&shell);
+    shell
 }
+
+fn three_restored_validators_wait_for_the_fourth(back_up: &str, restore: &str) {
+    start_three_that_wait(&with_three_restored(back_up, restore));
+}
+
+fn start_three_that_wait(shell: &Shell) {
+    let _nodes = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    await_refusal(shell);
+}
+
+fn await_refusal(shell: &Shell) {
+    (1..4).for_each(|node| shell.await_status(&format!("net/node{node}"), |_| true));
+    await_refusal_of_the_last_three(shell);
+}
+
+// Where a test removes `trust`, the rest of the home is as old as its data, so that only the data can tell.
 
 #[test]
 fn plain_copies_of_old_data_do_not_take_the_chain_back() {
     three_restored_validators_wait_for_the_fourth(
         "cp -a data backup",
-        "rm -r data && cp -a backup data",
+        "rm -rf data trust && cp -a backup data",
     );
 }
 
@@ -49,8 +69,57 @@ fn plain_copies_of_old_data_do_not_take_the_chain_back() {
 fn images_that_are_declared_restored_do_not_take_the_chain_back() {
     three_restored_validators_wait_for_the_fourth(
         "cp -a data image && rm image/*/origin-*",
-        "rm -r data && mv image data && touch data/restored",
+        "rm -rf data trust && mv image data && touch data/restored",
     );
+}
+
+/// The stamps of the start are the same in the backup, so they stay as they are.
+#[test]
+fn copies_of_running_validators_that_are_put_back_in_place_do_not_take_the_chain_back() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    // Files may vanish under `cp`.
+    run_after(&shell, || in_homes(&shell, 1..4, "until cp -a data backup; do rm -r backup; done"));
+    let delete_newer = "for file in $(cd data && find . -type f); do \
+                        test -e backup/$file || rm data/$file; done";
+    in_homes(&shell, 1..4, &format!("rm -rf trust && {delete_newer} && cp -a backup/. data"));
+    start_three_that_wait(&shell);
+}
+
+#[test]
+fn backups_of_hard_links_do_not_take_the_chain_back() {
+    three_restored_validators_wait_for_the_fourth(
+        "cp -al data backup",
+        "rm -rf data trust && mv backup data",
+    );
+}
+
+#[test]
+fn data_from_before_the_first_start_does_not_begin_the_chain_again() {
+    let shell = Shell::with_testnet("--copy-state");
+    in_homes(&shell, 1..4, "cp -a data new");
+    run_for_a_while(&shell);
+    in_homes(&shell, 1..4, "rm -r data && mv new data");
+    // These two are like wiped founders that have loaded genesis again.
+    in_homes(&shell, 2..4, "rm -rf data/chain");
+    start_three_that_wait(&shell);
+}
+
+#[test]
+fn copies_whose_stamps_cannot_be_examined_do_not_take_the_chain_back() {
+    const FAILING_STATS: &str = r#"
+        #include <errno.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int statx(int folder, const char *path, int flags, unsigned mask, void *found) {
+            if (path && strstr(path, "origin-")) return errno = EIO, -1;
+            return syscall(SYS_statx, folder, path, flags, mask, found);
+        }"#;
+    let mut shell = with_three_restored("cp -a data backup", "rm -rf data trust && mv backup data");
+    let _nodes =
+        [1, 2, 3].map(|node| start_with(&mut shell, FAILING_STATS, &format!("net/node{node}"), ""));
+    await_refusal(&shell);
 }
 
 #[test]
@@ -60,8 +129,9 @@ fn old_data_that_is_swapped_back_counts_as_restored() {
     run_for_a_while(&shell);
     for (script, is_restored) in [
         ("mv data data.old", false),
-        ("mv data data.new && mv data.old data", true),
+        ("rm -rf trust && mv data data.new && mv data.old data", true),
         ("true", false),
+        ("rm -r data && mv data.new data", true),
     ] {
         in_homes(&shell, [3], script);
         run_for_a_while(&shell);
@@ -74,6 +144,6 @@ fn new_homes_may_be_copied_and_data_without_stamps_goes_on() {
     let shell = Shell::with_testnet("--copy-state --blank 3");
     in_homes(&shell, 0..4, "mv data made && cp -a made data && rm -r made");
     run_for_a_while(&shell);
-    in_homes(&shell, 0..4, "rm data/*/origin-*");
+    in_homes(&shell, 0..4, "rm -rf data/*/origin-* trust");
     run_for_a_while(&shell);
 }

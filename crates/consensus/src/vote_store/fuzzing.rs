@@ -26,7 +26,9 @@ pub fn vote_records() -> Vec<Vec<u8>> {
 
 /// Makes a log of one record or more.
 pub fn write_vote_log(disk: &dyn Disk, records: &[Vec<u8>]) -> io::Result<()> {
-    records[1..].iter().try_fold(Log::replace(disk, &records[0])?, |log, it| log.append(it))?;
+    records[1..]
+        .iter()
+        .try_fold(Log::replace(disk, &records[0])?, |log, it| log.append(disk, it))?;
     Ok(())
 }
 

@@ -3,6 +3,9 @@
 //! Each sector has its own checksum, so it can be taken from either file, and one that a power cut left
 //! unwritten can be told from one that has rotted. A record fills whole pages, so no write touches an earlier one.
 //!
+//! Zeros at the end look like a write that never happened. So an empty file, `votes.N.to-L`, is renamed after each
+//! sync to say that L sectors are durable. It is not synced itself, and can lag after a power cut but never lead.
+//!
 //! | Bytes of a sector | |
 //! |---|---|
 //! | 4 | The CRC-32C of N, the sector's index in the file, and all that follows |
@@ -20,6 +23,7 @@ const SECTOR: usize = 512;
 const SECTORS_A_PAGE: usize = 8;
 const PART: usize = SECTOR - 12;
 const COPIES: [&str; 2] = ["a", "b"];
+const END: &str = "to-";
 /// A megabyte, which is about a minute of votes.
 const LONG: usize = 2048;
 
@@ -42,20 +46,31 @@ impl Log {
         let log =
             Self { generation, files, length: 0, limit: LONG + 2 * sectors_for(record.len()) };
         let log = log
-            .append(record)
+            .write(record)
             .inspect_err(|_| drafts.iter().for_each(|it| drop(disk.remove(it))))?;
         drafts
             .iter()
             .zip(COPIES)
             .try_for_each(|(draft, copy)| disk.rename(draft, &name(generation, copy)))?;
         disk.sync()?;
+        disk.create(&log.end())?;
         // A file whose inode is unreadable cannot be deleted, and does no harm.
         old.iter().filter(|it| parse(it).is_some()).for_each(|it| drop(disk.remove(it)));
         Ok(log)
     }
 
     /// Durable in both files on return.
-    pub fn append(self, record: &[u8]) -> io::Result<Self> {
+    pub fn append(self, disk: &dyn Disk, record: &[u8]) -> io::Result<Self> {
+        let (before, log) = (self.end(), self.write(record)?);
+        disk.rename(&before, &log.end()).or_else(|_| disk.create(&log.end()).map(drop))?;
+        Ok(log)
+    }
+
+    fn end(&self) -> String {
+        name(self.generation, &format!("{END}{}", self.length))
+    }
+
+    fn write(self, record: &[u8]) -> io::Result<Self> {
         let end = self.length + sectors_for(record.len());
         let (mut bytes, mut parts) = (Vec::new(), record.chunks(PART));
         for index in self.length..end {
@@ -104,7 +119,11 @@ pub(super) fn read(disk: &dyn Disk) -> io::Result<Option<Vec<Option<Bytes>>>> {
         !rest.iter().any(|it| matches!(it, Sector::Damaged))
     };
     let goes_on = (end..length).filter_map(sound).any(|it| it.first != end);
-    records.extend((goes_on || !copies.iter().any(ends_here)).then_some(None));
+    let durable =
+        |(generation, rest): (u64, &str)| Some((generation, rest.strip_prefix(END)?.parse().ok()?));
+    let is_short =
+        names.iter().filter_map(|it| durable(parse(it)?)).any(|it| it > (generation, end));
+    records.extend((is_short || goes_on || !copies.iter().any(ends_here)).then_some(None));
     Ok(Some(records))
 }
 

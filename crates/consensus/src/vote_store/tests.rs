@@ -92,6 +92,7 @@ fn voted(votes: &[u64]) -> MemoryDisk {
 /// Those of the newest log.
 fn files(disk: &MemoryDisk) -> [String; 2] {
     let mut names = disk.list().unwrap();
+    names.retain(|name| name.ends_with(".a") || name.ends_with(".b"));
     names.sort_by_key(|name| (name.len(), name.clone()));
     names.last_chunk().unwrap().clone()
 }
@@ -228,6 +229,35 @@ fn a_validator_whose_files_are_both_junk_zeros_or_empty_is_blank_and_knows_its_h
         assert_eq!(start(&disk, &[]), (vec![], true));
         assert_eq!(open(&disk).unwrap().marks.highest(), round(0, VIEW));
     }
+}
+
+/// By its bytes alone, such a log has ended there, or was torn by a power cut.
+#[test]
+fn a_validator_whose_last_votes_are_zeroed_or_cut_off_in_every_readable_file_is_blank() {
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        |it| it[PAGE + RECORD..].fill(0),
+        |it| it[PAGE + RECORD + PAGE..].fill(0),
+        |it| it.truncate(PAGE + RECORD),
+        |it| it.fill(0x5a),
+    ];
+    for (first, second) in (0..3).flat_map(|first| (0..4).map(move |second| (first, second))) {
+        let disk = voted(&[1, A_FINALIZE]);
+        edit(&disk, &files(&disk)[0], damages[first]);
+        edit(&disk, &files(&disk)[1], damages[second]);
+        for _ in 0..2 {
+            assert_eq!(start(&disk, &[]), (vec![1], true), "{first} {second}");
+        }
+    }
+}
+
+#[test]
+fn an_older_log_does_not_pass_for_one_that_is_gone() {
+    let disk = voted(&[1]);
+    let older = files(&disk).map(|name| (edit(&disk, &name, |_| ()), name));
+    start(&disk, &[2]);
+    files(&disk).iter().for_each(|name| disk.remove(name).unwrap());
+    older.iter().for_each(|(bytes, name)| disk.create(name).unwrap().write(0, bytes).unwrap());
+    assert_eq!(start(&disk, &[]), (vec![1], true));
 }
 
 #[test]

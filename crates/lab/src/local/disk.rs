@@ -73,6 +73,12 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Makes a home forget which data it has run on, as an image of its disk would.
+pub fn remove_stamps(folder: &Path) -> Result<()> {
+    let mut stamps = files(folder).filter(|(path, _)| kestrel_node::home::is_stamp(path));
+    Ok(stamps.try_for_each(|(path, _)| fs::remove_file(path))?)
+}
+
 /// Inverts `stretch` bytes from each of `count` equally likely places in the files under `folder` that
 /// have one of the `endings`, if any is given. Laid end to end, they are hit `between` two shares.
 pub fn flip(

@@ -15,8 +15,8 @@ use kestrel_consensus::{MARKS_FOLDER, mark_damaged};
 use super::{Home, HomeError};
 
 /// A folder is lost only if so many tries in a row fail, this far apart.
-const TRIES: usize = 20;
-const TRY_AGAIN: Duration = Duration::from_millis(25);
+pub(super) const TRIES: usize = 20;
+pub(super) const TRY_AGAIN: Duration = Duration::from_millis(25);
 
 impl Home {
     /// Call it before anything under `data/` is opened.
@@ -32,7 +32,8 @@ impl Home {
             set_aside(&consensus)?;
         }
         // Consensus then begins afresh, and must know that it is no newcomer. A crash may have come between.
-        if consensus.with_extension("damaged1").exists() && !marks.try_exists().unwrap_or(true) {
+        let exists = |path: &Path| path.try_exists().map_err(HomeError::io(path));
+        if exists(&consensus.with_extension("damaged1")).unwrap_or(true) && !exists(&marks)? {
             mark_damaged(&consensus).map_err(HomeError::io(&consensus))?;
         }
         Ok(())

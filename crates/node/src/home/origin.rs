@@ -5,20 +5,31 @@
 //! and one beside the votes: the empty file `origin-N`, and a second that is named after its birth time.
 //! Names do not rot, and half a stamp, as after a power cut, shows nothing.
 //!
+//! Three more things show a copy that has kept those very files:
+//!
+//! - Each vote [renews](kestrel_disk::stamp::renew) one more stamp.
+//! - A stamp that lives on as a hard link is spoilt when it is replaced.
+//! - The home notes the newest N in `trust/`.
+//!
 //! A home has no stamp before its first start, so it can be copied to its machine. An image of a whole
 //! disk keeps birth times. There the operator says that it is restored, with the file `data/restored`.
 
 use std::{
-    fs::{self, File},
-    io,
+    fs::{self, File, Metadata},
+    io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
+    thread,
+    time::Duration,
 };
 
 use kestrel_chain::durable;
+use kestrel_disk::stamp::{Linked, birth, is_outdated, is_spoilt, renew, retire};
 
-use super::{Home, HomeError, data};
+use super::{
+    Home, HomeError, TRUST_DIR, data,
+    folders::{TRIES, TRY_AGAIN, list},
+};
 
 const STAMP: &str = "origin-";
 /// The file in `data/` by which an operator says that the folder is a backup.
@@ -28,10 +39,7 @@ impl Home {
     /// Marks restored data as blank, and stamps the data anew. Call it before the chain is opened.
     pub(crate) fn mark_if_restored(&self) -> Result<(), HomeError> {
         let (chain, votes) = (self.chain_dir(), self.consensus_dir());
-        let declaration = self.data.join(RESTORED_FILE);
-        // A move keeps birth times, but the data that was used meanwhile may still be in the home.
-        let was_swapped = chain.exists() && number(&chain) < self.newest_stamp();
-        if was_swapped || is_copy(&chain) || is_copy(&votes) || declaration.exists() {
+        if self.may_be_restored()? {
             tracing::warn!(
                 "this data was copied or restored, so a validator counts as having lost its disk \
                  until it has voted again"
@@ -39,80 +47,153 @@ impl Home {
             kestrel_chain::mark_restored(&chain).map_err(HomeError::io(&chain))?;
             kestrel_consensus::mark_restored(&votes).map_err(HomeError::io(&votes))?;
             durable::sync_folder(&self.data).map_err(HomeError::io(&self.data))?;
-            let _ = fs::remove_file(declaration);
+            let _ = fs::remove_file(self.data.join(RESTORED_FILE));
         }
         self.stamp_anew();
         Ok(())
+    }
+
+    /// New stamps take the place of the evidence, so a doubt that lasts counts as a yes.
+    fn may_be_restored(&self) -> Result<bool, HomeError> {
+        let once = |_| self.is_restored().inspect_err(|_| thread::sleep(TRY_AGAIN)).ok();
+        (1..TRIES).find_map(once).map_or_else(|| self.is_restored(), Ok).or_else(|error| {
+            // Without these two no start succeeds, so the evidence can wait for the next.
+            for folder in [self.chain_dir(), self.consensus_dir()] {
+                stamps(&folder).map_err(HomeError::io(&folder))?;
+            }
+            tracing::warn!(%error, "cannot tell whether this data is a copy; check the disk");
+            Ok(true)
+        })
+    }
+
+    fn is_restored(&self) -> io::Result<bool> {
+        let chain = self.chain_dir();
+        let is_declared = self.data.join(RESTORED_FILE).try_exists()?;
+        // The state of genesis alone would make a founder of it.
+        let has_data = chain.try_exists()? || self.state_dir().try_exists()?;
+        let was_swapped = has_data && number(&stamps(&chain)?) < self.newest_stamp()?;
+        Ok(was_swapped || is_copy(&chain)? || is_copy(&self.consensus_dir())? || is_declared)
     }
 
     pub(super) fn stamp_anew(&self) {
         // A state that got its name after the stamp would pass for a copy, and hold up the next start.
         let _ = fs::create_dir(self.state_dir());
         let _ = data::name_state(&self.path, self.genesis.chain_id());
-        let number = self.newest_stamp() + 1;
+        let own = stamps(&self.chain_dir()).map(|it| number(&it));
+        let number = self.newest_stamp().into_iter().chain(own).max().unwrap_or(0) + 1;
         for folder in [self.chain_dir(), self.consensus_dir()] {
             // A node must be able to start on a full disk. The old stamp then stays.
             let _ = stamp(&folder, number);
         }
+        let _ = renew(&self.consensus_dir()).map(|old| old.map(Linked::spoil));
     }
 
-    fn newest_stamp(&self) -> u64 {
-        entries(&self.path).map(|data| number(&data.join("chain"))).max().unwrap_or(0)
+    /// A job that notes in `trust/` which stamp the data has, so that older data is known as such wherever it
+    /// has been meanwhile. It fails in a home that is read-only.
+    pub(crate) fn note_stamp(&self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+        let folders =
+            [self.chain_dir(), self.consensus_dir(), self.data.clone(), self.path.clone()];
+        let (trust, chain_id) = (self.path.join(TRUST_DIR), *self.genesis.chain_id());
+        move || {
+            fs::create_dir_all(&trust)?;
+            // No power cut may leave the note ahead of the data.
+            folders.iter().try_for_each(|it| durable::sync_folder(it))?;
+            let note = trust.join(format!("{STAMP}{}.{chain_id}", number(&stamps(&folders[0])?)));
+            File::create(&note)?;
+            durable::sync_folder(&trust)?;
+            stamps(&trust)?.iter().filter(|old| **old != note).try_for_each(fs::remove_file)
+        }
+    }
+
+    /// A move keeps birth times, but the data that was used meanwhile was noted, or is still in the home.
+    fn newest_stamp(&self) -> io::Result<u64> {
+        // The node has not run on what it may not list, such as `lost+found`.
+        let if_allowed = |files: io::Result<Vec<PathBuf>>| match files {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(Vec::new()),
+            files => files,
+        };
+        let chain_id = self.genesis.chain_id().to_string();
+        let mut all = if_allowed(stamps(&self.path.join(TRUST_DIR)))?;
+        all.retain(|note| note.extension().is_some_and(|it| *it == *chain_id));
+        for data in if_allowed(list(&self.path))? {
+            all.extend(if_allowed(stamps(&data.join("chain")))?);
+        }
+        Ok(number(&all))
     }
 }
 
 fn stamp(folder: &Path, number: u64) -> io::Result<()> {
-    let (old, file) = (Vec::from_iter(stamps(folder)), folder.join(format!("{STAMP}{number}")));
     fs::create_dir_all(folder)?;
-    File::create(&file)?;
-    let [born, _] = times(&file)?;
+    let file = folder.join(format!("{STAMP}{number}"));
+    let [born, _] = times(&File::create(&file)?.metadata()?);
     let record = file.with_extension(born);
-    File::create(&record)?;
-    old.iter().filter(|old| ![&file, &record].contains(old)).try_for_each(fs::remove_file)
+    // A renaming leaves the folder with a number, whatever a power cut undoes.
+    let last = stamps(folder)?.into_iter().filter(|it| it.extension().is_some());
+    if last.max_by_key(|it| number_of(it)).is_none_or(|last| fs::rename(last, &record).is_err()) {
+        File::create(&record)?;
+    }
+    let remove = |old: PathBuf| {
+        retire(folder, &old, || fs::remove_file(&old))?.map_or(Ok(()), Linked::spoil)
+    };
+    // One that cannot be removed must not keep the others.
+    let old = stamps(folder)?.into_iter().filter(|old| ![&file, &record].contains(&old));
+    Vec::from_iter(old.map(remove)).into_iter().collect()
 }
 
-/// Whether a stamp in `folder` was not born when its name says.
-fn is_copy(folder: &Path) -> bool {
-    stamps(folder).any(|record| {
-        let found = record.extension().zip(times(&record.with_extension("")).ok());
-        found.is_some_and(|(recorded, times)| times.iter().all(|time| recorded != time.as_str()))
-    })
+/// Whether a stamp in `folder` was not born when it says, or has been replaced elsewhere.
+fn is_copy(folder: &Path) -> io::Result<bool> {
+    for record in stamps(folder)? {
+        let Some(recorded) = record.extension() else { continue };
+        let file = match fs::metadata(record.with_extension("")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            file => file?,
+        };
+        if is_spoilt(&file) || times(&file).iter().all(|time| recorded != time.as_str()) {
+            return Ok(true);
+        }
+    }
+    is_outdated(folder)
 }
 
 /// Whether the stamp in `stamped` is no copy, and is younger than this folder, or than this file's last change.
 pub(super) fn was_there_at_last_start(path: &Path, stamped: &Path) -> bool {
-    let time = |path: &Path| times(path).ok()?[usize::from(path.is_file())].parse::<u128>().ok();
-    let start = stamps(stamped).filter_map(|stamp| stamp.extension()?.to_str()?.parse().ok()).max();
-    !is_copy(stamped) && time(path).zip(start).is_some_and(|(time, start)| time <= start)
+    let time = |it: Metadata| times(&it)[usize::from(it.is_file())].parse::<u128>().ok();
+    let recorded = |stamp: PathBuf| stamp.extension()?.to_str()?.parse().ok();
+    let start = stamps(stamped).ok().and_then(|it| it.into_iter().filter_map(recorded).max());
+    let time = fs::metadata(path).ok().and_then(time);
+    matches!(is_copy(stamped), Ok(false))
+        && time.zip(start).is_some_and(|(time, start)| time <= start)
 }
 
-/// When `file` was born, and when its inode last changed, in nanoseconds. The second stands in where the
+/// When a file was born, and when its inode last changed, in nanoseconds. The second stands in where the
 /// file system keeps no birth time. No copy keeps that either, but `chown` changes it too.
-fn times(file: &Path) -> io::Result<[String; 2]> {
-    let metadata = fs::metadata(file)?;
-    let changed = Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
-    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let born = born.filter(|time| !time.is_zero()).unwrap_or(changed);
-    Ok([born, changed].map(|time| time.as_nanos().to_string()))
+fn times(file: &Metadata) -> [String; 2] {
+    let changed = Duration::new(file.ctime() as u64, file.ctime_nsec() as u32);
+    [birth(file).unwrap_or(changed), changed].map(|time| time.as_nanos().to_string())
 }
 
-/// That of the newest stamp in `folder`, or 0.
-fn number(folder: &Path) -> u64 {
-    let parse = |stamp: PathBuf| stamp.file_stem()?.to_str()?[STAMP.len()..].parse().ok();
-    stamps(folder).filter_map(parse).max().unwrap_or(0)
+/// That of the newest, or 0.
+fn number(stamps: &[PathBuf]) -> u64 {
+    stamps.iter().filter_map(|it| number_of(it)).max().unwrap_or(0)
 }
 
-fn stamps(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    entries(folder).filter(|file| is_stamp(file))
+fn number_of(stamp: &Path) -> Option<u64> {
+    stamp.file_stem()?.to_str()?.strip_prefix(STAMP)?.parse().ok()
+}
+
+/// None only if there is no such folder.
+fn stamps(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    match list(folder) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
+        files => Ok(files?.into_iter().filter(|file| is_stamp(file)).collect()),
+    }
 }
 
 /// Whether `file` is one by which a node notices that its data was copied.
 pub fn is_stamp(file: &Path) -> bool {
     file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(STAMP))
-}
-
-fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
 #[cfg(test)]
@@ -139,16 +220,45 @@ mod tests {
             ("rm -r data && cp -r backup data", true),
             ("rm -r data && mv backup data", true),
             ("cp -a backup/. data", true),
+            ("rm -r data && mv links data", true),
+            ("rm data/* && cp -al links/. data", true),
         ] {
             let parent = tempfile::tempdir().unwrap();
             let data = parent.path().join("data");
             stamp(&data, 1).unwrap();
-            run(parent.path(), "cp -a data backup");
+            run(parent.path(), "cp -a data backup && cp -al data links");
             stamp(&data, 2).unwrap();
             run(parent.path(), script);
-            assert_eq!(is_copy(&data), is_noticed, "{script}");
+            assert_eq!(is_copy(&data).unwrap(), is_noticed, "{script}");
             stamp(&data, 3).unwrap();
-            assert_eq!((is_copy(&data), number(&data), stamps(&data).count()), (false, 3, 2));
+            let left = stamps(&data).unwrap();
+            assert_eq!((is_copy(&data).unwrap(), number(&left), left.len()), (false, 3, 2));
+        }
+    }
+
+    #[test]
+    fn copies_from_before_the_last_vote_are_noticed_however_they_are_put_back() {
+        for (script, is_noticed) in [
+            ("true", false),
+            ("chmod -R g+w data && touch data/*", false),
+            ("truncate -s 0 data/*", false),
+            ("cp -a backup/. data", true),
+            ("cp -r backup/. data", true),
+            ("mv backup/* data", true),
+            ("mv links/* data", true),
+        ] {
+            // One copy in 4,093 has the right length by chance.
+            let notices = |_: &u8| {
+                let parent = tempfile::tempdir().unwrap();
+                let data = parent.path().join("data");
+                fs::create_dir(&data).unwrap();
+                assert!(renew(&data).unwrap().is_none());
+                run(parent.path(), "cp -a data backup && cp -al data links");
+                renew(&data).unwrap().unwrap().spoil().unwrap();
+                run(parent.path(), script);
+                is_copy(&data).unwrap()
+            };
+            assert_eq!([1, 2, 3].iter().any(notices), is_noticed, "{script}");
         }
     }
 }

@@ -47,7 +47,8 @@ impl Home {
 
     /// Refuses a home that has any state, block or vote. From now on no node starts in it.
     pub fn begin_restore(&self) -> Result<(), HomeError> {
-        let is_mark = |file: &PathBuf| file.metadata().is_ok_and(|it| it.len() == 0);
+        let is_mark =
+            |file: &PathBuf| super::is_stamp(file) || file.metadata().is_ok_and(|it| it.len() == 0);
         let files = self.data_files().map_err(HomeError::io(&self.data))?;
         if self.ensure_no_restore().is_ok() && !files.iter().all(is_mark) {
             return Err(HomeError::HasData { path: self.data.clone() });

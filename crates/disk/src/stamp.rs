@@ -1,0 +1,84 @@
+//! Files by which a folder can be told from an older copy of itself, since no copy keeps a file's birth time.
+//!
+//! Nothing is kept in their contents, so neither rot nor a failed read changes what they show.
+
+use std::{
+    fs::{self, File, Metadata},
+    io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+/// The stamp that [`renew`] makes. Its name never changes, so that no copy of a busy folder misses it.
+const RUNNING: &str = "origin-running";
+/// Its length is from 1 to this, as its birth time says. It is a prime, since clocks tick in round numbers.
+const LENGTHS: u64 = 4093;
+/// The length of a stamp that was retired while it had another name.
+const SPOILT: u64 = LENGTHS + 1;
+
+/// A stamp that has left its folder, and lives on as a hard link in some copy.
+#[must_use]
+pub struct Linked {
+    file: File,
+    folder: PathBuf,
+}
+
+impl Linked {
+    /// Makes it show that the copy is out of date. Durable on return.
+    pub fn spoil(self) -> io::Result<()> {
+        // No power cut may bring it back into the folder.
+        File::open(self.folder)?.sync_all()?;
+        self.file.set_len(SPOILT)?;
+        self.file.sync_all()
+    }
+}
+
+/// Whether this is a stamp that was [spoilt](Linked::spoil).
+pub fn is_spoilt(stamp: &Metadata) -> bool {
+    stamp.len() == SPOILT
+}
+
+/// When a file was born, if its file system keeps that.
+pub fn birth(file: &Metadata) -> Option<Duration> {
+    file.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|time| !time.is_zero())
+}
+
+/// Has `remove` take a `stamp` out of its `folder`.
+pub fn retire(
+    folder: &Path,
+    stamp: &Path,
+    remove: impl FnOnce() -> io::Result<()>,
+) -> io::Result<Option<Linked>> {
+    let file = File::options().write(true).open(stamp).ok();
+    remove()?;
+    let linked = file.filter(|file| !file.metadata().is_ok_and(|it| it.nlink() == 0));
+    Ok(linked.map(|file| Linked { file, folder: folder.into() }))
+}
+
+/// Puts every earlier copy of `folder` out of date. It syncs nothing, and does nothing without birth times.
+///
+/// If no stamp can be made, the old one goes all the same.
+pub fn renew(folder: &Path) -> io::Result<Option<Linked>> {
+    let (stamp, draft) = (folder.join(RUNNING), folder.join(format!("{RUNNING}-draft")));
+    let replace = || {
+        let _ = fs::remove_file(&draft);
+        let file = File::create_new(&draft)?;
+        file.set_len(length_of(&file.metadata()?).unwrap_or(0))?;
+        fs::rename(&draft, &stamp)
+    };
+    retire(folder, &stamp, || replace().or_else(|_| fs::remove_file(&stamp)))
+}
+
+/// Whether `folder` has another stamp than the last [`renew`] left. An empty one, as a power cut can leave it,
+/// shows nothing.
+pub fn is_outdated(folder: &Path) -> io::Result<bool> {
+    match fs::metadata(folder.join(RUNNING)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        stamp => stamp.map(|it| it.len() != 0 && Some(it.len()) != length_of(&it)),
+    }
+}
+
+fn length_of(stamp: &Metadata) -> Option<u64> {
+    birth(stamp).map(|time| 1 + (time.as_nanos() % u128::from(LENGTHS)) as u64)
+}
