@@ -27,4 +27,4 @@ a block that is kept, and is older than every node's `indexed_blocks`.
 
 To read every kept block would find both. We left that out, because far more often the block sought is itself gone, and
 each such payment would hold up its key while the whole history is downloaded: 1.3 TB for a week at 15,000 transfers a
-second. The expected failure is `a_rival_is_found_in_any_block_that_is_kept`.
+second. That was [fixed later](bug-rival-beyond-the-newest-blocks.md).

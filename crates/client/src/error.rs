@@ -94,8 +94,7 @@ pub enum InvalidPayment {
     AnyonesAddress,
 }
 
-/// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by a falsehood. A lack
-/// of funds is true of a final block, though, which need not be the newest.
+/// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by a falsehood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
     /// The caller's. No other node would do better.

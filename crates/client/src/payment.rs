@@ -10,7 +10,7 @@ mod send;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kestrel_ledger::{AccountKey, Address, Transfer, TransferId};
+use kestrel_ledger::{AccountKey, Address, Digest, Rejection, Transfer, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, InvalidPayment, Verified, VerifyingClient, params::STALE_ANSWER_SECONDS};
@@ -63,6 +63,15 @@ pub enum Sent {
     Open(Arc<Error>),
 }
 
+/// What [`VerifyingClient::send_in_steps`] has found out about the next payments.
+#[derive(Debug)]
+pub enum Finding {
+    /// One is settled, by the block with this digest.
+    Settled(Settlement, Digest),
+    /// The nonces of so many are used, but for this reason no block shows by what.
+    Unproven(usize, Error),
+}
+
 impl VerifyingClient {
     /// Signs a payment with the sender's next nonce. Nothing is sent. It refuses a recipient for
     /// which [anyone can sign](Address::is_anyones).
@@ -86,18 +95,13 @@ impl VerifyingClient {
         if rows.iter().any(|(to, _)| to.is_anyones()) {
             return Err(Error::InvalidPayment(InvalidPayment::AnyonesAddress));
         }
-        let mut verified = self.sender(key).await?;
-        let mut cost = self.total(rows, rows.len());
-        // Only then does it matter which recipients have accounts.
-        if cost.is_none_or(|it| it > verified.account.unwrap_or_default().balance) {
-            cost = self.cost_of_all(rows).await?;
-            // Last, so that no handover is learnt between the sender's answer and its use.
-            verified = self.sender(key).await?;
-        }
+        let (verified, cost) = self.funded_sender(&key.address(), rows).await?;
         let (sender, chain) =
             (verified.account.unwrap_or_default(), self.trust().genesis().chain_id());
-        let unpayable = |reason| Error::Unpayable { reason, cost: cost.unwrap_or(u64::MAX) };
-        sender.debit(&key.transfer(chain, to, least, sender.nonce), cost).map_err(unpayable)?;
+        let unpayable = |reason| Error::Unpayable { reason, cost };
+        sender
+            .debit(&key.transfer(chain, to, least, sender.nonce), Some(cost))
+            .map_err(unpayable)?;
         let sign = |(&(to, amount), nonce)| Payment {
             transfer: key.unique_transfer(chain, to, amount, nonce),
             unused_at: verified.height,
@@ -105,11 +109,39 @@ impl VerifyingClient {
         Ok(rows.iter().zip(sender.nonce..=u64::MAX).map(sign).collect())
     }
 
-    async fn sender(&mut self, key: &AccountKey) -> Result<Verified, Error> {
-        let verified = self.account(&key.address()).await?;
+    /// The sender's account, and at least what these recipients and amounts take from it. It fails with
+    /// [`Error::Unpayable`] only if a quorum attests that the account which lacks the funds is the newest.
+    pub async fn funded_sender(
+        &mut self,
+        address: &Address,
+        rows: &[(Address, u64)],
+    ) -> Result<(Verified, u64), Error> {
+        let balance = |sender: Verified| sender.account.unwrap_or_default().balance;
+        let (mut sender, mut cost) = (self.sender(address).await?, self.total(rows, rows.len()));
+        if cost.is_none_or(|it| it > balance(sender)) {
+            // Only then does it matter which recipients have accounts.
+            cost = self.cost_of_all(rows).await?;
+            // Last, so that no handover is learnt between the sender's answer and its use.
+            sender = self.sender(address).await?;
+        }
+        if cost.is_none_or(|it| it > balance(sender)) {
+            // Those answers may be from before a deposit. No later one is older than the poll.
+            self.recent_account(address, 0).await?;
+            cost = self.cost_of_all(rows).await?;
+            sender = self.sender(address).await?;
+        }
+        let reason = Rejection::InsufficientFunds { balance: balance(sender) };
+        match cost {
+            Some(cost) if cost <= balance(sender) => Ok((sender, cost)),
+            _ => Err(Error::Unpayable { reason, cost: cost.unwrap_or(u64::MAX) }),
+        }
+    }
+
+    async fn sender(&mut self, address: &Address) -> Result<Verified, Error> {
+        let verified = self.account(address).await?;
         // An old nonce ends in a conflict, which only nodes that still have its block can prove.
         if verified.seconds_from_now() >= STALE_ANSWER_SECONDS {
-            return self.recent_account(&key.address(), 0).await;
+            return self.recent_account(address, 0).await;
         }
         Ok(verified)
     }

@@ -9,7 +9,7 @@ use super::saved::Saved;
 use crate::table;
 
 /// Each row's line, and its recipient and amount.
-type Rows = (Vec<u64>, Vec<(Address, u64)>);
+pub type Rows = (Vec<u64>, Vec<(Address, u64)>);
 
 pub fn read(path: &Path) -> Result<Rows> {
     let (mut lines, mut rows) = Rows::default();
@@ -21,9 +21,7 @@ pub fn read(path: &Path) -> Result<Rows> {
         rows.push((to, amount));
         Ok(())
     });
-    read.with_context(|| {
-        format!("nothing was sent: cannot take the payments from {}", path.display())
-    })?;
+    read.with_context(|| format!("cannot take the payments from {}", path.display()))?;
     Ok((lines, rows))
 }
 
@@ -41,5 +39,5 @@ pub fn print(lines: &[u64], saved: &Saved) -> Result<()> {
         }
         Ok(out.flush()?)
     };
-    print().map_err(|error| anyhow!("{}: cannot print: {error}", saved.doubt()))
+    print().map_err(|error| anyhow!("cannot print: {error}"))
 }

@@ -10,8 +10,11 @@
 use std::{collections::VecDeque, iter::once, path::PathBuf};
 
 use kestrel_client::{Payment, Settlement};
-use kestrel_ledger::{AccountKey, ChainId, Checkpoint, Transfer};
+use kestrel_ledger::{
+    AccountKey, Address, ChainId, Checkpoint, Digest, Transfer, TransferId, Wire,
+};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Row {
@@ -49,6 +52,11 @@ impl Row {
         self.lost = (!outcome.paid).then_some(outcome);
     }
 
+    /// Forgets an outcome whose block the chain has abandoned.
+    pub fn reopen(&mut self, unused_at: u64) {
+        *self = Self::new(Payment { transfer: self.transfer, unused_at });
+    }
+
     /// Becomes its successor, with a nonce that no block below `height` has used.
     pub fn sign_anew(&mut self, key: &AccountKey, chain: &ChainId, nonce: u64, height: u64) {
         let transfer = key.successor(chain, &self.transfer, nonce);
@@ -56,7 +64,7 @@ impl Row {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Saved {
     #[serde(flatten)]
     pub first: Row,
@@ -69,6 +77,9 @@ pub struct Saved {
     /// False if an earlier release began their file.
     #[serde(default)]
     pub knows_successors: bool,
+    /// The height and the digest of the newest block that has settled a row.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub block: Option<(u64, Digest)>,
     /// Their file of `--once`, if that is still there.
     #[serde(skip)]
     pub file: Option<PathBuf>,
@@ -110,17 +121,28 @@ impl Saved {
         }
     }
 
-    /// The command that finds out what became of them. Equal payments with one nonce share an id, so
-    /// it is not advised where a file can tell them apart.
-    pub fn follow_up(&self) -> String {
-        match self.file.is_some() {
-            true => "its own `kestrel send --once` command".into(),
-            false => format!("`kestrel send --resume {}`", self.first.transfer.id()),
-        }
+    /// Whether they pay these recipients these amounts, in this order.
+    pub fn pays(&self, rows: &[(Address, u64)]) -> bool {
+        self.rows().map(|row| (row.transfer.to, row.transfer.amount)).eq(rows.iter().copied())
     }
 
-    pub fn doubt(&self) -> String {
-        let (payment, command) = (self.describe(), self.follow_up());
-        format!("{payment} may or may not be paid, and {command} finds out safely")
+    /// A name for `--resume`. Unlike the id it covers the signature, so no equal payment shares it.
+    pub fn ticket(&self) -> TransferId {
+        TransferId(Sha256::digest(self.first.transfer.to_bytes()).into())
+    }
+
+    /// Takes the outcomes that another copy of these payments has, and says whether any was new.
+    pub fn learn(&mut self, other: &Self) -> bool {
+        let mut is_news = false;
+        for (own, row) in self.rows_mut().zip(other.rows()) {
+            if let (None, Some(outcome), true) =
+                (own.outcome(), row.outcome(), own.transfer == row.transfer)
+            {
+                own.settle(outcome);
+                is_news = true;
+            }
+        }
+        self.block = self.block.max(other.block.filter(|_| is_news));
+        is_news
     }
 }

@@ -3,84 +3,159 @@
 //! They are saved with the validator set of their time, because the command that settles them may
 //! start from a later set, which cannot verify their blocks, or from an earlier one, whose keys have retired.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::{
-    AccountQuery, Error, ErrorCode, ErrorKind, Payment, Settlement, VerifyingClient,
+    AccountQuery, Error, ErrorCode, ErrorKind, Finding, Payment, VerifyingClient,
 };
-use kestrel_ledger::Checkpoint;
+use kestrel_ledger::{Checkpoint, Digest};
 
 use super::{Payer, saved::Saved};
-use crate::params::RETRY_TIMEOUT;
+use crate::params::{NEWEST_BLOCKS, RETRY_TIMEOUT};
 
 const OTHER_HISTORY: &str =
     "a node shows a history that does not lead to the checkpoint: ask another";
 /// Progress is shown after so many payments.
 const PROGRESS_STEP: usize = 2000;
 
-impl Payer {
+/// Which rows are settled, and with how much effort.
+#[derive(Clone, Copy)]
+pub struct Scope {
+    /// Only those with lower nonces.
+    pub below: u64,
+    /// Those that lose are signed anew for as long as that takes nonces below this one.
+    pub used: u64,
+    /// For an earlier command's rows, the sender's next nonce before any was sent. One with a lower
+    /// nonce is left to its own command if no node gives its block now.
+    pub deferrable: Option<u64>,
+}
+
+/// The chain has abandoned the payments that came before these.
+#[derive(Debug, thiserror::Error)]
+#[error("its nonce is {free}, and the key has yet to use nonce {next}")]
+pub struct Gap {
+    free: u64,
+    pub next: u64,
+}
+
+impl Scope {
+    pub const OWN: Self = Self { below: u64::MAX, used: 0, deferrable: None };
+}
+
+impl Payer<'_> {
+    /// Before saved rows are sent: settles those whose nonces are used, and sees that all the others
+    /// can apply.
+    pub(super) async fn admit(&mut self, saved: &mut Saved) -> Result<()> {
+        let mut next = self.next_nonce(0).await?;
+        loop {
+            let free = saved.rows().map(|it| it.transfer.nonce).filter(|it| *it >= next).min();
+            let Some(free) = free else { return Ok(()) };
+            let checked = if free == next {
+                self.settle(saved, Scope { below: next, used: 0, deferrable: Some(next) }).await?;
+                let mut due = saved.unpaid();
+                due.retain(|it| it.transfer.nonce >= next || it.outcome().is_some());
+                let due = Vec::from_iter(due.iter().map(|it| (it.transfer.to, it.transfer.amount)));
+                let funded = self.client.funded_sender(&self.key.address(), &due).await;
+                funded
+                    .map(drop)
+                    .context("no more of it is sent before the funds are seen to suffice")
+            } else {
+                // The node is behind, unless the chain has abandoned blocks.
+                self.client.recent_account(&self.key.address(), 0).await?;
+                Err(Gap { free, next }.into())
+            };
+            // Rows that are paid meanwhile have left the balance, and must not be counted again.
+            let now = if checked.is_ok() { next } else { self.next_nonce(0).await? };
+            if now == next {
+                return checked;
+            }
+            next = now;
+        }
+    }
+
     /// A row stays unsettled only if its nonce is used, in a block that the nodes have dropped or whose
-    /// set is no longer believed. With `can_defer`, it is enough that no node gives that block now.
-    /// Rows that lose are signed anew for as long as that takes nonces below `used`.
-    pub(super) async fn settle(
+    /// set is no longer believed, or if `scope` allows it.
+    pub(super) async fn settle(&mut self, saved: &mut Saved, scope: Scope) -> Result<()> {
+        let mut block = saved.block;
+        let settled = self.settle_rows(saved, scope, &mut block).await;
+        saved.block = block;
+        settled
+    }
+
+    async fn settle_rows(
         &mut self,
         saved: &mut Saved,
-        can_defer: bool,
-        mut used: u64,
+        Scope { below, mut used, deferrable }: Scope,
+        block: &mut Option<(u64, Digest)>,
     ) -> Result<()> {
-        if saved.outcome().is_some() {
-            return Ok(());
-        }
-        let (doubt, checkpoint) = (saved.doubt(), saved.checkpoint.clone());
-        let (doubt, chain) = (|| doubt.clone(), *self.client.trust().genesis().chain_id());
-        reach_set(&mut self.client, saved).await.with_context(doubt)?;
-        // Asked first, since nobody has looked for the block of a nonce that is used only after a failure.
-        let deferrable = if can_defer { self.next_nonce(0).await.unwrap_or(0) } else { 0 };
-        let (total, mut next) = (saved.rows().count(), saved.last_nonce() + 1);
-        let knows_successors = saved.knows_successors;
-        let (mut open, mut earlier) = (saved.unpaid(), None);
+        let chain = *self.client.trust().genesis().chain_id();
+        let (mut next, knows_successors) = (saved.last_nonce() + 1, saved.knows_successors);
+        let is_older =
+            |it: &Checkpoint| self.client.trust().set_for(it.set.first_epoch()).is_none();
+        let mut untried = saved.checkpoint.clone().filter(is_older);
+        let (total, mut open) = (saved.rows().count(), saved.unpaid());
         open.retain(|row| row.outcome().is_none());
-        while !open.is_empty() {
+        let mut settled = total - open.len();
+        open.retain(|row| row.transfer.nonce < below);
+        // `unlinked` is why no client from the older set could be had.
+        let (mut earlier, mut unlinked, mut failure) = (None, None, None);
+        loop {
             let payments = Vec::from_iter(open.iter().map(|row| row.payment()));
-            let settled = |outcome: Settlement| {
-                let row = open.pop_front()?;
-                if !outcome.paid && next < used && (knows_successors || !outcome.has_same_id) {
-                    row.sign_anew(&self.key, &chain, next, outcome.height);
-                    next += 1;
-                    open.push_back(row);
-                    return open.back().map(|row| row.payment());
+            let is_thorough = deferrable.is_none() && untried.is_none();
+            let tell = |finding| {
+                match finding {
+                    Finding::Settled(outcome, digest) => {
+                        let Some(row) = open.pop_front() else { return Ok(None) };
+                        *block = Some((outcome.height, digest)).max(*block);
+                        if !outcome.paid
+                            && next < used
+                            && (knows_successors || !outcome.has_same_id)
+                        {
+                            row.sign_anew(&self.key, &chain, next, outcome.height);
+                            next += 1;
+                            open.push_back(row);
+                            return Ok(open.back().map(|row| row.payment()));
+                        }
+                        row.settle(outcome);
+                        settled += 1;
+                        if settled.is_multiple_of(PROGRESS_STEP) {
+                            eprintln!("{settled} of {total} payments are settled.");
+                        }
+                    }
+                    Finding::Unproven(_, why @ Error::BeforeCheckpoint(_)) if untried.is_some() => {
+                        return Err(why);
+                    }
+                    Finding::Unproven(count, why) => {
+                        let stuck = open.drain(..count).map(|it| it.transfer.nonce).max();
+                        let why = unlinked.take().unwrap_or(why);
+                        let is_gone = why.code() == Some(ErrorCode::Gone)
+                            || matches!(why, Error::BeforeCheckpoint(_) | Error::Expired(_));
+                        let can_pass = is_gone || (stuck < deferrable && is_unanswered(&why));
+                        if !can_pass {
+                            failure.get_or_insert(why);
+                        }
+                        // Which nonce a successor takes now depends on rows that are not known.
+                        used = 0;
+                    }
                 }
-                row.settle(outcome);
-                if (total - open.len()).is_multiple_of(PROGRESS_STEP) {
-                    eprintln!("{} of {total} payments are settled.", total - open.len());
-                }
-                None
+                Ok(None)
             };
             let client = earlier.as_mut().unwrap_or(&mut self.client);
-            let Err(mut error) = client.send_each(&payments, settled).await else { break };
-            if let (Error::BeforeCheckpoint(_), Some(it), None) = (&error, &checkpoint, &earlier)
-                && let Some(client) = self.remote.earlier_client(it).with_context(doubt)?
-            {
-                let client = earlier.insert(client.with_retry_timeout(RETRY_TIMEOUT));
-                match leads_to(client, &self.client).await {
-                    Ok(true) => continue,
-                    Ok(false) => return Err(anyhow!(OTHER_HISTORY).context(doubt())),
-                    Err(other) => (error, earlier) = (other, None),
+            let depth = if is_thorough { u64::MAX } else { NEWEST_BLOCKS };
+            let checkpoint =
+                match (client.send_in_steps(&payments, depth, tell).await, untried.take()) {
+                    (Ok(()), _) => return failure.map_or(Ok(()), |it| Err(it.into())),
+                    (Err(Error::BeforeCheckpoint(_)), Some(checkpoint)) => checkpoint,
+                    (Err(error), _) => return Err(error.into()),
+                };
+            if let Some(client) = self.remote.earlier_client(&checkpoint)? {
+                let mut client = client.with_retry_timeout(RETRY_TIMEOUT);
+                match leads_to(&mut client, &self.client).await {
+                    Ok(true) => earlier = Some(client),
+                    Ok(false) => bail!(OTHER_HISTORY),
+                    Err(error) => unlinked = Some(error),
                 }
             }
-            let stuck = open[0].transfer.nonce;
-            let is_gone = error.code() == Some(ErrorCode::Gone)
-                || matches!(error, Error::BeforeCheckpoint(_));
-            let can_pass = is_gone || (stuck < deferrable && is_unanswered(&error));
-            // A node can give those refusals to any request, also while the nonce is still free.
-            let free = if can_pass { self.next_nonce(0).await.with_context(doubt)? } else { 0 };
-            if free <= stuck {
-                return Err(error).with_context(doubt);
-            }
-            open.retain(|row| row.transfer.nonce >= free);
-            // Which nonce a successor takes now depends on rows that are not known.
-            used = 0;
         }
-        Ok(())
     }
 
     /// The sender's, at `min_height` or later. The client's heights never go back.
@@ -115,8 +190,7 @@ pub async fn reach_set(client: &mut VerifyingClient, saved: &Saved) -> Result<()
     }
     ensure!(
         is_reached(client),
-        "the nodes show a history without the validators under which {} was signed: ask another node",
-        saved.describe()
+        "the nodes show a history without the validators under which it was signed: ask another node"
     );
     Ok(())
 }

@@ -66,9 +66,16 @@ impl Proxy {
     pub fn inventing(
         answer: impl Fn(&str) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
     ) -> Self {
+        Self::answering(move |path, _| answer(path))
+    }
+
+    /// The same from the request's body too.
+    pub fn answering(
+        answer: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
+    ) -> Self {
         let (runtime, listener, port) = listen();
-        let reply = async move |uri: Uri| {
-            let body = answer(&uri.to_string()).ok_or(StatusCode::NOT_FOUND)?;
+        let reply = async move |uri: Uri, body: Bytes| {
+            let body = answer(&uri.to_string(), &body).ok_or(StatusCode::NOT_FOUND)?;
             let status = serde_json::from_slice(&body).map_or(200, |it: ApiError| it.code.status());
             Ok::<_, StatusCode>((StatusCode::from_u16(status).unwrap(), body))
         };

@@ -21,7 +21,9 @@ use kestrel_node::home::Secret;
 use kestrel_trie::{Hash, Leaf};
 use serde_json::json;
 
-use crate::{forgeries::serve, proxy::Proxy, shell::Shell, slow_disk::preload};
+use crate::{
+    forgeries::serve, payers_chain::Wallet, proxy::Proxy, shell::Shell, slow_disk::preload,
+};
 
 const FRIEND: Address = Address([7; 32]);
 /// The sender, once its first payment is made.
@@ -454,8 +456,12 @@ fn an_older_payment_does_not_displace_one_whose_outcome_is_unproven() {
     let mut scene = Scene::new();
     let key = Secret::read(&scene.shell.path("my.key")).unwrap().account_key();
     let transfer = key.unique_transfer(scene.founded.genesis().chain_id(), FRIEND, 10, 1);
-    let record = json!({"payment": Payment { transfer, unused_at: 1 }, "stage": {"unproven": 4}});
+    let record = json!({"payment": Payment { transfer, unused_at: 1 }, "stage": {"unproven": 5}});
     scene.shell.write("record", record.to_string());
+    let used = Account { nonce: 2, ..SENDER };
+    let root = Hash::of_leaf(&Leaf { key: transfer.from.key(), value: used.to_value() });
+    let tip = scene.chain.extend(root, vec![transfer], Vec::new());
+    scene.show_account(&tip, used);
     let _node = scene.serve();
     assert!(scene.shell.ok(&send("--record record --once invoice")).contains("final at 1"));
     // Or the next command would accept a nonce as of block 1, and sign this one a second time.
@@ -478,12 +484,15 @@ fn no_refusal_frees_a_key_whose_last_payment_can_still_be_made() {
 /// The next command would send it, so this one must not say that nothing was sent.
 #[test]
 fn a_payment_that_got_into_the_record_is_named_though_its_folder_could_not_be_synced() {
-    const NO_FOLDER_SYNC: &str = "#include <errno.h>\n#include <sys/stat.h>\n
-        int fsync(int fd) { struct stat it; fstat(fd, &it); errno = EIO; return -S_ISDIR(it.st_mode); }";
+    // With `FIRST_WORKS` the payment is recorded as unsent, and the save that would have it sent fails.
+    const NO_FOLDER_SYNC: &str = "#include <errno.h>\n#include <stdlib.h>\n#include <sys/stat.h>\n
+        int fsync(int fd) { static int syncs; struct stat it; fstat(fd, &it); errno = EIO;
+            return -(S_ISDIR(it.st_mode) && (syncs++ || !getenv(\"FIRST_WORKS\"))); }";
     let mut scene = Scene::new();
     let _node = scene.serve();
     preload(&mut scene.shell, NO_FOLDER_SYNC);
-    let output = scene.shell.output(&send("--record new"));
+    let output =
+        scene.shell.command(&send("--record new")).env("FIRST_WORKS", "").output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(scene.shell.path("new").exists() && !output.status.success(), "{said}");
     assert!(output.stdout.starts_with(b"transfer ") && said.contains("--resume"), "{said}");
@@ -492,23 +501,22 @@ fn a_payment_that_got_into_the_record_is_named_though_its_folder_could_not_be_sy
     scene.shell.fails(&send("--record other --once invoice"), "cannot sync the folder");
 }
 
-/// The next command would send it, so this one must not fail as if nothing had happened.
+/// Its caller has no ticket, and so makes it again.
 #[test]
-fn a_payment_that_cannot_be_printed_is_named_in_the_error() {
-    let mut scene = Scene::new();
-    let _node = scene.serve();
+fn a_payment_that_cannot_be_printed_is_sent_by_no_command() {
+    let wallet = Wallet::new();
     let full = Stdio::from(std::fs::File::create("/dev/full").unwrap());
     // Unlike a closed pipe, it stays broken while another test's child holds a copy of the other end.
     let (socket, _reader) = UnixStream::pair().unwrap();
     socket.shutdown(Shutdown::Write).unwrap();
     let unread = Stdio::from(OwnedFd::from(socket));
-    for (record, stdout) in [("full", full), ("unread", unread)] {
-        let mut command = scene.shell.command(&send(&format!("--record {record}")));
-        let output = command.stdout(stdout).output().unwrap();
+    for stdout in [full, unread] {
+        let output = wallet.shell.command(&send("")).stdout(stdout).output().unwrap();
         let said = String::from_utf8(output.stderr).unwrap();
-        assert!(scene.shell.path(record).exists() && !output.status.success(), "{said}");
-        assert!(said.contains("may or may not be paid") && said.contains("--resume"), "{said}");
+        assert!(!output.status.success() && said.contains("was sent: cannot print"), "{said}");
     }
+    wallet.shell.ok(&send(""));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
 }
 
 /// `--resume` goes by the id, which an equal payment with the same nonce shares.

@@ -19,7 +19,7 @@ use crate::proxy::Proxy;
 const OLDEST: u64 = 3;
 /// The block that uses the payment's nonce.
 const USED_AT: u64 = 4;
-/// More blocks than a client reads down from the newest.
+/// More blocks than `kestrel send` reads for an earlier command's payment.
 const MANY: u64 = 300;
 
 /// Sends a payment of 10 that was prepared at height 0, through nodes that each name one of `named`
@@ -81,9 +81,8 @@ fn a_recent_block_settles_a_payment_though_no_node_names_it() {
     assert!(matches!(send(11, 6, &[None]), Err(Error::Conflict { height: USED_AT, .. })));
 }
 
-/// A known issue (`docs/known-issues.md`): no node can name the block of a rival.
+/// No node can name the block of a rival.
 #[test]
-#[should_panic(expected = "the rival was not found")]
 fn a_rival_is_found_in_any_block_that_is_kept() {
     let sent = send(11, MANY, &[None]);
     assert!(matches!(sent, Err(Error::Conflict { .. })), "the rival was not found: {sent:?}");

@@ -1,80 +1,118 @@
-//! Finding the final block that used a nonce.
+//! Finding the final block that used a nonce, also where the nodes lack some blocks.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
 use kestrel_ledger::{Block, Transfer, TransferId};
 use tokio::task::JoinSet;
 
-use crate::{
-    Client, Error, ErrorKind, InvalidPayment, TransferFate, VerifyingClient, params::NEWEST_BLOCKS,
-};
+use crate::{Client, Error, ErrorKind, TransferFate, VerifyingClient};
+
+/// What a search has read.
+pub(super) struct Found {
+    /// The block that used the nonce, or else the first one to be had that used a later nonce.
+    pub block: Option<Block>,
+    /// Why blocks before that one were not read.
+    pub gap: Option<Error>,
+}
 
 impl VerifyingClient {
-    /// Finds which of these blocks used the nonce. A node's word only decides which is read first.
+    /// Reads these blocks upwards. A node's word only decides which is read first. Above a block that
+    /// cannot be had, it reads only the newest `depth`. `is_alone` says that no later nonce is sought.
     pub(super) async fn search(
         &mut self,
         transfer: Transfer,
         heights: RangeInclusive<u64>,
-    ) -> Result<Block, Error> {
+        depth: u64,
+        is_alone: bool,
+    ) -> Found {
         if let Some(height) = named_by(self.nodes.best(), transfer.id(), heights.clone()).await
             && let Ok(block) = self.block(height).await
-            && uses_nonce(&block, transfer)
+            && nonces(&block, transfer).any(|it| it == transfer.nonce)
         {
-            return Ok(block);
+            return Found { block: Some(block), gap: None };
         }
-        for height in heights.clone() {
+        let ((mut height, top), mut gap) = (heights.into_inner(), None);
+        while height <= top {
             match self.block(height).await {
-                Ok(block) if uses_nonce(&block, transfer) => return Ok(block),
-                Ok(_) => {}
+                Ok(block) if nonces(&block, transfer).any(|it| it >= transfer.nonce) => {
+                    return Found { block: Some(block), gap };
+                }
+                Ok(_) => height += 1,
                 Err(error) => {
-                    return self.search_past(error, transfer, height..=*heights.end()).await;
+                    // If the checkpoint is too new, the caller can turn to an older one, which is quicker.
+                    let ends = is_alone && error.kind() == ErrorKind::Mistake;
+                    let is_first = gap.is_none();
+                    widen(&mut gap, error);
+                    if is_first
+                        && let block @ Some(_) = self.named(transfer, height..=top, &mut gap).await
+                    {
+                        return Found { block, gap };
+                    }
+                    if ends {
+                        break;
+                    }
+                    let missing = height.max(top.saturating_sub(depth));
+                    height = self.end_of_gap(missing, top, &mut gap).await;
                 }
             }
         }
-        Err(Error::InvalidPayment(InvalidPayment::UnusedAt))
+        Found { block: None, gap }
     }
 
-    /// The first of these blocks gave `error`, but the payment may have waited for one that is kept.
-    /// Reads those that any node names, and then the newest.
-    async fn search_past(
+    /// The block that used the nonce, if any node names it.
+    async fn named(
         &mut self,
-        mut error: Error,
         transfer: Transfer,
         heights: RangeInclusive<u64>,
-    ) -> Result<Block, Error> {
+        gap: &mut Option<Error>,
+    ) -> Option<Block> {
         let ask = |node: &Client| named_by(node.clone(), transfer.id(), heights.clone());
         let mut hints = JoinSet::from_iter(self.nodes.all().iter().map(ask));
-        // If the checkpoint is too new, the caller can turn to an older one, which is quicker.
-        let depth = if error.kind() == ErrorKind::Mistake { 0 } else { NEWEST_BLOCKS };
-        let mut newest = (heights.start() + 1..=*heights.end()).rev().take(depth);
-        loop {
-            let (height, is_named) = match hints.join_next().await {
-                Some(Ok(Some(height))) => (height, true),
-                Some(_) => continue,
-                None => match newest.next() {
-                    Some(height) => (height, false),
-                    None => return Err(error),
-                },
-            };
+        while let Some(hint) = hints.join_next().await {
+            let Ok(Some(height)) = hint else { continue };
             match self.block(height).await {
-                Ok(block) if uses_nonce(&block, transfer) => return Ok(block),
+                Ok(block) if nonces(&block, transfer).any(|it| it == transfer.nonce) => {
+                    return Some(block);
+                }
                 Ok(_) => {}
-                Err(later) => {
-                    // The caller must not give up for good on a block that may yet come.
-                    if later.is_retryable() && error.kind() != ErrorKind::Mistake {
-                        error = later;
-                    }
-                    if !is_named {
-                        return Err(error);
-                    }
+                Err(error) => widen(gap, error),
+            }
+        }
+        None
+    }
+
+    /// The first height above `missing` whose block can be had, or `top + 1`. Its steps double until one
+    /// can, and then halve. No block is waited for.
+    async fn end_of_gap(&self, mut missing: u64, top: u64, gap: &mut Option<Error>) -> u64 {
+        let mut hasty = self.clone().with_retry_timeout(Duration::ZERO);
+        let (mut kept, mut step) = (top + 1, 1_u64);
+        while missing + 1 < kept {
+            let height = match kept > top {
+                true => top.min(missing.saturating_add(step)),
+                false => missing.midpoint(kept),
+            };
+            match hasty.block(height).await {
+                Ok(_) => kept = height,
+                Err(error) => {
+                    widen(gap, error);
+                    (missing, step) = (height, step.saturating_mul(2));
                 }
             }
         }
+        kept
     }
 }
 
-fn uses_nonce(block: &Block, transfer: Transfer) -> bool {
-    block.transfers().iter().any(|it| (it.from, it.nonce) == (transfer.from, transfer.nonce))
+/// Keeps the first error, unless that would have the caller give up on a block that may yet come.
+fn widen(gap: &mut Option<Error>, error: Error) {
+    if gap.as_ref().is_none_or(|it| error.is_retryable() && it.kind() != ErrorKind::Mistake) {
+        *gap = Some(error);
+    }
+}
+
+/// The nonces that the sender of `transfer` has used in `block`.
+fn nonces(block: &Block, transfer: Transfer) -> impl Iterator<Item = u64> {
+    block.transfers().iter().filter(move |it| it.from == transfer.from).map(|it| it.nonce)
 }
 
 /// The one of `heights` at which `node` says that a transfer is final.

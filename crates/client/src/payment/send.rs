@@ -1,11 +1,11 @@
 //! Sending one sender's payments until the chain has settled each.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, iter::repeat_n, sync::Arc};
 
 use kestrel_ledger::{Transfer, all_signed};
 use tokio::{task::JoinSet, time::Instant};
 
-use super::{Payment, Receipt, Sent, Settlement};
+use super::{Finding, Payment, Receipt, Sent, Settlement, search::Found};
 use crate::{
     AccountQuery, ApiError, Client, Error, ErrorCode, InvalidPayment, MAX_BATCH, RejectCode,
     VerifyError, VerifyingClient, params::PAYMENTS_IN_FLIGHT,
@@ -24,9 +24,13 @@ impl VerifyingClient {
     /// Only [`Error::Conflict`] proves that it is not paid and never will be. After any other error,
     /// send the same payment again, and never prepare a new one in its place.
     pub async fn send(&mut self, payment: &Payment) -> Result<Receipt, Error> {
-        let (settlements, sent) = self.settle(&[*payment]).await;
-        sent?;
-        match settlements[0] {
+        let mut outcome = None;
+        let keep = |settlement| {
+            outcome = Some(settlement);
+            None
+        };
+        self.send_each(&[*payment], keep).await?;
+        match outcome.expect("each payment is settled, or the call fails") {
             Settlement { paid: true, height, .. } => {
                 Ok(Receipt { id: payment.transfer.id(), height })
             }
@@ -38,33 +42,27 @@ impl VerifyingClient {
     /// that order. It fails only for an [invalid payment](InvalidPayment), before it has sent any.
     /// The retry timeout counts from the last payment that was settled.
     pub async fn send_all(&mut self, payments: &[Payment]) -> Result<Vec<Sent>, Error> {
-        let (settlements, sent) = self.settle(payments).await;
-        let outcome =
-            |(Settlement { paid, height, has_same_id }, payment): (_, &Payment)| match paid {
-                true => Sent::Paid(Receipt { id: payment.transfer.id(), height }),
-                false => Sent::Never { height, has_same_id },
-            };
-        let mut outcomes = Vec::from_iter(settlements.into_iter().zip(payments).map(outcome));
-        match sent {
-            Err(
-                error @ Error::InvalidPayment(InvalidPayment::Transfer | InvalidPayment::Order),
-            ) => {
-                return Err(error);
+        self.check(payments)?;
+        let mut outcomes = Vec::new();
+        let keep = |finding| {
+            match finding {
+                Finding::Settled(Settlement { paid: true, height, .. }, _) => {
+                    let id = payments[outcomes.len()].transfer.id();
+                    outcomes.push(Sent::Paid(Receipt { id, height }));
+                }
+                Finding::Settled(Settlement { height, has_same_id, .. }, _) => {
+                    outcomes.push(Sent::Never { height, has_same_id });
+                }
+                Finding::Unproven(count, why) => {
+                    outcomes.extend(repeat_n(Sent::Open(Arc::new(why)), count));
+                }
             }
-            Err(error) => outcomes.resize(payments.len(), Sent::Open(Arc::new(error))),
-            Ok(()) => {}
+            Ok(None)
+        };
+        if let Err(error) = self.settle(payments, u64::MAX, keep).await {
+            outcomes.resize(payments.len(), Sent::Open(Arc::new(error)));
         }
         Ok(outcomes)
-    }
-
-    async fn settle(&mut self, payments: &[Payment]) -> (Vec<Settlement>, Result<(), Error>) {
-        let mut settlements = Vec::new();
-        let keep = |settlement| {
-            settlements.push(settlement);
-            None
-        };
-        let sent = self.send_each(payments, keep).await;
-        (settlements, sent)
     }
 
     /// Like [`Self::send_all`], but tells `settled` of each payment in order, as soon as it is proven.
@@ -75,7 +73,31 @@ impl VerifyingClient {
         payments: &[Payment],
         mut settled: impl FnMut(Settlement) -> Option<Payment>,
     ) -> Result<(), Error> {
+        let tell = |finding| match finding {
+            Finding::Settled(settlement, _) => Ok(settled(settlement)),
+            Finding::Unproven(_, why) => Err(why),
+        };
+        self.send_in_steps(payments, u64::MAX, tell).await
+    }
+
+    /// Like [`Self::send_each`], but goes on past payments whose blocks cannot be had, unless `tell`
+    /// returns an error. Above such a block it searches the newest `depth` of those that are kept.
+    pub async fn send_in_steps(
+        &mut self,
+        payments: &[Payment],
+        depth: u64,
+        tell: impl FnMut(Finding) -> Result<Option<Payment>, Error>,
+    ) -> Result<(), Error> {
         self.check(payments)?;
+        self.settle(payments, depth, tell).await
+    }
+
+    async fn settle(
+        &mut self,
+        payments: &[Payment],
+        depth: u64,
+        mut tell: impl FnMut(Finding) -> Result<Option<Payment>, Error>,
+    ) -> Result<(), Error> {
         let mut open = VecDeque::from_iter(payments.iter().copied());
         // A later height at which their nonces were unused, and the first epoch of the set that said so.
         let mut seen = None;
@@ -104,22 +126,36 @@ impl VerifyingClient {
             let next = sender.account.unwrap_or_default().nonce;
             if next > first.transfer.nonce {
                 let mut unused_at = self.unused_at(&first, seen);
-                while let Some(used) = open.front().filter(|it| it.transfer.nonce < next) {
-                    let heights = unused_at.max(used.unused_at).saturating_add(1)..=sender.height;
-                    let block = self.search(used.transfer, heights).await?;
-                    for found in
-                        block.transfers().iter().filter(|it| it.from == first.transfer.from)
-                    {
+                while let used @ 1.. = open.partition_point(|it| it.transfer.nonce < next) {
+                    let Payment { transfer, unused_at: saved } = open[0];
+                    let heights = unused_at.max(saved).saturating_add(1)..=sender.height;
+                    let Found { block, gap } =
+                        self.search(transfer, heights, depth, used == 1).await;
+                    let found = block.iter().flat_map(|it| it.transfers());
+                    let mut found = found.filter(|it| it.from == transfer.from).peekable();
+                    let missed = match found.peek() {
+                        // Its own `unused_at` is wrong, which says nothing of the others.
+                        lowest if gap.is_none() => {
+                            usize::from(lowest.is_none_or(|it| it.nonce > transfer.nonce))
+                        }
+                        Some(lowest) => open.partition_point(|it| it.transfer.nonce < lowest.nonce),
+                        None => used,
+                    };
+                    if missed > 0 {
+                        open.drain(..missed);
+                        let why = gap.unwrap_or(Error::InvalidPayment(InvalidPayment::UnusedAt));
+                        open.extend(tell(Finding::Unproven(missed, why))?);
+                    }
+                    let Some(block) = &block else { continue };
+                    let (height, digest) = (block.height(), block.digest());
+                    for found in found {
                         if let Some(own) = open.pop_front_if(|it| it.transfer.nonce == found.nonce)
                         {
-                            open.extend(settled(self.compare(
-                                &own.transfer,
-                                found,
-                                block.height(),
-                            )?));
+                            let settlement = self.compare(&own.transfer, found, height)?;
+                            open.extend(tell(Finding::Settled(settlement, digest))?);
+                            unused_at = height;
                         }
                     }
-                    unused_at = block.height();
                 }
                 deadline = Instant::now() + self.retry_timeout;
                 window = PAYMENTS_IN_FLIGHT.min(2 * window);

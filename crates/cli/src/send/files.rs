@@ -1,0 +1,132 @@
+//! Reading and writing the files that hold payments.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufRead, BufWriter},
+    path::{self, Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use serde::{Serialize, de::DeserializeOwned};
+use tempfile::{NamedTempFile, PersistError};
+
+use super::saved::Saved;
+
+/// The file that a link leads to. To replace the link would leave that file as it was.
+pub fn resolve(path: PathBuf) -> Result<PathBuf> {
+    if !path.is_symlink() {
+        return Ok(path::absolute(path)?);
+    }
+    fs::canonicalize(&path).with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// Makes a file's name durable. The command that wrote it may not have got so far.
+pub fn sync_name(path: &Path) -> Result<()> {
+    let synced = path.parent().map_or(Ok(()), kestrel_chain::durable::sync_folder);
+    synced.with_context(|| format!("cannot sync the folder of {}", path.display()))
+}
+
+/// The payments in a file of `--once`, if there is such a file.
+pub fn load(path: &Path) -> Result<Option<Saved>> {
+    let Some(saved) = read(path)? else { return Ok(None) };
+    let notes = read(&path.with_added_extension("kestrel-notes"))?;
+    Ok(Some(Saved { file: Some(path.into()), ..with_notes(saved, notes) }))
+}
+
+/// Earlier releases saved a bare payment, and what they knew of it apart, with the payment repeated.
+pub fn with_notes(saved: Saved, notes: Option<Saved>) -> Saved {
+    let is_bare = saved.checkpoint.is_none() && saved.first.outcome().is_none();
+    notes.filter(|it| is_bare && it.first.transfer == saved.first.transfer).unwrap_or(saved)
+}
+
+/// Makes a file of `--once`. False if it exists, and is left as it is.
+pub fn create(path: &Path, saved: &Saved) -> Result<bool> {
+    let exists = |it: &PersistError| it.error.kind() == io::ErrorKind::AlreadyExists;
+    match write(path, saved, NamedTempFile::persist_noclobber) {
+        Err(error) if error.downcast_ref().is_some_and(exists) => Ok(false),
+        written => written.map(|()| true),
+    }
+}
+
+/// Puts successors in their file. If a slow command puts back earlier ones, those lead to them again.
+pub fn replace(saved: &Saved) -> Result<()> {
+    saved.file.as_ref().map_or(Ok(()), |file| write(file, saved, NamedTempFile::persist))
+}
+
+/// Tells their file what is proven of these payments, so that no later run needs those blocks.
+pub fn tell_file(saved: &Saved) -> Result<()> {
+    let Some(mut held) = saved.file.as_deref().map(load).transpose()?.flatten() else {
+        return Ok(());
+    };
+    if held.learn(saved) { replace(&held) } else { Ok(()) }
+}
+
+/// The JSON in a file, if there is such a file.
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let mut file = match File::open(path) {
+        // A link to nowhere is not a free name, and the file that it meant may hold a payment.
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => {
+            return Ok(None);
+        }
+        file => {
+            io::BufReader::new(file.with_context(|| format!("cannot open {}", path.display()))?)
+        }
+    };
+    // The parser meets any error again.
+    kestrel_node::home::refuse_key(path, file.fill_buf().unwrap_or_default())?;
+    let contents = serde_json::from_reader(file);
+    contents.map(Some).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Writes JSON atomically and durably. `persist` decides whether a file may be replaced.
+pub fn write(
+    path: &Path,
+    contents: &impl Serialize,
+    persist: fn(NamedTempFile, PathBuf) -> Result<File, PersistError>,
+) -> Result<()> {
+    let write = || -> Result<()> {
+        let mut draft = BufWriter::new(NamedTempFile::new_in(path.with_file_name(""))?);
+        serde_json::to_writer(&mut draft, contents)?;
+        let draft = draft.into_inner()?;
+        draft.as_file().sync_all()?;
+        persist(draft, path.into())?;
+        sync_name(path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_client::Settlement;
+    use kestrel_ledger::{Address, ChainId, testing::account_key};
+    use serde_json::json;
+
+    use super::*;
+
+    fn bare(nonce: u64) -> Saved {
+        let transfer = account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, nonce);
+        serde_json::from_value(json!({"transfer": transfer, "unused_at": 0})).unwrap()
+    }
+
+    fn paid(nonce: u64) -> Saved {
+        let mut saved = bare(nonce);
+        saved.first.settle(Settlement { paid: true, height: 5, has_same_id: true });
+        saved
+    }
+
+    #[test]
+    fn notes_speak_only_for_their_own_payment() {
+        assert!(with_notes(bare(0), Some(paid(0))).first == paid(0).first);
+        assert!(with_notes(bare(1), Some(paid(0))).first == bare(1).first);
+        assert!(with_notes(paid(0), Some(bare(0))).first == paid(0).first);
+    }
+
+    #[test]
+    fn of_two_commands_that_found_no_file_the_first_keeps_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("invoice");
+        assert!(create(&file, &bare(0)).unwrap() && !create(&file, &bare(1)).unwrap());
+        tell_file(&Saved { file: Some(file.clone()), ..paid(1) }).unwrap();
+        assert!(load(&file).unwrap().unwrap().first == bare(0).first);
+    }
+}

@@ -1,0 +1,89 @@
+//! Whether saved outcomes still stand. As a last resort, the operators can abandon final blocks.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_client::{Error, Verified};
+use kestrel_ledger::{Block, Digest};
+
+use super::{
+    Payer,
+    saved::{Row, Saved},
+};
+use crate::params::RETRY_TIMEOUT;
+
+impl Payer<'_> {
+    /// The sender's account at `height` or later, unless a quorum attests that the chain ends below that.
+    pub(super) async fn sender_after(&mut self, height: u64) -> Result<Verified, Error> {
+        match self.client.account(&self.key.address()).await? {
+            sender if sender.height >= height => Ok(sender),
+            _ => self.client.recent_account(&self.key.address(), 0).await,
+        }
+    }
+
+    /// Reopens the rows whose blocks the chain is proven not to have, and says whether there were any.
+    pub(super) async fn reopen_abandoned(&mut self, saved: &mut Saved) -> Result<bool> {
+        let height_of = |row: &Row| row.outcome().map(|it| it.height);
+        let newest = |saved: &Saved| saved.rows().filter_map(height_of).max();
+        let Some(height) = newest(saved) else { return Ok(false) };
+        let sender = self.sender_after(height).await?;
+        let (next, mut has_reopened) = (sender.account.unwrap_or_default().nonce, false);
+        while let Some(height) = newest(saved) {
+            let digest = saved.block.filter(|it| it.0 == height).map(|it| it.1);
+            let mut rows =
+                Vec::from_iter(saved.rows_mut().filter(|it| height_of(it) == Some(height)));
+            if height <= sender.height && rows.iter().all(|it| it.transfer.nonce < next) {
+                let block = self.block_in_doubt(height, digest).await.with_context(|| {
+                    format!("no node confirms that the chain still has block {height}")
+                })?;
+                if block.is_none_or(|block| settles(&block, &mut rows)) {
+                    break;
+                }
+            }
+            for row in rows {
+                // The height at which it was signed may be abandoned too.
+                row.reopen(if row.transfer.nonce < next { 0 } else { sender.height });
+            }
+            (saved.block, has_reopened) = (None, true);
+        }
+        Ok(has_reopened)
+    }
+
+    /// The verified block at `height`, unless a node agrees with `digest`, or none has anything to say
+    /// against it. Headers outlast their blocks.
+    async fn block_in_doubt(
+        &mut self,
+        height: u64,
+        digest: Option<Digest>,
+    ) -> Result<Option<Block>, Error> {
+        let mut is_denied = false;
+        if let Some(digest) = digest {
+            let nodes = self.client.nodes().all().iter();
+            let mut replies =
+                FuturesUnordered::from_iter(nodes.map(|it| it.headers(height, height)));
+            while let Some(reply) = replies.next().await {
+                match reply.unwrap_or_default().first() {
+                    Some(header) if header.digest() == digest => return Ok(None),
+                    header => is_denied |= header.is_some(),
+                }
+            }
+        }
+        let patience = if is_denied { RETRY_TIMEOUT } else { Duration::ZERO };
+        match self.client.clone().with_retry_timeout(patience).block(height).await {
+            Err(error) if is_denied || matches!(error, Error::Transport(_)) => Err(error),
+            block => Ok(block.ok()),
+        }
+    }
+}
+
+/// Whether `block` gives these rows the outcomes that they have.
+fn settles(block: &Block, rows: &mut [&mut Row]) -> bool {
+    rows.sort_by_key(|it| it.transfer.nonce);
+    let mut transfers = block.transfers().iter();
+    rows.iter().all(|row| {
+        let own = &row.transfer;
+        let found = transfers.find(|it| (it.from, it.nonce) == (own.from, own.nonce));
+        found.is_some_and(|it| (it == own) == row.is_paid())
+    })
+}

@@ -1,0 +1,137 @@
+//! Several callers pay with one key, are killed at every step, and do just what `docs/payments.md` says.
+//! Each must end with exactly the payment that it meant.
+
+use std::{fs, process::Output};
+
+use kestrel_ledger::{Address, testing::account_key};
+
+use crate::{payers_chain::Wallet, shell::Shell, slow_disk::preload};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Style {
+    /// It resumes by the ticket.
+    Plain,
+    /// It resumes by the id, as programs did before there were tickets.
+    ById,
+    NoWait,
+    Once,
+}
+
+struct Caller {
+    style: Style,
+    line: String,
+    /// What it would pass to `--resume`.
+    name: Option<String>,
+    is_paid: bool,
+}
+
+impl Caller {
+    fn new(style: Style, to: Address, amount: u64, file: &str) -> Self {
+        let flags = match style {
+            Style::NoWait => "--no-wait".into(),
+            Style::Once => format!("--once {to}.{file}"),
+            Style::Plain | Style::ById => String::new(),
+        };
+        let line = format!("send --key my.key --record record --to {to} --amount {amount} {flags}");
+        Self { style, line, name: None, is_paid: false }
+    }
+
+    /// Runs the command that the manual gives for what it has seen so far.
+    fn go_on(&mut self, shell: &Shell, kill_at: Option<usize>) -> Output {
+        let resume =
+            self.name.as_ref().map(|it| format!("send --key my.key --record record --resume {it}"));
+        let mut command = shell.command(resume.as_ref().unwrap_or(&self.line));
+        let output = command.envs(kill_at.map(|it| ("KILL_AT", it.to_string()))).output().unwrap();
+        let [printed, said] =
+            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+        let field =
+            |name| printed.lines().find_map(|it| Some(it.strip_prefix(name)?.trim().to_owned()));
+        let name = match self.style {
+            Style::Once => None,
+            Style::ById => field("transfer"),
+            Style::Plain | Style::NoWait => field("ticket").or(field("transfer")),
+        };
+        self.is_paid = match self.style {
+            Style::Once => output.status.success(),
+            _ => printed.contains("final at"),
+        };
+        let is_lost =
+            ["error: not paid", "error: two payments"].iter().any(|it| said.starts_with(it));
+        self.name = self.name.take().or(name).filter(|_| !is_lost);
+        output
+    }
+}
+
+/// One caller is killed at each step, and then another at each. They go on by turns, in either order.
+fn check(first: Style, second: Style, amounts: [u64; 2]) {
+    let mut wallet = Wallet::new();
+    preload(&mut wallet.shell, include_str!("killed_payers.c"));
+    let mut payees = (1000..).map(|it| account_key(it).address());
+    let mut play = |kills: [usize; 2], order: [usize; 2]| {
+        let to = payees.next().unwrap();
+        // Most plays begin with what the last ones have left in the record, and some with none.
+        if kills[1] == 0 {
+            let _ = fs::remove_file(wallet.shell.path("record"));
+        }
+        let mut callers =
+            [Caller::new(first, to, amounts[0], "a"), Caller::new(second, to, amounts[1], "b")];
+        let mut log =
+            Vec::from_iter((0..2).map(|it| callers[it].go_on(&wallet.shell, Some(kills[it]))));
+        let were_killed = [0, 1].map(|it| log[it].status.code().is_none());
+        for turn in order.repeat(4) {
+            if !callers[turn].is_paid {
+                log.push(callers[turn].go_on(&wallet.shell, None));
+            }
+        }
+        let mut paid = wallet.chain().paid_to(to);
+        paid.sort_unstable();
+        let are_done = callers.iter().all(|it| it.is_paid);
+        assert!(
+            are_done && paid == amounts,
+            "paid {paid:?} after kills at {kills:?}, {order:?}: {log:#?}"
+        );
+        were_killed
+    };
+    let mut kills = [0, 0];
+    loop {
+        play(kills, [1, 0]);
+        kills = match play(kills, [0, 1]) {
+            [_, true] => [kills[0], kills[1] + 1],
+            [true, false] => [kills[0] + 1, 0],
+            [false, false] => break,
+        };
+    }
+    assert!(kills.iter().all(|it| *it >= 8), "only {kills:?} steps were seen");
+}
+
+#[test]
+fn two_different_payments_are_each_made_once() {
+    check(Style::ById, Style::ById, [3, 4]);
+}
+
+#[test]
+fn two_equal_payments_are_each_made_once() {
+    check(Style::Plain, Style::Plain, [3, 3]);
+}
+
+/// A known issue (`docs/known-issues.md`): the two callers ask the same question, of different payments.
+#[test]
+#[should_panic(expected = "paid [3] after kills at [3, 9]")]
+fn two_equal_payments_that_are_resumed_by_id_are_each_made_once() {
+    check(Style::ById, Style::ById, [3, 3]);
+}
+
+#[test]
+fn a_payment_with_a_file_and_then_an_equal_one_without_are_each_made_once() {
+    check(Style::Once, Style::Plain, [3, 3]);
+}
+
+#[test]
+fn a_payment_that_is_not_waited_for_and_then_an_equal_one_with_a_file_are_each_made_once() {
+    check(Style::NoWait, Style::Once, [3, 3]);
+}
+
+#[test]
+fn two_equal_payments_with_files_are_each_made_once() {
+    check(Style::Once, Style::Once, [3, 3]);
+}

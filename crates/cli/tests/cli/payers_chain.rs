@@ -1,0 +1,209 @@
+//! A chain with one account, whose node makes a block whenever one is asked for. It lets a test run
+//! hundreds of payments, and choose the moment of each fault.
+
+use std::sync::Arc;
+
+use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Status};
+use kestrel_ledger::{
+    Account, AccountKey, Address, Block, FinalProof, Header, Poll, ProvenBlock, Tip, Transfer,
+    Wire,
+    testing::{Committee, attestation},
+    unix_ms,
+};
+use kestrel_node::home::Secret;
+use kestrel_trie::{Hash, Leaf};
+use parking_lot::{Mutex, MutexGuard};
+use serde_json::{Value, json};
+
+use crate::{proxy::Proxy, shell::Shell};
+
+pub const FUNDS: u64 = 1_000_000;
+
+pub struct Chain {
+    /// Each block from height 1, with the account and the chain as of then.
+    blocks: Vec<(Tip, Account, Committee)>,
+    founded: Committee,
+    sender: Address,
+    pending: Vec<Transfer>,
+    /// The most transfers in a block.
+    pub limit: usize,
+    /// The node has dropped the blocks below this height.
+    pub oldest: u64,
+    /// The node refuses each path of which this says so.
+    pub refuses: Box<dyn FnMut(&str) -> bool + Send>,
+}
+
+impl Chain {
+    pub fn height(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
+    /// Makes a block of the pending transfers that apply.
+    pub fn step(&mut self) {
+        let first = || (Account { balance: FUNDS, nonce: 0 }, self.founded.clone());
+        let (mut account, mut chain) =
+            self.blocks.last().map_or_else(first, |it| (it.1, it.2.clone()));
+        let mut transfers = Vec::new();
+        while transfers.len() < self.limit
+            && let Some((transfer, after)) = self
+                .pending
+                .iter()
+                .find_map(|it| Some((it, account.debit(it, Some(it.amount)).ok()?)))
+        {
+            account = after;
+            transfers.push(*transfer);
+        }
+        self.pending.retain(|it| it.nonce >= account.nonce);
+        let tip = chain.extend(Hash::of_leaf(&self.leaf(account)), transfers, Vec::new());
+        self.blocks.push((tip, account, chain));
+    }
+
+    /// Makes as many blocks as these transfers take.
+    pub fn include(&mut self, transfers: &[Transfer]) {
+        self.pending.extend(transfers);
+        transfers.chunks(self.limit).for_each(|_| self.step());
+    }
+
+    pub fn deposit(&mut self, amount: u64) {
+        self.blocks.last_mut().unwrap().1.balance += amount;
+        self.step();
+    }
+
+    pub fn abandon_above(&mut self, height: u64) {
+        self.blocks.truncate(height as usize);
+    }
+
+    /// The amounts that `to` has had, once all that is pending has had its chance.
+    pub fn paid_to(&mut self, to: Address) -> Vec<u64> {
+        self.step();
+        let transfers = self.blocks.iter().flat_map(|it| it.0.block.transfers());
+        transfers.filter(|it| it.to == to).map(|it| it.amount).collect()
+    }
+
+    fn leaf(&self, account: Account) -> Leaf {
+        Leaf { key: self.sender.key(), value: account.to_value() }
+    }
+
+    /// The answer about the account as if the newest block had been made just now. A client asks for a
+    /// poll with any other, since the blocks are dated long ago.
+    pub fn fresh_answer(&self) -> Value {
+        let (Tip { block, set, .. }, _, mut chain) = self.blocks.last().unwrap().clone();
+        let header = Header { timestamp: unix_ms(), ..block.header().clone() };
+        let mut answer = self.account().unwrap();
+        answer["proof"]["certificate"] = json!(chain.certify(&header, &set, 0..3));
+        answer["proof"]["headers"] = json!([header]);
+        answer
+    }
+
+    fn account(&self) -> Option<Value> {
+        let (Tip { block, certificate, .. }, account, _) = self.blocks.last()?;
+        let leaf = self.leaf(*account);
+        let mut answer =
+            json!(AccountAnswer::new(block.height(), Hash::of_leaf(&leaf), Some(*account)));
+        let (key, value) = (hex::encode(leaf.key.0), leaf.value.as_bytes());
+        let path = format!("40{key}{:02x}{}", value.len(), hex::encode(value));
+        answer["proof"] =
+            json!({"path": path, "headers": [block.header()], "certificate": certificate});
+        Some(answer)
+    }
+
+    fn answer(&mut self, path: &str, body: &[u8]) -> Option<Vec<u8>> {
+        let words = Vec::from_iter(path.split(['/', '?', '&']).skip(2));
+        let value = |name| words.iter().find_map(|it| it.strip_prefix(name));
+        let tip = |height: &str| Some(&self.blocks.get(height.parse::<usize>().ok()? - 1)?.0);
+        let reply = match words[..] {
+            _ if (self.refuses)(path) => return None,
+            ["status"] => json!(Status::default()),
+            ["accounts", ..] => {
+                if value("min_height=")?.parse() == Ok(self.height() + 1) {
+                    self.step();
+                }
+                self.account()?
+            }
+            ["poll", _] => {
+                let (chain, nonce) =
+                    (self.founded.genesis().chain_id(), value("nonce=")?.parse().ok()?);
+                let attest = |it| attestation(it, chain, nonce, self.height(), false);
+                json!(Poll { levels: Vec::new(), attestations: (0..4).map(attest).collect() })
+            }
+            ["transfers"] => {
+                let transfers =
+                    body.chunks(Transfer::SIZE).map(|it| Transfer::from_bytes(it).unwrap());
+                self.pending.extend(transfers);
+                json!({"accepted": body.len() / Transfer::SIZE, "rejected": []})
+            }
+            ["headers", height, _] => json!({"headers": [tip(height)?.block.header()]}),
+            ["blocks", height, ..] if tip(height)?.block.height() < self.oldest => {
+                json!(ApiError::new(ErrorCode::Gone, "it was dropped"))
+            }
+            ["blocks", height, ..] => {
+                let Tip { block, certificate, .. } = tip(height)?;
+                let (headers, certificate) = (vec![block.header().clone()], certificate.clone());
+                let proof = FinalProof { headers, certificate };
+                return Some(ProvenBlock { proof, block: Block::clone(block) }.to_bytes());
+            }
+            _ => return None,
+        };
+        Some(reply.to_string().into())
+    }
+}
+
+/// A shell with the account's key in `my.key`, whose commands ask that node.
+pub struct Wallet {
+    pub shell: Shell,
+    pub key: AccountKey,
+    pub founded: Committee,
+    pub node: Proxy,
+    chain: Arc<Mutex<Chain>>,
+}
+
+impl Wallet {
+    pub fn new() -> Self {
+        let mut shell = Shell::new();
+        shell.ok("keygen my.key");
+        let key = Secret::read(&shell.path("my.key")).unwrap().account_key();
+        let founded = Committee::new(4, 100_000, Hash::EMPTY);
+        let chain = Arc::new(Mutex::new(Chain {
+            blocks: Vec::new(),
+            founded: founded.clone(),
+            sender: key.address(),
+            pending: Vec::new(),
+            limit: usize::MAX,
+            oldest: 0,
+            refuses: Box::new(|_| false),
+        }));
+        chain.lock().step();
+        let served = chain.clone();
+        let node = Proxy::answering(move |path, body| served.lock().answer(path, body));
+        shell.write("genesis.json", json!(founded.genesis()).to_string());
+        shell.variables.push(("KESTREL_GENESIS", "genesis.json".into()));
+        shell.variables.push(("KESTREL_API", node.url.clone()));
+        Self { shell, key, founded, node, chain }
+    }
+
+    pub fn chain(&self) -> MutexGuard<'_, Chain> {
+        self.chain.lock()
+    }
+
+    /// A second node of the chain, which calls `before` with each path.
+    pub fn another_node(&self, before: impl Fn(&str) + Clone + Send + Sync + 'static) -> Proxy {
+        let chain = self.chain.clone();
+        Proxy::answering(move |path, body| {
+            before(path);
+            chain.lock().answer(path, body)
+        })
+    }
+
+    /// Has the node refuse the paths that begin so, until the next call.
+    pub fn refuse(&self, start: Option<&'static str>) {
+        self.chain().refuses = Box::new(move |path| start.is_some_and(|it| path.starts_with(it)));
+    }
+
+    /// What a command that must fail prints, and what it says.
+    #[track_caller]
+    pub fn failure(&self, line: &str) -> (String, String) {
+        let output = self.shell.output(line);
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap())
+    }
+}

@@ -1,0 +1,210 @@
+//! What `kestrel send` says of its payments is true of them, whichever step fails.
+
+use std::fs;
+
+use kestrel_client::{Client, Payment, Sent, VerifyingClient};
+use kestrel_ledger::{Address, Transfer};
+
+use crate::{
+    payers_chain::{FUNDS, Wallet},
+    proxy::Proxy,
+    shell::eventually,
+};
+
+const FRIEND: Address = Address([7; 32]);
+const PAYROLL: &str = "send --key my.key --csv pay.csv --once run";
+
+fn send(flags: &str) -> String {
+    format!("send --key my.key --to {FRIEND} --amount 10 {flags}")
+}
+
+fn with_payroll(amounts: &[u64]) -> Wallet {
+    let wallet = Wallet::new();
+    let rows = String::from_iter(amounts.iter().map(|it| format!("{FRIEND},{it}\n")));
+    wallet.shell.write("pay.csv", format!("address,amount\n{rows}"));
+    wallet
+}
+
+/// Runs the payroll while the node takes no transfer, and returns what it has saved.
+fn save_payroll(wallet: &Wallet, flags: &str) -> Vec<Transfer> {
+    wallet.refuse(Some("/v1/transfers"));
+    wallet.failure(&format!("{PAYROLL} {flags}"));
+    wallet.refuse(None);
+    let run = wallet.shell.json("run");
+    let rows = [&run].into_iter().chain(run["more"].as_array().unwrap());
+    rows.map(|row| serde_json::from_value(row["transfer"].clone()).unwrap()).collect()
+}
+
+/// A copy of the key pays with the first nonce.
+fn pay_from_a_copy(wallet: &Wallet, amount: u64) {
+    let rival = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, amount, 0);
+    wallet.chain().include(&[rival]);
+}
+
+#[test]
+fn an_earlier_payment_that_stays_open_is_not_passed_off_as_this_commands() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--no-wait"));
+    wallet.refuse(Some("/v1/accounts"));
+    let (printed, said) = wallet.failure(&send(""));
+    assert!(printed.is_empty() && said.starts_with("error: nothing new was sent"), "{said}");
+    assert!(!said.contains("--resume") && !said.contains("may or may not be paid"), "{said}");
+    wallet.refuse(None);
+    wallet.shell.ok(&send(""));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10, 10]);
+}
+
+#[test]
+fn a_paid_payroll_is_called_paid_whatever_fails() {
+    let wallet = with_payroll(&[1, 2, 3]);
+    let results = wallet.shell.ok(PAYROLL);
+    for route in ["/v1/status", "/v1/accounts"] {
+        wallet.refuse(Some(route));
+        let (printed, said) = wallet.failure(PAYROLL);
+        assert!(printed.trim() == results && said.contains("was paid in block 2"), "{said}");
+    }
+    wallet.shell.write("pay.csv", "address,amount\nnobody,1\n");
+    wallet.shell.fails(PAYROLL, "with 3 paid and 0 open");
+}
+
+#[test]
+fn a_saved_payroll_is_not_sent_once_the_funds_no_longer_suffice() {
+    // Enough is left for the rows whose nonces are free, but not also for the one that has lost its own.
+    for record in ["--record other", ""] {
+        let wallet = with_payroll(&[FUNDS / 4; 4]);
+        save_payroll(&wallet, record);
+        pay_from_a_copy(&wallet, 1);
+        let (_, said) = wallet.failure(PAYROLL);
+        assert!(said.contains("holds only"), "{said}");
+        assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
+        assert_eq!(wallet.shell.output(&send("")).status.success(), !record.is_empty());
+    }
+}
+
+#[test]
+fn copies_of_a_key_with_one_record_take_turns() {
+    let wallet = Wallet::new();
+    let shell = &wallet.shell;
+    fs::copy(shell.path("my.key"), shell.path("copy.key")).unwrap();
+    // The first command stays in its turn for as long as a node of its own holds back a reply.
+    let release = shell.path("release");
+    let slow =
+        wallet.another_node(move |path| eventually(|| path != "/v1/transfers" || release.exists()));
+    let first = shell.start(&send(&format!("--record record --api {}", slow.url)), "first");
+    eventually(|| shell.read("first").contains("nonce"));
+    let mut second = shell.start(&send("--record record").replace("my.key", "copy.key"), "second");
+    eventually(|| shell.read("second").contains("Waiting") || !second.is_running());
+    shell.write("release", "");
+    assert!(first.wait().success() && second.wait().success());
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10, 10]);
+}
+
+#[test]
+fn an_outcome_that_its_file_could_not_take_outlasts_the_block_and_later_payments() {
+    let wallet = Wallet::new();
+    let (file, away) = (wallet.shell.path("invoice"), wallet.shell.path("away"));
+    let (blocked, kept) = (file.clone(), away.clone());
+    wallet.chain().refuses = Box::new(move |path| {
+        if path == "/v1/transfers" && blocked.is_file() {
+            fs::rename(&blocked, &kept).and_then(|()| fs::create_dir(&blocked)).unwrap();
+        }
+        false
+    });
+    let first = wallet.shell.output(&send("--once invoice"));
+    wallet.refuse(None);
+    wallet.shell.ok(&send(""));
+    fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
+    wallet.chain().oldest = 3;
+    assert!(wallet.shell.ok(&send("--once invoice")).ends_with("final at 2"));
+    assert!(first.status.success() && first.stderr.starts_with(b"warning: "), "{first:?}");
+    assert_eq!(wallet.shell.json("invoice")["paid_at"], 2);
+}
+
+#[test]
+fn a_payment_whose_block_was_abandoned_is_made_again_before_it_is_called_final() {
+    for (rivals, has_digest) in [(&[][..], true), (&[11], true), (&[11], false)] {
+        let wallet = Wallet::new();
+        wallet.shell.ok(&send("--once invoice"));
+        let mut invoice = wallet.shell.json("invoice");
+        invoice.as_object_mut().unwrap().retain(|name, _| has_digest || name != "block");
+        wallet.shell.write("invoice", invoice.to_string());
+        wallet.chain().abandon_above(1);
+        rivals.iter().for_each(|amount| pay_from_a_copy(&wallet, *amount));
+        wallet.chain().step();
+        for _ in 0..2 {
+            wallet.shell.ok(&send("--once invoice"));
+            assert_eq!(wallet.chain().paid_to(FRIEND), [rivals, &[10]].concat());
+        }
+    }
+}
+
+#[test]
+fn an_abandoned_payment_is_not_called_final_once_the_block_in_its_place_is_dropped() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    wallet.chain().abandon_above(1);
+    pay_from_a_copy(&wallet, 11);
+    wallet.chain().oldest = 3;
+    wallet
+        .shell
+        .fails(&send("--once invoice"), "no node confirms that the chain still has block 2");
+}
+
+#[test]
+fn a_key_goes_on_paying_after_its_last_payments_were_abandoned() {
+    for last in ["", "--no-wait"] {
+        let wallet = Wallet::new();
+        wallet.shell.ok(&send(""));
+        wallet.shell.ok(&send(last));
+        wallet.chain().step();
+        wallet.chain().abandon_above(1);
+        let printed = wallet.shell.ok(&send("--no-wait"));
+        let ticket = printed.rsplit(' ').next().unwrap();
+        assert!(wallet.shell.ok(&format!("send --key my.key --resume {ticket}")).ends_with("at 2"));
+        assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
+    }
+}
+
+#[test]
+fn rows_in_kept_blocks_are_paid_though_the_first_rows_blocks_are_dropped() {
+    let wallet = with_payroll(&[1; 20]);
+    let transfers = save_payroll(&wallet, "");
+    wallet.chain().limit = 2;
+    wallet.chain().include(&transfers);
+    wallet.chain().oldest = 5;
+    let (printed, _) = wallet.failure(PAYROLL);
+    assert_eq!([",open,", ",paid,"].map(|it| printed.matches(it).count()), [6, 14]);
+
+    let node = Client::new(&wallet.node.url).unwrap();
+    let mut client = VerifyingClient::new(node, wallet.founded.genesis());
+    let payments = transfers.into_iter().map(|transfer| Payment { transfer, unused_at: 1 });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let sent = runtime.block_on(client.send_all(&Vec::from_iter(payments))).unwrap();
+    let are_paid = sent.iter().map(|it| matches!(it, Sent::Paid(_)));
+    assert!(are_paid.eq((0..20).map(|row| row >= 6)), "{sent:?}");
+}
+
+/// Their commands recorded a payment before they printed its id, so its caller may run it again.
+#[test]
+fn an_earlier_releases_payment_stops_its_own_command_also_after_another_has_settled_it() {
+    let wallet = Wallet::new();
+    let transfer = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 10, 0);
+    let payment = serde_json::json!({"transfer": transfer, "unused_at": 1});
+    wallet.shell.write("record", format!(r#"{{"payment": {payment}, "stage": "signed"}}"#));
+    let (own, other) = (send("--record record"), send("--record record").replace(" 10 ", " 11 "));
+    wallet.shell.fails(&other, "nothing new was sent");
+    wallet.shell.ok(&other);
+    wallet.shell.fails(&own, "whose command did not finish, is paid in block 2");
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10, 11]);
+}
+
+#[test]
+fn an_answer_from_before_a_deposit_does_not_have_a_payment_refused() {
+    let wallet = Wallet::new();
+    let old = wallet.chain().fresh_answer().to_string();
+    let replaying =
+        Proxy::inventing(move |path| path.contains("/accounts/").then(|| old.clone().into()));
+    wallet.chain().deposit(5);
+    let api = format!("--api {},{}", replaying.url, wallet.node.url);
+    wallet.shell.ok(&format!("send --key my.key --to {FRIEND} --amount {} {api}", FUNDS + 5));
+}
