@@ -1,13 +1,8 @@
 //! `kestrel watch`.
 
-use std::{
-    fs::File,
-    io,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use encoding_rs_io::DecodeReaderBytes;
 use kestrel_ledger::Address;
 use kestrel_node::home::Secret;
 
@@ -19,7 +14,7 @@ pub struct Args {
     /// Addresses that start with kes1, or bare hex
     #[arg(group = "who", value_name = "ADDRESS")]
     addresses: Vec<Address>,
-    /// More addresses: one a line, or the column `address` of a *.csv file. There may be millions
+    /// More addresses: one a line, or the column `address` of a CSV file. There may be millions
     #[arg(long, group = "who", value_name = "FILE")]
     addresses_file: Option<PathBuf>,
     /// The first block. To resume, give one more than the last height that you have dealt with
@@ -62,26 +57,13 @@ impl Args {
 /// The addresses in a file: one a line, or a table's column `address`. There is at least one.
 pub fn read_addresses(file: &Path) -> Result<Vec<Address>> {
     let name = file.display();
-    let text = File::open(file).and_then(|it| io::read_to_string(DecodeReaderBytes::new(it)));
-    let text = text.with_context(|| format!("cannot read {name}"))?;
     // Only its mode tells a key from one address in hex. A pipe has that mode too.
     ensure!(
         !(file.is_file() && Secret::read(file).is_ok()),
         "{name} looks like a key file: `kestrel address {name}` prints its address. If it \
          holds an address, give that as an argument"
     );
-    let mut addresses = Vec::new();
-    let mut add = |address: &str| address.trim().parse().map(|it: Address| addresses.push(it));
-    let has_header =
-        text.split_whitespace().next().is_some_and(|it| it.parse::<Address>().is_err());
-    if has_header && file.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv")) {
-        table::read(file, ["address"], |_, [address]| Ok(add(address)?))
-            .context(name.to_string())?;
-    } else {
-        for (line, address) in (1..).zip(text.lines()).filter(|(_, it)| !it.trim().is_empty()) {
-            add(address).with_context(|| format!("{name}, line {line}"))?;
-        }
-    }
+    let addresses = table::addresses(file).with_context(|| format!("cannot read {name}"))?;
     ensure!(!addresses.is_empty(), "{name} holds no address");
     Ok(addresses)
 }

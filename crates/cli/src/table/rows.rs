@@ -1,0 +1,109 @@
+//! The rows of a CSV text, each also as it was written. The parser hides quotation marks and line
+//! ends, and those are what tells a slip from a sound row.
+
+use std::{
+    collections::VecDeque,
+    io::{self, Chain, Read},
+    mem, str,
+};
+
+use anyhow::{Context, Result};
+use csv::{ByteRecord, Reader, ReaderBuilder};
+
+const MAX_ROW_MB: usize = 16;
+
+#[derive(Default)]
+pub struct Row {
+    /// Its first line, counted from 1.
+    pub line: u64,
+    pub delimiter: u8,
+    pub fields: ByteRecord,
+    /// As it was written, without its last line end.
+    pub text: Vec<u8>,
+}
+
+impl Row {
+    pub fn width(&self) -> usize {
+        self.fields.len()
+    }
+
+    /// A field without the spaces around it. The parser leaves quotation marks that follow a space.
+    pub fn cell(&self, place: usize) -> &str {
+        let cell = str::from_utf8(&self.fields[place]).unwrap_or("\u{fffd}").trim();
+        cell.strip_prefix('"').and_then(|it| it.strip_suffix('"')).map_or(cell, str::trim)
+    }
+
+    pub fn lines(&self) -> impl Iterator<Item = &[u8]> {
+        self.text.split(|it| *it == b'\n')
+    }
+
+    pub fn last_line(&self) -> u64 {
+        self.line + self.lines().count() as u64 - 1
+    }
+
+    /// False if a quotation has run on into the empty line that is put after the text.
+    pub fn is_closed(&self) -> bool {
+        !self.text.ends_with(b"\n")
+    }
+}
+
+pub struct Rows<R> {
+    parser: Reader<Tap<Chain<R, &'static [u8]>>>,
+    row: Row,
+}
+
+impl<R: Read> Rows<R> {
+    pub fn new(text: R, delimiter: u8) -> Self {
+        let tap = Tap { text: text.chain(&b"\n\n"[..]), unclaimed: VecDeque::new(), previous: 0 };
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true);
+        Self { parser: builder.from_reader(tap), row: Row { delimiter, ..Row::default() } }
+    }
+
+    /// The next row that is not empty.
+    pub fn next(&mut self) -> Result<Option<&Row>> {
+        let Self { parser, row } = self;
+        loop {
+            let (from, line) = (parser.position().byte(), row.last_line() + 1);
+            if !parser.read_byte_record(&mut row.fields).with_context(|| format!("line {line}"))? {
+                return Ok(None);
+            }
+            let length = (parser.position().byte() - from) as usize;
+            row.text.clear();
+            row.text
+                .extend(parser.get_mut().unclaimed.drain(..length).skip_while(|it| *it == b'\n'));
+            row.line = line + (length - row.text.len()) as u64;
+            row.text.pop();
+            if !row.fields.as_slice().trim_ascii().is_empty() {
+                return Ok(Some(row));
+            }
+        }
+    }
+}
+
+/// Gives the parser a text whose lines all end in `\n`, and keeps that until a row claims it.
+struct Tap<R> {
+    text: R,
+    unclaimed: VecDeque<u8>,
+    previous: u8,
+}
+
+impl<R: Read> Read for Tap<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unclaimed.len() > MAX_ROW_MB << 20 {
+            let cause =
+                format!("it is over {MAX_ROW_MB} MB long, or a quotation mark is never closed");
+            return Err(io::Error::other(cause));
+        }
+        let (read, mut kept) = (self.text.read(buffer)?, 0);
+        for place in 0..read {
+            let byte = buffer[place];
+            if [mem::replace(&mut self.previous, byte), byte] != *b"\r\n" {
+                buffer[kept] = if byte == b'\r' { b'\n' } else { byte };
+                kept += 1;
+            }
+        }
+        self.unclaimed.extend(&buffer[..kept]);
+        if kept == 0 && read > 0 { self.read(buffer) } else { Ok(kept) }
+    }
+}

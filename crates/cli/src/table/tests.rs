@@ -1,0 +1,177 @@
+use super::*;
+
+const A: Address = Address([1; 32]);
+
+/// UTF-8, UTF-16 and Windows-1252.
+const ENCODINGS: [fn(String) -> Vec<u8>; 3] = [
+    String::into_bytes,
+    |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    |text| text.chars().map(|it| it as u8).collect(),
+];
+
+/// In `text`, `@` stands for an address.
+fn file(text: &str, encode: fn(String) -> Vec<u8>) -> tempfile::NamedTempFile {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, encode(text.replace('@', &A.to_string()))).unwrap();
+    file
+}
+
+/// The lines and amounts.
+fn rows(text: &str, encode: fn(String) -> Vec<u8>) -> Result<Vec<(u64, u64)>, String> {
+    let (file, mut rows) = (file(text, encode), Vec::new());
+    let read = read(file.path(), ["address", "amount"], |line, [address, amount]| {
+        assert_eq!(address.parse::<Address>()?, A);
+        number(amount).map(|amount| rows.push((line, amount)))
+    });
+    read.map(|()| rows).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn forms_that_spreadsheets_save_give_the_same_amounts_with_their_lines() {
+    for (text, [first, second]) in [
+        ("address,amount\n@,7\n@,5", [2, 3]),
+        ("address,amount\r\n\"@\n\",7\r\n@,5\r\n", [3, 4]),
+        ("Address;AMOUNT\r\n@;7\r\n\r\n@;\"5\"\r\n", [2, 4]),
+        ("address\tamount\r@\t7\r@\t5\r", [2, 3]),
+        ("name,amount,address,\n\"Doe, Zo\u{eb}\", 7 ,@,\n\"two\nlines\",5,@,\n,,,\n", [2, 4]),
+        ("sep=;\nPayroll, May\n\naddress;amount\n@;7\n\n\n@;5\n", [5, 8]),
+        ("address,amount,note\r@,7,\"a\nb\"\r\r\r@,5,\r", [3, 6]),
+        ("\"name\", \"address\", \"amount\"\n\"Jo\", \"@\", \"7\"\n\"Al\", \"@\", 5\n", [2, 3]),
+        ("address;amount;note\n@;7;new, address, amount\n@;5;\n", [2, 3]),
+    ] {
+        for encode in ENCODINGS {
+            assert_eq!(rows(text, encode), Ok(vec![(first, 7), (second, 5)]), "{text}");
+        }
+    }
+}
+
+#[test]
+fn whatever_could_be_misread_is_refused_with_its_line() {
+    for (text, cause) in [
+        ("n,address,amount\n\",@,1\r\",@,2\n", "is never closed"),
+        ("@,7\n", "must name the columns"),
+        ("@,7\naddress,amount\n@,5\n", "line 1: a row is above"),
+        ("address,amount,Amount\n@,7,5\n", "line 1: two columns"),
+        ("address,amount,name\r\n@,5,000,\r\n", "line 2: it has 4 fields"),
+        ("address;amount\n@;7\n@;1.000\n", "line 3: \"1.000\" is not a whole number"),
+        ("address,amount\n@,\n", "line 2: \"\" is not"),
+        ("address,amount,name\n@,7,\"Doe\n@,5,Roe\n", "is never closed"),
+        ("address,amount,\"name\n@,7,\"Doe\"\n@,5,Roe\n", "line 1: a row is above"),
+    ] {
+        let said = rows(text, String::into_bytes).unwrap_err();
+        assert!(said.contains(cause), "{said}");
+    }
+}
+
+#[test]
+fn stray_quotation_marks_never_drop_a_row() {
+    const NOTES: [&str; 4] = ["x", "\"", "\" ", "\"x"];
+    for layout in ["@,7,#", "#,@,7", "7,#,@"] {
+        let header = layout.replace('@', "address").replace('7', "amount").replace('#', "note");
+        for (end, mix) in
+            ["\n", "\r\n", "\r"].into_iter().flat_map(|it| (0..64).map(move |mix| (it, mix)))
+        {
+            let lines = [0, 2, 4].map(|shift| layout.replace('#', NOTES[mix >> shift & 3]));
+            let text = format!("{header}{end}{}{end}", lines.join(end));
+            match rows(&text, String::into_bytes) {
+                Ok(read) => assert_eq!(read.len(), 3, "{text:?}"),
+                Err(said) => assert!(mix > 0 && said.starts_with("line "), "{text:?}: {said}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
+    for text in [
+        "name,address,amount,note\nBob,@,1,500\n",
+        "address,amount,Bemerkung\n@,1,500\n@,2,250\n",
+        "address,amount,id\n@,1,500.00\n@,7500,\n",
+        "address,amount,id,x\n@,1,500,000\n@,7500,a,b\n",
+        "address,amount,id,x\n@,1,50,000\n",
+        "name,address,amount,id\n\"Doe, Jo\",@,12,50\nAnn,@,7,x\n",
+        "address,amount,\n@,12,50\n",
+        "address,amount,Notes\n@,1200,5\n@,13,75\n",
+        "address,name,hours,amount,x\n@,Doe, John,40,1500\n",
+        "address,name,hours,amount,x\n@,Doe,John,40,1500\n@,Ann,38,1400,\n",
+        "address,rate,amount,x\n@,1,200,48000\n@,900,36000,\n",
+    ] {
+        let said = rows(text, String::into_bytes).expect_err(text);
+        assert!(said.starts_with("line 2: ") && said.contains("a comma"), "{said}");
+    }
+}
+
+#[test]
+fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
+    for text in [
+        "address,amount,hours\n@,750,40\n@,1500,8\n",
+        "address,amount,id\n@,750,101\n@,1500,102\n",
+        "address,amount,note\n@,\"750\",101\n@,1500,\"50\"\n",
+        "address,amount,note\n@,750,2024\n@,1500,12 days\n",
+        "address;amount;note\n@;750;101\n@;1500;x\n",
+        "address,name,amount,ref\n@,Ann,750,12345\n@,Bob,1500,INV-1\n",
+        "address,hours,amount,id\n@,40,750,12345\n@,38,1500,12346\n",
+        "address, name, amount, id\n@, Ann, 750, 1\n@, Bob, 1500, x\n",
+        "address,amount,note\n@,750,\"was\n@\"\n@,1500,\"@\n\"\n",
+        "address,amount,note\n@,750,\"a\nb, c, d\"\n@,1500,5\" disk\n",
+    ] {
+        let read = rows(text, String::into_bytes).expect(text);
+        assert_eq!(Vec::from_iter(read.iter().map(|it| it.1)), [750, 1500], "{text}");
+    }
+}
+
+#[test]
+fn stray_quotation_marks_around_a_mistyped_address_are_refused() {
+    for mistyped in [&A.to_string()[..30], "0x@", "@\u{200b}", "b", ""] {
+        let text = format!("address,note,amount\n@,\",1\n{mistyped},\",2\n");
+        let said = rows(&text, String::into_bytes).unwrap_err();
+        assert!(said.starts_with("line 2: ") && said.contains("line 3"), "{said}");
+    }
+}
+
+/// Typed rows, each with any of the slips that can cancel or hide one another.
+#[test]
+fn a_typed_file_is_read_as_it_was_meant_or_refused() {
+    let cells = ["Ann", "Doe, Jo", "\"Doe, Jo\"", "\""].into_iter().flat_map(|name| {
+        ["1500", "1,500"].into_iter().flat_map(move |amount| {
+            ["", ",", ",late", ",\""].map(|note| (name, format!("{amount}{note}")))
+        })
+    });
+    let (cells, mut read_whole) = (Vec::from_iter(cells), 0);
+    for layout in ["#,@,$", "@,#,40,$"] {
+        let header = layout.replace('@', "address").replace("40", "hours").replace('$', "amount,x");
+        let typed = |(name, rest): &(&str, String)| layout.replace('#', name).replace('$', rest);
+        for (first, second) in cells.iter().flat_map(|a| cells.iter().map(move |b| (a, b))) {
+            let text = format!("{header}\n{}\n{}\n", typed(first), typed(second));
+            match rows(&text, String::into_bytes) {
+                Ok(read) => {
+                    assert_eq!(read, [(2, 1500), (3, 1500)], "{text}");
+                    read_whole += 1;
+                }
+                Err(said) => assert!(said.starts_with("line "), "{text}: {said}"),
+            }
+        }
+    }
+    assert!(read_whole >= 2 * 4 * 4);
+}
+
+#[test]
+fn addresses_are_read_from_a_list_or_a_table_whatever_its_name_and_encoding() {
+    for text in
+        ["@\r@\r", "\n\"@\"\r\n @ ", "name\tAddress\r\nJos\u{e9}\t@\r\nx\t@", "address\n@\n@"]
+    {
+        for encode in ENCODINGS {
+            assert_eq!(addresses(file(text, encode).path()).unwrap(), [A, A], "{text}");
+        }
+    }
+    for (text, cause) in [("\"@\n@\"\n", "line 2"), ("@,Ann\n", "must name"), ("@\nx", "line 2")] {
+        let said = format!("{:#}", addresses(file(text, String::into_bytes).path()).unwrap_err());
+        assert!(said.contains(cause), "{said}");
+    }
+}
+
+#[test]
+fn a_row_without_an_end_is_refused() {
+    let said = format!("{:#}", addresses(Path::new("/dev/zero")).unwrap_err());
+    assert!(said.contains("line 1: it is over"), "{said}");
+}

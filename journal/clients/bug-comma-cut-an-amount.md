@@ -1,0 +1,30 @@
+# `1,500` was paid as 1
+
+**A row whose amount a comma may have cut or moved is refused, unless the header and the other rows clear it.**
+
+**How it showed.** An independent tester (a model) typed `Bob,ADDRESS,1,500` under `name,address,amount,note` (M6). Bob
+was paid 1, and the command succeeded. `12,50` paid 12, and an unquoted `Doe, John` moved the hours into the amount's place.
+
+**Cause.** The only guard was the count of fields. A stray comma adds one and a missing last cell takes one away, so the
+two slips cancel, and the row is valid CSV.
+
+**Options.**
+
+| Rule | Why not |
+|---|---|
+| Refuse any number after the amount | `address,amount,hours` is an ordinary file |
+| Refuse it unless that column is a number in every row, as the tester suggested | A file in which every row says `1,500` passes, and so does a file of one row |
+| Judge each row alone | `750,101` is sound if another row has `1500,102`, and not if that has `1500,late` |
+
+**Fix.** `cli/table/commas.rs` notes each doubtful row, and decides at the end of the file. Thousands are in doubt unless the
+next column is all numbers, one of which cannot be thousands. Decimals are in doubt if that column has text or gaps, no
+name, or a name such as `note`. A moved amount needs a later number, and a sign of a split before it. Quoted
+fields, semicolons and amounts in the last column are never in doubt.
+
+**Cost.** A sound file with amounts below 1,000 and an unquoted number of three digits after each is refused. The message says how to write it.
+
+**What no rule can see.** `12,50` in every row, under a column that could hold numbers, is the very same file as a
+sound one. So is `Doe,John,40,1500` with no other row to compare.
+
+**Tests.** `an_amount_that_a_comma_may_have_cut_or_moved_is_refused`, whose first case was an expected failure until now, and
+`a_typed_file_is_read_as_it_was_meant_or_refused`, with 2,048 files of combined slips.
