@@ -32,13 +32,31 @@ export interface Account {
   nonce: bigint;
 }
 
-/** Throws unless the answer is what its proof shows. Whether it is recent is for the caller. */
+/**
+ * Throws unless the answer is what its proof shows, and the newest set of `trust` has signed it.
+ * Whether it is recent is for the caller.
+ */
 export function verifyAccount(trust: Trust, address: Address, answer: AccountAnswer): Account {
   return verifyAccounts(trust, [address], { ...answer, accounts: [answer] })[0]!;
 }
 
 /** The same for an answer about many. The results are in the order of `addresses`. */
 export function verifyAccounts(
+  trust: Trust,
+  addresses: Address[],
+  answer: AccountsAnswer,
+): Account[] {
+  const accounts = accountsByOwnSet(trust, addresses, answer);
+  checkInOffice(trust, answer.height);
+  return accounts;
+}
+
+function checkInOffice(trust: Trust, height: number): void {
+  check(height >= trust.firstHeight, "its set has retired, so only a `Client` can prove it");
+}
+
+/** The same on the word of the set of that height, retired or not. */
+export function accountsByOwnSet(
   trust: Trust,
   addresses: Address[],
   answer: AccountsAnswer,
@@ -84,10 +102,17 @@ export interface Block {
 }
 
 /**
- * Throws unless the answer is the final block at `height`, with just its transfers. That takes the
- * word of the set of that height. If it has retired, use `Client.block`.
+ * Throws unless the answer is the final block at `height`, with just its transfers. It also throws
+ * if `trust` knows that the set of that height has retired. For such a block, use `Client.block`.
  */
 export function verifyBlock(trust: Trust, height: number, answer: BlockAnswer): Block {
+  const block = blockByOwnSet(trust, height, answer);
+  checkInOffice(trust, height);
+  return block;
+}
+
+/** The same on the word of the set of that height, retired or not. */
+export function blockByOwnSet(trust: Trust, height: number, answer: BlockAnswer): Block {
   check(Array.isArray(answer?.certificate?.headers) && Array.isArray(answer.transfers), "no block");
   const { encoded, headers } = answer.certificate;
   const header = trust.verifyFinal([answer.header, ...headers], encoded);

@@ -81,7 +81,7 @@ export class Client {
       "the genesis or the checkpoint",
       () => new Trust(options.genesis, options.checkpoint),
     );
-    if (options.acceptExpired) this.#trust.vouch(Date.now());
+    if (options.acceptExpired) this.#trust.acceptExpired();
     const send = options.fetch ?? fetch;
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);

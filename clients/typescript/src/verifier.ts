@@ -2,7 +2,7 @@
 
 import { Ancestors, type Named, PAGE, UNLINKED } from "./ancestors.js";
 import type { Account, AccountAnswer, AccountsAnswer, Block } from "./answers.js";
-import { verifyAccount, verifyAccounts, verifyBlock, verifyRawBlock } from "./answers.js";
+import { accountsByOwnSet, blockByOwnSet, verifyRawBlock } from "./answers.js";
 import type { Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
 import { UnknownSetError, VerificationError } from "./errors.js";
@@ -145,7 +145,7 @@ export class Verifier {
     const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
     const answer = await node.json<AccountAnswer>(path, signal);
     const { account, set } = await this.#verify(node, signal, () => ({
-      account: verifyAccount(this.#trust, hex, answer),
+      account: accountsByOwnSet(this.#trust, [hex], { ...answer, accounts: [answer] })[0]!,
       set: this.#trust.firstHeight,
     }));
     check(account.height >= floor, "the answer is older than was asked for");
@@ -167,7 +167,7 @@ export class Verifier {
     const query = JSON.stringify({ addresses, height, proof: true });
     const answer = await node.json<AccountsAnswer>("/v1/accounts", signal, query);
     const accounts = await this.#verify(node, signal, () =>
-      verifyAccounts(this.#trust, addresses, answer),
+      accountsByOwnSet(this.#trust, addresses, answer),
     );
     check(answer.height === height, "the answer is of another height");
     if (height > 0) {
@@ -186,7 +186,7 @@ export class Verifier {
     const answer = known() ?? (await node.bytes(`/v1/blocks/${height}`, signal));
     const verify = () => {
       if (!(answer instanceof Uint8Array)) return answer;
-      const block = known() ?? verifyBlock(this.#trust, height, readJson(answer));
+      const block = known() ?? blockByOwnSet(this.#trust, height, readJson(answer));
       if (this.#blocks.set(name(), block).size > KEPT_BLOCKS)
         this.#blocks.delete(this.#blocks.keys().next().value!);
       return block;

@@ -104,6 +104,30 @@ test("a set that retired a trusting period ago cannot vouch for its own block", 
   assert.throws(() => verifyBlock(trust, 2, own), /retired longer ago/);
 });
 
+test("the bare checks believe no set that is known to have retired", () => {
+  const own = forgeBlock(genesis, gift, { ...byFounders, height: 2 });
+  const account = forge(genesis, customer, { ...byFounders, height: 2 });
+  const trust = new Trust(genesis);
+  verifyBlock(trust, 2, own);
+  verifyAccount(trust, customer, account);
+  trust.advance(handover);
+  assert.throws(() => verifyBlock(trust, 2, own), /has retired/);
+  assert.throws(() => verifyAccount(trust, customer, account), /has retired/);
+});
+
+test("neither a waiver nor a date far ahead puts off the expiry of a checkpoint", (t) => {
+  const { checkpoint } = new Trust(genesis);
+  const later = Date.now() + 30 * DAY_MS;
+  const ahead = new Trust(genesis, { ...checkpoint, in_office_ms: later });
+  assert.throws(() => ahead.checkAge(), /s ahead/);
+
+  t.mock.method(Date, "now", () => later);
+  const client = new Client({ url: "http://node", genesis, acceptExpired: true });
+  assert.deepEqual(client.checkpoint, checkpoint);
+  const setless = { ...checkpoint, set: undefined as never, in_office_ms: later };
+  assert.throws(() => new Trust(genesis, setless), /no validator set/);
+});
+
 test("a retired set's block gives no deposit or receipt unless headers link it to the newest set", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const at2 = (it = gift, ageMs = 0) =>

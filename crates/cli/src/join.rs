@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_client::{Client, Nodes, VerifyingClient};
-use kestrel_ledger::{Trust, unix_ms};
+use kestrel_ledger::{Checkpoint, Trust, unix_ms};
 use kestrel_node::home;
 use tokio::time::timeout;
 
@@ -50,20 +50,25 @@ impl Args {
         Ok(())
     }
 
-    /// Leaves a home as it is, but for a checkpoint that has expired.
+    /// Leaves a home as it is, but for its checkpoint, which never goes back.
     async fn renew(&self) -> Result<()> {
         let path = &self.new.home;
         let genesis = home::read_json(&path.join(home::GENESIS_FILE))?;
         let name = path.display();
         ensure!(self.trust.is_of(&genesis), "{name} is the home of a node on another chain");
-        if home::read_trust(path, &genesis, false)?.check_age(unix_ms()).is_ok() {
-            eprintln!("{name} is a home on this chain already, and keeps its key and settings.");
-            return Ok(());
-        }
-        let (checkpoint, folder) = (self.fetch().await?.checkpoint(), path.join(home::TRUST_DIR));
+        let fetched = match self.fetch().await {
+            Err(error) if home::read_trust(path, &genesis)?.check_age(unix_ms()).is_ok() => {
+                eprintln!("warning: the checkpoint has not expired, and is not renewed: {error}");
+                return Ok(());
+            }
+            fetched => fetched?.checkpoint(),
+        };
+        let checkpoint =
+            home::own_checkpoint(path, &genesis).into_iter().fold(fetched, Checkpoint::or_newer);
+        let folder = path.join(home::TRUST_DIR);
         kestrel_chain::save_own_checkpoint(&folder, &checkpoint)
             .with_context(|| format!("cannot write to {}", folder.display()))?;
-        eprintln!("{name} has a new checkpoint, and keeps its key, settings and data.");
+        eprintln!("{name} has the newest checkpoint, and keeps its key, settings and data.");
         Ok(())
     }
 
@@ -96,10 +101,8 @@ impl Args {
             return Ok(trust);
         }
         // The set has changed since, or the chain is halted. Only the digest is believed of this walk.
-        let mut first = Trust::new(&genesis);
-        first.vouch(unix_ms());
         let alone = Nodes::new(vec![node.clone()])?;
-        let mut walk = VerifyingClient::pinned(alone, &genesis, &first.checkpoint())?;
+        let mut walk = VerifyingClient::new(alone, &genesis).accept_expired();
         walk.follow_sets().await?;
         let found = walk.trust().sets().iter().find_map(|set| self.trust.pin(&genesis, set));
         found.context("its genesis and validators do not match --trust")

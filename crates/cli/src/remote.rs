@@ -153,21 +153,21 @@ impl Remote {
         let genesis = self.genesis()?;
         Ok(match (&self.setting(&self.checkpoint, "KESTREL_CHECKPOINT"), &self.home()) {
             (Some(file), _) => Trust::pinned(&genesis, &home::read_json(file)?)?,
-            (None, Some(home)) => home::read_trust(home, &genesis, self.accept_expired)?,
+            (None, Some(home)) => home::read_trust(home, &genesis)?,
             (None, None) => Trust::new(&genesis),
         })
     }
 
     pub fn verifying_client(&self) -> Result<VerifyingClient> {
         let trust = unless_expired(self.trust()?, self.accept_expired)?;
-        Ok(VerifyingClient::pinned(self.nodes()?, trust.genesis(), &trust.checkpoint())?)
+        Ok(VerifyingClient::trusting(self.nodes()?, trust))
     }
 
     /// A client that starts from an earlier checkpoint, or `None` if that has expired.
     pub fn earlier_client(&self, checkpoint: &Checkpoint) -> Result<Option<VerifyingClient>> {
         let trust = Trust::pinned(&self.genesis()?, checkpoint)?;
         let Ok(trust) = unless_expired(trust, self.accept_expired) else { return Ok(None) };
-        Ok(Some(VerifyingClient::pinned(self.nodes()?, trust.genesis(), &trust.checkpoint())?))
+        Ok(Some(VerifyingClient::trusting(self.nodes()?, trust)))
     }
 
     /// A verifying client, once some node has answered that it is on the right chain.
@@ -214,12 +214,13 @@ impl Remote {
     }
 }
 
-/// An expired `trust` that `is_accepted` counts as that of this moment.
+/// Fails if `trust` has expired, unless that `is_accepted`.
 pub fn unless_expired(mut trust: Trust, is_accepted: bool) -> Result<Trust> {
-    match trust.check_age(unix_ms()) {
-        Err(_) if is_accepted => trust.vouch(unix_ms()),
-        Err(expired) => bail!("{expired}, and pass it as --checkpoint. Or pass --accept-expired"),
-        Ok(()) => {}
+    if is_accepted {
+        trust.accept_expired(unix_ms());
+    }
+    if let Err(expired) = trust.check_age(unix_ms()) {
+        bail!("{expired}, and pass it as --checkpoint. Or pass --accept-expired");
     }
     Ok(trust)
 }

@@ -57,6 +57,8 @@ pub enum VerifyError {
     OtherBlock,
     #[error("no headers link the retired set's block to the newest set")]
     Unlinked,
+    #[error("the set that signed it has retired, so only a `VerifyingClient` can prove it")]
+    Retired,
     #[error("it rejects a transfer that is well signed and moves money")]
     FalseRejection,
     #[error("its block holds a transfer that its sender has not signed")]
@@ -65,7 +67,8 @@ pub enum VerifyError {
     TooOld { height: u64, least: u64 },
 }
 
-/// Checks every field of an answer about `address` against its proof.
+/// Checks every field of an answer about `address` against its proof. The newest set of `trust`
+/// must have signed it, since retired keys can sign anything.
 pub fn verify_account(
     trust: &Trust,
     address: &Address,
@@ -76,6 +79,21 @@ pub fn verify_account(
 
 /// The same for an answer about many. The results are in the order of `addresses`.
 pub fn verify_accounts(
+    trust: &Trust,
+    addresses: &[Address],
+    answer: &AccountsAnswer,
+) -> Result<Vec<Verified>, VerifyError> {
+    let verified = accounts_by_own_set(trust, addresses, answer)?;
+    check_in_office(trust, answer.height).map(|()| verified)
+}
+
+fn check_in_office(trust: &Trust, height: u64) -> Result<(), VerifyError> {
+    let is_newest = trust.genesis().epochs().of(height) >= trust.latest().first_epoch();
+    is_newest.then_some(()).ok_or(VerifyError::Retired)
+}
+
+/// The same on the word of the set of that height, retired or not.
+pub(crate) fn accounts_by_own_set(
     trust: &Trust,
     addresses: &[Address],
     answer: &AccountsAnswer,
@@ -118,8 +136,8 @@ pub(crate) fn verify_proven(
     fits.then_some(()).ok_or(VerifyError::OtherBlock)
 }
 
-/// Checks that an answer holds the final block at `height`, with just its transfers. That takes the word
-/// of the set of that height. If it has retired, use [`crate::VerifyingClient::block`].
+/// Checks that an answer holds the final block at `height`, with just its transfers. It fails if
+/// `trust` knows that the set of that height has retired. For such a block, use [`crate::VerifyingClient::block`].
 pub fn verify_block(
     trust: &Trust,
     height: u64,
@@ -129,5 +147,6 @@ pub fn verify_block(
     let header = trust.verify_final(&proof)?;
     let fits = header.height == height && answer.transfers.len() <= MAX_TRANSFERS;
     let block = fits.then(|| Block::seal(header.clone(), answer.transfers.clone()));
-    block.filter(|block| block.header() == header).ok_or(VerifyError::OtherBlock)
+    let block = block.filter(|block| block.header() == header).ok_or(VerifyError::OtherBlock)?;
+    check_in_office(trust, height).map(|()| block)
 }

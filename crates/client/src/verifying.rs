@@ -17,13 +17,12 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    AccountQuery, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
+    AccountQuery, AccountsAnswer, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
     ancestors::Ancestors,
     downloads::Downloads,
     nodes::Call,
-    params::{MAX_AHEAD_MS, MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
-    verify::verify_proven,
-    verify_account,
+    params::{MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
+    verify::{accounts_by_own_set, verify_proven},
 };
 
 /// A height that the newest set signs.
@@ -59,7 +58,8 @@ impl VerifyingClient {
         Ok(Self::trusting(nodes.into(), Trust::pinned(genesis, checkpoint)?))
     }
 
-    fn trusting(nodes: Nodes, trust: Trust) -> Self {
+    /// Starts from all the sets that `trust` knows.
+    pub fn trusting(nodes: Nodes, trust: Trust) -> Self {
         let (shared, height) = (Arc::new(Mutex::new(trust.clone())), Arc::default());
         Self {
             nodes,
@@ -81,10 +81,11 @@ impl VerifyingClient {
     // it on for one start or call, after checking the set with someone you trust, if no recent
     // checkpoint can be had. See journal/chain/trusting-period.md.
     /// Believes its genesis or checkpoint for another trusting period, however old that is.
-    /// Earlier clones do not, and so share no more sets with it.
+    /// The checkpoints that it gives keep their true dates.
+    /// Earlier clones do not accept it, and so share no more sets with it.
     pub fn accept_expired(mut self) -> Self {
         self.share_trust();
-        self.trust.vouch(unix_ms());
+        self.trust.accept_expired(unix_ms());
         self.shared = Arc::new(Mutex::new(self.trust.clone()));
         self
     }
@@ -257,8 +258,9 @@ impl VerifyingClient {
     ) -> Result<Verified, Error> {
         let least = self.least_height().max(query.min_height.unwrap_or(0));
         let query = AccountQuery { min_height: Some(least), proof: true, ..query };
-        let answer = node.account(address, query).await?;
-        let verified = self.verify(node, |trust| verify_account(trust, address, &answer)).await?;
+        let answer = AccountsAnswer::from(node.account(address, query).await?);
+        let verified =
+            self.verify(node, |trust| accounts_by_own_set(trust, &[*address], &answer)).await?[0];
         if verified.height < least {
             return Err(VerifyError::TooOld { height: verified.height, least }.into());
         }
@@ -283,8 +285,7 @@ impl VerifyingClient {
             let mut highest = self.height.lock();
             *highest = (set, height).max(*highest);
         }
-        // Its signers may yet turn out to have retired, and must not put off their own expiry.
-        self.trust.renew(height, timestamp.min(unix_ms() + MAX_AHEAD_MS));
+        self.trust.renew(height, timestamp);
         self.share_trust();
         if set != self.set_begins() {
             return Err(ApiError::not_yet("the validator set has changed since").into());

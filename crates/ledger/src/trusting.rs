@@ -18,17 +18,22 @@ pub struct Trusting {
     pub since_ms: u64,
 }
 
-/// A genesis or a checkpoint is older than the trusting period.
+/// No true block is dated further ahead than this, since validators would not vote for it.
+pub const MAX_AHEAD_MS: u64 = 3_600_000;
+
+/// The date of a genesis or a checkpoint is further from now than the trusting period.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the genesis or checkpoint is {} old by this machine's clock, and the chain's trusting period \
+    "the genesis or checkpoint is {} {} by this machine's clock, and the chain's trusting period \
      is {}, so retired keys could forge a history for it. Get a newer checkpoint from a node that \
      you trust, with `kestrel validator checkpoint`, whose `--digest` is what `kestrel join` takes",
-    Span(*age), Span(*period)
+    Span(*age), if *is_ahead { "ahead" } else { "old" }, Span(*period)
 )]
 pub struct Expired {
-    /// The time since its validators were last known to be in office.
+    /// The time between now and when its validators were last known to be in office.
     pub age: Duration,
+    /// Whether that date is in the future.
+    pub is_ahead: bool,
     /// The most that this may be.
     pub period: Duration,
 }
@@ -42,10 +47,16 @@ impl Trusting {
         Duration::from_secs(self.period_s)
     }
 
-    /// For how much longer a set that was in office at `in_office_ms` may be believed.
+    /// For how much longer a set that was in office at `in_office_ms` may be believed. A date in the
+    /// future would put off the expiry, so one is refused that a slow clock hardly explains.
     pub fn time_left(self, in_office_ms: u64, now_ms: u64) -> Result<Duration, Expired> {
+        let period = self.period();
+        let ahead = Duration::from_millis(in_office_ms.saturating_sub(now_ms.max(self.since_ms)));
+        if ahead > period + Duration::from_millis(MAX_AHEAD_MS) {
+            return Err(Expired { age: ahead, is_ahead: true, period });
+        }
         let age = Duration::from_millis(now_ms.saturating_sub(in_office_ms.max(self.since_ms)));
-        self.period().checked_sub(age).ok_or(Expired { age, period: self.period() })
+        period.checked_sub(age).ok_or(Expired { age, is_ahead: false, period })
     }
 }
 

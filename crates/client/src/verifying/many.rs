@@ -3,7 +3,9 @@
 use kestrel_ledger::Address;
 
 use super::VerifyingClient;
-use crate::{AccountsQuery, Client, Error, MAX_ADDRESSES, Verified, VerifyError, verify_accounts};
+use crate::{
+    AccountsQuery, Client, Error, MAX_ADDRESSES, Verified, VerifyError, verify::accounts_by_own_set,
+};
 
 impl VerifyingClient {
     /// Any number of accounts, in order, all at the height that [`Self::account`] gives the first.
@@ -45,7 +47,7 @@ impl VerifyingClient {
             AccountsQuery { addresses: addresses.into(), height: Some(height), proof: true };
         let answer = node.accounts(&query).await?;
         let verified =
-            self.verify(node, |trust| verify_accounts(trust, addresses, &answer)).await?;
+            self.verify(node, |trust| accounts_by_own_set(trust, addresses, &answer)).await?;
         if answer.height != height {
             return Err(VerifyError::OtherBlock.into());
         }

@@ -135,6 +135,12 @@ async fn a_verifying_client_takes_no_answer_from_a_set_that_it_knows_is_retired(
     client.follow_sets().await.unwrap();
     assert_eq!(client.trust().latest().len(), 5);
     assert!(client.account(&address(0)).await.is_err());
+    let who = address(0);
+    let query = AccountQuery { proof: true, stale: true, ..AccountQuery::default() };
+    let answer = retry(PATIENCE, || rig.client.account(&who, query)).await.unwrap();
+    assert_eq!(verify_account(client.trust(), &who, &answer), Err(VerifyError::Retired));
+    let block = rig.client.block(1).await.unwrap();
+    assert_eq!(verify_block(client.trust(), 1, &block), Err(VerifyError::Retired));
 
     rig.finalize(Vec::new(), Vec::new(), true).await;
     let mut client = client.with_retry_timeout(PATIENCE);

@@ -1,0 +1,41 @@
+//! Commands that are given a home begin at the newest validator set that it knows.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::{
+    proxy::Proxy,
+    shell::{Shell, eventually},
+};
+
+#[test]
+fn a_home_never_goes_back_to_the_founders_though_genesis_has_not_expired() {
+    let shell = Shell::with_testnet("--followers 2 --epoch-blocks 4 --trusting-period 1d");
+    let [_a, _b, _c, _d, follower] =
+        [0, 1, 2, 3, 4].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(0));
+    let digest = || shell.ok("validator checkpoint --digest --home net/node0");
+    let of_founders = digest();
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator block-limit 5000 --force --home net/node0 {keys}"));
+    let serial = |node: u8| {
+        let file = format!("net/node{node}/trust/checkpoint.json");
+        shell.path(&file).exists().then(|| shell.json(&file)["set"]["serial"].as_u64())?
+    };
+    eventually(|| serial(4) == Some(1));
+    follower.stop(Signal::TERM);
+
+    // This node hides the handover, so a command that began at genesis could verify nothing new.
+    let node = Proxy::lying(&shell.api(0), "/handovers", |_| br#"{"handovers":[]}"#.into());
+    let (who, remote) = (shell.ok("keygen a.key"), format!("--home net/node4 --api {}", node.url));
+    shell.ok(&format!("watch {who} --from-height 1 --to-height 1 {remote}"));
+    shell.ok(&format!("balance {who} {remote}"));
+    fs::remove_dir_all(shell.path("net/node4/data")).unwrap();
+    shell.ok(&format!("balance {who} {remote}"));
+
+    for word in [digest(), of_founders] {
+        shell.ok(&format!("join --home net/node5 --from {} --trust {word}", shell.api(0)));
+        assert_eq!(serial(5), Some(1));
+    }
+}
