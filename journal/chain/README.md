@@ -22,8 +22,11 @@
 
 ## Bugs
 
+- [One use of `acceptExpired` made a retired set trusted for another period](bug-accepting-once-lasted-a-period.md). The waiver is kept apart from the date, and is never saved.
 - [A bad sector in the archive was never repaired, and could end every start](bug-bad-sector-in-the-archive.md). Only a wrong checksum made a block count as missing, but a failing disk returns an error and no wrong bytes.
 - [A set's last block was archived before its handover](bug-block-archived-before-its-handover.md). A few seconds of failed syncs at a change of the set, and then a restart, halted the chain for good with no disk lost.
+- [A handover dated a century ahead made a checkpoint that never expired](bug-checkpoint-dated-ahead.md). Every timestamp is bounded where it enters `Trust`, and a checkpoint that is dated far ahead is refused.
+- [A command with `--home` believed founders that the home knew to be retired](bug-command-believed-retired-founders.md). Commands choose their trust by the same function as the node, and read its saved handovers too.
 - [One failed write left a follower with a hole that it did not report](bug-failed-write-of-a-block.md). A block whose write had failed counted as held while it was in memory, and then left the memory unnoticed.
 - [On a full disk, `history_blocks` no longer freed room](bug-full-disk-kept-old-blocks.md). The fix for missed blocks moved the deletion of old blocks behind the store's first write, which ends a start on a full disk.
 - [A hidden final block made old answers pass for current ones](bug-hidden-finality.md). A validator vouches for its tip only if no block above it can be final on its own vote, whether this process cast that vote or an earlier one.
@@ -44,6 +47,8 @@
 - [Whoever carried a candidate's file could take the seat](bug-stolen-seat.md). Anyone could put its own vote key under a real node's name, and no command showed it.
 - [A stop passed for clean after a sync that hung](bug-stop-after-a-hung-sync.md). A stop waits for every write of the archive that is under way.
 - [A stop passed for clean though the archive had refused a block](bug-stop-hid-a-refused-block.md). A node that is asked to stop exits with 1 if its archive has refused a block that it had shown as final, and still lacks it.
+- [A wiped node ignored its checkpoint, and believed retired founders](bug-wiped-node-ignored-its-checkpoint.md). The latest validator set that a home knows always wins, whatever the dates are.
+- [A wrong clock overwrote the date of a node's own checkpoint](bug-wrong-clock-redated-the-checkpoint.md). The date never goes back, and goes forward only as far as the blocks or the time since the start agree.
 
 ## Replaced
 

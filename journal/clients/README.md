@@ -16,6 +16,8 @@
 ## Bugs
 
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
+- [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
+- [`1,500` was paid as 1](bug-comma-cut-an-amount.md). A row whose amount a comma may have cut or moved is refused, unless the header and the other rows clear it.
 - [A corrected payroll said that nothing was sent](bug-corrected-payroll-said-nothing-was-sent.md). `kestrel send` now says how many of a file's payments are paid when it refuses other rows, and no row can hide in the header of a CSV file.
 - [A customer named `constructor` stopped the exchange's program](bug-customer-named-constructor.md). The program in `docs/exchange.md` crashed at that customer's first deposit, and again at each restart.
 - [An equal payment replaced the record of an unproven one](bug-equal-payment-took-the-record.md). The record of a payment whose outcome is unproven now gives way only to a later nonce.
@@ -37,6 +39,7 @@
 - [`kestrel send` said that nothing was sent, and left the payment for the next run to send](bug-nothing-was-sent-but-recorded.md). A save of the payment's record could fail after the file had changed.
 - [Both clients fell back on an old answer of a retired set](bug-old-answer-of-a-retired-set.md). If no node had a recent answer, `account` returned the newest old one, and did not check again whether its signers had retired.
 - [The command called a balance of any age verified](bug-old-balance.md). A node with no keys could repeat an old answer, and `kestrel balance` printed it as verified.
+- [Ordinary files of addresses were refused](bug-ordinary-tables-were-refused.md). Lists and tables go through one reader, which tells them apart by their content.
 - [One false poll held the TypeScript client's thread for seconds](bug-oversized-poll.md). The client hashed a poll of any size.
 - [`send --once` paid twice through a symbolic link](bug-paid-twice-through-a-link.md). When a payment had lost its nonce, the command replaced the link and not the file.
 - [A proxy's password was printed](bug-password-in-warnings.md). With a URL such as `https://bob:secret@host`, warnings and errors showed the password.
@@ -44,6 +47,7 @@
 - [A payment that waited longer than the history could not be proven](bug-payment-that-outwaited-the-history.md). Both clients gave up at the first block that was gone, although a later block held the payment.
 - [A payment that was proven paid became "may or may not be paid"](bug-proven-payment-forgotten.md). Only `send --once` wrote the outcome beside its file.
 - [A lone quotation mark dropped a row of a table](bug-quotation-mark-dropped-a-row.md). The CSV reader trimmed away the line end by which a swallowed row is recognised.
+- [Stray quotation marks swallowed a row with a mistyped address](bug-quotation-marks-hid-a-mistyped-row.md). A row of several lines is refused if two of its lines look like rows, whether or not their addresses parse.
 - [An older copy of a file of `385e602` paid a second time](bug-random-successor-paid-twice.md). A `--once` file that an earlier release began is no longer signed anew once an equal payment has used its nonce or a later one.
 - [The TypeScript client took a receipt from a set that it knew to be retired](bug-receipt-from-a-retired-set.md). Once `send` asked several nodes at a time, an answer could arrive after the client had learnt that its signers had retired.
 - [A reply that stopped in the middle froze the TypeScript client](bug-reply-that-stalls.md). The client's timeout did not reach the body of a reply.

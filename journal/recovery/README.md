@@ -20,7 +20,9 @@
 
 - [A copy that nobody synced](bug-copy-never-synced.md). At its start, a node now syncs each file system that has its state, its blocks or its checkpoint.
 - [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
+- [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
+- [A false piece hid the true ones](bug-false-piece-hid-true-ones.md). A folder in `backups` with a newer piece of another chain, or of an abandoned fork, kept a sound backup from bringing the state back.
 - [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
 - [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
