@@ -17,6 +17,10 @@ tip, so a wipe just after a change forgets nothing. `join` always renews.
 **A wrong first draft** saved the set that the node trusted at its height. That would have copied an operator's checkpoint
 into `trust/` before any block of it was seen, and made a mistaken one permanent. It now saves the set that signed the tip.
 
+**The fix broke an older test in three runs of five.** Validators that all started while no read worked now began at their own checkpoints, and
+waited for each other's earlier handovers. Reading again took only later ones from the disk, and now takes both.
+`so_do_validators_that_then_begin_at_their_own_checkpoints` forces that case.
+
 **Cost.** An older checkpoint in the settings no longer overrules `trust/`. To go back on purpose, as after abandoning
 blocks, move that folder aside. `join` on an existing home now asks the nodes, and only warns if they fail and the home has not expired.
 

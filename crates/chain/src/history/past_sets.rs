@@ -36,6 +36,21 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     }
 }
 
+/// Takes those of the node's `saved` handovers that lead to its checkpoint, if it could not read them
+/// at its start. It may be that no peer could either.
+pub(crate) fn restore(shared: &Shared, saved: &[Handover]) {
+    let _only_writer = shared.verified.lock();
+    let lineage = shared.lineage();
+    let set = lineage.trusted_set();
+    let past = saved.iter().filter(|it| it.epoch() < set.first_epoch());
+    if !lineage.reaches_genesis()
+        && let Some(whole) = lineage.with_list(set, past.cloned().collect())
+    {
+        shared.set_lineage(whole);
+        shared.gaps.notify_one();
+    }
+}
+
 /// False if a proven header contradicts this node's handovers, and no peer has given better ones.
 pub(super) async fn replace_forged(shared: &Arc<Shared>) -> bool {
     let forged = shared.blocking(|it| last_forged(it, it.lineage().since(0)));

@@ -346,6 +346,15 @@ async fn a_node_whose_disk_keeps_refusing_a_block_says_so_and_then_must_stop() {
 /// No peer can help, since each has the same fault.
 #[tokio::test(flavor = "multi_thread")]
 async fn validators_that_all_start_while_no_read_works_go_on_once_that_has_passed() {
+    start_while_no_read_works(false).await;
+}
+
+#[tokio::test]
+async fn so_do_validators_that_then_begin_at_their_own_checkpoints() {
+    start_while_no_read_works(true).await;
+}
+
+async fn start_while_no_read_works(has_checkpoint: bool) {
     let mut world = World::new();
     world.hand_over(&[], 1);
     world.grow(3);
@@ -358,6 +367,11 @@ async fn validators_that_all_start_while_no_read_works_go_on_once_that_has_passe
             world.start(FOLLOWER, Options { folders: folders.clone(), ..Options::default() });
         node.chain.holds_genesis().await;
         node.add(&world.tips).await;
+        let files = ["checkpoint-copy", "checkpoint.json"].map(|it| node.dir.path().join(it));
+        eventually(async || files[1].exists()).await;
+        if !has_checkpoint {
+            files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+        }
         stopped.push(Options { dir: Some(node.stop()), folders, ..Options::default() });
     }
     device.fail_reads(1.0, 0);
