@@ -129,3 +129,19 @@ P19 gives every honest node 15 s there, so under 4 s are to spare. One failed vi
 
 Even a perfect sign would not make votes safe to go by. If another validator is down for a few seconds during the wait, the chain truly needs the vote, and gets it.
 So this is now listed as a limit of the design.
+
+## The sign, and not the vote
+
+A review of the documents found that this loss had only been relabelled, and that its test had been given a fill. The test is back, as an expected failure, and the issue is again among those that can lose data.
+
+| Option | Outcome |
+|---|---|
+| Hold the vote for scarce history too | Not built. A year of blocks takes days to fetch, in which the set would bear one fault less. P19 allows no such wait |
+| Hold it with the fill off | Not built. Nothing would end the wait, but for a halt |
+| Fill in spite of `--fill off` while the state is scarce | Not built. Such a machine may have no room for it |
+| **Let the vote go, and hold `kestrel wait --for voting`** | Built. With the fill on it waits for what `/health/ready` does, state and history alike, and the 8 s do not end that |
+
+`the_wait_for_a_first_vote_ends_only_once_the_validator_has_the_scarce_blocks` fails without that.
+
+What is impossible is to protect whoever watches the votes themselves. Let one of four validators be down for a moment while a blank one fills. Either that one votes, and the operator wipes the next,
+or the chain stands for as long as the fill takes. The node has no say in the wipe.

@@ -38,7 +38,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Condition {
-    /// It has voted since its start
+    /// It has voted since its start, and with its fill on has fetched what is scarce
     Voting,
     /// It is known to be outside the validator set
     Follower,

@@ -37,11 +37,13 @@ fn lacks_nothing_scarce(status: &Status) -> Verdict {
     require(headers == 0, format!("it has yet to fetch {headers} headers, or their handovers"))
 }
 
-/// It signs votes, and has cast one.
+/// It signs votes, and has cast one. Operators take that as leave to replace the next machine, so a node that
+/// can fetch what is scarce must have done so. The vote itself cannot wait that long.
 pub fn voting(status: &Status) -> Verdict {
     require(status.role == Role::Validator, "it knows of no validator set that it is in")?;
     has_voted(status)?;
-    require(status.voting, "it is behind, or reaches no quorum on the mesh")
+    require(status.voting, "it is behind, or reaches no quorum on the mesh")?;
+    if status.fill_off { Ok(()) } else { lacks_nothing_scarce(status) }
 }
 
 /// It is outside the validator set. Operators retire keys and disks on that, but a validator with old data

@@ -1,6 +1,6 @@
 //! No gate lets the last copy go or the chain halt, and each opens once that is sure.
 
-use std::{fs, os::unix::fs::FileExt, time::Duration};
+use std::{fs, ops::Range, os::unix::fs::FileExt, thread, time::Duration};
 
 use crate::{
     fleet::{Fleet, home},
@@ -14,6 +14,15 @@ fn with_keepers(followers: u16, keepers: &[u16]) -> Fleet {
     let fleet = Fleet::new(4, followers, "--accounts 300 --history-blocks 2");
     keepers.iter().for_each(|node| fleet.set(*node, "history_blocks", None));
     fleet
+}
+
+/// New disks spare the wait for the seal after which they would.
+fn drop_old_blocks(fleet: &mut Fleet, nodes: Range<u16>) {
+    for node in nodes {
+        fleet.wipe(node);
+        fleet.await_ready(node);
+        fleet.wait(node, "--for durable");
+    }
 }
 
 /// On a busy machine a wait may end for another reason at first. It must never succeed.
@@ -32,11 +41,7 @@ fn a_keeper_is_not_ready_without_its_blocks_until_it_finds_them_or_they_are_decl
     let mut fleet = with_keepers(2, &[4, 5]);
     fleet.start(0..5);
     fleet.wait(4, "--for durable --height 8");
-    for validator in 0..4 {
-        fleet.wipe(validator);
-        fleet.await_ready(validator);
-        fleet.wait(validator, "--for durable");
-    }
+    drop_old_blocks(&mut fleet, 0..4);
     let await_search = |fleet: &Fleet| {
         eventually(|| {
             let (code, reason) = fleet.shell.text(5, "GET", "/health/ready");
@@ -60,6 +65,42 @@ fn a_keeper_is_not_ready_without_its_blocks_until_it_finds_them_or_they_are_decl
     fleet.start([4]);
     fleet.await_ready(5);
     assert!(fleet.serves(5, 1));
+}
+
+#[test]
+fn the_wait_for_a_first_vote_ends_only_once_the_validator_has_the_scarce_blocks() {
+    let mut fleet = with_keepers(1, &[0, 4]);
+    fleet.start(0..5);
+    fleet.wait(4, "--for durable --height 8");
+    drop_old_blocks(&mut fleet, 1..4);
+    fleet.stop(4);
+    fleet.wipe(0);
+    eventually(|| fleet.status(0)["voting"] == true && fleet.status(0)["first_vote"].is_null());
+    fleet.shell.fails("wait --for voting --timeout 0s --home net/node0", "gave up");
+    fleet.start([4]);
+    fleet.wait(0, "--for voting");
+    assert!(fleet.serves(0, 1));
+}
+
+/// A known issue: `journal/recovery/replacing-machines.md` shows why no vote can wait here.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn validators_with_the_fill_off_that_are_wiped_each_once_the_last_votes_keep_the_state() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 100000");
+    fleet.start(0..4);
+    eventually(|| fleet.status(0)["complete_validators"] == 4);
+    for node in 0..4 {
+        fleet.flags.insert(node, "--fill off");
+        fleet.wipe(node);
+        fleet.wait(node, "--for voting");
+    }
+    fleet.flags.clear();
+    (0..4).for_each(|node| fleet.stop(node));
+    fleet.start(0..4);
+    fleet
+        .shell
+        .await_status(&home(0), |it| it["complete"] == true || it["state_unavailable"] == true);
+    assert_eq!(fleet.status(0)["complete"], true, "the state is lost");
 }
 
 #[test]
@@ -103,6 +144,23 @@ fn the_only_sound_state_is_wiped_only_after_the_others_have_found_and_mended_the
     fleet.wait(0, "--for safe-to-wipe");
     fleet.wipe(0);
     (0..4).for_each(|node| fleet.wait(node, "--for complete"));
+}
+
+/// No node that is up has a block, so nothing names the root of the state.
+#[test]
+fn a_state_that_its_holder_does_not_call_complete_is_no_copy_to_its_peers() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300");
+    fleet.start([0, 2, 3]);
+    fleet.wait(0, "--for complete --height 3");
+    [0, 2, 3].into_iter().for_each(|node| fleet.stop(node));
+    fs::remove_dir_all(fleet.shell.path("net/node0/data/chain")).unwrap();
+    fleet.start([0, 1]);
+    eventually(|| fleet.status(0)["other_copies"] == 1 && fleet.status(1)["other_copies"].is_u64());
+    for _ in 0..30 {
+        assert_eq!(fleet.status(0)["complete"], false);
+        assert_ne!(fleet.status(1)["other_copies"], 1);
+        thread::sleep(Duration::from_millis(100));
+    }
 }
 
 #[test]

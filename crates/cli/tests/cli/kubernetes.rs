@@ -91,3 +91,10 @@ fn a_repeated_init_finishes_a_half_made_home_and_refuses_another_key_or_chain() 
     assert!(shell.path("new/config.toml").exists());
     shell.fails(&init(other.path("net/genesis.json").to_str().unwrap(), 0), "another chain");
 }
+
+#[test]
+fn kubernetes_neither_stops_pods_by_itself_nor_hides_unready_ones_from_clients() {
+    let object = |mark| MANIFEST.split("---").find(|it| it.contains(mark)).unwrap();
+    assert!(object("kind: StatefulSet").contains("updateStrategy: {type: OnDelete}"));
+    assert!(object("name: kestrel-api").contains("publishNotReadyAddresses: true"));
+}

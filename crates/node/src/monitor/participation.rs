@@ -3,7 +3,7 @@
 //! A certificate holds only the fastest two thirds, and in a large set votes go to a few collectors.
 //! So each validator tells the others how it is, in the messages that keep their connections alive
 //! anyway. Polls and fills need its state port too, so the others call that in turn. A follower asks
-//! one validator at a time, and goes by the last three. A validator that lies about itself gains nothing
+//! a few validators at a time, and goes by the majority. A validator that lies about itself gains nothing
 //! that it could not have by stopping later. Nothing here bears on safety, and no block waits for it.
 
 mod signers;
@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use kestrel_chain::Chain;
 use kestrel_client::MissingValidator;
-use kestrel_consensus::{Event, Handle, Step};
+use kestrel_consensus::{Event, Handle, Step, Wait};
 use kestrel_ledger::{MeshKey, Tip, ValidatorSet};
 use kestrel_net::{CallError, Lane, Network, Peer, ServiceId};
 use parking_lot::Mutex;
@@ -39,9 +39,11 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 const CALLS_AT_ONCE: usize = 4;
 /// A state port counts as closed after so many calls in a row have failed.
 const FAILED_CALLS: u32 = 2;
-/// How many validators' reports a follower compares, and for how long it keeps one.
-const REPORTS: usize = 3;
-const REPORT_LASTS: Duration = ASK_EVERY.saturating_mul(REPORTS as u32 + 1);
+/// The most reports that a node compares. A follower is connected to hardly more validators.
+const MOST_REPORTS: usize = 15;
+/// It gathers them in so many rounds, and keeps each for one more.
+const ROUNDS: usize = 3;
+const REPORT_LASTS: Duration = ASK_EVERY.saturating_mul(ROUNDS as u32 + 1);
 /// A change is logged once it has lasted this long.
 const LOG_AFTER: Duration = Duration::from_secs(3);
 const NAMES_IN_LOG: usize = 5;
@@ -94,6 +96,25 @@ impl State {
         self.calls.get(validator).copied().unwrap_or_default()
     }
 
+    /// The newest reports on `set`.
+    fn reports_on(&self, set: &ValidatorSet) -> Vec<Vec<Standing>> {
+        let newest = self.reports.iter().take(reports_wanted(set));
+        newest.filter_map(|it| decode(set, &it.standings)).collect()
+    }
+
+    /// Whom a validator calls next of `others`, which are in the order of their turns. In a large set a
+    /// turn takes minutes, so it also tries at once a few whose port some report calls closed.
+    fn next_calls(&self, set: &ValidatorSet, others: Vec<(MeshKey, Peer)>) -> Vec<(MeshKey, Peer)> {
+        let reports = self.reports_on(set);
+        let is_suspect = |index: usize| reports.iter().any(|report| report[index].closed);
+        let (failing, rest): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|(key, _)| self.calls_to(key).failed_in_a_row > 0);
+        let mut rest = rest.into_iter();
+        let due = Vec::from_iter(rest.by_ref().take(CALLS_AT_ONCE));
+        let suspects = rest.filter(|(key, _)| set.index_of(key).is_some_and(is_suspect));
+        failing.into_iter().chain(due).chain(suspects.take(CALLS_AT_ONCE)).collect()
+    }
+
     /// The standings of `set` by this validator's own connections. `None` in its first seconds.
     fn own_report(&self, set: &ValidatorSet, consensus: &Handle) -> Option<Vec<Standing>> {
         let (connected, complete) = (consensus.peers_signing()?, consensus.peers_complete()?);
@@ -113,6 +134,7 @@ impl Participation {
     pub fn observe(&self, event: &Event, tip_height: u64) {
         match event {
             Event::Proposal { .. } => self.0.lock().own_votes.saw_proposal(),
+            Event::Waiting { wait: Wait::Signing, .. } => self.0.lock().own_votes.approved(),
             Event::Vote { step: Step::Notarize, voted: Some(block), .. } => {
                 self.0.lock().own_votes.voted(block.height);
             }
@@ -204,8 +226,7 @@ impl Participation {
             let state = &mut *self.0.lock();
             state.reports.retain(|report| now - report.at < REPORT_LASTS);
             state.calls.retain(|key, _| set.index_of(key).is_some());
-            let reports = state.reports.iter().filter_map(|it| decode(&set, &it.standings));
-            let reports = Vec::from_iter(reports);
+            let reports = state.reports_on(&set);
             let reports = Vec::from_iter(reports.iter().map(Vec::as_slice));
             let hearsay = Signers::new(&set, &reports, &certified, now);
             // Only others can tell whether this node can be called.
@@ -257,12 +278,12 @@ impl Participation {
         if let Some(standings) = standings {
             state.reports.retain(|report| report.from != from);
             state.reports.push_front(Report { from, at, standings });
-            state.reports.truncate(REPORTS);
+            state.reports.truncate(MOST_REPORTS);
         }
     }
 
     /// Those that were asked longest ago. A validator takes them from its links on the mesh, to see
-    /// that they can be called. Any other node takes one that it can call.
+    /// that they can be called. Any other node takes those that it can call.
     fn whom_to_ask(
         &self,
         own: MeshKey,
@@ -280,13 +301,13 @@ impl Participation {
         let Some(signers) = state.signers().filter(|_| state.source == Source::FirstHand) else {
             let is_open =
                 |address: &Peer| peers.iter().any(|it| it.connected && it.peer == *address);
-            return Vec::from_iter(others.into_iter().find(|(_, address)| is_open(address)));
+            others.retain(|(_, address)| is_open(address));
+            others.truncate(reports_wanted(set).div_ceil(ROUNDS));
+            return others;
         };
         let is_linked = |index: usize| signers.standings[index].connected;
         others.retain(|(key, _)| signers.set.index_of(key).is_some_and(is_linked));
-        let (failing, rest): (Vec<_>, _) =
-            others.into_iter().partition(|(key, _)| state.calls_to(key).failed_in_a_row > 0);
-        failing.into_iter().chain(rest.into_iter().take(CALLS_AT_ONCE)).collect()
+        state.next_calls(set, others)
     }
 
     fn reply(&self, own: &MeshKey) -> Bytes {
@@ -297,6 +318,11 @@ impl Participation {
         }
         reply.into()
     }
+}
+
+/// So many that the liars are a minority, if the set is not too large for that.
+fn reports_wanted(set: &ValidatorSet) -> usize {
+    MOST_REPORTS.min(2 * set.faults() + 1)
 }
 
 fn decode(set: &ValidatorSet, standings: &[u8]) -> Option<Vec<Standing>> {
@@ -352,5 +378,46 @@ impl Log {
                 -short
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::testing::Committee;
+
+    use super::*;
+
+    fn set_of(size: usize) -> ValidatorSet {
+        Committee::new(size, 100, kestrel_trie::Hash([0; 32])).set().clone()
+    }
+
+    /// A node to which one validator after another has said this of the last member.
+    fn told(set: &ValidatorSet, said: &[Standing]) -> State {
+        let report = |(from, last): (&kestrel_ledger::Validator, &Standing)| {
+            let standings = [&set.digest().0[..], &vec![0; set.len() - 1], &[last.to_byte()]];
+            Report { from: from.mesh_key, at: Instant::now(), standings: standings.concat().into() }
+        };
+        State { reports: set.iter().zip(said).map(report).collect(), ..State::default() }
+    }
+
+    #[test]
+    fn two_liars_of_seven_do_not_convince_a_follower_that_a_validator_signs() {
+        let (set, down) = (set_of(7), Standing::default());
+        let lie = Standing { signing: true, ..down };
+        let reports = told(&set, &[lie, lie, down, down, down]).reports_on(&set);
+        let reports = Vec::from_iter(reports.iter().map(Vec::as_slice));
+        let signers = Signers::new(&set, &reports, &Certified::default(), Instant::now());
+        assert!(!signers.standings[6].signing);
+    }
+
+    #[test]
+    fn a_port_that_one_report_calls_closed_is_tried_before_its_turn() {
+        let set = set_of(13);
+        let is_called = |closed| {
+            let others = set.iter().map(|it| (it.mesh_key, "a:1".parse().unwrap())).collect();
+            let state = told(&set, &[Standing { closed, ..Standing::default() }]);
+            state.next_calls(&set, others).iter().any(|(key, _)| set.index_of(key) == Some(12))
+        };
+        assert_eq!([false, true].map(is_called), [false, true]);
     }
 }

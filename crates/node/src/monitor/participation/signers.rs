@@ -42,6 +42,8 @@ pub struct OwnVotes {
     /// The height of the latest vote for a block.
     height: Option<u64>,
     proposals_since: u64,
+    /// How many proposals it has found valid. Just after a start it may not vote for them.
+    approved: u64,
     /// The height of the tip at the latest vote to end a view.
     timed_out_at: Option<u64>,
 }
@@ -49,6 +51,10 @@ pub struct OwnVotes {
 impl OwnVotes {
     pub fn saw_proposal(&mut self) {
         self.proposals_since += 1;
+    }
+
+    pub fn approved(&mut self) {
+        self.approved += 1;
     }
 
     pub fn voted(&mut self, height: u64) {
@@ -63,7 +69,9 @@ impl OwnVotes {
         match self.height {
             Some(height) => self.proposals_since <= MISSES && tip_height < height + MISSES,
             // It has started during a halt, and signs what there is to sign.
-            None => self.proposals_since <= 1 && self.timed_out_at == Some(tip_height),
+            None => {
+                self.proposals_since <= 1 + self.approved && self.timed_out_at == Some(tip_height)
+            }
         }
     }
 }
@@ -167,6 +175,8 @@ mod tests {
         assert_eq!([0, 1].map(|tip| own.is_signing(tip)), [true, false]);
         (0..2).for_each(|_| own.saw_proposal());
         assert!(!own.is_signing(0), "it has let a proposal go by");
+        (0..2).for_each(|_| own.approved());
+        assert!(own.is_signing(0), "only the fence kept it from voting for them");
     }
 
     #[test]
