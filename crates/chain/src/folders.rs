@@ -71,7 +71,9 @@ impl Disk for Subfolder {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         if self.is_made_on_demand && !self.path.exists() {
             self.is_named.store(false, SeqCst);
-            fs::create_dir_all(&self.path)?;
+            // Not its parents: their disk may be away.
+            fs::create_dir(&self.path)
+                .or_else(|error| self.path.is_dir().then_some(()).ok_or(error))?;
         }
         self.folder()?.create(name)
     }

@@ -4,10 +4,12 @@
 //! own, and changes no file of an earlier run. It deletes by the store's own rule: a piece goes only once
 //! newer ones have, in the same run, been read from the device and hashed up to their roots.
 
+mod copy;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use std::sync::Arc;
 use kestrel_disk::{Disk, Folder};
 use kestrel_trie::{Hash, Position};
 
+use self::copy::copy_rest;
 use crate::cores::Cores;
 use crate::files::SealName;
 use crate::keys::{Keys, below, share, without};
@@ -31,6 +34,8 @@ pub struct Backup {
     held: Vec<Held>,
     /// Those of the source that this run has tried to copy.
     tried: BTreeSet<SealName>,
+    /// The last file of the source that could not be read.
+    unread: Option<(PathBuf, io::Error)>,
 }
 
 struct Held {
@@ -49,7 +54,35 @@ impl Backup {
             held.extend(pieces.into_iter().map(|piece| Held { folder, piece, sound: None }));
         }
         let own = numbers.iter().max().map_or(1, |last| last.saturating_add(1));
-        Ok(Self { dir: dir.into(), own, held, tried: BTreeSet::new() })
+        Ok(Self { dir: dir.into(), own, held, tried: BTreeSet::new(), unread: None })
+    }
+
+    /// Gives every piece that was not sound another try, since its fault may have passed.
+    pub fn retry(&mut self) {
+        // The source may be another store by now.
+        self.own += u64::from(!self.tried.is_empty());
+        self.tried.clear();
+        for Held { piece, sound, .. } in &mut self.held {
+            sound.take_if(|it| *it != piece.claimed());
+        }
+    }
+
+    /// A file of the source that could not be read since the last call.
+    pub fn take_unread(&mut self) -> Option<(PathBuf, io::Error)> {
+        self.unread.take()
+    }
+
+    /// False if a file has gone from a piece that this run has found sound.
+    pub fn has_its_files(&self) -> io::Result<bool> {
+        let mut there = BTreeSet::new();
+        for number in numbers(&self.dir)? {
+            there.extend(
+                names(&self.dir.join(number.to_string()))?.into_iter().map(|it| (number, it)),
+            );
+        }
+        let mut sound = self.held.iter().filter(|it| it.sound == Some(it.piece.claimed()));
+        Ok(sound
+            .all(|it| it.piece.files().into_iter().all(|name| there.contains(&(it.folder, name)))))
     }
 
     /// All that it has, sound or not.
@@ -59,6 +92,8 @@ impl Backup {
 
     /// Takes the newest pieces of these `heights` for some of the keys that this run has no sound copy
     /// of, from earlier runs or else from the store in `from`. False if there were none.
+    ///
+    /// What that store cannot give is missing for now. Only the backup's own disk causes errors.
     pub fn add_some(
         &mut self,
         from: &Path,
@@ -67,7 +102,8 @@ impl Backup {
     ) -> io::Result<bool> {
         let unchecked = self.held.iter().enumerate().filter(|(_, it)| it.sound.is_none());
         let mut offers = Vec::from_iter(unchecked.map(|(at, it)| (it.piece.clone(), Some(at))));
-        let new = pieces_at(from)?.into_iter().filter(|it| !self.tried.contains(&it.name()));
+        let listed = pieces_at(from).map_err(|error| self.unread = Some((from.into(), error)));
+        let new = listed.into_iter().flatten().filter(|it| !self.tried.contains(&it.name()));
         offers.extend(new.map(|piece| (piece, None)));
         offers.sort_by_key(|(piece, held)| Reverse((piece.height(), *held)));
         let mut expected = self.sound_keys(heights);
@@ -99,11 +135,16 @@ impl Backup {
             return Ok(());
         }
         let to = self.dir.join(self.own.to_string());
-        fs::create_dir_all(&to)?;
+        // Not their parents: the disk may be away.
+        [&self.dir, &to].into_iter().filter(|it| !it.is_dir()).try_for_each(fs::create_dir)?;
         let names = Vec::from_iter(BTreeSet::from_iter(pieces.iter().flat_map(|it| it.files())));
-        let copy = |name: &String| unless_gone(copy_rest(&from.join(name), &to.join(name)));
+        let copy = |name: &String| copy_rest(&from.join(name), &to.join(name));
         let copied = Cores::share(names.len(), |cores| cores.map(&names, copy));
-        copied.into_iter().collect::<io::Result<()>>()?;
+        for (name, unread) in names.iter().zip(copied) {
+            if let Some(error) = unread?.filter(|it| it.kind() != ErrorKind::NotFound) {
+                self.unread = Some((from.join(name), error));
+            }
+        }
         let disk: Arc<dyn Disk> = Arc::new(Folder::unlocked(&to)?);
         for name in pieces.iter().map(|it| it.name()) {
             let piece = Piece::new(disk.clone(), name);
@@ -183,19 +224,12 @@ fn adds(all: &mut Keys, keys: Keys) -> bool {
     is_new
 }
 
-/// A heap may have grown since an earlier piece needed it. What that piece has is left as it is.
-fn copy_rest(from: &Path, to: &Path) -> io::Result<()> {
-    let mut from = File::open(from)?;
-    let mut to = File::options().write(true).create(true).truncate(false).open(to)?;
-    from.seek(SeekFrom::Start(to.seek(SeekFrom::End(0))?))?;
-    io::copy(&mut from, &mut to)?;
-    // At once, or the node's own syncs would wait behind all that is copied.
-    to.sync_data()
+fn names(dir: &Path) -> io::Result<Vec<String>> {
+    unless_gone(Folder::unlocked(dir).and_then(|it| it.list()))
 }
 
 fn numbers(dir: &Path) -> io::Result<Vec<u64>> {
-    let names = unless_gone(Folder::unlocked(dir).and_then(|it| it.list()))?;
-    Ok(names
+    Ok(names(dir)?
         .iter()
         .filter_map(|it| it.parse().ok().filter(|n: &u64| n.to_string() == *it))
         .collect())

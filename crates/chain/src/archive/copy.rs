@@ -1,16 +1,42 @@
 //! Copies verified blocks from one archive to another, for a backup or a restore. Every call blocks.
 
+mod descent;
+mod sets;
+#[cfg(test)]
+mod tests;
+
 use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 use kestrel_ledger::{Block, Certificate, Checkpoint, Digest, Genesis, Header, ProofError, Trust};
+use kestrel_net::Build;
 use rangemap::RangeInclusiveSet;
-use rayon::prelude::*;
 
+use self::descent::Descent;
 use super::{Archive, Heights, length};
-use crate::{folders::Subfolder, lineage::Lineage, record::Record};
+use crate::{folders::Subfolder, record::Record};
 
-/// So many blocks are verified side by side, and share a sync.
-const BATCH: u64 = 64;
+/// The digests of blocks that an operator vouches for, by height.
+pub type Pins = BTreeMap<u64, Digest>;
+
+/// What a copy believes.
+pub struct Anchors<'a> {
+    /// The chain.
+    pub genesis: &'a Genesis,
+    /// A set that was in office by the last block.
+    pub checkpoint: Option<&'a Checkpoint>,
+    /// Blocks that need no certificate.
+    pub pins: &'a Pins,
+}
+
+/// What [`BlockFolder::take`] has found.
+pub struct Taken {
+    /// Whom the last block has shown to be the validators.
+    pub trust: Trust,
+    /// The heights whose blocks or headers were left out, since they are damaged or have no proof.
+    pub left_out: RangeInclusiveSet<u64>,
+    /// Handovers from before the checkpoint were left out, since their files are damaged.
+    pub lacks_handovers: bool,
+}
 
 /// An archive without a chain. Only [`Self::take`] writes, so any other may be in use by a node.
 pub struct BlockFolder(pub(crate) Archive);
@@ -27,6 +53,12 @@ pub enum CopyError {
     OtherHistory(u64),
     #[error("the header of block {0}, which links the two, is not here yet: try again later")]
     Unlinked(u64),
+    #[error("the files of handovers are damaged or cannot be read: check the disk")]
+    Handovers,
+    #[error("the blocks above {0} are damaged or cannot be read: check the disk")]
+    Unread(u64),
+    #[error("the newest blocks need protocol {0}: run the release that the node runs")]
+    Protocol(u32),
     #[error(transparent)]
     Disk(#[from] io::Error),
 }
@@ -40,6 +72,34 @@ impl BlockFolder {
     /// The height of the newest block with a certificate, or 0.
     pub fn height(&self) -> u64 {
         self.0.newest_certified().map_or(0, |record| record.height())
+    }
+
+    /// Fails if [`Self::height`] may have given `top` only because it could not read what is above.
+    pub fn ensure_end_at(&self, top: u64) -> Result<(), CopyError> {
+        let Archive { blocks, headers, .. } = &self.0;
+        if self.0.protocol() > *Build::this().protocols.end() {
+            return Err(CopyError::Protocol(self.0.protocol()));
+        }
+        // A writer adds a record, then its slot, and then its header.
+        let header = headers.newest(|it| Header::at_start_of(&it)).map(|it| it.height);
+        let mut signs = blocks.claimed_above(top).chain(header.filter(|it| *it > top));
+        signs.all(|it| self.record(it).is_some()).then_some(()).ok_or(CopyError::Unread(top))
+    }
+
+    /// False if a file has gone that it has seen or written.
+    pub fn has_its_files(&self) -> io::Result<bool> {
+        let now = Archive::open(self.0.drive.disk.clone())?;
+        Ok([(&self.0.blocks, now.blocks), (&self.0.headers, now.headers)]
+            .iter()
+            .all(|(before, now)| before.numbers() == now.numbers()))
+    }
+
+    /// The heights around `height`, up to `top`, from which its blocks lead to a certified one.
+    pub fn stretch(&self, height: u64, top: u64) -> Option<Heights> {
+        let first = self.gaps(1..=height).last().map_or(0, |gap| *gap.end());
+        let last = self.gaps(height + 1..=top).first().map_or(top, |gap| gap.start() - 1);
+        let certified = self.0.blocks.inventory().highest_certified(height..=last);
+        Some(first..=certified.or((height == 0).then_some(0))?)
     }
 
     /// Verified only if [`Self::take`] has written it, like all that is read here.
@@ -80,30 +140,41 @@ impl BlockFolder {
     }
 
     /// Takes what it lacks of the blocks at `heights` and of all headers and handovers up to their end.
-    /// Each must be the ancestor by hash of the last block, which a quorum must have certified.
+    /// A quorum must have certified the last. Each other must be an ancestor by hash of that, or, below
+    /// a height that is lost, of a block that is certified or pinned. It does not search the heights
+    /// that were `tried` for such a block.
     ///
-    /// It is durable on return, and gives whom that block has shown to be the validators, and the blocks
-    /// that are damaged in `from`. `progress` is told how many heights are left, while those are many.
+    /// It is durable on return. `progress` is told how many heights are left, while those are many.
     pub fn take(
         &self,
         from: &Self,
         heights: Heights,
-        (genesis, checkpoint): (&Genesis, Option<&Checkpoint>),
-        mut progress: impl FnMut(u64),
-    ) -> Result<(Trust, Vec<Heights>), CopyError> {
-        let top = *heights.end();
+        anchors: &Anchors,
+        tried: &RangeInclusiveSet<u64>,
+        progress: impl FnMut(u64),
+    ) -> Result<Taken, CopyError> {
+        let (top, mut left_out) = (*heights.end(), RangeInclusiveSet::new());
         if top == 0 {
-            return Ok((Trust::new(genesis), Vec::new()));
+            return Ok(Taken {
+                trust: Trust::new(anchors.genesis),
+                left_out,
+                lacks_handovers: false,
+            });
         }
-        let Some(Record { block, certificate: Some(certificate), .. }) = from.record(top) else {
-            return Err(CopyError::NoTop(top));
+        let last = from.record(top).ok_or(CopyError::NoTop(top))?;
+        let certificate = last.certificate.clone().ok_or(CopyError::NoTop(top))?;
+        let (own, theirs) = (self.0.readable_handovers(), from.0.readable_handovers());
+        let unverified = |error| match error {
+            ProofError::UnknownSet if theirs.is_none() => CopyError::Handovers,
+            error => CopyError::Unverified(top, error),
         };
-        let unverified = |error| CopyError::Unverified(top, error);
-        let lineage = self.lineage(from, top, genesis, checkpoint).map_err(unverified)?;
+        let saved = [&own, &theirs].map(|it| it.as_deref().unwrap_or_default());
+        let lineage =
+            self.lineage(from, last.block.header(), anchors, saved).map_err(unverified)?;
         let trust = lineage.trust();
-        let tip = trust.tip(block, certificate).map_err(unverified)?;
+        let tip = trust.tip(last.block.clone(), certificate).map_err(unverified)?;
         self.ensure_one_history(from, self.height().min(top))?;
-        self.add_handovers(lineage.since(0).iter().cloned().chain(tip.handover()))?;
+        self.add_handovers(own, &lineage, tip.handover())?;
 
         let mut offered = RangeInclusiveSet::new();
         for gap in self.gaps(heights) {
@@ -111,96 +182,31 @@ impl BlockFolder {
             let inventory = from.0.blocks.inventory();
             offered.extend(inventory.held(gap.clone()).into_iter().chain(inventory.doubted(gap)));
         }
+        // It may have that block from a node that lacked its certificate.
+        if self.0.blocks.inventory().highest_certified(top..=top).is_none() {
+            offered.insert(top..=top);
+        }
         let wanted = &offered | &RangeInclusiveSet::from_iter(self.0.headers.gaps(1..=top));
-        let mut left: u64 = wanted.iter().map(length).sum();
-        for range in wanted.iter().rev() {
-            let (bottom, mut high) = range.clone().into_inner();
-            let mut expected = match high == top {
-                true => Some(tip.block.digest()),
-                false => self.header(high + 1).map(|above| above.parent),
-            };
-            while let Some(digest) = expected.filter(|_| high >= bottom) {
-                if left > BATCH {
-                    progress(left);
-                }
-                let batch = high.saturating_sub(BATCH - 1).max(bottom)..=high;
-                (high, left) = (batch.start() - 1, left - length(&batch));
-                expected = self.take_batch(from, batch, digest, &offered, trust)?;
-            }
-        }
-        Ok((trust.clone(), offered.into_iter().flat_map(|range| self.gaps(range)).collect()))
-    }
+        let (mut untried, mut pins) = (offered.clone(), anchors.pins.clone());
+        tried.iter().for_each(|range| untried.remove(range.clone()));
+        pins.insert(top, tip.block.digest());
+        Descent { to: self, from, trust, pins, offered: &offered, untried }
+            .run(&wanted, progress)?;
 
-    /// Takes the `heights` from the top, whose block is `expected`, with those blocks that are `offered`.
-    /// Returns the digest of the next one down, unless a header was missing.
-    fn take_batch(
-        &self,
-        from: &Self,
-        heights: Heights,
-        expected: Digest,
-        offered: &RangeInclusiveSet<u64>,
-        trust: &Trust,
-    ) -> io::Result<Option<Digest>> {
-        let is_sound = |record: &Record| {
-            let verified = |it| trust.verify_header(record.block.header(), it);
-            let verdict = record.certificate.as_ref().map(verified);
-            matches!(verdict, None | Some(Ok(_) | Err(ProofError::BeforeCheckpoint)))
-        };
-        let read = |height| {
-            let record = offered.contains(&height).then(|| from.record(height)).flatten();
-            (height, record.filter(is_sound))
-        };
-        let read: Vec<_> = heights.into_par_iter().map(read).collect();
-        let (mut records, mut headers, mut expected) = (Vec::new(), Vec::new(), Some(expected));
-        for (height, record) in read.into_iter().rev() {
-            if let Some(record) = record.filter(|it| Some(it.block.digest()) == expected) {
-                expected = Some(record.block.header().parent);
-                records.push(record);
-            } else {
-                let header = from.header(height).filter(|it| Some(it.digest()) == expected);
-                expected = header.as_ref().map(|it| it.parent);
-                headers.extend(header);
-            }
+        left_out.extend(offered.into_iter().flat_map(|range| self.gaps(range)));
+        for gap in self.0.headers.gaps(1..=top) {
+            from.0.headers.gaps(gap.clone());
+            left_out.extend(from.0.headers.inventory().doubted(gap));
         }
-        self.0.put(&records)?.sync()?;
-        self.0.put_headers(&headers).map(|()| expected)
-    }
-
-    /// Its own handovers, and those of `from` up to `top` as far as they verify.
-    fn lineage(
-        &self,
-        from: &Self,
-        top: u64,
-        genesis: &Genesis,
-        checkpoint: Option<&Checkpoint>,
-    ) -> Result<Lineage, ProofError> {
-        let (own, theirs) = (self.0.handovers(), from.0.handovers());
-        let extended = |checkpoint, verified| {
-            let mut lineage = Lineage::restore(genesis, checkpoint, verified)?;
-            for handover in theirs.iter().filter(|it| it.0.header.height <= top) {
-                // One that is known is refused at once. After a false one, the last block does not verify.
-                let _ = lineage.advance(handover);
-            }
-            Ok(lineage)
-        };
-        let from_genesis = extended(None, own.clone())?;
-        let Some(pin) = checkpoint else { return Ok(from_genesis) };
-        let gets_there = from_genesis.latest().serial() >= pin.set.serial();
-        extended(checkpoint, if gets_there { from_genesis.since(0).to_vec() } else { own })
-    }
-
-    fn add_handovers(&self, new: impl Iterator<Item = kestrel_ledger::Handover>) -> io::Result<()> {
-        let own = self.0.handovers();
-        let count = own.len();
-        let all = BTreeMap::from_iter(new.chain(own).map(|it| (it.epoch(), it)));
-        if all.len() == count && self.0.handovers_are_sound() {
-            return Ok(());
-        }
-        self.0.save_handovers(&Vec::from_iter(all.into_values()))
+        let lacks_handovers = theirs.is_none() && !lineage.reaches_genesis();
+        Ok(Taken { trust: trust.clone(), left_out, lacks_handovers })
     }
 
     fn ensure_one_history(&self, other: &Self, height: u64) -> Result<(), CopyError> {
-        match self.header(height).zip(other.header(height)) {
+        let digest = |it: &Self| {
+            it.header(height).map(|it| it.digest()).or_else(|| Some(it.header(height + 1)?.parent))
+        };
+        match digest(self).zip(digest(other)) {
             None if height > 0 => Err(CopyError::Unlinked(height)),
             Some((own, its)) if own != its => Err(CopyError::OtherHistory(height)),
             _ => Ok(()),

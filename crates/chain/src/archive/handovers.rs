@@ -16,12 +16,18 @@ pub(super) const COPIES: [&str; 2] = ["handovers-v1", "handovers-copy-v1"];
 impl Archive {
     /// The saved handovers, or none if both copies are damaged.
     pub(crate) fn handovers(&self) -> Vec<Handover> {
+        self.readable_handovers().unwrap_or_default()
+    }
+
+    /// `None` if a copy is damaged, and the other does not stand in for it.
+    pub(super) fn readable_handovers(&self) -> Option<Vec<Handover>> {
         let [first, second] = self.copies_of_handovers();
-        if first.is_none() || second.is_none() {
+        let is_damaged = first.is_none() || second.is_none();
+        if is_damaged {
             tracing::warn!("a file of handovers is damaged, and will be written again");
         }
         // The first is written first, so it is never the older.
-        first.filter(|it| !it.is_empty()).or(second).unwrap_or_default()
+        first.filter(|it| !it.is_empty()).or(second).filter(|it| !(is_damaged && it.is_empty()))
     }
 
     /// Whether both copies are intact and the same.

@@ -239,6 +239,16 @@ impl Shelf {
         })
     }
 
+    /// The heights above `top` whose slots are not known to be empty.
+    pub(super) fn claimed_above(&self, top: u64) -> impl Iterator<Item = u64> {
+        let numbers = self.numbers().into_iter().filter(move |it| *heights_of(*it).end() > top);
+        numbers.flat_map(move |number| {
+            let table = self.segment(&self.name(number)).map(|it| it.table()).unwrap_or_default();
+            heights_of(number)
+                .filter(move |it| *it > top && !table.slot(*it).is_some_and(Slot::is_empty))
+        })
+    }
+
     /// The ranges of heights `within` that are not held, ascending.
     pub(crate) fn gaps(&self, within: Heights) -> Vec<Heights> {
         let unlisted: Vec<_> = self.inventory().unlisted(within.clone()).collect();

@@ -12,6 +12,7 @@
 
 use std::{
     fs::{self, File},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -30,7 +31,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Folder {
     pub path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl Folder {
@@ -68,10 +69,21 @@ impl Folder {
         Self::of_chain(path, genesis, lock)
     }
 
-    fn of_chain(path: &Path, genesis: &Genesis, _lock: File) -> Result<Self> {
+    fn of_chain(path: &Path, genesis: &Genesis, lock: File) -> Result<Self> {
         let found = *read_json::<Genesis>(&path.join(GENESIS_FILE))?.chain_id();
         ensure!(found == *genesis.chain_id(), "it has the backup of another chain, {found}");
-        Ok(Self { path: std::path::absolute(path)?, _lock })
+        Ok(Self { path: std::path::absolute(path)?, lock })
+    }
+
+    /// For a writer: fails if the path no longer leads to the folder that it has locked.
+    pub fn ensure_in_place(&self) -> Result<()> {
+        let id = |it: fs::Metadata| (it.dev(), it.ino());
+        let found = self.path.join(FORMAT_FILE).metadata().map(id);
+        ensure!(
+            found.ok() == Some(id(self.lock.metadata()?)),
+            "it has been moved, or its disk is away: put it back, and run this again"
+        );
+        Ok(())
     }
 
     /// The height that it can restore, once a backup has finished.
@@ -79,8 +91,8 @@ impl Folder {
         self.mark(HEIGHT_PREFIX)
     }
 
-    pub fn set_height(&self, height: u64) -> Result<()> {
-        self.set_mark(HEIGHT_PREFIX, height)
+    pub fn raise_height(&self, height: u64) -> Result<()> {
+        self.set_mark(HEIGHT_PREFIX, self.height()?.map_or(height, |it| it.max(height)))
     }
 
     pub fn turn(&self) -> Result<u64> {
@@ -99,6 +111,7 @@ impl Folder {
     /// Durable on return.
     fn set_mark(&self, prefix: &str, height: u64) -> Result<()> {
         let file = |height| self.path.join(format!("{prefix}{height}"));
+        self.ensure_in_place()?;
         match self.mark(prefix)? {
             Some(old) if old == height => return Ok(()),
             Some(old) => fs::rename(file(old), file(height))?,

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
-use kestrel_chain::{BlockFolder, save_own_checkpoint};
+use kestrel_chain::{Anchors, BlockFolder, CopyError, Taken, save_own_checkpoint};
 use kestrel_ledger::{Block, Checkpoint, Trust, unix_ms};
 use kestrel_node::home::{
     BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, TRUST_DIR, checkpoints,
@@ -42,7 +42,7 @@ pub struct Args {
     abandon_above: Option<u64>,
     // It gets the state out of a backup whose history has rotted. It is off because another copy may have
     // those blocks. Turn it on if none has. See journal/operating/backups.md.
-    /// Leave out damaged blocks that the state does not need
+    /// Leave out damaged blocks and handovers that the state does not need
     #[arg(long)]
     force: bool,
 }
@@ -97,13 +97,19 @@ impl Args {
         let checkpoint = checkpoints(home.path(), genesis)?;
         let checkpoint = checkpoint.iter().find(|it| is_reached(it, top, genesis));
         let blocks = Arc::new(BlockFolder::open(&home.chain_dir())?);
-        let (trust, damaged) = blocks.take(
+        let Taken { trust, left_out, lacks_handovers } = blocks.take(
             &BlockFolder::open(&from.join(BACKED_UP_BLOCKS))?,
             kept.min(oldest) + 1..=top,
-            (genesis, checkpoint),
+            &Anchors { genesis, checkpoint, pins: &super::pins(&home.config) },
+            &Default::default(),
             |left| progress.tell(format_args!("verifying blocks, {left} left")),
         )?;
-        if let Some(range) = damaged.last().filter(|_| !self.force) {
+        ensure!(
+            !lacks_handovers || self.force,
+            "{}, use another copy, or --force to leave them out",
+            CopyError::Handovers
+        );
+        if let Some(range) = left_out.last().filter(|_| !self.force) {
             bail!("block {} is damaged: use another copy, or --force to leave it out", range.end());
         }
         let chain = Restored { blocks: blocks.clone(), trust: trust.clone(), top };

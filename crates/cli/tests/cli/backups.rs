@@ -1,5 +1,8 @@
 //! `kestrel db backup`, `kestrel db restore`, and a node that is given such a folder.
 
+#[cfg(target_os = "linux")]
+mod faults;
+
 use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, path::PathBuf};
 
 use kestrel_ledger::Population;

@@ -1,0 +1,105 @@
+use kestrel_disk::{Disk, MemoryDisk};
+use kestrel_ledger::{
+    Action, Tip,
+    testing::{Committee, candidate},
+};
+use kestrel_trie::Hash;
+
+use super::*;
+use crate::archive::handovers::COPIES;
+
+/// Twelve blocks, of which the fourth ends the first set. They differ from those of any other call from
+/// the height `fork` on.
+fn history(fork: u64) -> (Genesis, Vec<Tip>) {
+    let mut chain = Committee::new(4, 4, Hash([0; 32]));
+    let tips = Vec::from_iter((1..=12).map(|height| {
+        let changes = chain.changes((height == 4).then(|| Action::Add(candidate(4))));
+        chain.extend(Hash([u8::from(height >= fork); 32]), Vec::new(), changes)
+    }));
+    (chain.genesis().clone(), tips)
+}
+
+fn open(disk: &MemoryDisk) -> BlockFolder {
+    BlockFolder(Archive::open(Arc::new(disk.clone())).unwrap())
+}
+
+fn disk_with<'a>(tips: impl IntoIterator<Item = &'a Tip>) -> MemoryDisk {
+    let (disk, tips) = (MemoryDisk::new(), Vec::from_iter(tips));
+    let record = |it: &&Tip| Record::new(it.block.clone(), Some(it.certificate.clone()));
+    let archive = open(&disk).0;
+    archive.put(&Vec::from_iter(tips.iter().map(record))).unwrap().sync().unwrap();
+    archive.save_handovers(&Vec::from_iter(tips.iter().filter_map(|it| it.handover()))).unwrap();
+    disk
+}
+
+/// With the second set as its checkpoint.
+fn take(to: &MemoryDisk, from: &MemoryDisk, pins: &Pins) -> Result<Taken, CopyError> {
+    let ((genesis, tips), from) = (history(13), open(from));
+    let (chain_id, set) = (*genesis.chain_id(), tips[11].set.clone());
+    let checkpoint = Checkpoint { chain_id, set, in_office_ms: 0 };
+    let anchors = Anchors { genesis: &genesis, checkpoint: Some(&checkpoint), pins };
+    open(to).take(&from, 1..=from.height(), &anchors, &RangeInclusiveSet::new(), drop)
+}
+
+fn gaps_of_a_copy(from: &MemoryDisk, pins: &Pins) -> Vec<Heights> {
+    let to = MemoryDisk::new();
+    take(&to, from, pins).unwrap();
+    open(&to).gaps(1..=12)
+}
+
+#[test]
+fn a_height_that_is_lost_costs_no_block_below_it() {
+    let (_, tips) = history(13);
+    let from = disk_with(tips.iter().filter(|it| ![2, 9].contains(&it.height())));
+    assert_eq!(gaps_of_a_copy(&from, &Pins::new()), [2..=2, 9..=9]);
+}
+
+#[test]
+fn below_a_lost_height_a_block_without_a_certificate_needs_a_pin() {
+    let (_, tips) = history(13);
+    let from = disk_with(&tips[3..]);
+    let bare = Vec::from_iter(tips[..2].iter().map(|it| Record::new(it.block.clone(), None)));
+    open(&from).0.put(&bare).unwrap().sync().unwrap();
+    assert_eq!(gaps_of_a_copy(&from, &Pins::new()), [1..=3]);
+    assert_eq!(gaps_of_a_copy(&from, &[(2, tips[0].block.digest())].into()), [1..=3]);
+    assert_eq!(gaps_of_a_copy(&from, &[(2, tips[1].block.digest())].into()), [3..=3]);
+}
+
+#[test]
+fn certified_ancestors_of_a_block_from_an_abandoned_history_are_not_taken() {
+    let ((_, tips), (_, abandoned)) = (history(13), history(6));
+    let from = disk_with(abandoned[..8].iter().chain(&tips[8..]));
+    assert_eq!(gaps_of_a_copy(&from, &Pins::new()), [1..=8]);
+}
+
+#[test]
+fn the_last_block_gains_its_certificate() {
+    let (_, tips) = history(13);
+    let to = disk_with(&tips[..11]);
+    open(&to).0.put(&[Record::new(tips[11].block.clone(), None)]).unwrap().sync().unwrap();
+    assert_eq!((open(&to).stretch(12, 12), open(&to).stretch(3, 12)), (None, Some(0..=11)));
+    take(&to, &disk_with(&tips), &Pins::new()).unwrap();
+    assert_eq!(open(&to).stretch(12, 12), Some(0..=12));
+}
+
+#[test]
+fn handovers_whose_files_are_lost_come_from_the_blocks() {
+    let (_, tips) = history(13);
+    let (from, to) = (disk_with(&tips), MemoryDisk::new());
+    COPIES.iter().for_each(|name| from.remove(name).unwrap());
+    assert!(!take(&to, &from, &Pins::new()).unwrap().lacks_handovers);
+    assert_eq!(open(&to).0.handovers(), [tips[3].handover().unwrap()]);
+}
+
+#[test]
+fn handovers_that_cannot_be_read_are_missed_and_are_not_overwritten() {
+    let (_, tips) = history(13);
+    let (spoilt, handovers) = (disk_with(&tips[5..]), [tips[3].handover().unwrap()]);
+    open(&spoilt).0.save_handovers(&handovers).unwrap();
+    COPIES.iter().for_each(|name| spoilt.set_unopenable(name, true));
+    assert!(take(&MemoryDisk::new(), &spoilt, &Pins::new()).unwrap().lacks_handovers);
+    let onto = take(&spoilt, &disk_with(&tips[5..]), &Pins::new());
+    assert!(matches!(onto, Err(CopyError::Handovers)));
+    COPIES.iter().for_each(|name| spoilt.set_unopenable(name, false));
+    assert_eq!(open(&spoilt).0.handovers(), handovers);
+}

@@ -1,0 +1,163 @@
+//! Backups of a node whose chain has halted, with faults on either side.
+
+use std::{
+    fs,
+    ops::RangeInclusive,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+};
+
+use super::{await_height, await_history, fails, files, height_of, start_validators};
+use crate::{
+    shell::{Running, Shell, eventually},
+    slow_disk::preload,
+};
+
+pub const BACK_UP: &str = "db backup --home net/node0 kept";
+pub const RESTORE: &str = "db restore --home net/node4 kept";
+pub const BLOCKS: &str = "net/node0/data/chain/0000000000.blocks-v1";
+pub const HEADERS: &str = "net/node0/data/chain/0000000000.headers-v1";
+
+/// A stopped chain, with the heights of the backup `kept` and of node 0.
+pub fn halted_chain() -> (Shell, u64, u64) {
+    let shell = Shell::with_testnet("--followers 1 --copy-state");
+    let nodes = start_validators(&shell);
+    await_height(&shell, 0, 2);
+    await_history(&shell, 0);
+    shell.ok(BACK_UP);
+    let kept = height_of(&shell, "kept").unwrap();
+    await_height(&shell, 0, kept + 4);
+    await_history(&shell, 0);
+    drop(nodes);
+    let blocks = kestrel_chain::BlockFolder::open(&shell.path("net/node0/data/chain")).unwrap();
+    (shell, kept, blocks.height())
+}
+
+/// Takes these heights out of a file of the archive. Returns what puts them back.
+fn hide(shell: &Shell, file: &str, heights: RangeInclusive<u64>) -> impl Fn() + use<> {
+    let file = fs::File::options().read(true).write(true).open(shell.path(file)).unwrap();
+    let (offset, mut slots) = (16 * heights.start(), vec![0; 16 * heights.count()]);
+    file.read_exact_at(&mut slots, offset).unwrap();
+    file.write_all_at(&vec![0; slots.len()], offset).unwrap();
+    move || file.write_all_at(&slots, offset).unwrap()
+}
+
+pub fn files_of_kind(shell: &Shell, folder: &str, extension: &str) -> Vec<PathBuf> {
+    let all = files(shell.path(folder)).into_keys();
+    all.filter(|it| it.extension().is_some_and(|it| it == extension)).collect()
+}
+
+/// For later commands, until there is a file `recovered`.
+fn spoil_first_sectors(shell: &mut Shell, files: &[PathBuf]) {
+    let sectors = files.iter().map(|it| format!("{}:0", it.metadata().unwrap().ino()));
+    shell.variables.push(("BAD_SECTORS", Vec::from_iter(sectors).join(" ")));
+    preload(shell, include_str!("../bad_sectors.c"));
+}
+
+/// Returns once it has `said` that.
+fn follow_until(shell: &Shell, said: &str) -> Running {
+    let mut backup = shell.start(&format!("{BACK_UP} --follow"), "log");
+    eventually(|| shell.read("log").contains(said) || !backup.is_running());
+    assert!(backup.is_running());
+    backup
+}
+
+#[test]
+fn a_following_backup_is_level_once_a_gap_has_closed_although_no_block_comes() {
+    let (shell, _, top) = halted_chain();
+    for seal in files_of_kind(&shell, "net/node0/data/state", "seal") {
+        fs::remove_file(seal).unwrap();
+    }
+    let put_back = hide(&shell, BLOCKS, top - 1..=top - 1);
+    let _backup = follow_until(&shell, "of the state has a sound copy");
+    assert!(height_of(&shell, "kept") < Some(top - 1));
+    put_back();
+    eventually(|| height_of(&shell, "kept") == Some(top));
+    assert!(shell.ok(RESTORE).contains(&format!("height {top}, and every block")));
+}
+
+#[test]
+fn a_backup_gains_what_is_below_a_gap_and_fails_if_it_gets_no_further() {
+    let (shell, kept, top) = halted_chain();
+    for seal in files_of_kind(&shell, "net/node0/data/state", "seal") {
+        fs::remove_file(seal).unwrap();
+    }
+    let _ = hide(&shell, BLOCKS, top - 1..=top - 1);
+    let blocks = kestrel_chain::BlockFolder::open(&shell.path("net/node0/data/chain")).unwrap();
+    let last = (kept..top).rfind(|it| blocks.certificate(*it).is_some()).unwrap();
+    let advice = format!("restores no more than height {last}");
+    fails(&shell, BACK_UP, &advice);
+    fails(&shell, &format!("{BACK_UP} --follow --patience-s 1"), &advice);
+    assert!(shell.ok(RESTORE).contains(&format!("height {last}, and every block")));
+}
+
+#[test]
+fn a_following_backup_outlasts_a_wipe_of_its_node_and_a_slip_in_its_config() {
+    let (shell, kept, top) = halted_chain();
+    let hide_from = |first, last| [HEADERS, BLOCKS].map(|it| hide(&shell, it, first..=last));
+    let newer = hide_from(kept + 1, top + 9);
+    let _backup = follow_until(&shell, "has the state");
+    shell.write("net/node0/config.toml", "slip");
+    let older = hide_from(1, kept);
+    fs::remove_dir_all(shell.path("net/node0/data/state")).unwrap();
+    eventually(|| shell.read("log").contains("warning: the folder restores no more"));
+    newer.iter().chain(&older).for_each(|put_back| put_back());
+    eventually(|| height_of(&shell, "kept") == Some(top));
+    assert!(shell.ok(RESTORE).contains(&format!("height {top}, and every block")));
+}
+
+#[test]
+fn a_following_backup_mends_a_folder_that_loses_files_and_ends_if_all_of_it_goes() {
+    let (shell, _, top) = halted_chain();
+    let backup = follow_until(&shell, "has the state");
+    fs::rename(shell.path("kept"), shell.path("away")).unwrap();
+    assert_eq!(backup.wait().code(), Some(1));
+    assert!(!shell.path("kept").exists());
+    fs::rename(shell.path("away"), shell.path("kept")).unwrap();
+
+    for part in ["pieces", "blocks"] {
+        let _backup = follow_until(&shell, "every block");
+        fs::rename(shell.path("kept").join(part), shell.path(part)).unwrap();
+        let is_mended = |(_, later): (&str, &str)| later.contains("every block");
+        eventually(|| shell.read("log").split_once("files have gone").is_some_and(is_mended));
+    }
+    assert!(shell.ok(RESTORE).contains(&format!("height {top}, and every block")));
+}
+
+#[test]
+fn a_backup_fails_while_the_newest_blocks_cannot_be_read() {
+    let (mut shell, kept, top) = halted_chain();
+    let too_new = "net/node0/data/chain/needs-protocol-99";
+    shell.write(too_new, "");
+    fails(&shell, "db backup --home net/node0 other", "need protocol 99");
+    fs::remove_file(shell.path(too_new)).unwrap();
+
+    let put_back = hide(&shell, BLOCKS, kept + 1..=top);
+    fails(&shell, BACK_UP, &format!("the blocks above {kept} are damaged or cannot be read"));
+    put_back();
+
+    let tables = [BLOCKS, HEADERS].map(|it| shell.path(it));
+    spoil_first_sectors(&mut shell, &tables);
+    fails(&shell, BACK_UP, "cannot be read");
+    let _backup = follow_until(&shell, "cannot be read");
+    assert_eq!(height_of(&shell, "kept"), Some(kept));
+    shell.write("recovered", "");
+    eventually(|| height_of(&shell, "kept") == Some(top));
+}
+
+#[test]
+fn a_bad_sector_in_the_nodes_state_costs_only_what_the_folder_lacks_and_only_while_it_lasts() {
+    let (mut shell, _, top) = halted_chain();
+    // That seals the state at the top, so the backup prefers the node's pieces to its own.
+    shell.ok("db snapshot --home net/node0 snapshot");
+    let runs = files_of_kind(&shell, "net/node0/data/state", "run");
+    spoil_first_sectors(&mut shell, &runs);
+    shell.ok(BACK_UP);
+    assert!(shell.ok(RESTORE).contains(&format!("height {top}, and every block")));
+
+    fs::remove_dir_all(shell.path("kept")).unwrap();
+    fails(&shell, BACK_UP, "the folder restores nothing");
+    let _backup = follow_until(&shell, ".run: Input/output error");
+    shell.write("recovered", "");
+    eventually(|| height_of(&shell, "kept") == Some(top));
+}
