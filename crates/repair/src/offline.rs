@@ -54,16 +54,19 @@ pub async fn roll_alone(
     }
 }
 
-/// Writes all leaves as they are rolled, and checks the root afterwards.
+/// Writes all leaves as they are rolled, and keeps them only if they have the root.
 async fn load(shared: &Shared, tip: u64, root: Hash) -> Result<Vec<Missing>, Stop> {
     let store = shared.store.clone();
     let (sink, mut chunks) = mpsc::channel::<Vec<Leaf>>(WIDTH);
     let leaves = std::iter::from_fn(move || chunks.blocking_recv()).flatten();
-    let (missing, head) =
-        tokio::join!(stream(shared, tip, root, sink), blocking(move || store.load_at(tip, leaves)));
+    let (missing, head) = tokio::join!(
+        stream(shared, tip, root, sink),
+        blocking(move || store.load_trusted(tip, root, leaves))
+    );
     let mut missing = missing?;
-    if head?.root() != root {
-        missing.push(Missing::Keys(Position::ROOT));
+    match head {
+        Err(Error::WrongRoot(_)) => missing.push(Missing::Keys(Position::ROOT)),
+        head => drop(head?),
     }
     Ok(missing)
 }

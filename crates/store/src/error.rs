@@ -42,6 +42,9 @@ pub enum Error {
     /// A bulk load needs ascending keys.
     #[error("leaf {0:?} is repeated or out of order")]
     Unsorted(Key),
+    /// The leaves of a bulk load are not the state that was expected.
+    #[error("the leaves do not have the root {0}")]
+    WrongRoot(Hash),
     /// An update was staged on a version that it did not start from.
     #[error("the update did not start from root {0}")]
     WrongParent(Hash),

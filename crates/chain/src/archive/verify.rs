@@ -6,7 +6,7 @@ use super::{
     Archive,
     handovers::COPIES,
     inventory::length,
-    segment::{Segment, Slot, heights_of},
+    segment::{HEIGHTS, Segment, Slot, heights_of},
     shelf::Shelf,
 };
 use crate::{folders::Subfolder, record::Record};
@@ -18,6 +18,10 @@ pub struct ArchiveReport {
     pub blocks: u64,
     /// How many are absent or damaged, of those up to the newest that the node is to keep.
     pub missing: u64,
+    /// The height of the newest block or header.
+    pub newest: u64,
+    /// The last height of the newest file that has a block. Any higher block was in a file that is lost.
+    pub files_end: u64,
     /// The heights whose slots or records are damaged, ascending.
     pub damaged: Vec<u64>,
     /// The names of the damaged files of headers and handovers.
@@ -51,8 +55,11 @@ impl Archive {
         let top = if self.failed_reads() > 0 { u64::MAX } else { newest };
         damaged.retain(|height| (*kept.start()..=top).contains(height));
         let blocks = self.blocks.inventory().held(kept.clone()).iter().map(length).sum();
+        let newest_block = self.blocks.newest(|it| Record::header_in(&it));
         Ok(ArchiveReport {
             blocks,
+            newest,
+            files_end: newest_block.map_or(0, |it| *heights_of(it.height / HEIGHTS).end()),
             missing: newest + 1 - kept.start() - blocks,
             damaged: damaged.into_iter().collect(),
             damaged_files: handovers.chain(damaged_files(&self.headers, newest)).collect(),

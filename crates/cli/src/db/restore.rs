@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use kestrel_chain::{Anchors, BlockFolder, CopyError, Taken, save_own_checkpoint};
 use kestrel_ledger::{Block, Checkpoint, Trust, unix_ms};
 use kestrel_node::home::{
-    BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, TRUST_DIR, checkpoints,
+    BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, Restoring, TRUST_DIR, checkpoints,
 };
 use kestrel_repair::roll_alone;
 use kestrel_store::{Backup, Piece};
@@ -80,12 +80,12 @@ impl Args {
             self.abandon_above.is_none() || !home.checkpoint.as_ref().is_some_and(is_abandoned),
             "the home's checkpoint is from above that height: comment out `checkpoint` in config.toml"
         );
-        home.begin_restore()?;
-        let filled = self.fill(home, &folder.path, top);
-        Ok((top, filled.inspect_err(|_| drop(home.cancel_restore()))?))
+        let restoring = home.begin_restore()?;
+        let filled = self.fill(home, &restoring, &folder.path, top);
+        Ok((top, filled.inspect_err(|_| drop(restoring.cancel()))?))
     }
 
-    fn fill(&self, home: &Home, from: &Path, top: u64) -> Result<String> {
+    fn fill(&self, home: &Home, restoring: &Restoring, from: &Path, top: u64) -> Result<String> {
         let (genesis, mut progress) = (&home.genesis, Progress::new());
         let mut pieces = Backup::open(&from.join(BACKED_UP_PIECES))?.pieces();
         pieces.retain(|piece| piece.height() <= top);
@@ -116,12 +116,12 @@ impl Args {
         tokio::runtime::Runtime::new()?.block_on(roll(home, chain, pieces, &mut progress))?;
 
         if self.abandon_above.is_none() {
-            home.end_restore()?;
+            restoring.end()?;
         } else {
             // The old one may have expired, or name a set that is being abandoned.
             let own = Checkpoint { in_office_ms: unix_ms(), ..trust.checkpoint_at(top) };
             save_own_checkpoint(&home.path().join(TRUST_DIR), &own)?;
-            home.end_restore_as_whole_chain(blocks.certificate(top).as_ref())?;
+            restoring.end_as_whole_chain(blocks.certificate(top).as_ref())?;
         }
         Ok(super::describe_blocks(&blocks, top))
     }

@@ -2,6 +2,8 @@
 
 #[cfg(target_os = "linux")]
 mod faults;
+#[cfg(target_os = "linux")]
+mod restores;
 
 use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, path::PathBuf};
 

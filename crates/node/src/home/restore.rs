@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -38,64 +39,48 @@ impl Home {
         })
     }
 
-    pub(crate) fn ensure_no_restore(&self) -> Result<(), HomeError> {
-        match self.data.join(RESTORING_FILE).exists() {
+    /// Fails if the data is that of a restore which has not ended.
+    pub fn ensure_no_restore(&self) -> Result<(), HomeError> {
+        match self.is_half_restored().map_err(HomeError::io(&self.data))? {
             true => Err(HomeError::HalfRestored { path: self.data.clone() }),
             false => Ok(()),
         }
     }
 
+    fn is_half_restored(&self) -> io::Result<bool> {
+        self.data.join(RESTORING_FILE).try_exists()
+    }
+
     /// Refuses a home that has any state, block or vote. From now on no node starts in it.
-    pub fn begin_restore(&self) -> Result<(), HomeError> {
+    pub fn begin_restore(&self) -> Result<Restoring<'_>, HomeError> {
         let is_mark =
             |file: &PathBuf| super::is_stamp(file) || file.metadata().is_ok_and(|it| it.len() == 0);
-        let files = self.data_files().map_err(HomeError::io(&self.data))?;
-        if self.ensure_no_restore().is_ok() && !files.iter().all(is_mark) {
+        let look = || Ok((self.is_half_restored()?, self.places()?, self.data_files()?));
+        let (was_cut_short, places, files) = look().map_err(HomeError::io(&self.data))?;
+        if !was_cut_short && !files.iter().all(is_mark) {
             return Err(HomeError::HasData { path: self.data.clone() });
         }
-        File::create(self.data.join(RESTORING_FILE))
-            .and_then(|_| sync_folder(&self.data))
+        self.mark_restoring()
             .and_then(|()| self.clear_data())
-            .map_err(HomeError::io(&self.data))
+            .map_err(HomeError::io(&self.data))?;
+        Ok(Restoring { home: self, places, was_cut_short })
     }
 
-    /// Removes all that the restore has written.
-    pub fn cancel_restore(&self) -> io::Result<()> {
-        self.clear_data()?;
-        // A link or a mount point stays.
-        data_folders(&self.data).for_each(|folder| drop(fs::remove_dir(folder)));
-        fs::remove_file(self.data.join(RESTORING_FILE))
+    fn mark_restoring(&self) -> io::Result<()> {
+        File::create(self.data.join(RESTORING_FILE)).and_then(|_| sync_folder(&self.data))
     }
 
-    /// Lets the node start, as one that has lost its disk. The state and the blocks must be synced.
-    pub fn end_restore(&self) -> Result<(), HomeError> {
-        create_durably(&self.path, &self.chain_dir())?;
-        fs::rename(self.data.join(RESTORING_FILE), self.data.join(RESTORED_FILE))
-            .and_then(|()| sync_folder(&self.data))
-            .map_err(HomeError::io(&self.data))
-    }
-
-    /// The same, as one that has lost nothing and has never voted beyond the `last` certificate.
-    pub fn end_restore_as_whole_chain(&self, last: Option<&Certificate>) -> Result<(), HomeError> {
-        let (chain, votes) = (self.chain_dir(), self.consensus_dir());
-        create_durably(&self.path, &chain)?;
-        let end = || {
-            kestrel_consensus::mark_last_vote(&votes, last)?;
-            self.stamp_anew();
-            let _ = fs::remove_file(chain.join(NEWCOMER_FILE));
-            let _ = fs::remove_file(self.data.join(RESTORED_FILE));
-            [&chain, &votes, &self.data].into_iter().try_for_each(|it| sync_folder(it))?;
-            fs::remove_file(self.data.join(RESTORING_FILE))?;
-            sync_folder(&self.data)
-        };
-        end().map_err(HomeError::io(&self.data))
+    /// The device and the inode of each folder that is there.
+    fn places(&self) -> io::Result<Vec<(u64, u64)>> {
+        let folders = present(data_folders(&self.data))?.into_iter();
+        folders.map(|it| it.metadata().map(|it| (it.dev(), it.ino()))).collect()
     }
 
     fn clear_data(&self) -> io::Result<()> {
         let mut files = self.data_files()?;
         files.retain(|file| !file.ends_with(NEWCOMER_FILE));
         files.iter().try_for_each(fs::remove_file)?;
-        data_folders(&self.data).filter(|it| it.exists()).try_for_each(|it| sync_folder(&it))
+        present(data_folders(&self.data))?.iter().try_for_each(|it| sync_folder(it))
     }
 
     /// Not those in a folder that was set aside.
@@ -105,9 +90,78 @@ impl Home {
             self.consensus_dir().join(kestrel_consensus::MARKS_FOLDER),
         ];
         let mut files = Vec::new();
-        for folder in data_folders(&self.data).skip(1).chain(inner).filter(|it| it.exists()) {
+        for folder in present(data_folders(&self.data).skip(1).chain(inner))? {
             files.extend(list(&folder)?.into_iter().filter(|it| !Path::is_dir(it)));
         }
         Ok(files)
     }
+}
+
+/// A restore that is under way.
+#[must_use]
+pub struct Restoring<'a> {
+    home: &'a Home,
+    /// Those of the folders that it found, which may be links or mount points.
+    places: Vec<(u64, u64)>,
+    /// An earlier restore may have left files on a disk that is away now.
+    was_cut_short: bool,
+}
+
+impl Restoring<'_> {
+    /// Removes all that it has written. In any doubt the mark stays, on which no node starts.
+    pub fn cancel(&self) -> io::Result<()> {
+        let data = &self.home.data;
+        if !self.home.is_half_restored()? {
+            self.home.mark_restoring()?;
+        }
+        self.ensure_same_disks()?;
+        self.home.clear_data()?;
+        self.ensure_same_disks()?;
+        // A link or a mount point stays.
+        data_folders(data).for_each(|folder| drop(fs::remove_dir(folder)));
+        if self.was_cut_short { Ok(()) } else { fs::remove_file(data.join(RESTORING_FILE)) }
+    }
+
+    /// Lets the node start, as one that has lost its disk. The state and the blocks must be synced.
+    pub fn end(&self) -> Result<(), HomeError> {
+        let Home { path, data, .. } = self.home;
+        create_durably(path, &self.home.chain_dir())?;
+        self.ensure_same_disks()
+            .and_then(|()| fs::rename(data.join(RESTORING_FILE), data.join(RESTORED_FILE)))
+            .and_then(|()| sync_folder(data))
+            .map_err(HomeError::io(data))
+    }
+
+    /// The same, as one that has lost nothing and has never voted beyond the `last` certificate.
+    pub fn end_as_whole_chain(&self, last: Option<&Certificate>) -> Result<(), HomeError> {
+        let (home, data) = (self.home, &self.home.data);
+        let (chain, votes) = (home.chain_dir(), home.consensus_dir());
+        create_durably(&home.path, &chain)?;
+        let end = || {
+            kestrel_consensus::mark_last_vote(&votes, last)?;
+            home.stamp_anew();
+            let marks = present([chain.join(NEWCOMER_FILE), data.join(RESTORED_FILE)])?;
+            marks.iter().try_for_each(fs::remove_file)?;
+            [&chain, &votes, data].into_iter().try_for_each(|it| sync_folder(it))?;
+            self.ensure_same_disks()?;
+            fs::remove_file(data.join(RESTORING_FILE))?;
+            sync_folder(data)
+        };
+        end().map_err(HomeError::io(data))
+    }
+
+    fn ensure_same_disks(&self) -> io::Result<()> {
+        let now = self.home.places()?;
+        let is_same = self.places.iter().all(|it| now.contains(it));
+        is_same.then_some(()).ok_or_else(|| io::Error::other("a disk in it has gone away"))
+    }
+}
+
+/// Those of the `paths` that are not known to be absent. A link that leads nowhere is among them.
+fn present(paths: impl IntoIterator<Item = PathBuf>) -> io::Result<Vec<PathBuf>> {
+    let look = |path: PathBuf| match path.symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        found => Some(found.map(|_| path)),
+    };
+    paths.into_iter().filter_map(look).collect()
 }

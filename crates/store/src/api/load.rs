@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use kestrel_trie::{Fragment, Fringe, Leaf, Node, NodeId, Position, View, stream};
+use kestrel_trie::{Fragment, Fringe, Hash, Leaf, Node, NodeId, Position, View, stream};
 use rayon::prelude::*;
 
 use super::Store;
@@ -28,12 +28,31 @@ impl Store {
 
     /// The same for any height.
     pub fn load_at(&self, height: u64, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
+        self.load_if(height, leaves, None)
+    }
+
+    /// The same, but it stores nothing unless they have this `root`.
+    pub fn load_trusted(
+        &self,
+        height: u64,
+        root: Hash,
+        leaves: impl IntoIterator<Item = Leaf>,
+    ) -> Result<Version> {
+        self.load_if(height, leaves, Some(root))
+    }
+
+    fn load_if(
+        &self,
+        height: u64,
+        leaves: impl IntoIterator<Item = Leaf>,
+        root: Option<Hash>,
+    ) -> Result<Version> {
         let (_maintenance, files) = (self.0.maintenance.lock(), &self.0.files);
         if self.head().is_some() || self.is_opening() {
             return Err(Error::NotEmpty);
         }
         // Recovery would take the runs of a failed load for a part of whatever is written next.
-        let head = self.write_all(height, leaves).inspect_err(|_| {
+        let head = self.write_all(height, leaves, root).inspect_err(|_| {
             files.unused(u64::MAX).into_iter().for_each(|name| files.delete(name, u64::MAX));
         })?;
         self.sync()?;
@@ -41,7 +60,12 @@ impl Store {
         Ok(head)
     }
 
-    fn write_all(&self, height: u64, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
+    fn write_all(
+        &self,
+        height: u64,
+        leaves: impl IntoIterator<Item = Leaf>,
+        root: Option<Hash>,
+    ) -> Result<Version> {
         let mut writer = self.0.writer.lock();
         let (config, sequence) = (&self.0.config, *writer.stored.sequence);
         let make = |(position, leaves): (Position, Vec<Leaf>)| -> Result<Run> {
@@ -66,6 +90,9 @@ impl Store {
         let place =
             |top: Arc<Top>, run: Run| top.with_run(0, run.position, run.subtree, &run.masks);
         let top = runs?.into_iter().fold(Top::empty(), place);
+        if let Some(root) = root.filter(|it| *it != top.hash) {
+            return Err(Error::WrongRoot(root));
+        }
         let (head, nothing) =
             (Version::bare(self.0.cells.clone(), height, top.hash), Draft::default());
         let before = std::mem::replace(&mut writer.stored.top, top);

@@ -8,12 +8,12 @@ use kestrel_trie::Hash;
 use super::*;
 use crate::archive::handovers::COPIES;
 
-/// Twelve blocks, of which the fourth ends the first set. They differ from those of any other call from
+/// Twelve blocks, of which the third ends the first set. They differ from those of any other call from
 /// the height `fork` on.
 fn history(fork: u64) -> (Genesis, Vec<Tip>) {
     let mut chain = Committee::new(4, 4, Hash([0; 32]));
     let tips = Vec::from_iter((1..=12).map(|height| {
-        let changes = chain.changes((height == 4).then(|| Action::Add(candidate(4))));
+        let changes = chain.changes((height == 1).then(|| Action::Add(candidate(4))));
         chain.extend(Hash([u8::from(height >= fork); 32]), Vec::new(), changes)
     }));
     (chain.genesis().clone(), tips)
@@ -57,12 +57,12 @@ fn a_height_that_is_lost_costs_no_block_below_it() {
 #[test]
 fn below_a_lost_height_a_block_without_a_certificate_needs_a_pin() {
     let (_, tips) = history(13);
-    let from = disk_with(&tips[3..]);
-    let bare = Vec::from_iter(tips[..2].iter().map(|it| Record::new(it.block.clone(), None)));
+    let from = disk_with(tips[..3].iter().chain(&tips[6..]));
+    let bare = Vec::from_iter(tips[3..5].iter().map(|it| Record::new(it.block.clone(), None)));
     open(&from).0.put(&bare).unwrap().sync().unwrap();
-    assert_eq!(gaps_of_a_copy(&from, &Pins::new()), [1..=3]);
-    assert_eq!(gaps_of_a_copy(&from, &[(2, tips[0].block.digest())].into()), [1..=3]);
-    assert_eq!(gaps_of_a_copy(&from, &[(2, tips[1].block.digest())].into()), [3..=3]);
+    assert_eq!(gaps_of_a_copy(&from, &Pins::new()), [4..=6]);
+    assert_eq!(gaps_of_a_copy(&from, &[(5, tips[3].block.digest())].into()), [4..=6]);
+    assert_eq!(gaps_of_a_copy(&from, &[(5, tips[4].block.digest())].into()), [6..=6]);
 }
 
 #[test]
@@ -88,13 +88,13 @@ fn handovers_whose_files_are_lost_come_from_the_blocks() {
     let (from, to) = (disk_with(&tips), MemoryDisk::new());
     COPIES.iter().for_each(|name| from.remove(name).unwrap());
     assert!(!take(&to, &from, &Pins::new()).unwrap().lacks_handovers);
-    assert_eq!(open(&to).0.handovers(), [tips[3].handover().unwrap()]);
+    assert_eq!(open(&to).0.handovers(), [tips[2].handover().unwrap()]);
 }
 
 #[test]
 fn handovers_that_cannot_be_read_are_missed_and_are_not_overwritten() {
     let (_, tips) = history(13);
-    let (spoilt, handovers) = (disk_with(&tips[5..]), [tips[3].handover().unwrap()]);
+    let (spoilt, handovers) = (disk_with(&tips[5..]), [tips[2].handover().unwrap()]);
     open(&spoilt).0.save_handovers(&handovers).unwrap();
     COPIES.iter().for_each(|name| spoilt.set_unopenable(name, true));
     assert!(take(&MemoryDisk::new(), &spoilt, &Pins::new()).unwrap().lacks_handovers);
