@@ -28,7 +28,7 @@ two copies, and the scrub mends one from the other.
 Zeros in a file's table look like blocks that were never there. So at first `kestrel db verify` called such a disk sound,
 and if they were the newest blocks it did not even count them as missing. It now looks for records that have lost their
 slots, and reports them as damage. `zeros_in_a_table_are_reported_as_damage_and_a_gap_or_a_crash_is_not` shows that. A
-file that is gone or wiped whole still only counts as missing, and not even that if it was the newest.
+file that is gone or wiped whole still only counts as missing, and not even that if it was the newest, [until later](../operating/bug-verify-missed-the-newest-files.md).
 
 ## What it costs
 
