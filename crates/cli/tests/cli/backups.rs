@@ -1,5 +1,6 @@
 //! `kestrel db backup`, `kestrel db restore`, and a node that is given such a folder.
 
+mod disaster;
 #[cfg(target_os = "linux")]
 mod faults;
 #[cfg(target_os = "linux")]

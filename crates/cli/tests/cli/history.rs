@@ -107,7 +107,7 @@ fn a_disk_is_checked_and_replaced_without_the_loss_of_a_block() {
         machine.follow(&mut shell, "Replace a disk", &[("kestrel wait --for safe-to-wipe", ":")]);
         assert_serves(&shell, 8);
     });
-    assert!(!shell.path("net/node4/data.old").exists());
+    assert!(!shell.path("net/node4/data/chain/aside-old").exists());
 }
 
 /// The crate `chain` tests that a safety violation leaves this mark.

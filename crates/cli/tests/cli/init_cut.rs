@@ -20,6 +20,19 @@ fn a_founder_has_a_home_only_once_its_accounts_are_on_the_disk() {
     let genesis = shell.ok(&format!("genesis c1 c2 c3 c4 --accounts-file accounts {rules}"));
     shell.write("genesis", genesis);
 
+    // The state may have a disk of its own, and is then neither put elsewhere nor overwritten.
+    fs::create_dir(shell.path("disk")).unwrap();
+    for (home, is_made) in [("first", true), ("second", false)] {
+        fs::create_dir_all(shell.path(home).join("data")).unwrap();
+        std::os::unix::fs::symlink(shell.path("disk"), shell.path(home).join("data/state"))
+            .unwrap();
+        let init =
+            format!("init --home {home} --genesis genesis --key k1 --accounts-file accounts");
+        assert_eq!(shell.output(&init).status.success(), is_made);
+        assert!(shell.ok("db verify --home first").contains("accounts  1\n"));
+        assert!(shell.path("first/data/state").is_symlink());
+    }
+
     preload(&mut shell, include_str!("init_cut.c"));
     let init = "init --home home --genesis genesis --key k1 --accounts-file accounts";
     for step in 1.. {

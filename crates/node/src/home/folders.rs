@@ -40,8 +40,24 @@ impl Home {
     }
 }
 
+/// The start of the name of a subfolder with data that an operator has set aside.
+pub(super) const ASIDE: &str = "aside-";
+
+pub(super) fn is_aside(entry: &Path) -> bool {
+    entry.file_name().is_some_and(|it| it.to_string_lossy().starts_with(ASIDE))
+}
+
 pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+}
+
+/// Those of the `paths` that are not known to be absent. A link that leads nowhere is among them.
+pub(super) fn present(paths: impl IntoIterator<Item = PathBuf>) -> io::Result<Vec<PathBuf>> {
+    let look = |path: PathBuf| match path.symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        found => Some(found.map(|_| path)),
+    };
+    paths.into_iter().filter_map(look).collect()
 }
 
 /// An error that passes is no loss, and nor is one that the rest of the disk has too.

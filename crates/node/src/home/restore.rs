@@ -12,7 +12,10 @@ use kestrel_chain::{NEWCOMER_FILE, durable::sync_folder};
 use kestrel_ledger::Certificate;
 use kestrel_store::Backup;
 
-use super::{Home, HomeError, RESTORED_FILE, create_durably, data_folders, folders::list};
+use super::{
+    Home, HomeError, RESTORED_FILE, create_durably, data_folders,
+    folders::{list, present},
+};
 
 /// The folder in a backup that is an archive of blocks.
 pub const BACKED_UP_BLOCKS: &str = "blocks";
@@ -39,8 +42,9 @@ impl Home {
         })
     }
 
-    /// Fails if the data is that of a restore which has not ended.
+    /// Fails if the data is that of a restore or a move which has not ended.
     pub fn ensure_no_restore(&self) -> Result<(), HomeError> {
+        self.ensure_no_move()?;
         match self.is_half_restored().map_err(HomeError::io(&self.data))? {
             true => Err(HomeError::HalfRestored { path: self.data.clone() }),
             false => Ok(()),
@@ -53,17 +57,26 @@ impl Home {
 
     /// Refuses a home that has any state, block or vote. From now on no node starts in it.
     pub fn begin_restore(&self) -> Result<Restoring<'_>, HomeError> {
-        let is_mark =
-            |file: &PathBuf| super::is_stamp(file) || file.metadata().is_ok_and(|it| it.len() == 0);
-        let look = || Ok((self.is_half_restored()?, self.places()?, self.data_files()?));
-        let (was_cut_short, places, files) = look().map_err(HomeError::io(&self.data))?;
-        if !was_cut_short && !files.iter().all(is_mark) {
-            return Err(HomeError::HasData { path: self.data.clone() });
+        self.ensure_no_move()?;
+        let look = || Ok((self.is_half_restored()?, self.places()?));
+        let (was_cut_short, places) = look().map_err(HomeError::io(&self.data))?;
+        if !was_cut_short {
+            self.ensure_no_data()?;
         }
         self.mark_restoring()
             .and_then(|()| self.clear_data())
             .map_err(HomeError::io(&self.data))?;
         Ok(Restoring { home: self, places, was_cut_short })
+    }
+
+    /// The backup still has all of that.
+    pub(super) fn drop_half_a_restore(&self) -> io::Result<()> {
+        if self.is_half_restored()? {
+            self.clear_data()?;
+            // What may be left on a disk that is away must not pass for the node's own.
+            fs::rename(self.data.join(RESTORING_FILE), self.data.join(RESTORED_FILE))?;
+        }
+        Ok(())
     }
 
     fn mark_restoring(&self) -> io::Result<()> {
@@ -76,7 +89,16 @@ impl Home {
         folders.map(|it| it.metadata().map(|it| (it.dev(), it.ino()))).collect()
     }
 
-    fn clear_data(&self) -> io::Result<()> {
+    pub(super) fn ensure_no_data(&self) -> Result<(), HomeError> {
+        let is_mark =
+            |file: &PathBuf| super::is_stamp(file) || file.metadata().is_ok_and(|it| it.len() == 0);
+        match self.data_files().map_err(HomeError::io(&self.data))?.iter().all(is_mark) {
+            true => Ok(()),
+            false => Err(HomeError::HasData { path: self.data.clone() }),
+        }
+    }
+
+    pub(super) fn clear_data(&self) -> io::Result<()> {
         let mut files = self.data_files()?;
         files.retain(|file| !file.ends_with(NEWCOMER_FILE));
         files.iter().try_for_each(fs::remove_file)?;
@@ -155,13 +177,4 @@ impl Restoring<'_> {
         let is_same = self.places.iter().all(|it| now.contains(it));
         is_same.then_some(()).ok_or_else(|| io::Error::other("a disk in it has gone away"))
     }
-}
-
-/// Those of the `paths` that are not known to be absent. A link that leads nowhere is among them.
-fn present(paths: impl IntoIterator<Item = PathBuf>) -> io::Result<Vec<PathBuf>> {
-    let look = |path: PathBuf| match path.symlink_metadata() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        found => Some(found.map(|_| path)),
-    };
-    paths.into_iter().filter_map(look).collect()
 }

@@ -6,8 +6,9 @@ use kestrel_store::{Config, Store};
 use kestrel_trie::{Key, Leaf, Value};
 
 use super::{
-    fails,
-    faults::{BLOCKS, HEADERS, RESTORE, files_of_kind, halted_chain},
+    await_height, await_history, fails,
+    faults::{BACK_UP, BLOCKS, HEADERS, RESTORE, files_of_kind, halted_chain},
+    height, start_validators,
 };
 use crate::{shell::Shell, slow_disk::preload};
 
@@ -86,4 +87,22 @@ fn a_restore_during_which_a_disk_goes_away_keeps_the_node_from_starting() {
         assert!(shell.ok(RESTORE).contains("every block"));
         fs::remove_dir_all(shell.path("disk")).unwrap();
     }
+}
+
+#[test]
+fn a_restore_has_the_handovers_although_both_of_their_files_are_damaged() {
+    let shell = Shell::with_testnet("--followers 1 --epoch-blocks 4");
+    let _nodes = start_validators(&shell);
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator block-limit 5000 --home net/node0 {keys} --force"));
+    await_height(&shell, 0, height(&shell) + 6);
+    await_history(&shell, 0);
+    shell.ok(BACK_UP);
+    let handovers = |folder| kestrel_chain::saved_handovers(&shell.path(folder));
+    let saved = handovers("kept/blocks");
+    for name in ["handovers-v1", "handovers-copy-v1"] {
+        shell.write(&format!("kept/blocks/{name}"), "rotten");
+    }
+    shell.ok(RESTORE);
+    assert!(saved.len() == 1 && handovers("net/node4/data/chain") == saved);
 }

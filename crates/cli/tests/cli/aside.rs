@@ -1,0 +1,97 @@
+//! The recipes that set data aside, where its folders are on other disks.
+
+use std::{fs, os::unix::fs::symlink};
+
+use rustix::process::Signal;
+
+use crate::{
+    runbook::{Machine, network},
+    shell::Shell,
+};
+
+const LINKS: [(&str, &str); 3] = [
+    ("net/node0/data/state", "fast"),
+    ("net/node0/data/chain", "large"),
+    ("net/node0/data", "main"),
+];
+
+#[test]
+fn the_recipes_leave_a_node_on_its_disks() {
+    let (mut shell, mut machines) = network(4, 0);
+    machines[0].process().stop(Signal::TERM);
+    for (folder, disk) in LINKS {
+        fs::rename(shell.path(folder), shell.path(disk)).unwrap();
+        symlink(shell.path(disk), shell.path(folder)).unwrap();
+    }
+    machines[0].restart(&mut shell);
+    shell.await_status("net/node1", |it| it["durable"] == true);
+    shell.ok("db backup --home net/node1 kept");
+    for (recipe, aside) in [
+        ("Replace a disk", None),
+        ("Restore a backup", Some("old")),
+        ("Go back to the old data", Some("new")),
+    ] {
+        machines[0].follow(&mut shell, recipe, &[("BACKUP", "kept")]);
+        shell.await_status("net/node0", |it| it["durable"] == true && it["voting"] == true);
+        assert!(LINKS.iter().all(|(folder, _)| shell.path(folder).is_symlink()), "{recipe}");
+        for (disk, name) in [("fast", "old"), ("large", "old"), ("fast", "new"), ("large", "new")] {
+            assert_eq!(shell.path(&format!("{disk}/aside-{name}")).exists(), aside == Some(name));
+        }
+    }
+}
+
+#[test]
+fn data_that_is_set_aside_is_never_mixed_with_other_data_nor_used_in_part() {
+    let shell = Shell::with_testnet("");
+    let db = |command| format!("db {command} --home net/node0");
+    shell.fails(&db("put-back old"), "not found");
+    // As after a kill.
+    fs::create_dir(shell.path("net/node0/data/state/aside-old")).unwrap();
+    shell.write("net/node0/data/unfinished.set-aside.old", "");
+    for command in
+        ["run --home net/node0", &db("verify"), &db("put-back old"), &db("set-aside new")]
+    {
+        shell.fails(command, "run `kestrel db set-aside old` again");
+    }
+    shell.ok(&db("set-aside old"));
+    assert!(shell.ok(&db("verify")).contains("empty"));
+
+    shell.write("net/node0/data/chain/0000000000.blocks-v1", "newer");
+    shell.fails(&db("set-aside old"), "already exists");
+    shell.fails(&db("put-back old"), "was left as it is");
+    shell.ok(&db("reset --force"));
+    shell.write("net/node0/data/restoring", "");
+    shell.ok(&db("put-back old"));
+    assert!(shell.ok(&db("verify")).contains("accounts  300\nholes     0\n"));
+}
+
+#[test]
+fn a_follower_without_data_leaves_a_set_that_was_abandoned() {
+    let mut shell = Shell::with_testnet("--followers 1 --epoch-blocks 4 --trusting-period 14d");
+    let mut machines = Vec::from_iter((0..4).map(|node| Machine::start(&mut shell, node)));
+    shell.await_status("net/node0", |it| it["durable"] == true && it["height"].as_u64() > Some(0));
+    shell.ok("db backup --home net/node0 kept");
+    let top = kestrel_chain::BlockFolder::open(&shell.path("kept/blocks")).unwrap().height();
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator block-limit 5000 --home net/node0 {keys} --force"));
+    let later = shell.get(0, "/v1/status").1["height"].as_u64().unwrap() + 5;
+    shell.await_status("net/node0", |it| it["height"].as_u64() > Some(later));
+    let digest = |shell: &Shell| shell.ok("validator checkpoint --digest --home net/node0");
+    shell.ok(&format!("join --home net/node4 --from {} --trust {}", shell.api(0), digest(&shell)));
+    machines.push(Machine::start(&mut shell, 4));
+    crate::shell::eventually(|| shell.path("net/node4/trust/checkpoint.json").exists());
+
+    for (node, machine) in machines.iter_mut().enumerate() {
+        machine.process().stop(Signal::KILL);
+        fs::remove_dir_all(shell.path(&format!("net/node{node}/data"))).unwrap();
+    }
+    for (node, machine) in machines[..4].iter_mut().enumerate() {
+        shell.ok(&format!("db restore --home net/node{node} kept --abandon-above {top}"));
+        machine.restart(&mut shell);
+    }
+    shell.await_status("net/node0", |it| it["height"].as_u64() > Some(top) && it["ready"] == true);
+    let (url, digest) = (shell.api(0), digest(&shell));
+    let blanks = [("URL", &*url), ("DIGEST", &digest), ("systemctl stop", ":")];
+    machines[4].follow(&mut shell, "Leave an abandoned history", &blanks);
+    shell.await_status("net/node4", |it| it["ready"] == true && it["durable"] == true);
+}
