@@ -5,6 +5,7 @@
 //! [redeems](Quic::redeem) it at the UDP port of the same number. So nothing is sent to an address that
 //! TCP has not proven, and no socket is opened until a ticket needs it.
 
+mod delivery;
 mod mending;
 pub(crate) mod parity;
 mod secret;
@@ -35,6 +36,7 @@ use tokio::{
 };
 
 use self::{
+    delivery::Delivery,
     mending::{Mending, Paths},
     secret::Secret,
     window::{Window, Windows},
@@ -59,6 +61,7 @@ static THREAD: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
 
 /// A node's UDP sockets, which close with it.
 pub(crate) struct Quic {
+    pub delivery: Delivery,
     secret: Secret,
     tickets: Tickets,
     paths: Arc<Paths>,
@@ -70,8 +73,16 @@ pub(crate) struct Quic {
 
 impl Default for Quic {
     fn default() -> Self {
-        let (tickets, paths, identity, listening, dialling) = Default::default();
-        Self { secret: Secret(rand::random()), tickets, paths, identity, listening, dialling }
+        let (delivery, tickets, paths, identity, listening, dialling) = Default::default();
+        Self {
+            delivery,
+            secret: Secret(rand::random()),
+            tickets,
+            paths,
+            identity,
+            listening,
+            dialling,
+        }
     }
 }
 

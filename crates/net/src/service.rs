@@ -120,3 +120,10 @@ pub enum CallError {
     #[error("the peer sent something malformed")]
     Malformed,
 }
+
+impl CallError {
+    /// Whether the address led to a node that can be no peer of this one.
+    pub(crate) fn is_of_wrong_node(self) -> bool {
+        matches!(self, Self::Myself | Self::WrongNetwork | Self::WrongVersion)
+    }
+}

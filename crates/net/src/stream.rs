@@ -3,7 +3,8 @@
 //! Linux's TCP starts each burst slowly, and unless it has BBR it all but stops where packets are lost.
 //! So once both ends know each other as validators, they [`Upgrade`]. When a [`quic`] handshake has
 //! succeeded, each opens a stream with the number of bytes that it has written to TCP, and goes on there.
-//! Nothing waits for that, so where UDP is blocked the connection just stays as it is.
+//! Nothing waits for that, so where UDP is blocked the connection just stays as it is. Where UDP passes
+//! a handshake and little else, the connection is ended, and its successors put off their move.
 //!
 //! QUIC takes over twice the CPU time for each byte, so bulk data moves only once loss holds TCP back.
 //!
@@ -32,7 +33,8 @@ use tokio::{
 
 use crate::{
     Lane,
-    loss::is_held_back,
+    loss::{is_held_back, is_stuck},
+    params::SHORT_MESSAGES,
     quic::{self, Error, Quic},
     wire::FRAME_SIZE,
 };
@@ -66,6 +68,8 @@ struct Outgoing {
     is_bulk: bool,
     /// After the move, what is still to be written of the count that opens the stream.
     count: Option<Vec<u8>>,
+    /// The connection's delivery is watched until this is dropped.
+    _in_use: Sender<()>,
 }
 
 /// The means to move one connection to QUIC.
@@ -122,12 +126,15 @@ impl Upgrade {
         let streams = async move {
             let connection = connection.await?;
             let stream = connection.open_uni().await?;
+            let (_in_use, ended) = oneshot::channel();
+            tokio::spawn(quic.delivery.clone().watch(connection.clone(), ended));
             let _ = writer.send(Outgoing {
                 quic,
                 connection: connection.clone(),
                 stream,
                 is_bulk,
                 count: None,
+                _in_use,
             });
             let mut stream = connection.accept_uni().await?;
             Ok((stream.read_u64().await?, stream))
@@ -152,6 +159,16 @@ fn stays(remote: SocketAddr, error: &Error) {
 impl Reader {
     pub(crate) fn socket(&self) -> &TcpStream {
         self.tcp.as_ref()
+    }
+
+    pub(crate) fn is_by_quic(&self) -> bool {
+        self.quic.is_some()
+    }
+
+    /// Whether TCP seems unable to pass a large packet, in either direction. The caller says whether
+    /// the peer `is_silent`.
+    pub fn has_stalled(&self, is_silent: bool) -> bool {
+        !self.is_by_quic() && (is_stuck(self.socket()) || (is_silent && self.read < SHORT_MESSAGES))
     }
 
     /// Pending only if a read would be.
@@ -198,15 +215,17 @@ impl AsyncWrite for Writer {
         if let Poll::Ready(Ok(outgoing)) = upgrade.poll_unpin(cx) {
             *quic = Some(outgoing);
         }
-        if let Some(Outgoing { connection, is_bulk, count: count @ None, .. }) = quic
+        if let Some(Outgoing { quic, connection, is_bulk, count: count @ None, .. }) = quic
             && (!*is_bulk || is_held_back(tcp.as_ref(), *written))
+            && quic.delivery.is_fit(connection)
         {
             tracing::debug!(to = %connection.remote_address(), is_bulk, "a connection moves to QUIC");
             let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
             SockRef::from(tcp.as_ref()).set_tcp_keepalive(&probes)?;
             *count = Some(written.to_be_bytes().into());
         }
-        let Some(Outgoing { quic, connection, stream, is_bulk, count: Some(count) }) = quic else {
+        let Some(Outgoing { quic, connection, stream, is_bulk, count: Some(count), .. }) = quic
+        else {
             let length = ready!(Pin::new(tcp).poll_write_vectored(cx, slices))?;
             *written += length as u64;
             return Poll::Ready(Ok(length));

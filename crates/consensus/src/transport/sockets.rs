@@ -14,7 +14,7 @@ use kestrel_net::{Reader, Sockets, Upgrade, Writer};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use crate::{
@@ -26,8 +26,32 @@ use crate::{
 const WANTS_TICKET: u8 = 0xff;
 
 pub(crate) struct Listener(TcpListener, Sockets);
-pub(crate) struct Sink(Writer, Option<FirstWrite>);
-pub(crate) struct Stream(BufReader<Reader>, Option<FirstRead>);
+pub(crate) struct Sink(Writer, Option<FirstWrite>, Spoken);
+pub(crate) struct Stream(BufReader<Reader>, Option<FirstRead>, Path);
+
+/// Set once this end has written, which it never does to a stranger.
+type Spoken = Arc<OnceLock<()>>;
+
+/// What a connection's end says about its path.
+struct Path {
+    sockets: Sockets,
+    to: io::Result<SocketAddr>,
+    began: Instant,
+    heard: Instant,
+    spoken: Spoken,
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        let Self(reader, _, Path { sockets, to, began, heard, spoken }) = self;
+        if let (Ok(to), Some(())) = (to, spoken.get())
+            && heard > began
+            && reader.get_ref().has_stalled(heard.elapsed() >= 2 * PEER_TIMEOUT)
+        {
+            sockets.on_stall(to.ip(), *began, true);
+        }
+    }
+}
 
 /// Set once the dialler has asked for a ticket.
 type Asked = Arc<OnceLock<()>>;
@@ -45,8 +69,14 @@ enum FirstRead {
 fn split(sockets: &Sockets, socket: TcpStream) -> (Sink, Stream, Option<Upgrade>) {
     // What is unsent when a connection ends would be stale by the time it arrived.
     let _ = socket.set_zero_linger();
+    let (to, began, spoken) = (socket.peer_addr(), Instant::now(), Spoken::default());
+    let path = Path { sockets: sockets.clone(), to, began, heard: began, spoken: spoken.clone() };
     let (reader, writer, upgrade) = sockets.split(socket);
-    (Sink(writer, None), Stream(BufReader::with_capacity(BUFFER.get(), reader), None), upgrade)
+    (
+        Sink(writer, None, spoken),
+        Stream(BufReader::with_capacity(BUFFER.get(), reader), None, path),
+        upgrade,
+    )
 }
 
 impl runtime::Network for Context {
@@ -92,6 +122,7 @@ impl runtime::Listener for Listener {
 impl runtime::Sink for Sink {
     async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let mut bytes = bytes.into();
+        let _ = self.2.set(());
         match self.1.take() {
             Some(FirstWrite::Ask) => bytes.prepend(vec![WANTS_TICKET].into()),
             Some(FirstWrite::Offer(asked, upgrade)) if asked.get().is_some() => {
@@ -113,6 +144,7 @@ impl Stream {
     async fn read(&mut self, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];
         self.0.read_exact(&mut bytes).await?;
+        self.2.heard = Instant::now();
         Ok(bytes)
     }
 

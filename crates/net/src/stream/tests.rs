@@ -100,3 +100,59 @@ async fn a_ticket_lets_nobody_in_from_another_address() {
         answer = client.quic.redeem(local, &ticket) => panic!("{answer:?}"),
     }
 }
+
+/// Moves the dialler's end to QUIC, through a relay that passes the handshake and the move, and then nothing.
+async fn upgrade_through_a_relay_that_stops([server, client]: &mut [End; 2]) {
+    let relay = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let (ticket, upgrade) = (server.2.take().unwrap().offer().unwrap(), client.2.take().unwrap());
+    let listener = upgrade.remote;
+    Upgrade { remote: relay.local_addr().unwrap(), ..upgrade }.redeem(ticket);
+    let relaying = tokio::spawn(async move {
+        let (mut packet, mut dialler) = (vec![0; 1 << 16], listener);
+        while let Ok((length, from)) = relay.recv_from(&mut packet).await {
+            dialler = if from == listener { dialler } else { from };
+            let to = if from == listener { dialler } else { listener };
+            relay.send_to(&packet[..length], to).await.unwrap();
+        }
+    });
+    while client.1.quic.is_none() {
+        pass(client, server, 100).await;
+    }
+    relaying.abort();
+    let _ = relaying.await;
+}
+
+#[tokio::test]
+async fn connections_go_back_to_tcp_where_udp_passes_only_a_handshake() {
+    let quic = Default::default();
+    let redial = async {
+        loop {
+            let mut ends = connect(1400, &quic).await;
+            upgrade_through_a_relay_that_stops(&mut ends).await;
+            let ([mut server, mut client], mut block) = (ends, vec![0; 20_000_000]);
+            let sent = block.clone();
+            if tokio::try_join!(client.1.write_all(&sent), server.0.read_exact(&mut block)).is_ok()
+            {
+                return server.0.read;
+            }
+        }
+    };
+    assert!(tokio::time::timeout(Duration::from_secs(60), redial).await.unwrap() >= 20_000_000);
+}
+
+#[tokio::test]
+async fn a_sender_sees_that_tcp_has_stalled_though_its_peer_is_not_silent() {
+    let [mut server, mut client] = connect(1400, &Default::default()).await;
+    pass(&mut client, &mut server, 100_000).await;
+    assert!(!client.0.has_stalled(false) && !server.0.has_stalled(true));
+    // `ret #0`, which drops every packet.
+    let nothing = socket2::SockFilter::new(6, 0, 0, 0);
+    SockRef::from(server.0.socket()).attach_filter(&[nothing]).unwrap();
+    client.1.write_all(&[0; 1400]).await.unwrap();
+    let stalls = async {
+        while !client.0.has_stalled(false) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), stalls).await.unwrap();
+}
