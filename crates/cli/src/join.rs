@@ -5,16 +5,20 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_client::{Client, Nodes, VerifyingClient};
-use kestrel_ledger::{Checkpoint, Trust, unix_ms};
+use kestrel_ledger::{Checkpoint, Endpoint, Trust, unix_ms};
 use kestrel_node::home;
 use tokio::time::timeout;
 
 use crate::{
-    params::RETRY_TIMEOUT, remote::Remote, setup::NewHome, trust_digest::TrustDigest,
+    params::{CLAIM_TIMEOUT, RETRY_TIMEOUT},
+    remote::Remote,
+    setup::NewHome,
+    trust_digest::TrustDigest,
     validator::Candidate,
 };
 
 const CANDIDATE_FILE: &str = "candidate.json";
+const MOST_SUCCESSORS: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,12 +37,13 @@ pub struct Args {
 }
 
 impl Args {
-    pub async fn run(self) -> Result<()> {
-        let path = &self.new.home;
+    pub async fn run(mut self) -> Result<()> {
+        let path = &self.new.home.clone();
         if path.join(home::CONFIG_FILE).exists() {
             self.renew().await?;
         } else {
             let trust = self.fetch().await?;
+            self.new.peers.extend(self.successors(&trust).await?);
             let is_genesis = trust.checkpoint() == Trust::new(trust.genesis()).checkpoint();
             self.new.write(trust.genesis(), (!is_genesis).then(|| trust.checkpoint()), None)?;
         }
@@ -72,9 +77,28 @@ impl Args {
         Ok(())
     }
 
+    fn nodes(&self) -> Result<Nodes> {
+        Remote::at(self.from.clone(), self.ca_file.clone()).nodes()
+    }
+
+    /// Some addresses that the set has gained since the digest was made. All of its own may be gone.
+    async fn successors(&self, trust: &Trust) -> Result<Vec<Endpoint>> {
+        let mut walk = VerifyingClient::trusting(self.nodes()?, trust.clone())
+            .with_retry_timeout(CLAIM_TIMEOUT);
+        if !matches!(timeout(RETRY_TIMEOUT, walk.follow_sets()).await, Ok(Ok(()))) {
+            eprintln!(
+                "warning: if all of the digest's validators have been replaced, it takes a --peer"
+            );
+        }
+        let addresses = walk.trust().latest().iter().map(|it| it.state_address.clone());
+        let is_new =
+            |address: &Endpoint| trust.latest().iter().all(|it| it.state_address != *address);
+        Ok(addresses.filter(is_new).take(MOST_SUCCESSORS).collect())
+    }
+
     /// What the digest stands for, from the first node that has it.
     async fn fetch(&self) -> Result<Trust> {
-        let nodes = Remote::at(self.from.clone(), self.ca_file.clone()).nodes()?;
+        let nodes = self.nodes()?;
         let ask = async |node: &Client| {
             let answer = timeout(RETRY_TIMEOUT, self.fetch_from(node)).await;
             answer.context("it is too slow").flatten().context(node.url().to_owned())

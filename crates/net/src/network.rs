@@ -95,7 +95,7 @@ impl Network {
         lane: Lane,
         request: Bytes,
     ) -> Result<Bytes, CallError> {
-        if *peer == self.address {
+        if *peer == self.address && self.discovery.directory.note(|book| book.is_myself(peer)) {
             return Err(CallError::Myself);
         }
         self.discovery.client.call(peer, service, lane, request).await
@@ -213,6 +213,11 @@ impl Network {
     /// stays while there is nobody to take its place, and can still be called.
     pub fn shun(&self, peer: &Peer) {
         self.discovery.directory.change(|book, now| book.shun(peer, now));
+    }
+
+    /// Has the connections to `peer` made anew within seconds, since another node has answered on one.
+    pub fn redial(&self, peer: &Peer) {
+        self.discovery.client.redial(peer);
     }
 
     /// Bytes received and sent since the start.

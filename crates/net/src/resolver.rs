@@ -48,6 +48,10 @@ impl Resolver {
 
     /// The addresses of `host`: its last ones if a new answer is slow or fails, and none if it never had any.
     pub(crate) async fn resolve(&self, host: &str) -> Vec<IpAddr> {
+        #[cfg(test)]
+        if host == "moving.test" {
+            return self.resolve_by(host, |_| Ok(vec![*tests::MOVING.lock()])).await;
+        }
         self.resolve_by(host, |host| Ok((host, 0).to_socket_addrs()?.map(|it| it.ip()).collect()))
             .await
     }
@@ -101,6 +105,36 @@ mod tests {
     use tokio::sync::oneshot;
 
     use super::*;
+    use crate::{Config, Lane, Network, ServiceId};
+
+    /// The record of `moving.test`.
+    pub(super) static MOVING: Mutex<IpAddr> = Mutex::new(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST));
+
+    #[tokio::test]
+    #[cfg(target_os = "linux")]
+    async fn a_busy_connection_follows_its_name_though_the_old_machine_still_answers() {
+        const WHO: ServiceId = ServiceId::new("who");
+        let start = |host: u8, port: u16| {
+            let listen = ([127, 0, 0, host], port).into();
+            let config = Config { network_id: [1; 32], listen, advertise: None, seeds: Vec::new() };
+            let network = Network::bind(config).unwrap();
+            network
+                .register(WHO, move |_, _, _| std::future::ready(bytes::Bytes::from(vec![host])));
+            network
+        };
+        let (caller, old) = (start(3, 0), start(1, 0));
+        let port = old.address().socket_addr().unwrap().port();
+        let (_new, name) = (start(2, port), format!("moving.test:{port}").parse().unwrap());
+        let who = async || caller.call(&name, WHO, Lane::Urgent, "".into()).await.map(|it| it[0]);
+        assert_eq!(who().await, Ok(1));
+        *MOVING.lock() = [127, 0, 0, 2].into();
+        let follows = async {
+            while who().await != Ok(2) {
+                tokio::time::sleep(FRESH_ANSWER).await;
+            }
+        };
+        timeout_at(Instant::now() + 4 * crate::params::LOOK_UP_AGAIN, follows).await.unwrap();
+    }
 
     /// A lookup that hangs until it is given its answer, and fails if that is dropped.
     fn lookup() -> (oneshot::Sender<IpAddr>, impl FnOnce(&str) -> io::Result<Vec<IpAddr>>) {

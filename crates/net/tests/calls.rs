@@ -178,3 +178,38 @@ async fn a_node_that_listens_everywhere_is_called_by_both_families_and_names_its
         assert_eq!(a.call(&to, OTHER, Lane::Urgent, Bytes::new()).await, Ok(ip.into()));
     }
 }
+
+#[tokio::test]
+async fn a_standby_calls_the_primary_whose_address_it_advertises() {
+    let primary = start(config());
+    let address = primary.address();
+    let standby = start(Config { advertise: Some(address.clone()), ..config() });
+    primary.set_validators([address.clone()]);
+    standby.set_validators([address.clone()]);
+    until_connected(&standby, address, true).await;
+    assert_eq!(call(&standby, address, ECHO, 1).await, Ok(1));
+    assert_eq!(call(&primary, address, ECHO, 1).await, Err(CallError::Myself));
+}
+
+#[tokio::test]
+async fn a_busy_connection_to_the_wrong_node_is_not_kept() {
+    let (a, right) = (start(config()), start(config()));
+    let wrong = start(Config { network_id: [2; 32], ..config() });
+    let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = Peer::from(balancer.local_addr().unwrap());
+    let [mut to, later] = [&wrong, &right].map(|it| it.address().to_string());
+    tokio::spawn(async move {
+        while let Ok((mut from, _)) = balancer.accept().await {
+            let to = std::mem::replace(&mut to, later.clone());
+            let mut to = TcpStream::connect(to).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut from, &mut to).await });
+        }
+    });
+    assert_eq!(call(&a, &address, ECHO, 1).await, Err(CallError::WrongNetwork));
+    let reaches = async {
+        while call(&a, &address, ECHO, 1).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, reaches).await.unwrap();
+}

@@ -88,3 +88,11 @@ fn a_marked_backup_with_blocks_and_the_state_of_genesis_stays_blank() {
         fs::rename(shell.path("first"), shell.path("net/node0/data/state")).unwrap();
     });
 }
+
+#[test]
+fn a_founders_standby_advertises_the_port_on_which_it_listens() {
+    let shell = Shell::with_testnet("");
+    shell.ok("init --home twin --genesis net/genesis.json --key net/node0/node.key --host v0.test");
+    let advertised = format!("advertise = \"v0.test:{}\"", shell.base_port + 2);
+    assert!(shell.read("twin/config.toml").contains(&advertised));
+}

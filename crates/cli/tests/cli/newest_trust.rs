@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use kestrel_node::home::read_config;
 use rustix::process::Signal;
 
 use crate::{
@@ -38,4 +39,20 @@ fn a_home_never_goes_back_to_the_founders_though_genesis_has_not_expired() {
         shell.ok(&format!("join --home net/node5 --from {} --trust {word}", shell.api(0)));
         assert_eq!(serial(5), Some(1));
     }
+}
+
+#[test]
+fn a_home_from_an_older_digest_is_given_the_validators_that_have_come_since() {
+    let shell = Shell::with_testnet("--followers 1 --epoch-blocks 4");
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(0));
+    let digest = shell.ok("validator checkpoint --digest --home net/node0");
+    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator add new.json --force --home net/node0 {keys}"));
+    eventually(|| shell.validators(0)["current"]["serial"] == 1);
+
+    shell.ok(&format!("join --home new --from {} --trust {digest}", shell.api(0)));
+    let [new, added] = ["new", "net/node4"].map(|it| read_config(&shell.path(it)).unwrap().network);
+    assert_eq!(new.peers, [added.advertise.unwrap()]);
 }
