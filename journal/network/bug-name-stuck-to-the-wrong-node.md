@@ -1,0 +1,15 @@
+# A name stuck to the machine that it had left
+
+**A connection looks its name up again every 15 s, and ends if the address is gone or the wrong node answers.**
+
+**How it showed.** An independent tester (a model) followed the runbook's failover, and restarted the old primary as a standby before the record
+changed (H2). The others went on calling the old machine. With one more validator stopped, they refused all queries.
+
+**Cause.** A name was resolved once for each connection, and polls kept that from ever being idle.
+
+**Fix.** `Sockets::moved` ends the connection. So does a refusal that shows another chain, another version or this very node, since
+a proxy can move without any change of address.
+
+**Cost.** One lookup for each named connection every 15 s. A name whose answers rotate among more addresses than one answer holds is dialled anew more often.
+
+**Tests.** `a_busy_connection_follows_its_name_though_the_old_machine_still_answers` and `a_busy_connection_to_the_wrong_node_is_not_kept`.
