@@ -22,6 +22,7 @@
 - [A log that nobody read froze a validator](bug-blocked-log.md). One thread writes the log from a queue of 4 MiB, which drops and counts what does not fit.
 - [Calling off a switch printed a false height](bug-called-off-switch-had-a-height.md). `kestrel validator switch` said "in effect from epoch 5000" of a change that called a switch off.
 - [A chain that halted at a change of the set could not be restarted with a checkpoint](bug-checkpoint-at-a-handover.md). A checkpoint could name a set that had signed nothing, and a node that was given it never voted.
+- [`validator remove` counted validators that were cut off](bug-cut-off-validators-counted.md). A removal passed its check and halted the chain.
 - [One damaged byte in a small file ended every start](bug-damaged-small-files.md). A flipped bit in `identity.json` or in a node's own checkpoint ended every start, and the error advised removing the data.
 - [The runbook's command for a checkpoint could keep a node from starting](bug-emptied-checkpoint.md). The runbook redirected `kestrel validator checkpoint` into `checkpoint.json`, which may be the node's own.
 - [`kestrel validator` called a change final that never happened](bug-false-final-change.md). The command printed `final` if the set looked as the change would have left it.
@@ -31,8 +32,11 @@
 - [A folder that could not be listed ended every start](bug-folder-that-cannot-be-listed.md). One damaged byte in the list of names of `data/chain`, `data/state` or `data/consensus` ended every start.
 - [Two founders could share an address](bug-founders-shared-an-address.md). `kestrel genesis` now refuses two candidates that name the same host and port.
 - [`kestrel validator` used only one of its nodes](bug-governing-through-one-node.md). Changes, `list` and `checkpoint` went through whichever node answered first.
+- [The runbook's check of the history passed on a backup](bug-history-check-passed-on-a-backup.md). "See that the history is safe" passed on nodes that had dropped nearly every block.
+- [`init --key --host` advertised a port on which it did not listen](bug-init-advertised-the-wrong-port.md). The founder's ports are now chosen before the advertised address is made.
 - [A founder's home could lack its accounts](bug-init-cut-short.md). `kestrel init` now writes `config.toml` last, once the accounts are in place and synced.
 - [A full disk left half a home](bug-init-on-a-full-disk.md). `kestrel init` left an empty `config.toml` behind, and a second run said to start that node.
+- [`join` made a home that never found the chain](bug-join-made-a-home-without-peers.md). `join` follows the handovers from its digest, and saves the addresses that the set has gained as peers.
 - [An error showed the first digits of a key](bug-key-digits-in-an-error.md). A file that begins with 64 hex digits is now refused before it is parsed as JSON.
 - [A whole state from long ago counted as a copy](bug-old-state-counted-as-a-copy.md). `validator remove` and `replace` counted every validator that said `complete`, at whatever height.
 - [`validator list --ask` called an old state complete](bug-old-state-listed-as-complete.md). If the node that it asks is out of touch, the command now compares each state with the highest that any validator reports, and says that no data should be deleted on its word.
@@ -42,11 +46,13 @@
 - [The runbook let a machine go that had the only copy of a handover](bug-retired-with-the-only-handover.md). The runbook now keeps a leaving machine until the new set has built on the old set's last block.
 - [A backup vouched for blocks that had rotted](bug-rot-in-old-backups.md). `db backup` said `every block` from the files' tables alone, and never mended a block below its oldest piece.
 - [A key's rotation moved the validator's mesh address](bug-rotation-moved-the-mesh-address.md). `kestrel validator replace` now refuses to give a node a new key together with another mesh address, where nothing listens.
+- [`safe-to-stop` ignored a change of the set that was final](bug-safe-to-stop-ignored-a-change.md). The gate passed on a follower that the chain would need a few blocks later.
 - [After a rollback and a second upgrade, a node called its own state expired](bug-second-upgrade-expired.md). The node preferred a copy of its checkpoint that the earlier build does not renew.
 - [A signature that could not be written destroyed the earlier ones](bug-sign-emptied-its-file.md). `kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.
 - [A snapshot that could not catch up counted as a copy](bug-snapshot-counted-as-a-copy.md). A validator whose state is over 30 blocks old no longer counts in `complete_validators`.
 - [`validator checkpoint --stale` could print an old time without a word](bug-stale-checkpoint-not-dated.md). If no node answered for an account within 2 s, the checkpoint kept the time that the command had started from, or took that of the set's first block.
 - [Under load, a stalled fill raised no alert](bug-stalled-fill-raised-no-alert.md). `KestrelFillStalled` needed a share of the state that did not change at all for ten minutes.
+- [`validator add` counted a standby as a signer](bug-standby-counted-as-a-signer.md). Adding a node that ran with `--standby` halted a chain that had one validator down.
 - [A starting validator was called a follower](bug-starting-validator-called-follower.md). `kestrel status` said `role follower` of a node that did not know the set yet.
 - [A status mixed the height before a jump with the fill after it](bug-status-of-two-heights.md). For the moment in which a jump was being written, the status gave the old height with a `fill` of 0.
 - [A node that restarted itself could miss a request to stop](bug-stop-lost-in-a-restart.md). A SIGTERM or Ctrl-C was forgotten if it came just before the process replaced itself.
@@ -54,6 +60,7 @@
 - [Unfinished requests from one address filled the proxy](bug-unfinished-requests-fill-the-proxy.md). Behind `deploy/nginx.conf`, one address could hold all of nginx's connections.
 - [Behind the proxy, one client's unread blocks kept blocks from all others](bug-unread-blocks-behind-the-proxy.md). `deploy/nginx.conf` turned buffering off for every route.
 - [An upgrade went on while the last node was still reading its state](bug-upgrade-outran-the-opening.md). The recipe waited only until the restarted validator voted.
+- [`kestrel wait` could judge another node than the home's](bug-wait-judged-another-node.md). With `KESTREL_API` and `KESTREL_HOME` both set, a recipe waited for one node and wiped another.
 - [A warning that could not be printed aborted the command](bug-warning-on-a-full-disk.md). `kestrel watch` and `kestrel balance` aborted if their first node was down and their log was on a full disk.
 
 ## Replaced

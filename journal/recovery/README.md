@@ -9,6 +9,7 @@
 - [Who paid the fee for a new account is derived, and not stored](deriving-account-fees.md). A roll works out from the recipients' accounts which transfers made them.
 - [Mending after a short outage](mending.md). A node that was away jumps: it takes the newest root without executing the missed blocks.
 - [One way to recover: dated pieces, rolled forward](one-way-to-recover.md). A hole that no peer can fill is rebuilt from the newest dated pieces on any disk, plus the later blocks.
+- [A gate passes only on positive evidence](positive-evidence.md). `/health/ready` and `kestrel wait` count a copy only if its holder has said so itself, lately, of data that it has verified, synced and is set to keep.
 - [Recovery in the node: no restart, no census, no mark](recovery-in-the-node.md). The node leaves holes, jumps and the keeping of blocks to one repair.
 - [Replacing machines is safe by default](replacing-machines.md). A blank validator holds its first vote while the state is scarce, and `/health/ready` fails while a node lacks something scarce that it can get.
 - [Seals: dating the state where it lies](seals.md). Each range of the state has a seal: a small file with a height, the path from that height's root, and each cell's hash and place.
@@ -18,18 +19,32 @@
 
 ## Bugs
 
+- [Without direct reads, a check dropped the last good copy](bug-check-dropped-the-last-copy.md). On a file system such as ext4 with `data=journal`, looking for rot destroyed the cached copy from which it could have been mended.
+- [A claimed piece had a joiner list all of its holes](bug-claimed-piece-listed-every-hole.md). One peer could raise a slow joiner's memory by over 100 MB, just by saying that it was busy.
 - [A copy that nobody synced](bug-copy-never-synced.md). At its start, a node now syncs each file system that has its state, its blocks or its checkpoint.
 - [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
+- [Blocks that were about to be dropped counted as copies](bug-doomed-blocks-were-copies.md). On a young chain `safe-to-wipe` passed on the only keeper, and its first blocks were lost.
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
+- [Two liars made the only keeper safe to wipe](bug-false-claims-of-blocks.md). `safe-to-wipe` believed any two claims to hold a block, whatever f was.
 - [A false piece hid the true ones](bug-false-piece-hid-true-ones.md). A folder in `backups` with a newer piece of another chain, or of an abandoned fork, kept a sound backup from bringing the state back.
+- [A fill ran the disk full between two looks](bug-fill-ran-the-disk-full.md). A joiner with too little room ended within seconds, though its fill was meant to wait.
+- [A follower counted copies of the state by hearsay](bug-hearsay-of-the-state.md). Two of seven validators could tell a follower that all seven held the state, and its only copy was wiped.
 - [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
+- [One host with three addresses made a wiped node ready](bug-one-host-made-a-node-ready.md). A follower counted each address of a peer as a copy, and was ready without blocks that one machine had.
+- [A wiped follower was ready before it had met the other followers](bug-ready-before-meeting-the-keepers.md). For about a second after its start, a keeper with no old block passed `/health/ready`.
+- [Readiness overlooked keepers outside the working set](bug-ready-overlooked-the-keepers.md). Replacing three keepers in turn by `/health/ready` erased the old blocks everywhere, with no fault.
 - [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
 - [A roll kept a wrong guess about who paid the account fee](bug-roll-kept-a-wrong-fee-guess.md). A sound backup could fail to restore, because an answer about the fee outlived the range of blocks that it was made for.
+- [A roll ran out of guesses at the height of the upgrade](bug-roll-ran-out-of-guesses.md). With over about 28 blocks of `385e602` above a piece, a chain with an account fee could not be rolled, even if none of them had paid an empty account.
 - [A rotten file of the state stayed while the chain was idle](bug-rotten-file-stays-on-an-idle-chain.md). A node that had found rot in its log or in the hashes of a run did not replace that file unless blocks had transfers.
 - [A slow fill had all of its holes listed](bug-slow-fill-listed-every-hole.md). A healthy joiner whose fill was slow read all its partial cells and listed their holes in memory, again and again, though nothing could be rolled.
 - [A snapshot could hold no accounts](bug-snapshot-without-accounts.md). `kestrel db snapshot` reported success on a node that was still filling.
+- [`safe-to-wipe` took a peer's two addresses for two copies](bug-two-addresses-were-two-copies.md). The gate passed with one other copy of the old blocks, where it promises two.
+- [`safe-to-wipe` overlooked blocks that the node had not proven](bug-unproven-blocks-were-overlooked.md). The gate passed on the only copy of blocks below a gap in the headers.
+- [A fill that waited for room asked for a restore](bug-waiting-fill-asked-for-a-restore.md). Beside three complete peers, a node with a nearly full disk said that no reachable disk had the state.
+- [The only sound state was safe to wipe beside unread rot](bug-wiped-beside-unread-rot.md). Three validators with the same 8 KB rotten said `complete`, so the fourth was wiped and accounts were lost.
 
 ## Replaced
 
