@@ -15,16 +15,23 @@
 
 ## Bugs
 
+- [The recipe for a declared fork stranded followers](bug-abandoned-checkpoint-stranded-followers.md). A follower that had lost its data kept the checkpoint of an abandoned set, and took every validator for a liar.
 - [A node aborted while it ended](bug-abort-at-exit.md). A node that ended while it dialled over QUIC could die of `SIGABRT` in place of giving its exit code.
 - [An addition left too few complete validators](bug-addition-left-too-few-copies.md). `kestrel validator add` counted the complete validators only if one was leaving.
+- [A passing error made a backup forget that it lacked the state](bug-backup-forgot-its-retry.md). If its node was wiped while it copied the state, `db backup --follow` raised no height for up to an hour, in silence.
+- [A backup went on in an empty mount point](bug-backup-into-an-empty-mount-point.md). When its disk was unmounted, `db backup --follow` made the folder again, and raised `height-N` over no state.
 - [A node ran inside its backup](bug-backup-named-by-a-link.md). If `BACKUP` or `SNAPSHOT` was a symbolic link, such as `latest`, the runbook's `cp` copied the link.
+- [A backup counted its retries in blocks, so a halt stopped it for good](bug-backup-retried-by-blocks.md). `db backup --follow` could hold every block of a halted chain, and yet restore only an old height.
 - [A backup counted as a copy when it was gone, or of another chain](bug-backup-that-counted-as-a-copy.md). A folder in `backups` is now offered to peers only while it is there, and only below the first block that differs from the node's proven headers.
+- [A backup took blocks that it could not read for the end of the chain](bug-backup-took-unread-blocks-for-none.md). With one bad sector in the node's newest file of blocks, `db backup` copied nothing and exited with 0.
+- [One bad sector in the node's state ended a backup](bug-bad-sector-ended-a-backup.md). A read error in a piece ended `db backup`, although the folder's own pieces would have done.
 - [A log that nobody read froze a validator](bug-blocked-log.md). One thread writes the log from a queue of 4 MiB, which drops and counts what does not fit.
 - [Calling off a switch printed a false height](bug-called-off-switch-had-a-height.md). `kestrel validator switch` said "in effect from epoch 5000" of a change that called a switch off.
 - [A chain that halted at a change of the set could not be restarted with a checkpoint](bug-checkpoint-at-a-handover.md). A checkpoint could name a set that had signed nothing, and a node that was given it never voted.
 - [`validator remove` counted validators that were cut off](bug-cut-off-validators-counted.md). A removal passed its check and halted the chain.
 - [One damaged byte in a small file ended every start](bug-damaged-small-files.md). A flipped bit in `identity.json` or in a node's own checkpoint ended every start, and the error advised removing the data.
 - [The runbook's command for a checkpoint could keep a node from starting](bug-emptied-checkpoint.md). The runbook redirected `kestrel validator checkpoint` into `checkpoint.json`, which may be the node's own.
+- [A failed restore left its blocks, and removed its mark](bug-failed-restore-lost-its-mark.md). If the disk of `data/chain` was away when a restore cleaned up, a validator later started on its blocks as if it had lost nothing.
 - [`kestrel validator` called a change final that never happened](bug-false-final-change.md). The command printed `final` if the set looked as the change would have left it.
 - [One node could block changes of the set by showing one as pending](bug-false-pending-change.md). `kestrel validator` numbered its change after those that its first node showed as pending.
 - [A change of the set that was final was reported as failed](bug-final-change-reported-as-failed.md). If no node confirmed that it had taken the change, `kestrel validator` ended without a look at the blocks.
@@ -32,16 +39,22 @@
 - [A folder that could not be listed ended every start](bug-folder-that-cannot-be-listed.md). One damaged byte in the list of names of `data/chain`, `data/state` or `data/consensus` ended every start.
 - [Two founders could share an address](bug-founders-shared-an-address.md). `kestrel genesis` now refuses two candidates that name the same host and port.
 - [`kestrel validator` used only one of its nodes](bug-governing-through-one-node.md). Changes, `list` and `checkpoint` went through whichever node answered first.
+- [Half a restore passed for a whole state](bug-half-a-restore-called-sound.md). A killed restore could leave a sealed state without half of its accounts, which `db verify` called sound and `db snapshot` copied.
 - [The runbook's check of the history passed on a backup](bug-history-check-passed-on-a-backup.md). "See that the history is safe" passed on nodes that had dropped nearly every block.
 - [`init --key --host` advertised a port on which it did not listen](bug-init-advertised-the-wrong-port.md). The founder's ports are now chosen before the advertised address is made.
 - [A founder's home could lack its accounts](bug-init-cut-short.md). `kestrel init` now writes `config.toml` last, once the accounts are in place and synced.
 - [A full disk left half a home](bug-init-on-a-full-disk.md). `kestrel init` left an empty `config.toml` behind, and a second run said to start that node.
 - [`join` made a home that never found the chain](bug-join-made-a-home-without-peers.md). `join` follows the handovers from its digest, and saves the addresses that the set has gained as peers.
 - [An error showed the first digits of a key](bug-key-digits-in-an-error.md). A file that begins with 64 hex digits is now refused before it is parsed as JSON.
+- [The Kubernetes recipe assumed what Kubernetes does not do](bug-kubernetes-recipe.md). An update could halt the chain, a disk's replacement kept the old disk, and a halt cut clients off.
+- [One lost height cost a copy every block below it](bug-lost-height-cost-all-below.md). If a block and its header were both damaged, `db restore --force` and `db backup` left out all lower blocks.
+- [`quorum_margin` could be wrong in three ways](bug-margin-could-be-wrong.md). It was slow to miss a closed port among 300, believed two liars on a follower, and could leave out a sound validator in a halt.
 - [A whole state from long ago counted as a copy](bug-old-state-counted-as-a-copy.md). `validator remove` and `replace` counted every validator that said `complete`, at whatever height.
 - [`validator list --ask` called an old state complete](bug-old-state-listed-as-complete.md). If the node that it asks is out of touch, the command now compares each state with the highest that any validator reports, and says that no data should be deleted on its word.
 - [A panic when consensus found no file left](bug-panic-with-no-file-left.md). A node that cannot open the files that consensus needs to start now exits with 1, and says which limit to raise.
+- [The recipes that renamed `data/` could delete the live data](bug-renaming-data-deleted-it.md). With a mount point or a link in `data/`, "Replace a disk" and "Restore a backup" ended by deleting the files that the node used.
 - [A reset on a full disk, and a snapshot in the wrong folder](bug-reset-on-a-full-disk.md). `kestrel db reset` now writes no file unless the format changes, and no other `db` command makes `data/state`.
+- [A restore took unreadable handovers for none](bug-restore-dropped-the-handovers.md). If a backup's two files of handovers could not be read, `db restore` succeeded without them, and the chain never went on.
 - [A restored validator was called a follower](bug-restored-validator-called-follower.md). `kestrel status` now says `role follower` only if the node is ready, or validators have told it who is signing in the set that it knows.
 - [The runbook let a machine go that had the only copy of a handover](bug-retired-with-the-only-handover.md). The runbook now keeps a leaving machine until the new set has built on the old set's last block.
 - [A backup vouched for blocks that had rotted](bug-rot-in-old-backups.md). `db backup` said `every block` from the files' tables alone, and never mended a block below its oldest piece.
@@ -54,12 +67,14 @@
 - [Under load, a stalled fill raised no alert](bug-stalled-fill-raised-no-alert.md). `KestrelFillStalled` needed a share of the state that did not change at all for ten minutes.
 - [`validator add` counted a standby as a signer](bug-standby-counted-as-a-signer.md). Adding a node that ran with `--standby` halted a chain that had one validator down.
 - [A starting validator was called a follower](bug-starting-validator-called-follower.md). `kestrel status` said `role follower` of a node that did not know the set yet.
+- [A founder could not have its state on a disk of its own](bug-state-on-its-own-disk.md). If `data/state` was a link or a mount point, `init --accounts-file` failed after loading all accounts.
 - [A status mixed the height before a jump with the fill after it](bug-status-of-two-heights.md). For the moment in which a jump was being written, the status gave the old height with a `fill` of 0.
 - [A node that restarted itself could miss a request to stop](bug-stop-lost-in-a-restart.md). A SIGTERM or Ctrl-C was forgotten if it came just before the process replaced itself.
 - [The test of a swallowed change failed when a node was held up](bug-swallowed-change-test-race.md). Tests wait while a node refuses `/v1/validators`, and this test passes `--force`.
 - [Unfinished requests from one address filled the proxy](bug-unfinished-requests-fill-the-proxy.md). Behind `deploy/nginx.conf`, one address could hold all of nginx's connections.
 - [Behind the proxy, one client's unread blocks kept blocks from all others](bug-unread-blocks-behind-the-proxy.md). `deploy/nginx.conf` turned buffering off for every route.
 - [An upgrade went on while the last node was still reading its state](bug-upgrade-outran-the-opening.md). The recipe waited only until the restarted validator voted.
+- [`db verify` did not miss the newest files of blocks](bug-verify-missed-the-newest-files.md). Without its newest files of blocks and headers, an archive was called `sound` with `missing 0 blocks`.
 - [`kestrel wait` could judge another node than the home's](bug-wait-judged-another-node.md). With `KESTREL_API` and `KESTREL_HOME` both set, a recipe waited for one node and wiped another.
 - [A warning that could not be printed aborted the command](bug-warning-on-a-full-disk.md). `kestrel watch` and `kestrel balance` aborted if their first node was down and their log was on a full disk.
 

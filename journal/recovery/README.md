@@ -33,6 +33,7 @@
 - [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
 - [One host with three addresses made a wiped node ready](bug-one-host-made-a-node-ready.md). A follower counted each address of a peer as a copy, and was ready without blocks that one machine had.
+- [Peers counted a state that its holder did not call complete](bug-peers-counted-an-incomplete-state.md). A validator told the mesh that it was complete while its own status said otherwise.
 - [A wiped follower was ready before it had met the other followers](bug-ready-before-meeting-the-keepers.md). For about a second after its start, a keeper with no old block passed `/health/ready`.
 - [Readiness overlooked keepers outside the working set](bug-ready-overlooked-the-keepers.md). Replacing three keepers in turn by `/health/ready` erased the old blocks everywhere, with no fault.
 - [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
