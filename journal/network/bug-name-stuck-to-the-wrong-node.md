@@ -7,7 +7,7 @@ changed (H2). The others went on calling the old machine. With one more validato
 
 **Cause.** A name was resolved once for each connection, and polls kept that from ever being idle.
 
-**Fix.** `Sockets::moved` ends the connection. So does a refusal that shows another chain, another version or this very node, since
+**Fix.** `Sockets::moved` ends the connection. So does a reply that shows another key, another chain, another version or this very node, since
 a proxy can move without any change of address.
 
 **Cost.** One lookup for each named connection every 15 s. A name whose answers rotate among more addresses than one answer holds is dialled anew more often.

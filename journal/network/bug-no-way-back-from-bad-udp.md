@@ -14,6 +14,8 @@ Refusing the handshake on a bad path would keep that connection on TCP for good,
 nothing was acknowledged. Three of those end the connection. The rule that found narrow paths now serves both faults, as `BadPaths`.
 On a bad path the handshake is still made, and only the move is put off, so QUIC returns by itself.
 
+With UDP limited, one run then had a gap of 6.9 s, and made 63 blocks in the next minute.
+
 **Cost.** A path that stays bad is tried again after 5 minutes, then 10, and so on, and each try stalls it for seconds. Each
 sender decides for itself, so a peer of an earlier build still sends by QUIC. A peer that is paused for several seconds loses its connections sooner in a large set.
 
