@@ -164,6 +164,11 @@ impl MemoryDisk {
         content.bad_sectors.extend(sectors(bytes.start as usize..end as usize));
     }
 
+    /// Fails every write to the file, as Linux fails an append if it cannot read the last sector.
+    pub fn refuse_writes(&self, name: &str) {
+        self.content(name).lock().refuses_writes = true;
+    }
+
     /// While this is set, the file is listed and cannot be opened.
     pub fn set_unopenable(&self, name: &str, fails: bool) {
         self.content(name).lock().is_unopenable = fails;

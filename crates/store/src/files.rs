@@ -247,7 +247,13 @@ impl Files {
         if is_chunk {
             self.list.lock().taken.remove(&stripe);
         }
-        written.inspect_err(|_| self.close_heaps())?;
+        match written.inspect_err(|_| self.close_heaps()) {
+            // Nothing can be added to a sector that cannot be read.
+            Err(Error::Io(_)) if offset > 0 => {
+                return self.append(cells, position, lifetime, config);
+            }
+            written => written?,
+        }
         let end = u32::try_from(offset + cells.len() as u64).expect("a heap has under 4 GB");
         let (length, checksum) = (cells.len() as u32, XxHash3_64::oneshot(cells));
         Ok(Extent { heap, span: Span { heap: number, offset: end - length, length, checksum } })

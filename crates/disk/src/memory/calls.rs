@@ -124,6 +124,9 @@ impl File for MemoryFile {
         let device = self.disk.change()?;
         let free = device.capacity.map(|most| most.saturating_sub(device.used_bytes()) as usize);
         let mut content = self.content.lock();
+        if content.refuses_writes {
+            return Err(io::Error::other("the simulated file takes no more"));
+        }
         let (start, wanted) = (offset as usize, offset as usize + bytes.len());
         let end = free.map_or(wanted, |free| wanted.min(content.bytes.len() + free));
         if end > start {

@@ -16,6 +16,7 @@ pub(super) struct Content {
     /// Every read of these fails, until they are written again.
     pub bad_sectors: BTreeSet<usize>,
     pub is_unopenable: bool,
+    pub refuses_writes: bool,
 }
 
 /// The numbers of the sectors in which these bytes lie.
@@ -55,6 +56,7 @@ impl Content {
             }
         }
         Self {
+            refuses_writes: self.refuses_writes,
             synced: bytes.clone(),
             bytes,
             stranded: BTreeSet::new(),

@@ -150,3 +150,26 @@ fn a_search_for_damage_that_has_ended_is_not_repeated_although_no_block_has_come
         maintain(&owner.store);
     }
 }
+
+#[test]
+fn a_segment_or_a_heap_that_takes_no_more_is_followed_by_a_new_one() {
+    for kind in [".log", ".heap"] {
+        let (disk, head) = (MemoryDisk::new(), loaded(20_000).head().unwrap());
+        let store = Store::open_on(disk.clone(), Config::default()).unwrap();
+        store.jump(0, head.root()).unwrap();
+        for half in <[_; 2]>::from(Position::ROOT.children()) {
+            let keys = (0..20_000).map(|it| leaf(it, 0).key).filter(|it| half.covers(it));
+            store.import(&[head.prove(&Vec::from_iter(keys)).unwrap()]).unwrap();
+            store.flush().unwrap();
+            disk.refuse_writes(disk.list().unwrap().iter().find(|it| it.ends_with(kind)).unwrap());
+        }
+        let booted = Store::open_on(disk.after_power_loss(0), Config::default()).unwrap();
+        assert!(booted.is_complete() && booted.check().unwrap().leaves == 20_000);
+        assert_eq!(
+            disk.list().unwrap().iter().filter(|it| it.ends_with(kind)).count(),
+            2,
+            "{kind} {:?}",
+            disk.list()
+        );
+    }
+}
