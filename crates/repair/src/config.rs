@@ -60,6 +60,11 @@ impl Config {
         earned.min(self.memory_bytes >> 9).max(1)
     }
 
+    /// So many accounts are followed along lines of payments. Each takes about 150 bytes.
+    pub(crate) fn most_links(&self) -> usize {
+        self.memory_bytes >> 10
+    }
+
     /// Further pieces are expected within so many blocks of one that was used.
     pub(crate) fn piece_spread(&self) -> u64 {
         (self.memory_bytes as u64 >> 18).min(2048)

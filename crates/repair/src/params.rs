@@ -35,7 +35,7 @@ pub const FEW_HOLES: usize = 64;
 pub const RECENT_BLOCKS: u64 = 7200;
 /// While blocks are fetched or read for an older piece, peers are asked so often for a newer one.
 pub const LOOK_FOR_NEWER: Duration = Duration::from_secs(10);
-/// How long peers have to say whether they hold any piece.
+/// How long peers have to say whether they hold any piece. It doubles with each roll while a loss is reported.
 pub const SURVEY_TIME: Duration = Duration::from_secs(3);
 /// So many chunks come in [`CALL_TIME`] on a link of 1 Mbit/s.
 pub const CALLS_A_PEER: usize = 4;
@@ -43,6 +43,8 @@ pub const CALL_TIME: Duration = Duration::from_secs(30);
 pub const BUSY_REST: Duration = Duration::from_millis(200);
 /// A backup folder is listed again after so long.
 pub const LIST_BACKUPS: Duration = Duration::from_secs(30);
+/// After a damaged cell, so much of its piece is searched at once for a sound one, and then more.
+pub const FIRST_SKIP_BYTES: usize = 16 << 10;
 /// A little more than most accounts take on the disk.
 pub const LEAF_BYTES: usize = 48;
 /// Guesses at who has paid an account fee end once they have hashed so many nodes of one hole.

@@ -9,6 +9,7 @@ mod attempt;
 mod chunk;
 mod doubts;
 mod holes;
+mod lines;
 mod payees;
 mod sweep;
 mod top;
@@ -41,6 +42,9 @@ pub(crate) async fn roll(shared: &Shared, tip: u64) -> Result<Vec<Missing>, Stop
             *shared.next_guess.lock() = if doubts_fees { next_guess } else { 0 };
             return Ok(missing);
         }
+        lines::settle(&roll).await?;
+        // Most rolls end with their second sweep, and so never follow a line.
+        roll.new_accounts.lock().most_links = shared.config.most_links();
     }
 }
 

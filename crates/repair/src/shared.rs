@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::blocks::Blocks;
 use crate::config::{Config, Worker};
-use crate::params::LOOK_FOR_NEWER;
+use crate::params::{LOOK_FOR_NEWER, SURVEY_TIME};
 use crate::report::Report;
 use crate::shelves::Shelves;
 use crate::wire::MAX_REPLY_BYTES;
@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub report: Mutex<Report>,
     /// What has become of [`LOOK_FOR_NEWER`] since the store was last complete.
     pub look_for_newer: Mutex<Duration>,
+    /// The same of [`SURVEY_TIME`].
+    pub survey_time: Mutex<Duration>,
     /// The first byte of the keys that a roll has last come to.
     pub sweep_at: Mutex<u8>,
     /// Where the last roll stopped guessing at the end of an earlier build's blocks. 0 if it did not run out.
@@ -67,6 +69,7 @@ impl Shared {
             worker,
             report,
             look_for_newer,
+            survey_time: SURVEY_TIME.into(),
             sweep_at,
             next_guess: Mutex::default(),
         }

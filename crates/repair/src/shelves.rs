@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
-use std::mem::take;
 use std::sync::Arc;
 
 use kestrel_store::{Piece, Store};
@@ -15,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::config::{Backups, Config, Worker};
 use crate::cover::{Cover, overlap};
-use crate::params::{LEAF_BYTES, LIST_BACKUPS};
+use crate::params::{FIRST_SKIP_BYTES, LEAF_BYTES, LIST_BACKUPS};
 use crate::wire::{MAX_PIECES, Pieces};
 
 /// Fragments from the root, each with its height.
@@ -111,29 +110,63 @@ impl Shelves {
                 && !is_needless(piece.position().max(request.position))
         };
         for piece in self.pieces(request.position).into_iter().filter(is_wanted) {
-            let (mut last, mut has_more) = (None, true);
-            while take(&mut has_more) && cover.patches(piece.position()).is_err() {
-                let mut room = request.most_leaves.saturating_sub(cover.leaves()) * LEAF_BYTES;
+            let mut cells = Cells { piece: &piece, last: None, has_more: true };
+            while cells.has_more && cover.patches(piece.position()).is_err() {
+                let room = request.most_leaves.saturating_sub(cover.leaves()) * LEAF_BYTES;
                 if room == 0 || found.len() == MAX_PIECES {
                     return found;
                 }
-                let fragment = piece.read_cells(|cell, bytes| {
-                    let is_needed = Some(cell) > last && cover.patches(cell).is_err();
-                    has_more |= is_needed && room == 0;
-                    if is_needed && !has_more {
-                        (last, room) = (Some(cell), room.saturating_sub(bytes));
-                    }
-                    is_needed && !has_more
-                });
-                let Some(fragment) = fragment.filter(|it| Some(it.hash()) == piece.root()) else {
-                    break;
-                };
+                let Some((fragment, _)) = cells.next(&cover, room) else { break };
                 if cover.take(piece.height(), &fragment) {
                     found.push((piece.height(), without_bare_branches(&fragment)));
+                } else {
+                    cells.skip_damage(&cover);
                 }
             }
         }
         found
+    }
+}
+
+/// Goes through the cells of a piece that a cover lacks.
+struct Cells<'a> {
+    piece: &'a Piece,
+    last: Option<Position>,
+    has_more: bool,
+}
+
+impl Cells<'_> {
+    /// Reads about so many bytes of them, and says which. Each call decodes the whole seal.
+    fn next(&mut self, cover: &Cover, mut bytes: usize) -> Option<(Fragment, Vec<Position>)> {
+        let mut read = Vec::new();
+        self.has_more = false;
+        let fragment = self.piece.read_cells(|cell, size| {
+            let is_needed = Some(cell) > self.last && cover.patches(cell).is_err();
+            self.has_more |= is_needed && bytes == 0;
+            if is_needed && !self.has_more {
+                (self.last, bytes) = (Some(cell), bytes.saturating_sub(size));
+                read.push(cell);
+            }
+            is_needed && !self.has_more
+        })?;
+        (Some(fragment.hash()) == self.piece.root()).then_some((fragment, read))
+    }
+
+    /// Moves on to the next sound one in growing steps, since all the rest may be lost.
+    fn skip_damage(&mut self, cover: &Cover) {
+        let mut bytes = FIRST_SKIP_BYTES;
+        while let before = self.last
+            && self.has_more
+            && let Some((fragment, cells)) = self.next(cover, bytes)
+        {
+            let mut sound = Cover::new(cover.position);
+            sound.take(self.piece.height(), &fragment);
+            if let Some(first) = cells.iter().position(|cell| sound.patches(*cell).is_ok()) {
+                (self.last, self.has_more) = (cells[..first].last().copied().or(before), true);
+                return;
+            }
+            bytes = bytes.saturating_mul(16);
+        }
     }
 }
 
@@ -153,4 +186,66 @@ fn without_bare_branches(fragment: &Fragment) -> Fragment {
     let mut builder = Builder::new(fragment.position());
     push(&mut builder, fragment.root());
     builder.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use kestrel_store::{Disk, File, MemoryDisk, pieces_in};
+    use kestrel_trie::{Key, Leaf, Value};
+
+    use super::*;
+
+    /// Counts how often a seal is opened.
+    struct Counting(MemoryDisk, AtomicUsize);
+
+    impl Disk for Counting {
+        fn list(&self) -> io::Result<Vec<String>> {
+            self.0.list()
+        }
+
+        fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.1.fetch_add(name.ends_with(".seal").into(), Relaxed);
+            self.0.open(name)
+        }
+
+        fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+            self.0.create(name)
+        }
+
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.0.remove(name)
+        }
+
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            self.0.sync()
+        }
+    }
+
+    #[test]
+    fn a_sound_cell_behind_hundreds_of_lost_ones_takes_few_readings_of_the_seal() {
+        let open = |disk| Store::open_on(disk, Default::default()).unwrap();
+        let leaf =
+            |it: u32| Leaf { key: Key::of(&it.to_be_bytes()), value: Value::new(&[1]).unwrap() };
+        let (disk, mut leaves) = (MemoryDisk::new(), Vec::from_iter((0..50_000).map(leaf)));
+        leaves.sort_by_key(|leaf| leaf.key);
+        open(disk.clone()).load(leaves).unwrap();
+        let run = disk.list().unwrap().into_iter().find(|it| it.ends_with(".run")).unwrap();
+        disk.set_bad_sectors(&run, 0..disk.open(&run).unwrap().size().unwrap() * 3 / 4);
+
+        let disk = Arc::new(Counting(disk, 0.into()));
+        let pieces = pieces_in(disk.clone()).unwrap();
+        let config = Config { backups: Arc::new(move || pieces.clone()), ..Config::default() };
+        let request = Pieces { position: Position::ROOT, heights: 0..=0, tip: 0, most_leaves: 1 };
+        let shelves = Shelves::new(open(MemoryDisk::new()), &config);
+        let found = shelves.read(&request, Scope::All, |_| false);
+        assert!((1..200).contains(&found[0].1.leaves().len()));
+        assert!(disk.1.load(Relaxed) < 10, "{:?} readings", disk.1);
+    }
 }

@@ -11,7 +11,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cover::Cover;
-use crate::params::{BUSY_REST, CALL_TIME, CALLS_A_PEER, SURVEY_TIME};
+use crate::params::{BUSY_REST, CALL_TIME, CALLS_A_PEER};
 use crate::shared::{Call, Shared};
 use crate::shelves::{Found, Scope};
 use crate::wire::{MAX_REPLY_BYTES, Pieces, Reply};
@@ -97,9 +97,8 @@ impl<'a> Sources<'a> {
     /// The peers that have any piece of these `heights`, or are too busy to say.
     async fn survey(&self, heights: RangeInclusive<u64>) -> Vec<Peer> {
         let request = self.any(heights).encode();
-        let calls = (self.shared.peers)();
-        let replies =
-            join_all(calls.iter().map(|it| timeout(SURVEY_TIME, it(request.clone())))).await;
+        let (calls, patience) = ((self.shared.peers)(), *self.shared.survey_time.lock());
+        let replies = join_all(calls.iter().map(|it| timeout(patience, it(request.clone())))).await;
         let nothing = Reply::default().encode();
         let peer = |call| {
             let (places, cost) = (Semaphore::new(CALLS_A_PEER), Some(Duration::ZERO).into());

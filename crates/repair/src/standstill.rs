@@ -9,8 +9,8 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::params::{
-    LEAST_GAIN_BYTES, LEAST_PACE, LONGEST_REST, LOOK_FOR_NEWER, LOOKUP_TIME,
-    REPORT_A_TRICKLE_AFTER, REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, TICK, TRICKLE,
+    CALL_TIME, LEAST_GAIN_BYTES, LEAST_PACE, LONGEST_REST, LOOK_FOR_NEWER, LOOKUP_TIME,
+    REPORT_A_TRICKLE_AFTER, REPORT_AFTER, RESTS_A_ROLL, STANDSTILL, SURVEY_TIME, TICK, TRICKLE,
 };
 use crate::report::Missing;
 use crate::roll::{Stop, roll};
@@ -74,6 +74,7 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
         if !is_filling || store.is_opening() || store.is_complete() || store.head().is_none() {
             pace = Pace::new(now, store.progress());
             *shared.look_for_newer.lock() = LOOK_FOR_NEWER;
+            *shared.survey_time.lock() = SURVEY_TIME;
             missing.clear();
         }
         pace.note(now, store.progress(), store.stats().head_bytes);
@@ -81,6 +82,11 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
         let is_stuck = is_starved || !fill_may_get_it && pace.still_for(now) >= REPORT_AFTER;
         report(shared, if is_stuck { &missing } else { &[] });
         if pace.stands_still(now) && pace.has_rested(now) {
+            if is_stuck && !missing.is_empty() {
+                // The only copy may be on a slow disk.
+                let mut patience = shared.survey_time.lock();
+                *patience = CALL_TIME.min(*patience * 2);
+            }
             fill_may_get_it = true;
             if let Some(lacked) = try_to_roll(shared, tips[0]).await {
                 fill_may_get_it = is_held_by_a_peer(shared, &lacked).await;

@@ -13,8 +13,9 @@
 //! block is one of them if an older copy shows that it broke the rule, and from there on each height is tried.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use kestrel_ledger::{Account, Tariff};
+use kestrel_ledger::{Account, Block, Tariff};
 use kestrel_trie::Key;
 
 use super::sum::{Effect, Place};
@@ -43,6 +44,22 @@ pub(crate) struct NewAccounts {
     pub open: Vec<Doubt>,
     /// Set whenever an answer changes.
     pub has_changed: bool,
+    links: BTreeMap<Key, Link>,
+    /// So many of those are kept.
+    pub most_links: usize,
+}
+
+/// A recipient that is new or not by how many account fees it has paid itself.
+#[derive(Clone, Copy)]
+struct Link {
+    /// The first transfer to it.
+    place: Place,
+    /// That of its copy, up to which the rest is counted.
+    height: u64,
+    sent: u64,
+    /// What it held before that transfer, if it has paid no account fee.
+    least_left: i128,
+    fees: u64,
 }
 
 /// A transfer that is taken to have paid the fee or not, perhaps wrongly.
@@ -93,6 +110,7 @@ impl NewAccounts {
     /// the first of them and that height.
     pub fn learn(&mut self, effects: &[Effect], height: u64, held: Option<Account>) {
         let place = effects[0].first;
+        self.links.remove(&effects[0].key);
         if !place.is_recipient || self.refuted.contains(&place) {
             return;
         }
@@ -109,17 +127,55 @@ impl NewAccounts {
         }
         let sent: u64 = undone.iter().map(|effect| effect.nonce).sum();
         let left = i128::from(held.balance) - undone.iter().map(|it| it.balance).sum::<i128>();
-        let (may_be_new, fee) = (!undone.is_empty() && held.nonce == sent, i128::from(self.fee));
+        if undone.is_empty() || held.nonce != sent {
+            return self.answer(place, false, false);
+        }
+        let fees = undone.iter().map(|effect| effect.fees).sum();
+        let least_left = left - i128::from(self.fee) * i128::from(fees);
+        let link = Link { place, height, sent, least_left, fees };
+        if sent > 0 && least_left <= 0 && self.links.len() < self.most_links {
+            self.links.insert(effects[0].key, link);
+        }
+        self.judge(link);
+    }
+
+    fn judge(&mut self, Link { place, sent, least_left, fees, .. }: Link) {
+        let (fee, spares_empty) = (i128::from(self.fee), place.height <= self.spares_empty_until);
+        let left = least_left + fee * i128::from(fees);
         // Fees that it is not yet known to have paid may be lacking, or a line of accounts that each made
         // the next would take a round for each.
-        let is_new = may_be_new && left <= 0;
+        let is_new = left <= 0;
         let goes_by_height = spares_empty && place.height > self.upgrade.0;
-        if is_new && goes_by_height && is_for_empty {
+        if is_new && goes_by_height && Tariff::is_for_empty_accounts(place.height) {
             self.lowest_spared = self.lowest_spared.into_iter().chain([place.height]).min();
             return self.answer(place, false, false);
         }
-        let may_be_overcharged = may_be_new && left % fee == 0 && left / fee <= sent.into();
+        let may_be_overcharged = left % fee == 0 && left / fee <= sent.into();
         self.answer(place, is_new, spares_empty && (is_new || may_be_overcharged));
+    }
+
+    /// Returns the heights of the blocks that [`Self::follow_lines`] is then to be given, newest first.
+    pub fn begin_lines(&mut self) -> RangeInclusive<u64> {
+        self.links.retain(|_, link| !self.refuted.contains(&link.place));
+        self.links.values_mut().for_each(|link| link.fees = 0);
+        let lowest = self.links.values().map(|link| link.place.height).min();
+        lowest.unwrap_or(1)..=self.links.values().map(|link| link.height).max().unwrap_or(0)
+    }
+
+    /// Counts the fees of each link, and judges it anew on coming to the first transfer to it.
+    pub fn follow_lines(&mut self, block: &Block) {
+        let height = block.height();
+        for (index, transfer) in block.transfers().iter().enumerate().rev() {
+            let place = Place { height, index: index as u32, is_recipient: true };
+            if let Some(link) = self.links.get(&transfer.to.key()).filter(|it| it.place == place) {
+                self.judge(*link);
+            }
+            if self.blocks.get(&height).is_some_and(|made| made.get(place.index))
+                && let Some(link) = self.links.get_mut(&transfer.from.key())
+            {
+                link.fees += u64::from(height <= link.height);
+            }
+        }
     }
 
     fn note_earlier_build(&mut self, height: u64) {
@@ -132,6 +188,7 @@ impl NewAccounts {
     pub fn forget(&mut self) {
         self.blocks.clear();
         self.doubted.clear();
+        self.links.clear();
         self.open.clear();
         self.has_changed = true;
     }
@@ -170,7 +227,7 @@ mod tests {
         for lowest_spared in [7, 14, 21, 28, 35, u64::MAX] {
             for height in 1..60 {
                 let first = Place { height, index: 0, is_recipient: true };
-                let effect = Effect { key: Key([1; 32]), first, nonce: 0, balance: 3 };
+                let effect = Effect { key: Key([1; 32]), first, nonce: 0, balance: 3, fees: 0 };
                 known.learn(&[effect], 99, Some(Account { balance: 3, nonce: 0 }));
                 let is_spared = height >= lowest_spared && Tariff::is_for_empty_accounts(height);
                 assert_eq!(known.in_block(height).get(0), !is_spared);

@@ -141,7 +141,7 @@ impl<'a> Scan<'a> {
             let effects = (0..).zip(block.transfers()).flat_map(|(index, transfer)| {
                 // Only a wrong guess at the fee can overflow.
                 let cost = fees.cost(transfer.amount, made.get(index)).unwrap_or(0);
-                Effect::of(transfer, cost, height, index)
+                Effect::of(transfer, (cost, made.get(index)), height, index)
             });
             effects.filter(is_wanted).collect()
         };

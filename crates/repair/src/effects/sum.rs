@@ -21,6 +21,8 @@ pub(crate) struct Effect {
     pub first: Place,
     pub nonce: u64,
     pub balance: i128,
+    /// How many account fees that has in it.
+    pub fees: u64,
 }
 
 impl AsRef<Key> for Effect {
@@ -30,8 +32,13 @@ impl AsRef<Key> for Effect {
 }
 
 impl Effect {
-    /// On the sender, who pays `cost`, and on the recipient.
-    pub fn of(transfer: &Transfer, cost: u64, height: u64, index: u32) -> [Self; 2] {
+    /// On the sender, who pays `cost` with or without the account fee, and on the recipient.
+    pub fn of(
+        transfer: &Transfer,
+        (cost, has_fee): (u64, bool),
+        height: u64,
+        index: u32,
+    ) -> [Self; 2] {
         let first = |is_recipient| Place { height, index, is_recipient };
         [
             Self {
@@ -39,12 +46,14 @@ impl Effect {
                 first: first(false),
                 nonce: 1,
                 balance: -i128::from(cost),
+                fees: has_fee.into(),
             },
             Self {
                 key: transfer.to.key(),
                 first: first(true),
                 nonce: 0,
                 balance: transfer.amount.into(),
+                fees: 0,
             },
         ]
     }
@@ -61,6 +70,7 @@ pub(crate) fn net(effects: &mut Vec<Effect>) {
         if later.key == sum.key {
             sum.nonce += later.nonce;
             sum.balance += later.balance;
+            sum.fees += later.fees;
         }
         later.key == sum.key
     });
@@ -106,7 +116,7 @@ mod tests {
         let leaf = |balance| Leaf { key, value: Account { balance, nonce: 0 }.to_value() };
         let effects = [(4, 1), (5, 10), (6, 100)].map(|(height, balance)| {
             let first = Place { height, index: 0, is_recipient: true };
-            Effect { key, first, nonce: 0, balance }
+            Effect { key, first, nonce: 0, balance, fees: 0 }
         });
         let patch = Patch { position: Position::ROOT, height: 5, leaves: &[leaf(11)] };
         assert_eq!(rolled(&[patch], &effects), [leaf(111)]);

@@ -50,6 +50,7 @@ impl Blocks for NodeBlocks {
         if let Some(time) = self.own(|archive| archive.read_time) {
             sleep(time).await;
         }
+        self.own(|archive| archive.reads += 1);
         self.own(|archive| archive.drop_if_rotten(height));
         self.own(|it| it.seems_to_have(height)).then(|| self.world.ledger.lock().block(height))
     }

@@ -527,3 +527,34 @@ fn a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes() {
         });
     }
 }
+
+#[test]
+fn the_only_pieces_are_used_although_their_node_is_slow_to_answer() {
+    simulate(async {
+        let mut run = Run::new(Setup { nodes: 2, accounts: 100, ..FOUR }, 0);
+        run.world.machine(0).backup = run.backup(0, Position::ROOT);
+        run.world.machine(0).piece_time = Some(8 * SECOND);
+        run.world.machine(0).troubles.has_no_repair = true;
+        run.wait(120 * SECOND).await;
+        assert!(run.world.process(1).unwrap().store.is_complete());
+    });
+}
+
+#[test]
+fn a_long_line_of_payments_takes_no_more_sweeps_than_a_short_one() {
+    let reads = |links| {
+        simulate(async {
+            let mut run =
+                Run::new(Setup { nodes: 1, switch_at: 0, roll_bytes: 512 << 20, ..FOUR }, 0);
+            let (left, right) = Position::ROOT.children();
+            run.world.ledger.lock().grow_lines(links, right);
+            (1..=2).for_each(|height| run.world.machine(0).archive.add(height));
+            run.world.machine(0).backup = run.backup(1, left);
+            run.world.machine(0).second_backup = run.backup(2, right);
+            run.wait(20 * SECOND).await;
+            assert!(run.world.process(0).unwrap().store.is_complete());
+            run.world.machine(0).archive.reads
+        })
+    };
+    assert_eq!(reads(101), reads(11));
+}

@@ -106,22 +106,43 @@ impl Ledger {
     /// Adds a block in which new accounts get less than the account fee, those of four blocks ago get
     /// more, and those of five blocks ago each make another.
     pub fn grow_cohorts(&mut self) {
-        let (mut table, height) = (self.heights.last().unwrap().1.clone(), self.tip() + 1);
-        let (rich, Fees { transfer: fee, account: due }) = (self.addresses[0], self.fees);
-        let mut transfers = Vec::new();
+        let (rich, due, height) = (self.addresses[0], self.fees.account, self.tip() + 1);
+        let mut payments = Vec::new();
         for index in 0..20 {
             let made_at = |at: u64| Address(ChaCha8Rng::seed_from_u64(at << 32 | index).random());
-            let mut payments = vec![(rich, made_at(height), 1)];
+            payments.push((rich, made_at(height), 1));
             payments.extend((height > 4).then(|| (rich, made_at(height - 4), 2 * due)));
             payments
                 .extend((height > 5).then(|| (made_at(height - 5), Address(self.rng.random()), 1)));
-            for (from, to, amount) in payments {
-                let cost = amount + fee + if table.contains_key(&to.key()) { 0 } else { due };
-                let Account { balance, nonce } = table[&from.key()];
-                table.insert(from.key(), Account { balance: balance - cost, nonce: nonce + 1 });
-                table.entry(to.key()).or_default().balance += amount;
-                transfers.push(Transfer { from, to, amount, nonce, signature: Signature([0; 64]) });
-            }
+        }
+        self.grow_by(payments);
+    }
+
+    /// Adds a block that makes every other account of two lines `within` some keys, with just the account fee.
+    /// A second block passes money along each line.
+    pub fn grow_lines(&mut self, links: usize, within: Position) {
+        let drawn = std::iter::repeat_with(|| Address(self.rng.random()));
+        let all = Vec::from_iter(drawn.filter(|it| within.covers(&it.key())).take(2 * (links | 1)));
+        let (rich, due) = (self.addresses[0], self.fees.account);
+        self.grow_by(all.iter().step_by(2).map(|to| (rich, *to, due)).collect());
+        let mut payments = Vec::new();
+        for line in all.chunks(links | 1) {
+            let amounts = (1..=line.len() as u64).rev().map(|rest| 2 * due * rest);
+            let pairs = [&rich].into_iter().chain(line).zip(line);
+            payments.extend(pairs.zip(amounts).map(|((from, to), amount)| (*from, *to, amount)));
+        }
+        self.grow_by(payments);
+    }
+
+    fn grow_by(&mut self, payments: Vec<(Address, Address, u64)>) {
+        let (mut table, mut transfers) = (self.heights.last().unwrap().1.clone(), Vec::new());
+        let Fees { transfer: fee, account: due } = self.fees;
+        for (from, to, amount) in payments {
+            let cost = amount + fee + if table.contains_key(&to.key()) { 0 } else { due };
+            let Account { balance, nonce } = table[&from.key()];
+            table.insert(from.key(), Account { balance: balance - cost, nonce: nonce + 1 });
+            table.entry(to.key()).or_default().balance += amount;
+            transfers.push(Transfer { from, to, amount, nonce, signature: Signature([0; 64]) });
         }
         self.push(transfers, table);
     }

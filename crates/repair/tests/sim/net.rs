@@ -57,6 +57,10 @@ impl Transport for Link {
             if let Some(asked) = Pieces::decode(&request).filter(|it| it.most_leaves > 1) {
                 world.machine(*from).first_asked_for.get_or_insert(asked.position);
             }
+            let piece_time = world.machine(to).piece_time;
+            if let Some(time) = piece_time {
+                sleep(time).await;
+            }
             if !world.honest().contains(&to) {
                 reply = spoil(world, &request, reply).await;
             }

@@ -81,6 +81,7 @@ pub struct Archive {
     pub unsynced: BTreeSet<u64>,
     /// What reading a block takes.
     pub read_time: Option<Duration>,
+    pub reads: u64,
 }
 
 #[derive(Default)]
@@ -90,6 +91,8 @@ pub struct Machine {
     /// The oracle does not read it, so it may be of another chain.
     pub second_backup: Option<MemoryDisk>,
     pub has_fill_off: bool,
+    /// What it takes to answer a request for pieces.
+    pub piece_time: Option<Duration>,
     /// The keys that it first asked a peer for pieces of, other than in a survey.
     pub first_asked_for: Option<kestrel_trie::Position>,
     pub archive: Archive,
