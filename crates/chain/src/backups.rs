@@ -1,184 +1,92 @@
-//! Folders of backups, as a source of the old blocks that the archive lacks or has dropped.
+//! Folders of backups, as a source of the blocks, headers and handovers that the archive lacks or has dropped.
 //!
-//! They are trusted no more than a peer: a block counts only if it has this node's proven header.
+//! They are trusted no more than a peer: a block counts only if it has this node's proven header, and a
+//! certificate only if it verifies.
 
-use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+mod listing;
 
-use bytes::Bytes;
-use kestrel_ledger::Header;
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 
+use self::listing::Backup;
 use crate::{
-    archive::{BlockFolder, Heights, set_of},
+    archive::{Archive, Heights},
+    chain::Chain,
     record::Record,
+    shared::Shared,
 };
 
-pub(crate) const LIST_AGAIN: Duration = Duration::from_secs(10);
-/// Each listing reads failed blocks again, until so many have failed again.
-const FUTILE_READS: usize = 4;
-
-/// Its lock is never held while a disk is used.
-#[derive(Default)]
-pub(crate) struct Backups(Mutex<Vec<Backup>>);
+const LIST_AGAIN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-struct Backup {
-    folder: Option<Arc<BlockFolder>>,
-    /// `None` until it has been listed.
-    held: Option<RangeInclusiveSet<u64>>,
-    /// The blocks that its tables list, but whose last read failed. The next to try is first.
-    failed: VecDeque<u64>,
-}
+pub(crate) struct Backups(Mutex<Vec<Arc<Backup>>>);
 
 impl Backups {
+    fn all(&self) -> impl Iterator<Item = Arc<Backup>> + use<> {
+        self.0.lock().clone().into_iter()
+    }
+
     pub(crate) fn held(&self, within: Heights) -> RangeInclusiveSet<u64> {
-        let all: RangeInclusiveSet<_> =
-            self.0.lock().iter().flat_map(|it| it.held.clone()).flatten().collect();
-        &all & &set_of(within)
+        self.all().flat_map(|it| it.held(within.clone())).collect()
     }
 
+    /// False only if every folder has been read, and lacks that block.
     pub(crate) fn may_have(&self, height: u64) -> bool {
-        self.0.lock().iter().any(|it| it.held.as_ref().is_none_or(|held| held.contains(&height)))
+        self.all().any(|it| it.may_have(height))
     }
 
-    /// Returns its index.
-    pub(crate) fn add(&self) -> usize {
-        let mut backups = self.0.lock();
-        backups.push(Backup::default());
-        backups.len() - 1
+    /// Those that are in reach. Nothing in them is verified.
+    pub(crate) fn archives(&self) -> Vec<Arc<Archive>> {
+        self.all().filter_map(|it| it.archive()).collect()
     }
+}
 
-    /// Peers take the result for copies, so it has nothing of a history other than the `proven` one up to
-    /// `tip`. Unless the folder has shrunk, it reads the tables only of the files that had gaps. Blocks on the disk.
-    pub(crate) fn list(
-        &self,
-        index: usize,
-        dir: &Path,
-        tip: u64,
-        proven: impl Fn(u64) -> Option<Header>,
-    ) {
-        let before = self.0.lock()[index].held.clone();
-        let (folder, mut held) =
-            (BlockFolder::open(dir).ok().map(Arc::new), RangeInclusiveSet::new());
-        if let Some(folder) = &folder {
-            let top = folder.height();
-            let known = before.clone().filter(|it| it.iter().all(|range| *range.end() <= top));
-            held = set_of(1..=u64::MAX);
-            for unknown in known.unwrap_or_default().gaps(&(1..=u64::MAX)) {
-                folder.gaps(unknown).into_iter().for_each(|gap| held.remove(gap));
-            }
-            let differs = |at| folder.header(at).zip(proven(at)).is_some_and(|(a, b)| a != b);
-            if let Some(fork) = first_that(differs, top.min(tip)) {
-                held.remove(fork..=u64::MAX);
-                if before.as_ref() != Some(&held) {
-                    tracing::warn!("{} has another chain's blocks from {fork} on", dir.display());
+impl Chain {
+    /// From now on it also reads the archive in `dir`, which a backup may be adding to.
+    pub fn read_backup(&self, dir: PathBuf) {
+        let (shared, backup) = (self.shared.clone(), Arc::new(Backup::new(dir)));
+        shared.backups.0.lock().push(backup.clone());
+        self.spawn(async move {
+            loop {
+                let backup = backup.clone();
+                let list = move |it: &Shared| backup.list(it.height(), |at| it.proven_header(at));
+                if shared.blocking(list).await {
+                    shared.gaps.notify_one();
                 }
+                tokio::time::sleep(LIST_AGAIN).await;
             }
-            self.retry(index, |at| proven(at).and_then(|it| record_in(folder, it)).is_some());
+        });
+    }
+
+    /// Whether reading this block may wait for a folder of backups. It never waits itself.
+    pub fn is_only_backed_up(&self, height: u64) -> bool {
+        self.shared.is_only_backed_up(height)
+    }
+}
+
+impl Shared {
+    pub(crate) fn is_only_backed_up(&self, height: u64) -> bool {
+        let is_archived = self.archive.blocks.inventory().holds(height);
+        !is_archived && !self.backups.held(height..=height).is_empty()
+    }
+
+    /// The proven block at `height`, with a true certificate if any folder has one. Blocks on the disk.
+    pub(crate) fn backed_up(&self, height: u64) -> Option<Record> {
+        self.backups.held(height..=height).first()?;
+        let (header, mut bare) = (self.proven_header(height)?, None);
+        for record in self.backups.all().filter_map(|it| it.read(&header)) {
+            let block = record.block.clone();
+            match self.check_certificate(record) {
+                Ok(record) if record.certificate.is_some() => return Some(record),
+                Ok(record) => bare = Some(record),
+                Err(fault) if fault.is_lie() => {
+                    bare = Some(self.as_in_force(Record::new(block, None)));
+                }
+                Err(_) => {}
+            }
         }
-        let backup = &mut self.0.lock()[index];
-        backup.failed.iter().for_each(|&height| held.remove(height..=height));
-        (backup.folder, backup.held) = (folder, Some(held));
-    }
-
-    fn retry(&self, index: usize, is_sound: impl Fn(u64) -> bool) {
-        let next = || self.0.lock()[index].failed.pop_front();
-        let again = std::iter::from_fn(next).filter(|it| !is_sound(*it)).take(FUTILE_READS);
-        let again = Vec::from_iter(again);
-        self.0.lock()[index].failed.extend(again);
-    }
-
-    /// The encoded record of the block with the `proven` header. Blocks on the disk.
-    pub(crate) fn read(&self, height: u64, proven: impl Fn() -> Option<Header>) -> Option<Bytes> {
-        let holder = |it: &Backup| it.held.as_ref()?.get(&height).and(it.folder.clone());
-        let folders = Vec::from_iter(self.0.lock().iter().map(holder));
-        folders.iter().enumerate().find_map(|(index, folder)| {
-            let record = record_in(folder.as_ref()?, proven()?);
-            let Backup { held, failed, .. } = &mut self.0.lock()[index];
-            if let Some(held) = held.as_mut().filter(|it| record.is_none() && it.contains(&height))
-            {
-                held.remove(height..=height);
-                failed.push_back(height);
-            }
-            record
-        })
-    }
-}
-
-fn record_in(folder: &BlockFolder, header: Header) -> Option<Bytes> {
-    folder.0.blocks.get(header.height).found().filter(|it| Record::header_in(it) == Some(header))
-}
-
-/// The first height from which on all up to `top` differ.
-fn first_that(differs: impl Fn(u64) -> bool, top: u64) -> Option<u64> {
-    let (mut same, mut first) = (0, differs(top).then_some(top)?);
-    while first - same > 1 {
-        let middle = same.midpoint(first);
-        *(if differs(middle) { &mut first } else { &mut same }) = middle;
-    }
-    Some(first)
-}
-
-#[cfg(test)]
-mod tests {
-    use kestrel_ledger::{Tip, testing::Committee};
-    use kestrel_trie::Hash;
-
-    use super::*;
-
-    /// Nine blocks, which differ from those of any other call from the height `fork` on.
-    fn history(fork: u8) -> Vec<Tip> {
-        let mut chain = Committee::new(4, 100, Hash([0; 32]));
-        let root = |height| Hash([u8::from(height >= fork); 32]);
-        (1..=9).map(|height| chain.extend(root(height), Vec::new(), Vec::new())).collect()
-    }
-
-    fn folder_of(tips: &[Tip]) -> tempfile::TempDir {
-        let dir = tempfile::tempdir().unwrap();
-        let record = |it: &Tip| Record::new(it.block.clone(), Some(it.certificate.clone()));
-        let records = Vec::from_iter(tips.iter().map(record));
-        BlockFolder::open(dir.path()).unwrap().0.put(&records).unwrap().sync().unwrap();
-        dir
-    }
-
-    #[test]
-    fn a_folder_counts_only_while_it_is_there_and_as_far_as_it_has_this_history() {
-        let (backups, own) = (Backups::default(), history(10));
-        let index = backups.add();
-        let held = |dir: &Path, tip| {
-            let proven =
-                |at: u64| Some(own.get(at.checked_sub(1)? as usize)?.block.header().clone());
-            backups.list(index, dir, tip, proven);
-            Vec::from_iter(backups.held(1..=tip))
-        };
-        assert_eq!(held(folder_of(&history(1)).path(), 9), []);
-        assert_eq!(held(folder_of(&history(6)).path(), 8), [1..=5]);
-        let (dir, away) = (folder_of(&own), tempfile::tempdir().unwrap());
-        assert_eq!(held(dir.path(), 9), [1..=9]);
-        assert_eq!(held(away.path(), 9), []);
-        assert_eq!(held(dir.path(), 9), [1..=9]);
-        assert_eq!(held(&away.path().join("gone"), 9), []);
-    }
-
-    #[test]
-    fn a_block_that_could_not_be_read_counts_again_only_once_it_can() {
-        let (backups, own) = (Backups::default(), history(10));
-        let (index, dir) = (backups.add(), folder_of(&own));
-        let proven = |at: u64| Some(own.get(at.checked_sub(1)? as usize)?.block.header().clone());
-        let held = || {
-            backups.list(index, dir.path(), 9, proven);
-            Vec::from_iter(backups.held(1..=9))
-        };
-        let file = dir.path().join("0000000000.blocks-v1");
-        let sound = std::fs::read(&file).unwrap();
-        let (mut rotten, slot) = (sound.clone(), sound[4 * 16..][..8].try_into().unwrap());
-        rotten[(u64::from_be_bytes(slot) >> 8) as usize + 100] ^= 1;
-        std::fs::write(&file, rotten).unwrap();
-        assert_eq!(held(), [1..=9]);
-        assert_eq!(backups.read(4, || proven(4)), None);
-        assert_eq!([held(), held()], [[1..=3, 5..=9], [1..=3, 5..=9]]);
-        std::fs::write(&file, sound).unwrap();
-        assert_eq!(held(), [1..=9]);
+        bare
     }
 }

@@ -25,10 +25,7 @@ impl Shared {
 
     /// The same for a caller that may block.
     pub(crate) fn read_believed(&self, height: u64) -> Result<Record, Absent> {
-        let record = self.believed(self.read_record(height)?)?;
-        // Its file may have come from another node.
-        let differs = self.proven_header(height).is_some_and(|it| it != *record.block.header());
-        if differs { Err(Absent::NotYet) } else { Ok(record) }
+        self.believed(self.read_record(height)?)
     }
 
     fn believed(&self, record: Record) -> Result<Record, Absent> {

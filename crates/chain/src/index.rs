@@ -204,10 +204,12 @@ impl TransferIndex {
         Ok(true)
     }
 
-    /// The highest block `within` that the archive holds and the index lacks.
+    /// The highest block `within` that the archive holds, whose header has been linked, and that the index lacks.
+    /// A table would outlast the discovery that any other is false.
     async fn newest_missing(&self, within: RangeInclusive<u64>) -> Option<u64> {
         let within = Some(within).filter(|heights| !heights.is_empty())?;
-        let gaps: Vec<_> = self.contents.borrow().covered.gaps(&within).collect();
+        let gaps = RangeInclusiveSet::from_iter(self.contents.borrow().covered.gaps(&within));
+        let gaps = &gaps & &self.chain.shared.links.lock().linked();
         for (bottom, mut top) in gaps.into_iter().rev().map(RangeInclusive::into_inner) {
             while top >= bottom {
                 match self.chain.shared.newest_gap(bottom..=top).await {

@@ -119,6 +119,11 @@ impl Links {
         self.range_of(height).is_some()
     }
 
+    /// All such heights.
+    pub(crate) fn linked(&self) -> RangeInclusiveSet<u64> {
+        self.ranges.iter().map(|(top, range)| range.bottom..=*top).collect()
+    }
+
     pub(crate) fn proves(&self, height: u64) -> bool {
         self.range_of(height).and_then(|(&top, range)| self.highest_proven(top, range))
             >= Some(height)

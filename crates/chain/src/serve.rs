@@ -35,6 +35,8 @@ const URGENT_RATE: u32 = 32 << 10;
 const BULK_RATE: u32 = 256 << 10;
 /// What a request for old blocks costs beside its reply, in KiB.
 const A_READ: u32 = 64;
+/// And each block from a folder of backups, whose certificate is verified.
+const A_BACKED_UP_BLOCK: u32 = 128;
 /// Reads of the archive at once, for strangers and for validators.
 const READERS: usize = 2;
 /// A caller that would wait longer for its turn is sent elsewhere.
@@ -48,6 +50,8 @@ pub(crate) struct Server {
     urgent: PerClass<RateLimiter<Origin>>,
     bulk: PerClass<RateLimiter<Origin>>,
     readers: PerClass<Arc<Semaphore>>,
+    /// A folder of backups may be slow, and must keep nobody from the archive.
+    backup_readers: PerClass<Arc<Semaphore>>,
 }
 
 pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
@@ -59,6 +63,7 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
         }),
         bulk: PerClass::new(|| RateLimiter::per_second(BULK_RATE)),
         readers: PerClass::new(|| Arc::new(Semaphore::new(READERS))),
+        backup_readers: PerClass::new(|| Arc::new(Semaphore::new(READERS))),
     });
     let heads = server.clone();
     shared.network.register(HEAD, move |caller, _, request| {
@@ -75,7 +80,11 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
             let server = server.clone();
             async move {
                 let Ok(span) = Span::decode(request) else { return Bytes::new() };
-                encode_list(server.in_turn(caller, lane, move |it| read(it, span)).await.iter())
+                let mut first = span.heights().rev().take(MAX_BLOCKS);
+                let uses_backups =
+                    service == BLOCKS && first.any(|it| server.shared.is_only_backed_up(it));
+                let read = move |it: &Shared| read(it, span);
+                encode_list(server.in_turn(caller, lane, uses_backups, read).await.iter())
             }
         });
     }
@@ -188,6 +197,7 @@ impl Server {
         &self,
         caller: Caller,
         lane: Lane,
+        uses_backups: bool,
         read: impl FnOnce(&Shared) -> Vec<Bytes> + Send + 'static,
     ) -> Vec<Bytes> {
         if lane == Lane::Bulk && self.shared.network.bulk_wait(caller).is_some() {
@@ -195,7 +205,8 @@ impl Server {
         }
         let origin = caller.origin();
         let rate = if lane == Lane::Urgent { &self.urgent } else { &self.bulk }.of(origin).clone();
-        let readers = self.readers.of(origin).clone();
+        let readers = if uses_backups { &self.backup_readers } else { &self.readers };
+        let readers = readers.of(origin).clone();
         let turn = async { (rate.acquire(origin, 1.0).await, readers.acquire_owned().await) };
         let Ok(turn) = timeout(QUEUE_TIME, turn).await else { return Vec::new() };
         // The reader keeps the turn and pays, or a caller could have the disk read for nothing by
@@ -203,6 +214,7 @@ impl Server {
         let read = move |shared: &Shared| {
             let reply = read(shared);
             let mut cost = A_READ + kibibytes(reply.iter().map(Bytes::len).sum());
+            cost += if uses_backups { A_BACKED_UP_BLOCK * reply.len() as u32 } else { 0 };
             if lane == Lane::Bulk {
                 let share = shared.backfill.background().share();
                 cost = (f64::from(cost.max(kibibytes(BLOCK_BYTES))) / share) as u32;

@@ -12,6 +12,7 @@
 
 mod aligned;
 mod folder;
+mod impatient;
 #[cfg(feature = "sim")]
 mod memory;
 mod parallel;
@@ -19,6 +20,7 @@ pub mod stamp;
 mod traits;
 
 pub use folder::Folder;
+pub use impatient::Impatient;
 #[cfg(feature = "sim")]
 pub use memory::MemoryDisk;
 pub use parallel::{Read, read_many};

@@ -18,6 +18,7 @@
 #[cfg(feature = "adversary")]
 mod adversary;
 mod backend;
+mod backups;
 pub mod census;
 mod choosing;
 pub mod config;

@@ -33,6 +33,11 @@ pub trait Blocks: Send + Sync + 'static {
         self.fetch(heights).await;
     }
 
+    /// Whether [`Self::fetch`] is waiting for room on the disk.
+    fn lacks_room(&self) -> bool {
+        false
+    }
+
     /// Whether long fetches in the background are to leave the link to the fill.
     fn give_way(&self, _gives_way: bool) {}
 

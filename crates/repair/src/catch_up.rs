@@ -89,7 +89,7 @@ impl CatchUp {
         let Situation { head, tip, has_next_block, .. } = *situation;
         let since = self.stay.lock().as_ref().filter(|it| it.head == head).map(|it| it.since);
         let (since, mut missing) = (since.unwrap_or_else(Instant::now), None);
-        if !has_next_block && since.elapsed() >= REPORT_AFTER {
+        if !has_next_block && since.elapsed() >= REPORT_AFTER && !shared.blocks.lacks_room() {
             missing = shared.blocks.lacking(head + 1..=tip).await.map(Missing::Blocks);
         }
         let mut stay = self.stay.lock();

@@ -105,7 +105,7 @@ impl Inventory {
         held
     }
 
-    pub(super) fn doubted(&self, within: Heights) -> Vec<Heights> {
+    pub(crate) fn doubted(&self, within: Heights) -> Vec<Heights> {
         clip(&self.doubted, within)
     }
 

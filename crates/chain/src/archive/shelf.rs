@@ -1,7 +1,7 @@
 //! Records by height, in files of 1,024 heights each: either those of blocks or those of headers.
 //!
-//! They may be written in any order and with gaps. A record that fails its checksum, cannot be read or
-//! was not synced counts as a gap like any other. Its slot stays until it is replaced, since it may be
+//! They may be written in any order and with gaps. A record that fails its checksum, cannot be read,
+//! differs from its header or was not synced counts as a gap like any other. Its slot stays until it is replaced, since it may be
 //! the last copy and the fault may pass.
 
 mod write;
@@ -13,6 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kestrel_ledger::{Header, Wire};
 use parking_lot::{Mutex, MutexGuard};
 pub(crate) use write::Unsynced;
 
@@ -42,6 +43,10 @@ impl Kind {
             Self::Blocks => ("blocks-v1", "damaged"),
             Self::Headers => ("headers-v1", "headers-damaged"),
         }
+    }
+
+    fn name(self, number: u64) -> String {
+        format!("{number:010}.{}", self.extensions().0)
     }
 }
 
@@ -150,6 +155,17 @@ impl Shelf {
         Lookup::Damaged
     }
 
+    /// False if `record` is another block than the files of headers have, as in a file of another chain. Should
+    /// the header be the false one, the walk down the hashes replaces it, and the block counts again.
+    pub(crate) fn fits(&self, height: u64, record: &[u8]) -> bool {
+        let filed = || {
+            let bytes = self.segment(&Kind::Headers.name(height / HEIGHTS))?.get(height)?;
+            Header::from_bytes(&bytes).ok()
+        };
+        self.kind == Kind::Headers
+            || filed().zip(Record::header_in(record)).is_none_or(|(filed, own)| filed == own)
+    }
+
     /// The records from the top of `range` downwards, until one is missing or its file ends.
     pub(crate) fn read_down(&self, range: Heights) -> impl Iterator<Item = Bytes> {
         let segment = self.segment(&self.name(range.end() / HEIGHTS));
@@ -184,12 +200,14 @@ impl Shelf {
         }
         let mut unconfirmed = Vec::new();
         for height in checked.lowest..=*range.end() {
-            match segment.as_ref().and_then(|it| it.entry(height, &table)) {
+            let entry = segment.as_ref().and_then(|it| it.entry(height, &table));
+            match entry.filter(|it| self.fits(height, &it.bytes)) {
                 Some(_) if self.inventory().confirms(height..=height) => {}
                 Some(entry) => unconfirmed.push((height, entry.is_certified)),
                 None if !self.inventory().holds(height) => {}
                 None => {
-                    let is_damaged = self.judge(height, || open()?.get(height)) == Lookup::Damaged;
+                    let read = || open()?.get(height).filter(|it| self.fits(height, it));
+                    let is_damaged = self.judge(height, read) == Lookup::Damaged;
                     checked.damaged.extend(is_damaged.then_some(height));
                 }
             }
@@ -212,7 +230,8 @@ impl Shelf {
             let (number, lowest) = (range.end() / HEIGHTS, self.check(range.clone())?.lowest);
             for segment in self.segments(number) {
                 let (table, gaps) = (segment.table(), self.gaps(lowest..=*range.end()));
-                for entry in gaps.into_iter().flatten().filter_map(|it| segment.entry(it, &table)) {
+                let entries = gaps.into_iter().flatten().filter_map(|it| segment.entry(it, &table));
+                for entry in entries.filter(|it| self.fits(it.height, &it.bytes)) {
                     self.put(&[entry])?.sync()?;
                 }
             }
@@ -286,7 +305,7 @@ impl Shelf {
     }
 
     pub(super) fn name(&self, number: u64) -> String {
-        format!("{number:010}.{}", self.kind.extensions().0)
+        self.kind.name(number)
     }
 
     /// For reading.

@@ -17,7 +17,8 @@ use crate::{
     archive::{Heights, set_of},
     error::Absent,
     offers::Offers,
-    params::{HEDGE, MAX_BARE, MAX_LIES, MAX_REQUESTS, MAX_REST, SHORT_FETCH_BYTES},
+    params::{HEDGE, LATE_BLOCKS, MAX_BARE, MAX_LIES, MAX_REQUESTS, MAX_REST, SHORT_FETCH_BYTES},
+    record::Record,
     shared::Shared,
     wire::{BLOCK_BYTES, BLOCKS, MAX_BLOCKS, Span},
 };
@@ -69,15 +70,25 @@ async fn fill_from_backups(shared: &Arc<Shared>, heights: Heights, mode: Mode) {
             link_down_to(shared, *lowest.start(), mode).await;
         }
         for height in gaps.into_iter().flatten().rev() {
-            let read = move |it: &Shared| {
-                let record = it.backups.read(height, || it.proven_header(height))?;
-                it.take_ancestors(&[record], it.digest_at(height)?).ok()
-            };
-            if let Some(records) = mode.run(shared, read).await {
-                let _ = keep(shared, records).await;
+            if let Some(record) = mode.run(shared, move |it| it.backed_up(height)).await {
+                let _ = keep_within_room(shared, vec![record], mode).await;
             }
         }
     }
+}
+
+/// Waits until the disk can spare the room, unless the blocks are as new as those of a node that is just late.
+async fn keep_within_room(
+    shared: &Arc<Shared>,
+    records: Vec<Record>,
+    mode: Mode,
+) -> Result<(), Absent> {
+    if records.iter().all(|it| it.height() + LATE_BLOCKS < shared.height()) {
+        let room = &shared.rooms[usize::from(mode.is_background())];
+        room.available().await;
+        room.spend(records.iter().map(|it| it.bytes().len() as u64).sum());
+    }
+    keep(shared, records).await
 }
 
 /// Fetches the blocks of a gap from the top. The error is the height at which that failed.
@@ -114,7 +125,7 @@ async fn fill_gap(shared: &Arc<Shared>, gap: Heights, mode: Mode) -> Result<(), 
                     bare = if record.certificate.is_some() { 0 } else { bare + 1 };
                     expected = record.block.header().parent;
                 }
-                keep(shared, records).await.or(Err(rest.top))?;
+                keep_within_room(shared, records, mode).await.or(Err(rest.top))?;
                 (rest.top, fetched) = (rest.top - count as u64, fetched + bytes);
                 let is_short = rest.top >= rest.bottom && bytes < BLOCK_BYTES;
                 if mode.is_background() && (bare > MAX_BARE || is_short) {

@@ -1,6 +1,6 @@
 //! Follows the hashes of parents down from the tip, and so proves old blocks and finds their headers.
 //!
-//! Each header is looked for in the files of headers, in this node's blocks, and only then at its peers.
+//! Each header is looked for in the files of headers, in this node's blocks, at its peers, and in its backups.
 //! So this also makes those files for an archive that has none, and repairs them. Below a header that
 //! nobody has, it begins again at a block that the newest set has certified, or at one that is pinned.
 
@@ -79,7 +79,10 @@ async fn walk(shared: &Arc<Shared>, bottom: u64, mode: Mode, with_peers: bool) -
             let own = part.clone();
             lowest = mode.run(shared, move |it| link_own(it, own, digest)).await;
             if lowest.is_none() && with_peers && !shared.conflict.initialized() {
-                lowest = link_from_peers(shared, part.into(), digest, mode).await;
+                lowest = link_from_peers(shared, part.clone().into(), digest, mode).await;
+                if lowest.is_none() {
+                    lowest = mode.run(shared, move |it| link_backed_up(it, part, digest)).await;
+                }
             }
         }
         is_whole &= lowest.is_some();
@@ -163,6 +166,20 @@ async fn link_from_peers(
         }
     }
     None
+}
+
+/// Takes each header from whichever folder of backups has the one that is `expected`. Blocks on the disk.
+fn link_backed_up(shared: &Shared, heights: Heights, expected: Digest) -> Option<u64> {
+    let (archives, mut next) = (shared.backups.archives(), expected);
+    let find = |height| {
+        let filed = archives.iter().filter_map(|it| it.header(height));
+        let in_blocks = archives.iter().filter_map(|it| it.header_in_block(height));
+        let header = filed.chain(in_blocks).find(|it| it.digest() == next)?;
+        next = header.parent;
+        Some(Bytes::from(header.to_bytes()))
+    };
+    let found = Vec::from_iter(heights.clone().rev().map_while(find));
+    take_reply(shared, heights.into(), expected, &found, |it| Header::from_bytes(it).ok()).ok()?
 }
 
 fn take_reply(

@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use super::sources::{BACKGROUND, sources};
 use crate::{
+    archive::Archive,
     params::{BACKFILL_RETRY, CALL_TIMEOUT, MAX_LIES},
     shared::Shared,
     wire::{HeadReply, HeadRequest, Want},
@@ -68,13 +69,21 @@ fn last_forged(shared: &Shared, handovers: &[Handover]) -> Option<u64> {
     handovers.iter().rfind(is_forged).map(Handover::epoch)
 }
 
-/// Goes on with the `walks` from genesis to `set`. True once one has been adopted.
+/// Tries the backups, and then goes on with the `walks` from genesis to `set`. True once one has been adopted.
 async fn ask_each_peer(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
     walks: &mut HashMap<Peer, Walk>,
 ) -> bool {
     let goal = set.first_epoch();
+    for archive in shared.backups.archives() {
+        let walk = BACKGROUND.run(shared, move |it| backed_up(it, &archive, goal)).await;
+        if walk.trust.latest().first_epoch() >= goal
+            && adopt(shared, set.clone(), walk.handovers).await
+        {
+            return true;
+        }
+    }
     // Each peer that is out of reach would hold up the next round for the time of a call.
     let away = shared.peers().into_iter().filter(|info| !info.connected).map(|info| info.peer);
     let (away, mut peers) = (Vec::from_iter(away), sources(shared, BACKGROUND, &[]));
@@ -93,6 +102,17 @@ async fn ask_each_peer(
         }
     }
     false
+}
+
+/// The handovers before the epoch `goal` in a folder of backups, as far as they verify, unless they end
+/// sooner. Blocks on the disk.
+fn backed_up(shared: &Shared, archive: &Archive, goal: u64) -> Walk {
+    let (mut trust, mut all) = (Trust::new(&shared.genesis), archive.handovers());
+    if all.last().is_some_and(|last| last.epoch().saturating_add(1) < goal) {
+        all.clear();
+    }
+    let follows = |it: &Handover| it.epoch() < goal && trust.advance(it).is_ok();
+    Walk { handovers: all.into_iter().take_while(follows).collect(), trust }
 }
 
 /// Asks `peer` until the epoch `goal` is reached or a call brings nothing. `None` if a handover does

@@ -152,3 +152,33 @@ async fn what_a_restart_lost_is_indexed_again_although_background_threads_get_no
     starved.shutdown_background();
     assert_eq!(found, Search::Found(1));
 }
+
+#[tokio::test]
+async fn a_file_of_another_chains_blocks_is_damage_and_is_neither_served_nor_searched() {
+    let (mut other, mut world) = (World::new(), world(30));
+    other.grow(20);
+    let (foreign, own) =
+        (other.start_full(FOLLOWER).await.stop(), world.start_full(FOLLOWER).await.stop());
+    let file = "0000000000.blocks-v1";
+    // Its newest blocks stay, as if they were in the next file.
+    let [mut mixed, true_one] = [&foreign, &own].map(|it| fs::read(it.path().join(file)).unwrap());
+    let shift = (mixed.len() as u128) << 72;
+    for height in 21..=30 {
+        let slot = u128::from_be_bytes(true_one.as_chunks().0[height]) + shift;
+        mixed.as_chunks_mut().0[height] = slot.to_be_bytes();
+    }
+    fs::write(own.path().join(file), [mixed, true_one].concat()).unwrap();
+    let report = kestrel_chain::verify_archive(own.path(), None).unwrap();
+    assert_eq!(report.damaged, Vec::from_iter(1..=20));
+
+    let node = world.start(FOLLOWER, Options { dir: Some(own), ..Options::default() });
+    let index = Running::start(&node, 100);
+    let unseen = Search::NotFound { whole_window: false, searched: vec![21..=30] };
+    assert_eq!(index.find(5, 0).await, unseen);
+
+    let _peer = world.start_full(0).await;
+    node.chain.allow_backfill(true);
+    crate::world::eventually(async || crate::repair::missing(&node) == Some(0)).await;
+    assert!(crate::history::holds_all(&node, &world).await);
+    crate::world::eventually(async || index.find(5, 0).await == Search::Found(5)).await;
+}

@@ -385,3 +385,38 @@ async fn start_while_no_read_works(has_checkpoint: bool) {
         assert!(holds_all(node, &world).await);
     }
 }
+
+#[tokio::test]
+async fn a_fetch_of_old_blocks_waits_once_it_has_used_up_its_room() {
+    let mut world = World::new();
+    world.grow(120);
+    let _keeper = world.start_full(0).await;
+    let node = world.start(
+        FOLLOWER,
+        Options { keep_blocks: Some(5), needed_from: Some(1), ..Options::default() },
+    );
+    node.reaches(120).await;
+    let [_, room] = node.chain.rooms();
+    room.allow(1);
+    let mut fetch = pin!(node.chain.download_in_background(1..=120));
+    tokio::select! {
+        () = &mut fetch => panic!("it did not wait"),
+        () = room.used_up().then(|()| tokio::time::sleep(Duration::from_secs(1))) => {}
+    }
+    assert!(node.chain.highest_lacking(1..=120).await > Some(50));
+    room.allow(u64::MAX);
+    fetch.await;
+    assert!(holds_all(&node, &world).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_blocks_below_more_gaps_than_one_reply_lists_are_fetched() {
+    let mut world = World::new();
+    world.grow(560);
+    let is_lost = |height: u64| (20..560).contains(&height) && height.is_multiple_of(2);
+    let keeper = crate::sources::validator_that_lost(&mut world, 0, is_lost).await;
+    keeper.chain.allow_backfill(true);
+    let node = world.start(FOLLOWER, Options::default());
+    node.chain.allow_backfill(true);
+    eventually(async || missing(&node) == Some(270)).await;
+}

@@ -5,12 +5,10 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use kestrel_chain::{NEWCOMER_FILE, durable::sync_folder};
 use kestrel_ledger::Certificate;
-use kestrel_store::Backup;
 
 use super::{
     Home, HomeError, RESTORED_FILE, create_durably, data_folders,
@@ -25,23 +23,6 @@ pub const BACKED_UP_PIECES: &str = "pieces";
 const RESTORING_FILE: &str = "restoring";
 
 impl Home {
-    /// Has `chain` read the blocks of the configured backups, and gives what lists their pieces.
-    pub(crate) fn open_backups(&self, chain: &kestrel_chain::Chain) -> kestrel_repair::Backups {
-        let dirs = Vec::from_iter(self.config.chain.backups.iter().map(|it| self.path.join(it)));
-        dirs.iter().for_each(|it| chain.read_backup(it.join(BACKED_UP_BLOCKS)));
-        // A disk that is away must hold up no start.
-        let expected = dirs.clone();
-        tokio::task::spawn_blocking(move || {
-            for dir in expected.iter().filter(|it| !it.join(BACKED_UP_PIECES).is_dir()) {
-                tracing::warn!("{} has no backup: check `backups` in config.toml", dir.display());
-            }
-        });
-        Arc::new(move || {
-            let backups = dirs.iter().flat_map(|it| Backup::open(&it.join(BACKED_UP_PIECES)));
-            backups.flat_map(|it| it.pieces()).collect()
-        })
-    }
-
     /// Fails if the data is that of a restore or a move which has not ended.
     pub fn ensure_no_restore(&self) -> Result<(), HomeError> {
         self.ensure_no_move()?;

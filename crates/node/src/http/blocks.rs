@@ -33,12 +33,15 @@ const HEADER_BYTES: usize = 4096;
 
 pub(super) struct Budget {
     writers: Arc<Semaphore>,
+    /// For blocks in a folder of backups, which may be slow.
+    backups_writer: Arc<Semaphore>,
     pub downloads: Downloads,
 }
 
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        Self { writers: Arc::new(Semaphore::new(WRITERS)), downloads: Downloads::new(bytes) }
+        let [writers, backups_writer] = [WRITERS, 1].map(Semaphore::new).map(Arc::new);
+        Self { writers, backups_writer, downloads: Downloads::new(bytes) }
     }
 
     /// A large reply, which counts against the budget until the socket has taken it.
@@ -129,7 +132,8 @@ pub(super) async fn headers(
 ) -> Reply<Response> {
     let read = api.node()?.chain.own_headers(Headers::page(height, down_to));
     let encode = |headers| serde_json::to_vec(&Headers { headers }).expect("plain data");
-    Ok(([(CONTENT_TYPE, JSON)], send(&api, &sender, read, encode).await?).into_response())
+    Ok(([(CONTENT_TYPE, JSON)], send(&api, &sender, &api.0.blocks.writers, read, encode).await?)
+        .into_response())
 }
 
 async fn write(
@@ -147,19 +151,22 @@ async fn write(
     let encode = move |(block, proof): (Arc<Block>, _)| {
         encode(&block, proof, HEADER_BYTES + block.transfers().len() * transfer_bytes)
     };
-    send(api, sender, read, encode).await
+    let Budget { writers, backups_writer, .. } = &api.0.blocks;
+    let writers = if chain.is_only_backed_up(height) { backups_writer } else { writers };
+    send(api, sender, writers, read, encode).await
 }
 
 /// Reads, encodes and sends something large, in its turn and within the budget.
 async fn send<T: Send + 'static>(
     api: &Api,
     sender: &Sender,
+    writers: &Arc<Semaphore>,
     read: impl Future<Output = Result<T, Absent>>,
     encode: impl FnOnce(T) -> Vec<u8> + Send + 'static,
 ) -> Reply<Response> {
     let budget = &api.0.blocks;
     let _turn = sender.acquire(1.0 / WRITERS as f64).await;
-    let writer = budget.writers.clone().acquire_owned().await;
+    let writer = writers.clone().acquire_owned().await;
     let contents = read.await?;
     let write = move || {
         let _writer = writer;

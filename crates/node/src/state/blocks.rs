@@ -42,6 +42,11 @@ impl Blocks for ChainBlocks {
         self.0.download_in_background(heights).await;
     }
 
+    fn lacks_room(&self) -> bool {
+        let [awaited, _] = self.0.rooms();
+        awaited.is_used_up()
+    }
+
     fn give_way(&self, gives_way: bool) {
         self.0.give_way(gives_way);
     }

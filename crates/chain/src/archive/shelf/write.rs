@@ -12,6 +12,7 @@ use crate::{
         segment::{Entry, HEIGHTS, Segment, Slot, heights_of},
     },
     params::REBUILD_PAUSE,
+    record::Record,
 };
 
 /// Writes that can be read back, but may not survive a power cut yet. If this is dropped, they become
@@ -77,7 +78,10 @@ impl Shelf {
             None => segment.append(entry)?,
             Some((old, bytes)) => {
                 let is_as_good = match self.kind {
-                    Kind::Blocks => old.certified || !entry.is_certified,
+                    Kind::Blocks => {
+                        (old.certified || !entry.is_certified)
+                            && Record::header_in(&bytes) == Record::header_in(&entry.bytes)
+                    }
                     Kind::Headers => bytes == entry.bytes,
                 };
                 if is_as_good && self.inventory().confirms(height..=height) {
