@@ -19,6 +19,8 @@
 
 ## Bugs
 
+- [A folder in `backups` gave no headers](bug-backups-gave-no-headers.md). Once every node had lost the headers of some heights, a sound backup gave neither their blocks nor its state.
+- [A bad sector at the end of the state's log ended the node](bug-bad-sector-at-the-logs-end.md). An append fails if the kernel cannot read the sector that it continues.
 - [Without direct reads, a check dropped the last good copy](bug-check-dropped-the-last-copy.md). On a file system such as ext4 with `data=journal`, looking for rot destroyed the cached copy from which it could have been mended.
 - [A claimed piece had a joiner list all of its holes](bug-claimed-piece-listed-every-hole.md). One peer could raise a slow joiner's memory by over 100 MB, just by saying that it was busy.
 - [A copy that nobody synced](bug-copy-never-synced.md). At its start, a node now syncs each file system that has its state, its blocks or its checkpoint.
@@ -26,12 +28,18 @@
 - [Blocks that were about to be dropped counted as copies](bug-doomed-blocks-were-copies.md). On a young chain `safe-to-wipe` passed on the only keeper, and its first blocks were lost.
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
+- [A backup's certificate was served unchecked](bug-false-certificate-from-a-backup.md). A node passed on whatever certificate a folder in `backups` had beside a true header.
 - [Two liars made the only keeper safe to wipe](bug-false-claims-of-blocks.md). `safe-to-wipe` believed any two claims to hold a block, whatever f was.
 - [A false piece hid the true ones](bug-false-piece-hid-true-ones.md). A folder in `backups` with a newer piece of another chain, or of an abandoned fork, kept a sound backup from bringing the state back.
 - [A fill ran the disk full between two looks](bug-fill-ran-the-disk-full.md). A joiner with too little room ended within seconds, though its fill was meant to wait.
+- [A file of another chain counted as the history](bug-foreign-file-counted-as-history.md). A wrong file of blocks made a node call itself durable, and deny final transfers.
 - [A follower counted copies of the state by hearsay](bug-hearsay-of-the-state.md). Two of seven validators could tell a follower that all seven held the state, and its only copy was wiped.
+- [A hung folder in `backups` stalled every client](bug-hung-backup-stalled-clients.md). One request for an old block, while a file server was away, silenced all streams of payments on that node.
+- [A lost run hid a machine's sound pieces from its peers](bug-lost-run-hid-sound-pieces.md). A node whose newest piece had lost its cells was too slow to say that it had others, so the state was not rebuilt.
+- [Many gaps hid the blocks below them](bug-many-gaps-hid-older-blocks.md). A new node never copied the sound blocks below the highest 256 ranges of a damaged archive.
 - [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
+- [A returning node filled its disk with old blocks](bug-old-blocks-filled-the-disk.md). A node with a short history fetched every block above its old pieces, ran out of room, and never started again.
 - [One host with three addresses made a wiped node ready](bug-one-host-made-a-node-ready.md). A follower counted each address of a peer as a copy, and was ready without blocks that one machine had.
 - [Peers counted a state that its holder did not call complete](bug-peers-counted-an-incomplete-state.md). A validator told the mesh that it was complete while its own status said otherwise.
 - [A wiped follower was ready before it had met the other followers](bug-ready-before-meeting-the-keepers.md). For about a second after its start, a keeper with no old block passed `/health/ready`.
@@ -42,8 +50,10 @@
 - [A rotten file of the state stayed while the chain was idle](bug-rotten-file-stays-on-an-idle-chain.md). A node that had found rot in its log or in the hashes of a run did not replace that file unless blocks had transfers.
 - [A slow fill had all of its holes listed](bug-slow-fill-listed-every-hole.md). A healthy joiner whose fill was slow read all its partial cells and listed their holes in memory, again and again, though nothing could be rolled.
 - [A snapshot could hold no accounts](bug-snapshot-without-accounts.md). `kestrel db snapshot` reported success on a node that was still filling.
+- [A line of payments took a sweep for each link](bug-sweep-for-each-link.md). With an account fee, a few dozen valid transfers could make a roll sweep the whole state as often.
 - [`safe-to-wipe` took a peer's two addresses for two copies](bug-two-addresses-were-two-copies.md). The gate passed with one other copy of the old blocks, where it promises two.
 - [`safe-to-wipe` overlooked blocks that the node had not proven](bug-unproven-blocks-were-overlooked.md). The gate passed on the only copy of blocks below a gap in the headers.
+- [A block that a backup failed to give was called gone](bug-unread-backup-was-gone.md). After one passing read error in a folder of `backups`, the node answered 410, which no client retries.
 - [A fill that waited for room asked for a restore](bug-waiting-fill-asked-for-a-restore.md). Beside three complete peers, a node with a nearly full disk said that no reachable disk had the state.
 - [The only sound state was safe to wipe beside unread rot](bug-wiped-beside-unread-rot.md). Three validators with the same 8 KB rotten said `complete`, so the fourth was wiped and accounts were lost.
 
