@@ -59,6 +59,7 @@
 - [The runbook let a machine go that had the only copy of a handover](bug-retired-with-the-only-handover.md). The runbook now keeps a leaving machine until the new set has built on the old set's last block.
 - [A backup vouched for blocks that had rotted](bug-rot-in-old-backups.md). `db backup` said `every block` from the files' tables alone, and never mended a block below its oldest piece.
 - [A key's rotation moved the validator's mesh address](bug-rotation-moved-the-mesh-address.md). `kestrel validator replace` now refuses to give a node a new key together with another mesh address, where nothing listens.
+- [`safe-to-stop` passed beside a broken link](bug-safe-to-stop-beside-a-broken-link.md). With two of four validators unable to reach each other, the gate let a third stop, and the chain halted.
 - [`safe-to-stop` ignored a change of the set that was final](bug-safe-to-stop-ignored-a-change.md). The gate passed on a follower that the chain would need a few blocks later.
 - [After a rollback and a second upgrade, a node called its own state expired](bug-second-upgrade-expired.md). The node preferred a copy of its checkpoint that the earlier build does not renew.
 - [A signature that could not be written destroyed the earlier ones](bug-sign-emptied-its-file.md). `kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.

@@ -38,6 +38,7 @@
 - [A lost run hid a machine's sound pieces from its peers](bug-lost-run-hid-sound-pieces.md). A node whose newest piece had lost its cells was too slow to say that it had others, so the state was not rebuilt.
 - [Many gaps hid the blocks below them](bug-many-gaps-hid-older-blocks.md). A new node never copied the sound blocks below the highest 256 ranges of a damaged archive.
 - [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
+- [Missing files of handovers passed for sound](bug-missing-handovers-passed-a-reading.md). A node that had lost both files still counted as a copy after reading its disk back.
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
 - [A returning node filled its disk with old blocks](bug-old-blocks-filled-the-disk.md). A node with a short history fetched every block above its old pieces, ran out of room, and never started again.
 - [One host with three addresses made a wiped node ready](bug-one-host-made-a-node-ready.md). A follower counted each address of a peer as a copy, and was ready without blocks that one machine had.

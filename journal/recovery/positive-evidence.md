@@ -40,6 +40,18 @@ None of those that were not chosen was built.
 - A node whose blocks are lost everywhere is unready until they are declared so. One that lacks state which nobody has is unready for good.
 - With the fill off, a node is unready while fewer than f + 2 other validators are complete.
 
+## The impatient operator
+
+`cli/tests/cli/impatient.rs` draws a network, and wipes each of up to seven machines, among them all three keepers, as soon as the last is ready or the next is safe to wipe.
+The seeds 101 to 130 all passed, three at a time on five busy cores. They drew 4 to 27 validators, 2 to 25 followers and up to 8 liars.
+
+| Gate | Wipes | Median wait | Longest |
+|---|--:|--:|--:|
+| `/health/ready` | 179 | 1.5 s | 6.0 s |
+| `safe-to-wipe` | 30 | 12.6 s | 13.8 s |
+
+The states had 5,000 accounts, so this says nothing of the time to read a large disk. In one run beside nodes of `441817a2`, five replacements of either build all ended, with 11 to 12 s for `safe-to-wipe`.
+
 ## What remains
 
 - A liar can show blocks and delete them afterwards. With at most f keepers all may be such liars, so no gate can exclude that.

@@ -7,9 +7,9 @@ use kestrel_ledger::{Tip, Wire};
 
 use crate::{
     archive::Archive,
-    copies::claim::Kept,
     folders::Folders,
     framing::{decode_list, encode_list},
+    history::claim::Kept,
     poll::answers::Answers,
     record::Record,
     wire::{HeadReply, HeadRequest, MAX_HEADERS, Slot, Span, Want},

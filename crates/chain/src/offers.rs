@@ -10,10 +10,7 @@ use kestrel_net::Peer;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 use tokio::time::Instant;
 
-use crate::{
-    copies::{size, without},
-    params::CLAIM_LASTS,
-};
+use crate::{archive::length, params::CLAIM_LASTS};
 
 pub(crate) type Set = RangeInclusiveSet<u64>;
 
@@ -60,7 +57,7 @@ pub(crate) struct Claim {
 pub(crate) enum ReadBack {
     Never,
     Since(Instant),
-    /// It runs an [earlier](crate::copies::earlier) release, which does so only twice a day.
+    /// It runs an earlier release, which does so only twice a day.
     Unable,
 }
 
@@ -205,6 +202,15 @@ impl Count<'_> {
         let (_, peer, key, blocks) = choices.filter(|it| !it.3.is_empty()).max_by_key(|it| it.0)?;
         Some((peer.clone(), key, blocks))
     }
+}
+
+pub(crate) fn without(mut set: Set, other: &Set) -> Set {
+    other.iter().for_each(|range| set.remove(range.clone()));
+    set
+}
+
+pub(crate) fn size(set: &Set) -> u64 {
+    set.iter().map(length).sum()
 }
 
 /// A node counts once, under however many addresses it is known.

@@ -93,7 +93,7 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
         let spans = Span::decode(request).ok().and_then(|span| held(&holder, span));
         std::future::ready(spans.unwrap_or_default())
     });
-    crate::copies::claim::register(shared);
+    crate::history::claim::register(shared);
     server
 }
 

@@ -88,6 +88,8 @@ pub fn safe_to_stop(status: &Status) -> Verdict {
     if is_member && !status.standby {
         let margin = status.quorum_margin.ok_or("it does not know yet who is signing")?;
         require(margin >= 1, format!("the margin is {margin}, so no validator may stop"))?;
+        let links = "other validators cannot reach each other, and need this one between them";
+        require(margin.unsigned_abs() > status.poorly_linked_validators, links)?;
     } else {
         // Otherwise it may be in a set that it has not heard of.
         answers(status)?;
@@ -238,6 +240,7 @@ mod tests {
             [(false, false), (true, false), (true, true)]
         );
         assert_eq!(allows(Status { quorum_margin: Some(0), ..joiner(4) }), (false, false));
+        assert_eq!(allows(Status { poorly_linked_validators: 1, ..joiner(4) }), (false, false));
         let shortages = [
             CheckedCopies { state_copies: 1, ..CHECKED },
             CheckedCopies { scarce_blocks: 1, ..CHECKED },

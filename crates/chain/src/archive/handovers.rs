@@ -36,6 +36,11 @@ impl Archive {
         first.is_some() && first == second
     }
 
+    /// Whether both copies are intact, and hold just these.
+    pub(crate) fn has_handovers_twice(&self, handovers: &[Handover]) -> bool {
+        self.copies_of_handovers().iter().all(|copy| copy.as_deref() == Some(handovers))
+    }
+
     /// Replaces the saved handovers, atomically and durably. Only one caller at a time.
     pub(crate) fn save_handovers(&self, handovers: &[Handover]) -> io::Result<()> {
         let list = framing::encode_list(handovers.iter().map(Wire::to_bytes));

@@ -1,14 +1,12 @@
 //! Reads a disk back when a peer asks for that, as one does before it is wiped.
 
-use std::sync::Arc;
-
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
 };
 
-use crate::{params::LEAST_READING_REST, scrub, shared::Shared};
+use crate::params::LEAST_READING_REST;
 
 /// The readings of one part of the disk.
 #[derive(Default)]
@@ -19,17 +17,17 @@ pub(crate) struct Readings {
 
 impl Readings {
     /// It is ignored during a reading and the rest after it, so the peer repeats it.
-    pub(super) fn request(&self) {
+    pub(crate) fn request(&self) {
         self.wanted.notify_waiters();
     }
 
     /// When the latest reading began that has succeeded.
-    pub(super) fn last_began(&self) -> Option<Instant> {
+    pub(crate) fn last_began(&self) -> Option<Instant> {
         *self.last_began.lock()
     }
 
     /// Anyone can ask, so each reading is followed by as long a rest.
-    pub(super) async fn serve<F: Future<Output = bool>>(&self, read: impl Fn() -> F) -> ! {
+    pub(crate) async fn serve<F: Future<Output = bool>>(&self, read: impl Fn() -> F) -> ! {
         loop {
             self.wanted.notified().await;
             let began = Instant::now();
@@ -38,9 +36,4 @@ impl Readings {
             sleep(began.elapsed().max(LEAST_READING_REST)).await;
         }
     }
-}
-
-/// What a reading finds damaged is no longer claimed.
-pub(crate) async fn read_archive_on_request(shared: Arc<Shared>) {
-    shared.copies.archive_readings.serve(|| scrub::read_all(&shared, scrub::Pace::Awaited)).await
 }

@@ -8,24 +8,18 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
 use futures::future::join_all;
-use kestrel_net::{Lane, Peer};
+use kestrel_net::Peer;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::{kept, lacking};
+use super::{claim, held::held, kept, lacking, own};
 use crate::{
-    archive::Heights,
-    copies::{self, claim, without},
-    framing::decode_list,
-    offers::{Count, Offer, Offers, Set},
+    offers::{Count, Offer, Offers, Set, without},
     params::{
-        BACKFILL_RETRY, FAR_FOLLOWERS, MOST_RANGES, SEARCH_AGAIN, SEARCHED_AT_ONCE, SURVEY_PERIOD,
-        SURVEY_TRIES,
+        BACKFILL_RETRY, FAR_FOLLOWERS, SEARCH_AGAIN, SEARCHED_AT_ONCE, SURVEY_PERIOD, SURVEY_TRIES,
     },
     shared::{Shared, address},
-    wire::{HELD, MAX_RANGES, Span},
 };
 
 /// Keeps the offers fresh, and soon asks about a new gap.
@@ -67,7 +61,7 @@ async fn search(shared: &Shared) {
         sleep(SURVEY_PERIOD).await;
         shared.caught_up().await;
         let offers = shared.copies.offers.lock().clone();
-        if Needs::beside(shared, &offers.count(copies::rule(shared))).is_empty() {
+        if Needs::beside(shared, &offers.count(own::rule(shared))).is_empty() {
             continue;
         }
         let mut peers = shared.network.addresses();
@@ -97,7 +91,7 @@ struct Needs {
 impl Needs {
     fn beside(shared: &Shared, count: &Count) -> Self {
         let plenty = shared.lineage().latest().faults() + 2;
-        let (lacking, held) = (copies::wanted_blocks(shared), copies::own_blocks(shared));
+        let (lacking, held) = (own::wanted_blocks(shared), own::own_blocks(shared));
         // Three claims that nobody makes good must not end the search for those who can.
         let spare = match shared.copies.wipe_since() {
             Some(_) => count.spare_blocks(),
@@ -107,7 +101,7 @@ impl Needs {
             state: shared.copies.has_state() == Some(false) && count.state_copies() < plenty,
             lacking_blocks: without(lacking.unwrap_or_default(), &count.plenty(|it| &it.blocks)),
             held_blocks: without(held.unwrap_or_default(), &spare),
-            headers: without(copies::wanted_headers(shared), &count.plenty(|it| &it.headers)),
+            headers: without(own::wanted_headers(shared), &count.plenty(|it| &it.headers)),
         }
     }
 
@@ -137,7 +131,7 @@ fn whom_to_ask(shared: &Shared) -> HashSet<Peer> {
         peers.extend(others.filter_map(address));
     }
     let offers = shared.copies.offers.lock().clone();
-    let mut count = offers.count(copies::rule(shared));
+    let mut count = offers.count(own::rule(shared));
     count.claims.retain(|(peer, _)| peers.contains(*peer));
     let needs = Needs::beside(shared, &count);
     let far = offers.by_peer.iter().filter(|(peer, offer)| {
@@ -198,39 +192,4 @@ async fn ask_what_is_served(shared: &Shared, peer: &Peer) {
         shared.gaps.notify_one();
     }
     offers.by_peer.entry(peer.clone()).or_default().served = served;
-}
-
-/// The blocks `within` that a peer serves, and those in its own archive. A full reply may have left out
-/// lower ranges, which are asked for as long as a round allows.
-pub(crate) async fn held(shared: &Shared, peer: &Peer, within: Heights) -> Option<[Set; 2]> {
-    let page = async |top| {
-        let request = Span { top, bottom: *within.start() }.encode();
-        let call = shared.network.call_within(peer, HELD, Lane::Urgent, request, SURVEY_PERIOD);
-        let lists: [_; 2] = decode_list(call.await.ok()?, 2).ok()?.try_into().ok()?;
-        let [served, archived] = lists.map(|list| heights_in(list, top));
-        Some([served?, archived?])
-    };
-    let goes_on_at = |lists: &[Set; 2]| {
-        let full = lists.iter().filter(|it| it.len() == MAX_RANGES);
-        full.filter_map(|it| it.first()?.start().checked_sub(1)).max()
-    };
-    let mut lists = page(*within.end()).await?;
-    let mut next = goes_on_at(&lists);
-    let rest = async {
-        while let Some(top) = next
-            && lists.iter().all(|it| it.len() < MOST_RANGES)
-            && let Some(more) = page(top).await
-        {
-            next = goes_on_at(&more);
-            lists.iter_mut().zip(more).for_each(|(list, more)| list.extend(more));
-        }
-    };
-    let _ = timeout(SURVEY_PERIOD, rest).await;
-    Some(lists)
-}
-
-fn heights_in(list: Bytes, top: u64) -> Option<Set> {
-    let spans = decode_list(list, MAX_RANGES).ok()?.into_iter().map(Span::decode);
-    let is_possible = |span: &Span| span.bottom <= span.top && span.top <= top;
-    spans.map(|span| span.ok().filter(is_possible).map(Span::heights)).collect()
 }

@@ -164,6 +164,21 @@ fn a_state_that_its_holder_does_not_call_complete_is_no_copy_to_its_peers() {
 }
 
 #[test]
+fn the_only_files_of_handovers_are_wiped_only_after_others_have_written_theirs_again() {
+    let mut fleet = Fleet::new(4, 1, "--accounts 300 --epoch-blocks 5");
+    fleet.start(0..5);
+    (0..5).for_each(|node| fleet.await_ready(node));
+    fleet.shell.ok(&fleet.addition_of(4));
+    let files = |node| {
+        ["handovers-v1", "handovers-copy-v1"]
+            .map(|name| fleet.shell.path(&format!("{}/data/chain/{name}", home(node))))
+    };
+    (1..5).flat_map(files).for_each(|file| eventually(|| fs::remove_file(&file).is_ok()));
+    fleet.wait(0, "--for safe-to-wipe");
+    assert!((1..5).filter(|node| files(*node).iter().all(|it| it.exists())).count() >= 2);
+}
+
+#[test]
 fn a_newcomer_that_the_chain_will_need_may_neither_be_a_standby_nor_stop() {
     let mut fleet = Fleet::new(4, 1, "--accounts 300 --epoch-blocks 600");
     fleet.flags.insert(4, "--standby");

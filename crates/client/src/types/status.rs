@@ -124,6 +124,9 @@ pub struct Status {
     pub quorum_margin: Option<i64>,
     /// The indices in the current set of the validators that the margin leaves out. `/v1/overview` names them.
     pub missing_validators: Vec<u32>,
+    /// How many others in the margin may fail together with this one, since they lack links to one another.
+    #[serde(default)]
+    pub poorly_linked_validators: u64,
     /// The same as `other_copies`, with this node's own. Null unless it is a validator.
     pub complete_validators: Option<u64>,
     /// How many other validators say that they hold the whole state, and can be called. Null in its

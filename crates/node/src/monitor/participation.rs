@@ -9,7 +9,7 @@
 mod signers;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -58,6 +58,8 @@ struct State {
     /// Who is signing, unless it is too early to say, and when that was worked out.
     signers: Option<(Signers, Instant)>,
     source: Source,
+    /// The validators to which this one has a link of its own on the mesh.
+    links: BTreeSet<MeshKey>,
     reports: VecDeque<Report>,
     calls: BTreeMap<MeshKey, Calls>,
 }
@@ -158,6 +160,16 @@ impl Participation {
         (state.signers().map(Signers::margin), missing.map(|index| index as u32).collect())
     }
 
+    /// How many signers besides `own` cannot be counted on, since they lack links to one another.
+    pub fn poorly_linked(&self, own: &MeshKey) -> u64 {
+        let state = self.0.lock();
+        let Some(signers) = state.signers() else { return 0 };
+        let reports = state.reports.iter().filter_map(|it| {
+            Some((signers.set.index_of(&it.from)?, decode(&signers.set, &it.standings)?))
+        });
+        signers.poorly_linked(own, reports)
+    }
+
     pub fn missing(&self) -> Vec<MissingValidator> {
         self.0.lock().signers().map(describe_missing).unwrap_or_default()
     }
@@ -226,6 +238,8 @@ impl Participation {
             let state = &mut *self.0.lock();
             state.reports.retain(|report| now - report.at < REPORT_LASTS);
             state.calls.retain(|key, _| set.index_of(key).is_some());
+            let links = consensus.and_then(Handle::peers_signing).unwrap_or_default();
+            state.links = links.into_iter().map(|(key, _)| key).chain([own]).collect();
             let reports = state.reports_on(&set);
             let reports = Vec::from_iter(reports.iter().map(Vec::as_slice));
             let hearsay = Signers::new(&set, &reports, &certified, now);
@@ -318,7 +332,10 @@ impl Participation {
         let (state, mut reply) = (self.0.lock(), own.0.to_vec());
         if let Some(signers) = state.signers().filter(|_| state.source == Source::FirstHand) {
             reply.extend(signers.set.digest().0);
-            reply.extend(signers.standings.iter().map(|it| it.to_byte()));
+            // A place in a certificate does not show that this link works.
+            reply.extend(signers.set.iter().zip(&signers.standings).map(|(member, it)| {
+                Standing { connected: state.links.contains(&member.mesh_key), ..*it }.to_byte()
+            }));
         }
         reply.into()
     }

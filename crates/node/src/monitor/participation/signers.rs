@@ -1,7 +1,7 @@
 //! Decides who is signing, and who holds the state. No I/O.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     time::{Duration, Instant},
 };
 
@@ -140,6 +140,30 @@ impl Signers {
         others.filter(|(_, it)| it.complete && !it.closed).count() as u64
     }
 
+    /// How many signers must be left out so that all others but `own` have links to one another, as far as
+    /// `reports` tell. Each has its author's index. A liar that denies all its links costs only itself.
+    pub fn poorly_linked(
+        &self,
+        own: &MeshKey,
+        reports: impl Iterator<Item = (usize, Vec<Standing>)>,
+    ) -> u64 {
+        let absent = HashSet::<_>::from_iter(self.missing().chain(self.set.index_of(own)));
+        let broken = reports.flat_map(|(from, report)| {
+            (0..report.len()).filter(move |to| !report[*to].connected).map(move |to| [from, to])
+        });
+        let mut broken =
+            Vec::from_iter(broken.filter(|it| !it.iter().any(|end| absent.contains(end))));
+        let mut left_out = 0;
+        while !broken.is_empty() {
+            let mut ends = vec![0; self.set.len()];
+            broken.iter().flatten().for_each(|end| ends[*end] += 1);
+            let worst = (0..ends.len()).max_by_key(|index| ends[*index]).unwrap_or_default();
+            broken.retain(|link| !link.contains(&worst));
+            left_out += 1;
+        }
+        left_out
+    }
+
     /// How many more may fail before the chain halts. Negative if it has.
     pub fn margin(&self) -> i64 {
         self.set.faults() as i64 - self.missing().count() as i64
@@ -177,6 +201,23 @@ mod tests {
         assert!(!own.is_signing(0), "it has let a proposal go by");
         (0..2).for_each(|_| own.approved());
         assert!(own.is_signing(0), "only the fence kept it from voting for them");
+    }
+
+    #[test]
+    fn a_broken_link_between_two_others_costs_one_of_them_and_a_liar_only_itself() {
+        let set = Committee::new(7, 100, Hash([0; 32])).set().clone();
+        let own = set.get(0).unwrap().mesh_key;
+        let signers = Signers { set, standings: [&[WELL; 6][..], &[ABSENT]].concat() };
+        let cost = |reports: &[(usize, &[usize])]| {
+            let report = |(from, lacks): &(usize, &[usize])| {
+                (*from, (0..7).map(|to| if lacks.contains(&to) { ABSENT } else { WELL }).collect())
+            };
+            signers.poorly_linked(&own, reports.iter().map(report))
+        };
+        assert_eq!(cost(&[(1, &[0, 6])]), 0);
+        assert_eq!(cost(&[(1, &[2]), (2, &[1])]), 1);
+        assert_eq!(cost(&[(1, &[2, 3, 4, 5])]), 1);
+        assert_eq!(cost(&[(1, &[2]), (3, &[4])]), 2);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use kestrel_ledger::MeshKey;
 use kestrel_net::{Lane, Peer};
 use tokio::time::{Instant, sleep};
 
-use super::{own_blocks, rule};
+use super::own::{own_blocks, rule};
 use crate::{
     archive::Heights,
     framing::decode_list,

@@ -1,5 +1,7 @@
 //! What a node says that it keeps: the service `kept`, and what its caller makes of the answer.
 
+mod earlier;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -7,11 +9,11 @@ use kestrel_ledger::MeshKey;
 use kestrel_net::{CallError, Lane, Peer, ServiceId};
 use tokio::time::Instant;
 
-use super::{earlier, handovers_from};
+use super::own::handovers_from;
 use crate::{
     archive::{Heights, Shelf},
     framing::{Malformed, Reader, Writer},
-    offers::{Claim, ReadBack, Set},
+    offers::{Claim, ReadBack, Set, without},
     params::{RECENT, SHORT_GAP, SURVEY_PERIOD},
     shared::{Shared, address},
     wire::Span,
@@ -55,9 +57,8 @@ impl Kept {
         let headers = &confirmed(&archive.headers, first) | &confirmed(&archive.blocks, first);
         let blocks = confirmed(&archive.blocks, shared.floor());
         let unproven = shared.unproven(&(1..=tip));
-        let [blocks, headers] = [blocks, headers].map(|held| {
-            super::without(held, &unproven).into_iter().rev().take(MAX_RANGES).collect()
-        });
+        let [blocks, headers] = [blocks, headers]
+            .map(|held| without(held, &unproven).into_iter().rev().take(MAX_RANGES).collect());
         let ms = |began: Option<Instant>| {
             began.map_or(u64::MAX, |it| it.elapsed().as_millis() as u64 + 1)
         };

@@ -5,10 +5,10 @@ use bytes::Bytes;
 use kestrel_net::{Lane, Peer, ServiceId};
 use serde_json::Value;
 
-use super::claim::Kept;
+use super::Kept;
 use crate::{
     framing::decode_list,
-    history::survey::held,
+    history::{held::held, own::own_blocks},
     params::{RECENT, SURVEY_PERIOD},
     shared::Shared,
     wire::{HEADERS, Span},
@@ -32,7 +32,7 @@ pub(super) async fn ask(shared: &Shared, peer: &Peer) -> Option<Kept> {
     // Headers are fetched from the top down, each by the hash in the one above.
     let has_headers = tip > 0 && !decode_list(first_header.ok()?, 1).ok()?.is_empty();
     // All that shows of its setting is whether it has dropped a block that this node still has.
-    let lowest = super::own_blocks(shared)?.first().map_or(tip, |range| *range.start());
+    let lowest = own_blocks(shared)?.first().map_or(tip, |range| *range.start());
     let has_as_many = archived.first().is_some_and(|it| *it.start() <= lowest + RECENT as u64);
     Some(Kept {
         key: serde_json::from_value(report["key"].clone()).ok()?,

@@ -1,0 +1,135 @@
+//! What a node knows of the copies on other disks. Every gate takes its facts from here.
+//!
+//! Only positive evidence counts. Each node says what it has synced and is set to keep (`history/claim`),
+//! `history/survey` gathers that at first hand, and `offers` counts it. Before a wipe the claimants must
+//! also read their disks, and where liars could make up the count, they must send the blocks
+//! (`history/showing`). `journal/recovery/positive-evidence.md` has the reasons.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use tokio::time::Instant;
+
+use crate::{
+    Chain,
+    archive::set_of,
+    copies::Wipe,
+    history::{
+        kept, lacking,
+        own::{own_blocks, own_headers, rule, wanted_blocks, wanted_headers},
+    },
+    offers::{Lacking, Rule, size, without},
+};
+
+/// What a node lacks of the history that it is set to keep, and cannot count on others for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shortfall {
+    /// Blocks that a peer offers.
+    pub offered_blocks: u64,
+    /// Blocks that none does, of those asked so far.
+    pub unfound_blocks: u64,
+    /// The first and the last height of the lowest range of those.
+    pub first_unfound: Option<[u64; 2]>,
+    /// Headers. Those below a handover that is lacking count too.
+    pub headers: u64,
+}
+
+/// What would be left after a wipe of this node, on disks that have been read back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AfterWipe {
+    /// How many other validators have a sealed copy of the whole state.
+    pub state_copies: usize,
+    /// This node's blocks that too few others are known to keep.
+    pub scarce_blocks: u64,
+    /// The same of its headers and handovers.
+    pub scarce_headers: u64,
+}
+
+impl Chain {
+    /// Says whether this node holds the whole of the present state. A yes must be repeated within 5 s.
+    pub fn set_has_state(&self, has_state: bool) {
+        *self.shared.copies.state.lock() = Some((has_state, Instant::now()));
+    }
+
+    /// Calls `read` whenever a peer wants this node's sealed state read back from the disk. That returns
+    /// whether all of it was sound. Never returns.
+    pub async fn read_state_on_request<F: Future<Output = bool>>(&self, read: impl Fn() -> F) -> ! {
+        self.shared.copies.state_readings.serve(read).await
+    }
+
+    /// Takes the operator's word that the blocks and headers at `heights` are on no disk. They are still
+    /// fetched if they turn up, but are no [`Shortfall`].
+    pub fn declare_lost(&self, heights: RangeInclusive<u64>) {
+        self.shared.copies.declared_lost.lock().extend(set_of(heights));
+    }
+
+    /// Whether this node is set to keep every block.
+    pub fn keeps_all_blocks(&self) -> bool {
+        self.shared.keep_blocks.is_none()
+    }
+
+    /// How many other validators have themselves told this node that they hold the whole state. In a
+    /// large set it asks no more than it needs. `None` until it has asked.
+    pub fn state_copies(&self) -> Option<usize> {
+        let offers = self.shared.copies.offers.lock();
+        offers.known_to.map(|_| offers.count(rule(&self.shared)).state_copies())
+    }
+
+    /// The blocks that this node is set to keep and lacks, ascending, with how many peers offer them. `None`
+    /// until it has counted them, and has asked its peers about them while it was current.
+    pub fn lacking_history(&self) -> Option<Vec<Lacking>> {
+        let lacking = lacking(&self.shared, &kept(&self.shared))?;
+        self.shared.copies.offers.lock().of(&lacking, rule(&self.shared))
+    }
+
+    /// The blocks that this node holds, proven or not, and that fewer than two peers say they keep.
+    pub fn scarce_history(&self) -> Option<Vec<Lacking>> {
+        let (mut held, rule) = (own_blocks(&self.shared)?, rule(&self.shared));
+        let offers = self.shared.copies.offers.lock();
+        held.remove(offers.known_to? + 1..=u64::MAX);
+        let mut ranges = offers.of(&held, rule)?;
+        ranges.retain(|range| range.copies < 2);
+        Some(ranges)
+    }
+
+    /// `None` until this node has counted its blocks and asked its peers. A node that never `fetches`
+    /// old blocks cannot wait until it has them, so it takes the word of followers too.
+    pub fn shortfall(&self, fetches: bool) -> Option<Shortfall> {
+        let (shared, rule) = (&self.shared, rule(&self.shared));
+        let (blocks, headers) = (wanted_blocks(shared)?, wanted_headers(shared));
+        let offers = shared.copies.offers.lock();
+        offers.known_to?;
+        let (count, offered) = (offers.count(rule), offers.all());
+        let mut blocks = without(blocks, &count.plenty(|it| &it.blocks));
+        if !fetches {
+            blocks = without(blocks, &count.claimed_by_three());
+        }
+        offers.knows_of(&blocks).then_some(())?;
+        let unfound = without(blocks.clone(), &offered);
+        Some(Shortfall {
+            offered_blocks: size(&(&blocks & &offered)),
+            unfound_blocks: size(&unfound),
+            first_unfound: unfound.first().map(|it| [*it.start(), *it.end()]),
+            headers: size(&without(headers, &count.plenty(|it| &it.headers))),
+        })
+    }
+
+    /// Counts only disks that were read back within the time that the operator has `waited`. The peers
+    /// are asked to do that for as long as this is called every few seconds. `None` until this node has
+    /// counted its own blocks.
+    pub fn after_wipe(&self, waited: Duration) -> Option<AfterWipe> {
+        let (shared, asked, rule) = (&self.shared, Instant::now(), rule(&self.shared));
+        let since = asked.checked_sub(waited)?;
+        let latest = shared.copies.wipe_since().map_or(since, |other| other.max(since));
+        *shared.copies.wipe.lock() = Some(Wipe { since: latest, asked });
+        let (blocks, headers) = (own_blocks(shared)?, own_headers(shared));
+        let is_listed =
+            shared.archive.headers.inventory().unlisted(1..=shared.height()).next().is_none();
+        let offers = shared.copies.offers.lock();
+        let count = offers.count(Rule { read_since: Some(since), ..rule });
+        is_listed.then(|| AfterWipe {
+            state_copies: count.state_copies(),
+            scarce_blocks: size(&without(blocks, &count.spare_blocks())),
+            scarce_headers: size(&without(headers, &count.beyond_liars(|it| &it.headers))),
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! Calls the service `held`.
+
+use bytes::Bytes;
+use kestrel_net::{Lane, Peer};
+use tokio::time::timeout;
+
+use crate::{
+    archive::Heights,
+    framing::decode_list,
+    offers::Set,
+    params::{MOST_RANGES, SURVEY_PERIOD},
+    shared::Shared,
+    wire::{HELD, MAX_RANGES, Span},
+};
+
+/// The blocks `within` that a peer serves, and those in its own archive. A full reply may have left out
+/// lower ranges, which are asked for as long as a round allows.
+pub(super) async fn held(shared: &Shared, peer: &Peer, within: Heights) -> Option<[Set; 2]> {
+    let page = async |top| {
+        let request = Span { top, bottom: *within.start() }.encode();
+        let call = shared.network.call_within(peer, HELD, Lane::Urgent, request, SURVEY_PERIOD);
+        let lists: [_; 2] = decode_list(call.await.ok()?, 2).ok()?.try_into().ok()?;
+        let [served, archived] = lists.map(|list| heights_in(list, top));
+        Some([served?, archived?])
+    };
+    let goes_on_at = |lists: &[Set; 2]| {
+        let full = lists.iter().filter(|it| it.len() == MAX_RANGES);
+        full.filter_map(|it| it.first()?.start().checked_sub(1)).max()
+    };
+    let mut lists = page(*within.end()).await?;
+    let mut next = goes_on_at(&lists);
+    let rest = async {
+        while let Some(top) = next
+            && lists.iter().all(|it| it.len() < MOST_RANGES)
+            && let Some(more) = page(top).await
+        {
+            next = goes_on_at(&more);
+            lists.iter_mut().zip(more).for_each(|(list, more)| list.extend(more));
+        }
+    };
+    let _ = timeout(SURVEY_PERIOD, rest).await;
+    Some(lists)
+}
+
+fn heights_in(list: Bytes, top: u64) -> Option<Set> {
+    let spans = decode_list(list, MAX_RANGES).ok()?.into_iter().map(Span::decode);
+    let is_possible = |span: &Span| span.bottom <= span.top && span.top <= top;
+    spans.map(|span| span.ok().filter(is_possible).map(Span::heights)).collect()
+}
