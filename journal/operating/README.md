@@ -20,6 +20,7 @@
 - [An addition left too few complete validators](bug-addition-left-too-few-copies.md). `kestrel validator add` counted the complete validators only if one was leaving.
 - [A passing error made a backup forget that it lacked the state](bug-backup-forgot-its-retry.md). If its node was wiped while it copied the state, `db backup --follow` raised no height for up to an hour, in silence.
 - [A backup went on in an empty mount point](bug-backup-into-an-empty-mount-point.md). When its disk was unmounted, `db backup --follow` made the folder again, and raised `height-N` over no state.
+- [A backup vouched for a block that its restore refused](bug-backup-kept-a-false-certificate.md). `db backup` said `every block` of a folder with a false certificate, and never mended it.
 - [A node ran inside its backup](bug-backup-named-by-a-link.md). If `BACKUP` or `SNAPSHOT` was a symbolic link, such as `latest`, the runbook's `cp` copied the link.
 - [A backup counted its retries in blocks, so a halt stopped it for good](bug-backup-retried-by-blocks.md). `db backup --follow` could hold every block of a halted chain, and yet restore only an old height.
 - [A backup counted as a copy when it was gone, or of another chain](bug-backup-that-counted-as-a-copy.md). A folder in `backups` is now offered to peers only while it is there, and only below the first block that differs from the node's proven headers.

@@ -10,6 +10,8 @@ The command now holds the archive against the state's height, and fails if the f
 **Fix.** Blocks count as missing up to the state or the newest header. A crash can take the last few, so that fails only if their whole file is gone or empty.
 A home that has never run, and has only a snapshot, has lost nothing.
 
+Another tester removed both files of handovers, which passed too. Once a node has the first header, its handovers must now lead to its newest block.
+
 **Cost.** A used home that is given a much newer snapshot fails the check until it has run. The message says so.
 
-**Test.** `neither_half_a_restore_nor_a_false_state_nor_a_lost_file_of_blocks_passes_for_sound`.
+**Test.** `neither_half_a_restore_nor_a_false_state_nor_a_lost_file_of_blocks_passes_for_sound`, and the end of `a_restore_has_the_handovers_although_both_of_their_files_are_damaged`.

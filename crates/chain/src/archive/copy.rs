@@ -1,5 +1,6 @@
 //! Copies verified blocks from one archive to another, for a backup or a restore. Every call blocks.
 
+mod certificates;
 mod descent;
 mod sets;
 #[cfg(test)]
@@ -130,11 +131,15 @@ impl BlockFolder {
 
     /// Reads a few of those, or of such headers, from the device, and syncs them. Damaged ones become
     /// gaps. False if none was left.
-    pub fn check_some(&self, heights: Heights) -> io::Result<bool> {
-        for shelf in [&self.0.blocks, &self.0.headers] {
+    pub fn check_some(&self, heights: Heights, genesis: &Genesis) -> io::Result<bool> {
+        for (shelf, has_certificates) in [(&self.0.blocks, true), (&self.0.headers, false)] {
             shelf.gaps(heights.clone());
             let Some(range) = shelf.inventory().unchecked(heights.clone()).pop() else { continue };
-            return shelf.check(range).map(|_| true);
+            let lowest = shelf.check(range.clone())?.lowest;
+            if has_certificates {
+                self.drop_false_certificates(lowest..=*range.end(), genesis)?;
+            }
+            return Ok(true);
         }
         Ok(false)
     }

@@ -31,6 +31,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Folder {
     pub path: PathBuf,
+    pub genesis: Genesis,
     lock: File,
 }
 
@@ -72,7 +73,7 @@ impl Folder {
     fn of_chain(path: &Path, genesis: &Genesis, lock: File) -> Result<Self> {
         let found = *read_json::<Genesis>(&path.join(GENESIS_FILE))?.chain_id();
         ensure!(found == *genesis.chain_id(), "it has the backup of another chain, {found}");
-        Ok(Self { path: std::path::absolute(path)?, lock })
+        Ok(Self { path: std::path::absolute(path)?, genesis: genesis.clone(), lock })
     }
 
     /// For a writer: fails if the path no longer leads to the folder that it has locked.

@@ -52,7 +52,7 @@ impl Scrub {
     ) -> Result<()> {
         let began = Instant::now();
         while let Some(heights) = self.left.front() {
-            if !blocks.check_some(heights.clone())? {
+            if !blocks.check_some(heights.clone(), &folder.genesis)? {
                 self.left.pop_front();
             } else if began.elapsed() >= BLOCK_TIME {
                 let left: u64 = self.left.iter().map(|it| blocks.unchecked(it.clone())).sum();

@@ -1,6 +1,8 @@
 //! `kestrel db verify`: reads all of a stopped node's state and blocks, and holds one against the other.
 
 use anyhow::{Context, Result, ensure};
+use kestrel_chain::{BlockFolder, saved_handovers};
+use kestrel_ledger::Trust;
 use kestrel_node::home::{Home, RESTORED_FILE};
 use kestrel_store::Store;
 
@@ -50,7 +52,20 @@ fn verify_blocks(home: &Home, state: u64) -> Result<u64> {
          snapshot, check the disk; then start the node to fetch what is missing from peers",
         dir.display()
     );
-    Ok(missing)
+    ensure_handovers(home, report.newest).map(|()| missing)
+}
+
+/// A node that joined by a checkpoint may lack them, but not once it has the first header.
+fn ensure_handovers(home: &Home, newest: u64) -> Result<()> {
+    let (blocks, mut trust) = (BlockFolder::open(&home.chain_dir())?, Trust::new(&home.genesis));
+    let Some(top) = blocks.header(1).and(blocks.header(newest)) else { return Ok(()) };
+    let _ = saved_handovers(&home.chain_dir()).iter().try_for_each(|it| trust.restore(it));
+    ensure!(
+        trust.sets().iter().any(|it| it.digest() == top.set),
+        "handovers that lead to block {newest} are missing: check the disk, and start the node to \
+         fetch them from peers"
+    );
+    Ok(())
 }
 
 /// Whether it has never had a block, as when it has just been given a snapshot.

@@ -161,3 +161,26 @@ fn a_bad_sector_in_the_nodes_state_costs_only_what_the_folder_lacks_and_only_whi
     shell.write("recovered", "");
     eventually(|| height_of(&shell, "kept") == Some(top));
 }
+
+#[test]
+fn a_false_certificate_in_the_folder_is_mended_although_its_checksum_fits() {
+    let (shell, kept, top) = halted_chain();
+    shell.ok(BACK_UP);
+    let name = "kept/blocks/0000000000.blocks-v1";
+    let mut bytes = fs::read(shell.path(name)).unwrap();
+    let number = |at: usize, size| {
+        bytes[at..at + size].iter().fold(0, |all, it| all << 8 | usize::from(*it))
+    };
+    let slot = 16 * kept as usize;
+    let (at, length, other) = (number(slot, 7), number(slot + 8, 4), number(16 * top as usize, 7));
+    let certificate = other..other + 4 + number(other, 4);
+    bytes.copy_within(certificate, at);
+    let checksum = crc32fast::hash(&[&kept.to_be_bytes(), &bytes[at..at + length]].concat());
+    bytes[slot + 12..slot + 16].copy_from_slice(&checksum.to_be_bytes());
+    shell.write(name, bytes);
+    fails(&shell, RESTORE, &format!("block {kept} is damaged"));
+    shell.ok(BACK_UP);
+    assert!(shell.ok(RESTORE).contains("every block"));
+    let restored = kestrel_chain::BlockFolder::open(&shell.path("net/node4/data/chain")).unwrap();
+    assert!(restored.certificate(kept).is_some());
+}

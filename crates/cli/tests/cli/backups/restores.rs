@@ -105,4 +105,10 @@ fn a_restore_has_the_handovers_although_both_of_their_files_are_damaged() {
     }
     shell.ok(RESTORE);
     assert!(saved.len() == 1 && handovers("net/node4/data/chain") == saved);
+
+    shell.ok("db verify --home net/node4");
+    for name in ["handovers-v1", "handovers-copy-v1"] {
+        fs::remove_file(shell.path("net/node4/data/chain").join(name)).unwrap();
+    }
+    fails(&shell, "db verify --home net/node4", "handovers that lead to block");
 }
