@@ -58,6 +58,6 @@ pub enum Dropped {
     StaleNonce,
     /// It was parked for too long.
     Expired,
-    /// It was parked, and its room was needed.
+    /// Its room was needed, while it was parked or by its sender's next nonce.
     Evicted,
 }

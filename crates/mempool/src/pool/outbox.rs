@@ -3,13 +3,14 @@
 //! Each client's address has a queue, and the queues [take turns](super::shares), weighted by what has
 //! lately become final of each. So one client's junk stands ahead of nobody else, and earns no weight.
 //!
-//! A transfer leaves only when it is final, when its nonce is used, or while it is [parked](parking),
-//! that is, proven not to apply. So a flood can have new transfers refused, but cannot push out a valid
-//! one. Of *rivals*, which have one sender and one nonce, only the first leaves this node, since no
-//! other node would know which that was.
+//! A transfer leaves only when it is final, when its nonce is used, while it is [parked](parking), that
+//! is, proven not to apply, or when its sender's next nonce needs its [room]. So a flood can have new
+//! transfers refused, but cannot push out a valid one. Of *rivals*, which have one sender and one nonce,
+//! only the first leaves this node, since no other node would know which that was.
 
 mod adoption;
 mod parking;
+mod room;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, hash_map},
@@ -25,7 +26,7 @@ use super::{
 };
 use crate::{
     Config, Dropped, Fate, Full,
-    params::{CLAIM_MARGIN, MERIT_BLOCKS, OF_FREE_ROOM, STUCK_BLOCKS},
+    params::{CLAIM_MARGIN, MERIT_BLOCKS, STUCK_BLOCKS},
     recent::Recent,
     select::Accounts,
 };
@@ -205,23 +206,7 @@ impl Outbox {
             !history.is_void(transfer) && self.entries.get(id).is_none_or(|held| held.is_parked)
         };
         let batch = Vec::from_iter(batch.iter().filter(is_new));
-        // Parked entries give way, so only the queues count.
-        let free = self.config.capacity.saturating_sub(self.queued());
-        if batch.len() > free || !batch.is_empty() && self.queued_for(client) > OF_FREE_ROOM * free
-        {
-            return Err(Full::Pool);
-        }
-        let mut growth = HashMap::<Address, usize>::default();
-        batch.iter().for_each(|(_, transfer)| *growth.entry(transfer.from).or_default() += 1);
-        let mut crowded = Vec::new();
-        for (address, growth) in growth {
-            let sender = self.senders.get(&address);
-            let (held, parked) = sender.map_or((0, 0), |it| (it.by_nonce.len(), it.parked));
-            if held - parked + growth > self.config.per_sender {
-                return Err(Full::Sender(address));
-            }
-            crowded.extend((held + growth > self.config.per_sender).then_some(address));
-        }
+        let crowding = self.room_for(client, &batch, accounts, history)?;
         let mut queued = 0;
         for (id, transfer) in batch {
             let is_parked = accounts.refutes(transfer);
@@ -235,7 +220,7 @@ impl Outbox {
                 self.wake(&transfer.from, nonce, most);
             }
         }
-        self.evict(&crowded);
+        self.evict(crowding);
         Ok(queued)
     }
 

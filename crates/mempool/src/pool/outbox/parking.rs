@@ -179,22 +179,4 @@ impl Outbox {
             self.discard(id, Dropped::Expired);
         }
     }
-
-    /// Brings the `crowded` senders within their bound by their furthest parked entries, and then the
-    /// whole outbox by those that were parked longest.
-    pub(super) fn evict(&mut self, crowded: &[Address]) {
-        for address in crowded {
-            let list = &self.senders[address].by_nonce;
-            let parked =
-                list.iter().rev().map(|(_, id)| *id).filter(|id| self.entries[id].is_parked);
-            let excess =
-                Vec::from_iter(parked.take(list.len().saturating_sub(self.config.per_sender)));
-            excess.into_iter().for_each(|id| self.discard(id, Dropped::Evicted));
-        }
-        while self.entries.len() > self.config.capacity
-            && let Some(&id) = self.parked.values().next()
-        {
-            self.discard(id, Dropped::Evicted);
-        }
-    }
 }
