@@ -20,10 +20,12 @@ use crate::{governance, health};
 impl Api {
     /// How long this node has been without a new final block.
     pub(super) fn block_age(&self) -> Option<Duration> {
-        let tip = self.0.node.get()?.chain.tip().borrow().clone()?;
+        let chain = &self.0.node.get()?.chain;
+        // In this order, so that a node which catches up meanwhile is not current with its old tip.
+        let (is_current, tip) = (chain.is_current(), chain.tip().borrow().clone()?);
         let stamp = UNIX_EPOCH + Duration::from_millis(tip.block.header().timestamp);
         let stamped_age = stamp.elapsed().unwrap_or_default();
-        Some(self.0.block_age.lock().observe(Instant::now(), tip.height(), stamped_age))
+        Some(self.0.block_age.lock().observe(Instant::now(), tip.height(), stamped_age, is_current))
     }
 
     pub(super) fn status(&self) -> Status {

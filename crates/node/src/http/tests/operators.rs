@@ -72,6 +72,7 @@ async fn a_leaders_timestamp_neither_hides_a_halt_nor_feigns_one() {
     for stamp in [now() + Duration::from_mins(50), Duration::from_secs(1)] {
         let mut rig = Rig::running();
         rig.finalize(Vec::new(), Vec::new(), true).await;
+        rig.chains[0].0.caught_up().await;
         rig.client.status().await.unwrap();
         let (template, set) = (rig.committee.step().block, rig.committee.set().clone());
         let header = Header { timestamp: stamp.as_millis() as u64, ..template.header().clone() };
