@@ -115,6 +115,12 @@ impl<K: Ord + Copy, G> Permit<K, G> {
         !self.limiter.0.lock().permits.contains_key(&self.id)
     }
 
+    /// Frees its amount and drops its guard.
+    pub fn evict(&self) {
+        let entry = self.limiter.0.lock().remove(self.id);
+        drop(entry);
+    }
+
     /// Takes `amount` more, as [`ConcurrencyLimiter::acquire`] would, unless the permit would then be
     /// larger than `most`. Says whether it did.
     pub fn grow(&self, amount: usize, most: usize) -> bool {
@@ -142,8 +148,7 @@ impl<K: Ord + Copy, G> Permit<K, G> {
 
 impl<K: Ord + Copy, G> Drop for Permit<K, G> {
     fn drop(&mut self) {
-        let entry = self.limiter.0.lock().remove(self.id);
-        drop(entry);
+        self.evict();
     }
 }
 

@@ -321,8 +321,8 @@ impl<T: Transport> Driver<T> {
         let (shared, commands) = (self.shared.clone(), self.commands.upgrade());
         let estimate = async move {
             let (version, deadline) = (shared.store.head()?, (now() + SIZE_DEADLINE).into());
-            let priority = Priority::Query;
-            let load = Load { shared, commands: commands?, version, priority, deadline };
+            let (priority, asked) = (Priority::Query, Arc::default());
+            let load = Load { shared, commands: commands?, version, priority, deadline, asked };
             let (proof, unsettled) = load.run(keys.clone(), true, |_| {}).await.ok()?;
             (unsettled == 0).then(|| fill::estimate_size(&proof, &keys))
         };

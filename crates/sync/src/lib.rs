@@ -41,6 +41,7 @@
 //! the server's `budget`). A thin `driver` runs them on tokio. Only `check` turns a reply into
 //! nodes. `docs/sync.md` has the protocol.
 
+mod allowances;
 mod check;
 mod command;
 mod config;
@@ -66,6 +67,7 @@ mod transport;
 pub mod wire;
 mod workers;
 
+pub use allowances::Asker;
 pub use config::Config;
 pub use kestrel_limit::{Downlink, Flow};
 pub use load::Phase;

@@ -10,6 +10,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
 use kestrel_store::{Reads, Version};
@@ -63,6 +64,8 @@ pub(crate) struct Load {
     pub priority: Priority,
     /// No slow peer is waited for beyond this.
     pub deadline: Instant,
+    /// How many keys it has asked of peers.
+    pub asked: Arc<AtomicUsize>,
 }
 
 /// A load that has read what the store holds, or has found the disk too slow.
@@ -348,6 +351,7 @@ impl Load {
         if holes.is_empty() || Instant::now() >= self.deadline {
             return None;
         }
+        self.asked.fetch_add(holes.iter().map(|hole| hole.keys.len()).sum(), Relaxed);
         let ((waiter, delivery), deadline) = (oneshot::channel(), self.deadline.into_std());
         let load = lookup::Load {
             waiter,

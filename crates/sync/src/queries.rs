@@ -7,6 +7,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use kestrel_store::Version;
 use kestrel_trie::{Fragment, Key, Lookup, NodeId};
 use tokio::runtime::Handle;
@@ -19,17 +20,21 @@ use crate::params::lookup::LAST_CALL;
 use crate::params::queries::{
     FULL_BATCH, GATHER_A_KEY, LONGEST_GATHER, MAX_BATCH, MAX_FETCHES, MAX_WAITING,
 };
-use crate::{Priority, Syncer, Unavailable};
+use crate::{Asker, Priority, Syncer, Unavailable};
 
 /// Answers clients. It stops with its last clone.
 #[derive(Clone)]
 pub struct Queries {
-    waiting: mpsc::Sender<Query>,
+    waiting: mpsc::UnboundedSender<Query>,
+    places: ConcurrencyLimiter<Asker>,
 }
 
 struct Query {
     version: Version,
     key: Key,
+    asker: Asker,
+    /// Until its batch begins.
+    place: Option<Permit<Asker>>,
     deadline: Instant,
     reply: oneshot::Sender<Result<Arc<Fragment>, Unavailable>>,
 }
@@ -37,10 +42,10 @@ struct Query {
 impl Queries {
     /// Starts on `runtime`. If that is the callers' own, a query wakes no other thread by itself.
     pub fn spawn(syncer: Syncer, runtime: &Handle) -> Self {
-        let (waiting, inbox) = mpsc::channel(MAX_WAITING);
+        let (waiting, inbox) = mpsc::unbounded_channel();
         let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
         runtime.spawn(Batches { syncer, fetches }.run(inbox));
-        Self { waiting }
+        Self { waiting, places: ConcurrencyLimiter::new(MAX_WAITING, Ties::RefuseNewcomer) }
     }
 
     /// A proof under `version` that settles `key`, and may hold other callers' keys too.
@@ -50,12 +55,12 @@ impl Queries {
         &self,
         version: Version,
         key: Key,
+        asker: Asker,
         deadline: Instant,
     ) -> Result<Arc<Fragment>, Unavailable> {
         let (reply, answer) = oneshot::channel();
-        if self.waiting.try_send(Query { version, key, deadline, reply }).is_err() {
-            return Err(Unavailable::Overloaded);
-        }
+        let place = Some(self.places.acquire(asker, 1, ()).ok_or(Unavailable::Overloaded)?);
+        let _ = self.waiting.send(Query { version, key, asker, place, deadline, reply });
         answer.await.unwrap_or(Err(Unavailable::Overloaded))
     }
 }
@@ -66,7 +71,7 @@ struct Batches {
 }
 
 impl Batches {
-    async fn run(self, mut inbox: mpsc::Receiver<Query>) {
+    async fn run(self, mut inbox: mpsc::UnboundedReceiver<Query>) {
         let (mut waiting, mut due) = (Vec::new(), Instant::now());
         while inbox.recv_many(&mut waiting, MAX_BATCH).await > 0 {
             if due > Instant::now() {
@@ -79,6 +84,8 @@ impl Batches {
                 };
                 let _ = timeout_at(due, fill_up).await;
             }
+            // To drop a query refuses it.
+            waiting.retain_mut(|query| query.place.take().is_some_and(|it| !it.is_evicted()));
             let (began, mut asked) = (Instant::now(), 0);
             while let Some(version) = waiting.first().map(|query| query.version.clone()) {
                 let batch = waiting.extract_if(.., |query| query.version == version).collect();
@@ -103,12 +110,17 @@ impl Batches {
         // In this order, since a run that was given up may be read at any moment.
         let is_read = begun.is_read();
         let held = Arc::new(Fragment::gather(root, &keys, &begun.pieces().all()));
-        let mut cold = settle(batch, &held);
-        let wanted = cold.len();
+        let (unsettled, mut cold) = (settle(batch, &held), Vec::new());
+        let wanted = unsettled.len();
         let (shared, place) = (&self.syncer.shared, self.fetches.clone().try_acquire_owned());
-        let admit = || place.is_ok() && shared.admit_cold(&shared.cold_queries, 1);
-        let refused = cold.extract_if(.., |_| !admit());
-        refused.for_each(|query| query.refuse(Unavailable::Overloaded));
+        for query in unsettled {
+            let has_place = place.as_ref().or(Err(Unavailable::Overloaded));
+            match has_place.and_then(|_| shared.admit_cold(&shared.allowances.few, query.asker, 1))
+            {
+                Ok(()) => cold.push(query),
+                Err(why) => query.refuse(why),
+            }
+        }
 
         let asked = cold.len();
         if asked > 0 {

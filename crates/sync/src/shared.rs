@@ -2,19 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use kestrel_limit::LeakyBucket;
 use kestrel_store::Store;
 use kestrel_work::{Background, Job, Room, Urgency};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
+use crate::Unavailable;
+use crate::allowances::{Allowances, Asker, ColdKeys};
 use crate::config::Config;
 use crate::imports::Imports;
 use crate::local::Local;
 use crate::local::reading::Reader;
-use crate::params::queries::COLD_BURST;
 use crate::priority::Priority;
 use crate::stats::Stats;
 use crate::wire::Purpose;
@@ -32,14 +30,7 @@ pub(crate) struct Shared {
     pub imports: Imports,
     pub room: Room,
     pub stats: Mutex<Stats>,
-    /// For keys that [`Queries`](crate::Queries) must ask of peers.
-    pub cold_queries: Mutex<LeakyBucket>,
-    /// For keys that are loaded as [`Priority::Query`], and for the node's own samples. Each has its own
-    /// limit, so that no kind of query can use up another's.
-    pub cold_loads: Mutex<LeakyBucket>,
-    pub cold_samples: Mutex<LeakyBucket>,
-    /// What one key adds to any of them.
-    cold_key: Duration,
+    pub allowances: Allowances,
 }
 
 impl Shared {
@@ -58,18 +49,22 @@ impl Shared {
             imports: Imports::default(),
             room: Room::default(),
             stats: Mutex::default(),
-            cold_queries: Mutex::default(),
-            cold_loads: Mutex::default(),
-            cold_samples: Mutex::default(),
-            cold_key: Duration::from_secs(1) / config.cold_queries_a_second.max(1),
+            allowances: Allowances::new(config.cold_queries_a_second),
         })
     }
 
-    /// Counts so many keys against one of the limits on queries, unless that is used up or
+    /// Counts so many keys against the asker's share of `allowance`, unless that is used up or
     /// there is no room to store what they would fetch.
-    pub fn admit_cold(&self, limit: &Mutex<LeakyBucket>, keys: usize) -> bool {
-        let (now, cost) = (Instant::now().into_std(), self.cold_key * keys as u32);
-        !self.imports.is_full() && limit.lock().try_add(now, cost, COLD_BURST)
+    pub fn admit_cold(
+        &self,
+        allowance: &ColdKeys,
+        asker: Asker,
+        keys: usize,
+    ) -> Result<(), Unavailable> {
+        if self.imports.is_full() {
+            return Err(Unavailable::Overloaded);
+        }
+        allowance.take(asker, keys).then_some(()).ok_or(Unavailable::OverShare)
     }
 
     /// The threads that verify and join paths for this priority.

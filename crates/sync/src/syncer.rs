@@ -2,15 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use kestrel_limit::LeakyBucket;
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId, Update};
 use kestrel_work::Pause;
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use crate::allowances::{Asker, ColdKeys};
 use crate::command::Command;
 use crate::driver;
 use crate::load::{Load, Phase};
@@ -33,6 +33,9 @@ pub enum Unavailable {
     /// Too many queries are waiting.
     #[error("too many queries are waiting")]
     Overloaded,
+    /// The asker has had its share of the keys that are fetched for queries.
+    #[error("this address asks for too much that the node must fetch from its peers")]
+    OverShare,
     /// The store cannot be read.
     #[error(transparent)]
     Store(Arc<kestrel_store::Error>),
@@ -97,41 +100,50 @@ impl Syncer {
         enter: impl Fn(Phase),
     ) -> Result<Arc<Fragment>, Unavailable> {
         if priority == Priority::Query {
-            self.admit(&self.shared.cold_loads, keys)?;
+            return self.query(version, keys, None, deadline).await;
         }
-        self.load_admitted(version, keys, priority, deadline, enter).await
+        prove(&self.prepare(version.clone(), priority, deadline), keys, enter).await
     }
 
-    /// [`Self::load`] as a query of the node's own. Clients' queries cannot use up its allowance.
+    /// [`Self::load`] as a query. The keys that must be asked of peers count against the asker's share.
+    pub async fn query(
+        &self,
+        version: &Version,
+        keys: &[Key],
+        asker: Asker,
+        deadline: Instant,
+    ) -> Result<Arc<Fragment>, Unavailable> {
+        let allowance = self.shared.allowances.for_list(keys.len());
+        self.load_within(allowance, version, keys, asker, deadline).await
+    }
+
+    /// [`Self::query`] for a check of the node's own. Clients' queries cannot use up its allowance.
     pub async fn sample(
         &self,
         version: &Version,
         keys: &[Key],
+        asker: Asker,
         deadline: Instant,
     ) -> Result<Arc<Fragment>, Unavailable> {
-        self.admit(&self.shared.cold_samples, keys)?;
-        self.load_admitted(version, keys, Priority::Query, deadline, |_| {}).await
+        self.load_within(&self.shared.allowances.samples, version, keys, asker, deadline).await
     }
 
-    fn admit(&self, limit: &Mutex<LeakyBucket>, keys: &[Key]) -> Result<(), Unavailable> {
-        let is_admitted =
-            self.shared.store.is_complete() || self.shared.admit_cold(limit, keys.len());
-        is_admitted.then_some(()).ok_or(Unavailable::Overloaded)
-    }
-
-    async fn load_admitted(
+    async fn load_within(
         &self,
+        allowance: &ColdKeys,
         version: &Version,
         keys: &[Key],
-        priority: Priority,
+        asker: Asker,
         deadline: Instant,
-        enter: impl Fn(Phase),
     ) -> Result<Arc<Fragment>, Unavailable> {
-        let load = self.prepare(version.clone(), priority, deadline);
-        match load.run(keys.to_vec(), true, enter).await.map_err(Unavailable::Store)? {
-            (proof, 0) => Ok(proof),
-            (partial, missing) => Err(Unavailable::Late { missing, partial }),
+        let load = self.prepare(version.clone(), Priority::Query, deadline);
+        if keys.is_empty() || self.shared.store.is_complete() {
+            return prove(&load, keys, |_| {}).await;
         }
+        self.shared.admit_cold(allowance, asker, keys.len())?;
+        let proof = prove(&load, keys, |_| {}).await;
+        allowance.refund(asker, keys.len().saturating_sub(load.asked.load(Relaxed)));
+        proof
     }
 
     /// Brings the paths of `keys` into memory, as far as the deadline allows, for a block that may
@@ -236,6 +248,18 @@ impl Syncer {
             version,
             priority,
             deadline,
+            asked: Arc::default(),
         }
+    }
+}
+
+async fn prove(
+    load: &Load,
+    keys: &[Key],
+    enter: impl Fn(Phase),
+) -> Result<Arc<Fragment>, Unavailable> {
+    match load.run(keys.to_vec(), true, enter).await.map_err(Unavailable::Store)? {
+        (proof, 0) => Ok(proof),
+        (partial, missing) => Err(Unavailable::Late { missing, partial }),
     }
 }

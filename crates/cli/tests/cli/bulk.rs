@@ -1,8 +1,11 @@
 //! Many balances at one height, from a node that holds no state.
 
+use std::time::{Duration, Instant};
+
 use kestrel_ledger::Population;
 use kestrel_node::home::read_json;
 use serde_json::Value;
+use tokio::{runtime::Runtime, task::JoinSet};
 
 use crate::shell::Shell;
 
@@ -48,4 +51,28 @@ fn a_height_whose_state_is_no_longer_kept_is_refused_for_good() {
     shell.await_status("net/node0", |status| is_past(status) && status["unwritten_blocks"] == 0);
     let line = format!("balance {} --home net/node0 --height 1", "ab".repeat(32));
     shell.fails(&line, "does not keep the state at height 1");
+}
+
+#[test]
+fn one_address_cannot_take_all_places_for_queries_that_wait_for_a_height() {
+    let shell = Shell::with_testnet("");
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    let url = format!("{}/v1/accounts/{}?min_height=99999", shell.api(0), "ab".repeat(32));
+    let [greedy, other] = [2, 3].map(|host| {
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        client
+            .local_address(Some([127, 0, 0, host].into()))
+            .http2_prior_knowledge()
+            .build()
+            .unwrap()
+    });
+    Runtime::new().unwrap().block_on(async {
+        let mut flood = JoinSet::from_iter((0..300).map(|_| greedy.get(&url).send()));
+        // The first reply is to one that found no place.
+        assert_eq!(flood.join_next().await.unwrap().unwrap().unwrap().status(), 503);
+        let began = Instant::now();
+        assert_eq!(other.get(&url).send().await.unwrap().status(), 503);
+        assert!(began.elapsed() >= Duration::from_millis(900), "it was not allowed to wait");
+    });
 }

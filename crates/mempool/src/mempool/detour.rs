@@ -75,13 +75,13 @@ impl Mempool {
         };
         let batch = ingress.work(sort_out).await;
         let transfers = Vec::from_iter(batch.iter().map(|(_, transfer)| *transfer));
-        if self.prefilter(ingress, &transfers).await.is_err() {
+        if self.prefilter(ingress, origin, &transfers).await.is_err() {
             return;
         }
         let has_fee = self.0.genesis.fees().account > 0;
         let recipients = transfers.iter().filter(|_| has_fee).map(|it| it.to).collect();
-        let (accounts, Self(shared)) =
-            (self.accounts_of(&transfers, recipients).await, self.clone());
+        let Ok(accounts) = self.accounts_of(origin, &transfers, recipients).await else { return };
+        let Self(shared) = self.clone();
         let keep = move || {
             if shared.signatures.all_hold(&transfers) {
                 let pool = &mut *shared.pool.lock();

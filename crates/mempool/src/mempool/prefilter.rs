@@ -4,38 +4,48 @@
 //! are drawn at random. Whoever has no funds can make no transfer that is both funded and signed,
 //! and so fails that test whatever is drawn. A batch that fails has all of its accounts read, since
 //! it may be an honest mistake. Only so much of that is done for each block, and the rest is refused.
+//! That allowance is shared by origin, and so are the reads of a node that must ask its peers for accounts.
 
 use std::{
     collections::HashSet,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     thread,
+    time::{Duration, Instant},
 };
 
 use kestrel_ledger::{Address, Transfer};
+use kestrel_limit::Allowance;
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
 use crate::{
-    Full, Mempool,
+    Mempool, Unread,
     params::{SAMPLE, WASTE_A_BLOCK},
+    pool::Origin,
     select::{Accounts, account},
 };
+
+/// What a final block adds to the clock of the allowance, which knows no other time.
+const A_BLOCK: Duration = Duration::from_secs(1);
 
 /// One way into the pool. Clients and peers each have their own, so that a flood from one side does
 /// not hold up the other, and each may use half of the cores, or two threads.
 pub(crate) struct Ingress {
     workers: Arc<Semaphore>,
-    wasted: AtomicUsize,
+    /// For transfers that seem useless, with its clock.
+    waste: Mutex<(Allowance<Origin>, Instant)>,
 }
 
+/// A batch is not worth checking. These accounts were read to find that out.
+pub(crate) struct Junk(pub Accounts);
+
 impl Ingress {
-    pub fn new() -> Self {
+    pub fn new(largest_batch: usize) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let workers = (cores / 2).max(2);
-        Self { workers: Arc::new(Semaphore::new(workers)), wasted: AtomicUsize::new(0) }
+        let waste = (Allowance::per_second(WASTE_A_BLOCK, A_BLOCK, largest_batch), Instant::now());
+        Self { workers: Arc::new(Semaphore::new(workers)), waste: waste.into() }
     }
 
     /// Runs `work` on a blocking thread. Its slot is held until it ends, even if the caller gives up.
@@ -49,28 +59,31 @@ impl Ingress {
     }
 
     /// Whether so many useless transfers may be looked at. Later blocks pay for any excess.
-    pub fn may_waste(&self, transfers: usize) -> bool {
-        let add = |wasted| (wasted < WASTE_A_BLOCK).then_some(wasted + transfers);
-        self.wasted.fetch_update(Relaxed, Relaxed, add).is_ok()
+    pub fn may_waste(&self, origin: Origin, transfers: usize) -> bool {
+        let (allowance, clock) = &mut *self.waste.lock();
+        allowance.take(*clock, origin, transfers)
     }
 
     pub fn on_final(&self) {
-        let _ =
-            self.wasted.fetch_update(Relaxed, Relaxed, |it| Some(it.saturating_sub(WASTE_A_BLOCK)));
+        self.waste.lock().1 += A_BLOCK;
     }
 }
 
 impl Mempool {
     /// Decides whether a batch's `new` transfers are worth checking, and returns the accounts that
-    /// were read for that. A sender whose account cannot be had counts as funded.
+    /// were read for that. A sender whose account cannot be had counts as funded, unless the origin
+    /// has brought that about.
     pub(crate) async fn prefilter(
         &self,
         ingress: &Ingress,
+        origin: Origin,
         new: &[Transfer],
-    ) -> Result<Accounts, Full> {
+    ) -> Result<Accounts, Junk> {
         let mut sample: Vec<_> = new.sample(&mut rand::rng(), SAMPLE).copied().collect();
-        let (needed, accounts) = (sample.len().div_ceil(2), self.senders_of(&sample).await);
-        sample.retain(|transfer| !accounts.refutes(transfer));
+        let (needed, read) = (sample.len().div_ceil(2), self.senders_of(origin, &sample).await);
+        let is_over_share = matches!(read, Err(Unread::OverShare));
+        let accounts = read.unwrap_or_default();
+        sample.retain(|transfer| !is_over_share && !accounts.refutes(transfer));
         let mut good = sample.len();
         // To check all of a small batch, as the caller will, costs no more than this.
         if good >= needed && new.len() > SAMPLE {
@@ -79,32 +92,31 @@ impl Mempool {
         }
         if good >= needed {
             Ok(accounts)
-        } else if ingress.may_waste(new.len()) {
-            Ok(self.senders_of(new).await)
+        } else if ingress.may_waste(origin, new.len()) {
+            Ok(self.senders_of(origin, new).await.unwrap_or(accounts))
         } else {
-            Err(Full::Pool)
+            Err(Junk(accounts))
         }
     }
 
-    async fn senders_of(&self, transfers: &[Transfer]) -> Accounts {
-        self.accounts_of(transfers, HashSet::new()).await
+    async fn senders_of(&self, origin: Origin, transfers: &[Transfer]) -> Result<Accounts, Unread> {
+        self.accounts_of(origin, transfers, HashSet::new()).await
     }
 
     /// The accounts of the senders, and which of the `recipients` have none.
     pub(super) async fn accounts_of(
         &self,
+        origin: Origin,
         transfers: &[Transfer],
         mut recipients: HashSet<Address>,
-    ) -> Accounts {
+    ) -> Result<Accounts, Unread> {
         let senders: HashSet<_> = transfers.iter().map(|transfer| transfer.from).collect();
         let wanted = Vec::from_iter(senders.union(&recipients).copied());
-        let read = async {
-            let host = self.0.host.get().filter(|_| !senders.is_empty())?.upgrade()?;
-            let (height, state) = host.accounts(&wanted).await?;
-            let known = senders.iter().filter_map(|it| Some((*it, account(&state, it)?))).collect();
-            recipients.retain(|it| account(&state, it).is_some_and(|it| it.is_empty()));
-            Some(Accounts { height, known, absent: recipients, fees: self.0.genesis.fees() })
-        };
-        read.await.unwrap_or_default()
+        let host = self.0.host.get().filter(|_| !senders.is_empty()).and_then(|it| it.upgrade());
+        let (height, state) =
+            host.ok_or(Unread::Unavailable)?.accounts(&wanted, Some(origin)).await?;
+        let known = senders.iter().filter_map(|it| Some((*it, account(&state, it)?))).collect();
+        recipients.retain(|it| account(&state, it).is_some_and(|it| it.is_empty()));
+        Ok(Accounts { height, known, absent: recipients, fees: self.0.genesis.fees() })
     }
 }

@@ -26,7 +26,7 @@ use tokio::time::timeout;
 
 use super::{
     Api, Wanted,
-    reply::{JSON, Path, Query, Refusal, Reply, read_json},
+    reply::{JSON, Path, Query, Refusal, Reply},
     sender::{A_QUERY, Sender},
 };
 
@@ -107,15 +107,18 @@ pub(super) async fn accounts(
     headers: HeaderMap,
     body: Body,
 ) -> Reply<Response> {
-    let (AccountsQuery { addresses, height, proof }, _charge) =
-        read_json(&api, &sender, &headers, body, MAX_ADDRESSES * ADDRESS_BYTES).await?;
+    let (AccountsQuery { addresses, height, proof }, mut upload) =
+        api.0.bodies.read_json(&sender, &headers, body, MAX_ADDRESSES * ADDRESS_BYTES).await?;
     if addresses.len() > MAX_ADDRESSES {
         let why = format!("ask for at most {MAX_ADDRESSES} at a time, and name the same `height`");
         return Err(Refusal::new(ErrorCode::TooLarge, why));
     }
+    let wanted = height.map_or(Wanted::Current(0), Wanted::Exactly);
+    // To wait for a height costs the client nothing, so it must hold no turn meanwhile.
+    upload.wait_for(find(&api, &sender, &[], wanted, false)).await??;
+    upload.turn_to_query().await?;
     let _room = api.0.addresses.acquire_many(addresses.len() as u32).await;
     let keys: Vec<_> = addresses.iter().map(Address::key).collect();
-    let wanted = height.map_or(Wanted::Current(0), Wanted::Exactly);
     let found = find(&api, &sender, &keys, wanted, proof).await?;
     let write = move || {
         let mut json = serde_json::to_vec(&found.answer(&keys)?).expect("plain data");
@@ -144,7 +147,7 @@ async fn find(
 ) -> Reply<Found> {
     let node = api.node()?;
     sender.charge(A_QUERY * keys.len() as u32);
-    let found = timeout(TIMEOUT, node.backend.accounts(keys, wanted)).await;
+    let found = timeout(TIMEOUT, node.backend.accounts(keys, wanted, sender.address)).await;
     let (height, state) = found.map_err(|_| not_held())??;
     let finality = match with_proof && height > 0 {
         true => Some(node.chain.proof(height).await.map_err(|absent| match wanted {

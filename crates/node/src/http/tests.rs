@@ -5,6 +5,7 @@ mod bulk;
 mod clients;
 mod operators;
 mod payments;
+mod slow;
 
 use std::time::Duration;
 
@@ -63,9 +64,13 @@ impl Backend for State {
     fn accounts<'a>(
         &'a self,
         _: &'a [Key],
-        _: Wanted,
+        wanted: Wanted,
+        _: IpAddr,
     ) -> BoxFuture<'a, Result<(u64, Arc<Fragment>), ApiError>> {
         let (height, state) = self.0.lock().clone();
+        if matches!(wanted, Wanted::Exactly(later) if later > height) {
+            return std::future::pending().boxed();
+        }
         std::future::ready(Ok((height, Arc::new(state)))).boxed()
     }
 }

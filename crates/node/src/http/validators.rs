@@ -14,8 +14,9 @@ use utoipa::IntoParams;
 
 use super::{
     Api,
-    reply::{MAX_JSON_BYTES, Query, Refusal, Reply, read_json},
+    reply::{Query, Refusal, Reply},
     sender::Sender,
+    uploads::MAX_JSON_BYTES,
 };
 
 /// A handover is about a kilobyte, and at most 60.
@@ -64,8 +65,9 @@ pub(super) async fn change(
     headers: HeaderMap,
     body: Body,
 ) -> Reply<(StatusCode, Json<ChangeAccepted>)> {
-    let (change, _charge) =
-        read_json::<Change>(&api, &sender, &headers, body, MAX_JSON_BYTES).await?;
+    let (change, mut upload) =
+        api.0.bodies.read_json::<Change>(&sender, &headers, body, MAX_JSON_BYTES).await?;
+    upload.turn_to_submit().await?;
     current_chain(&api)?;
     let serial = change.serial;
     match api.0.mempool.submit_change(change).await {

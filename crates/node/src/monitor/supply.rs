@@ -100,6 +100,6 @@ async fn try_keys(state: &State) -> Option<bool> {
         return None;
     }
     let keys = [(); KEYS].map(|()| Key(rand::random()));
-    let (_, proof) = state.read_some(&keys).await?;
+    let (_, proof) = state.read_some(&keys, None).await.ok()?;
     Some(keys.iter().filter(|key| proof.get(key) == Lookup::Missing).count() <= FORGIVEN_KEYS)
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kestrel_sync::{Config, Priority, Spoil, Unavailable};
+use futures::future::join_all;
+use kestrel_sync::{Asker, Config, Priority, Spoil, Unavailable};
 use kestrel_trie::{Key, Leaf, Lookup, Value};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -233,7 +234,7 @@ fn each_query_of_a_batch_has_its_own_deadline() {
         let joiner = join(&world).await;
         let (head, began) = (joiner.store.head().unwrap(), Instant::now());
         let hasty = async {
-            let answer = joiner.queries.get(head, world.chain.random_key(), began).await;
+            let answer = joiner.queries.get(head, world.chain.random_key(), None, began).await;
             (answer, began.elapsed())
         };
         let ((hasty, took), patient) = tokio::join!(hasty, joiner.query(world.chain.random_key()));
@@ -248,8 +249,7 @@ fn a_flood_of_queries_is_refused_and_costs_no_vote() {
         let world = world(3);
         let joiner = join(&world).await;
         let answers = queries(&world, &joiner, 30).await;
-        let refused =
-            answers.iter().filter(|answer| matches!(answer, Err(Unavailable::Overloaded)));
+        let refused = answers.iter().filter(|answer| matches!(answer, Err(Unavailable::OverShare)));
         assert!(refused.count() > 10_000);
         assert!(answers.iter().flatten().count() > 4000);
     });
@@ -263,10 +263,61 @@ fn a_flood_of_lists_leaves_the_nodes_own_samples_their_allowance() {
         let (head, deadline) = (joiner.store.head().unwrap(), Instant::now() + SECOND);
         let keys: Vec<_> = (0..2500).map(|_| world.chain.random_key()).collect();
         let list = || joiner.syncer.load(&head, &keys, Priority::Query, deadline);
-        let (first, second, sample) =
-            tokio::join!(biased; list(), list(), joiner.syncer.sample(&head, &keys, deadline));
-        assert!(first.is_ok() && matches!(second, Err(Unavailable::Overloaded)));
+        let (first, second, sample) = tokio::join!(biased; list(), list(), joiner.syncer.sample(&head, &keys, None, deadline));
+        assert!(first.is_ok() && matches!(second, Err(Unavailable::OverShare)));
         assert!(sample.is_ok());
+    });
+}
+
+fn asker(host: u8) -> Asker {
+    Some([10, 0, 0, host].into())
+}
+
+#[test]
+fn one_askers_flood_of_lists_or_samples_leaves_room_for_another() {
+    simulate(async {
+        let world = world(3);
+        let joiner = join(&world).await;
+        let (head, syncer) = (joiner.store.head().unwrap(), &joiner.syncer);
+        let keys = Vec::from_iter((0..2500).map(|_| world.chain.random_key()));
+        let (askers, deadline) = ([1, 1, 2].map(asker), Instant::now() + SECOND);
+        let lists = join_all(askers.map(|it| syncer.query(&head, &keys, it, deadline)));
+        let samples = join_all(askers.map(|it| syncer.sample(&head, &keys, it, deadline)));
+        for answers in <[_; 2]>::from(tokio::join!(lists, samples)) {
+            assert!(matches!(answers[..], [Ok(_), Err(Unavailable::OverShare), Ok(_)]));
+        }
+    });
+}
+
+#[test]
+fn one_askers_flood_of_single_queries_leaves_room_for_another() {
+    simulate(async {
+        let world = world(3);
+        let joiner = join(&world).await;
+        let (head, deadline) = (joiner.store.head().unwrap(), Instant::now() + SECOND);
+        let ask =
+            |it| joiner.queries.get(head.clone(), world.chain.random_key(), asker(it), deadline);
+        let all = join_all(std::iter::repeat_n(1, 5000).chain([2]).map(ask));
+        let answers = tokio::task::unconstrained(all).await;
+        assert!(matches!(answers[..], [Ok(_), .., Err(Unavailable::Overloaded), Ok(_)]));
+    });
+}
+
+#[test]
+fn lists_of_held_keys_use_up_no_allowance() {
+    simulate(async {
+        let world = world(3);
+        let joiner = join(&world).await;
+        let keys = Vec::from_iter((0..2500).map(|_| world.chain.random_key()));
+        let ask = async || {
+            let head = joiner.store.head().unwrap();
+            joiner.syncer.query(&head, &keys, asker(1), Instant::now() + SECOND).await.unwrap();
+        };
+        ask().await;
+        sleep(2 * SECOND).await;
+        for _ in 0..10 {
+            ask().await;
+        }
     });
 }
 
@@ -277,8 +328,7 @@ fn every_path_that_a_flood_of_queries_fetched_survives_a_clean_stop() {
         let joiner = join(&world).await;
         let keys: Vec<_> = (0..3000).map(|_| world.chain.random_key()).collect();
         for keys in keys.chunks(100) {
-            let answers =
-                futures::future::join_all(keys.iter().map(|key| joiner.query(*key))).await;
+            let answers = join_all(keys.iter().map(|key| joiner.query(*key))).await;
             assert!(answers.iter().all(Result::is_ok));
         }
         joiner.syncer.flush().unwrap();

@@ -139,7 +139,7 @@ impl Joiner {
     /// Answers a query, which must be right if it is answered. Returns how long that took.
     pub async fn query(&self, key: Key) -> Result<Duration, Unavailable> {
         let (head, started) = (self.store.head().unwrap(), Instant::now());
-        let proof = self.queries.get(head.clone(), key, started + SECOND).await?;
+        let proof = self.queries.get(head.clone(), key, None, started + SECOND).await?;
         assert_eq!(proof.get(&key), self.chain.get(&key, head.height()), "a wrong answer");
         assert_eq!(proof.hash(), head.root());
         Ok(started.elapsed())

@@ -2,15 +2,18 @@
 //!
 //! Anyone can claim to be such a peer, and its junk would count against this node at the leaders. So a
 //! transfer is adopted only if it would apply after its sender's others, and into a small room, which is
-//! tiny once adopted transfers have turned into junk. Nothing that is parked here wakes by being handed
-//! over, or two nodes could keep it alive for ever.
+//! tiny once adopted transfers have turned into junk. A peer then earns more by transfers that become
+//! final. Nothing that is parked here wakes by being handed over, or two nodes could keep it alive for ever.
 
 use foldhash::HashMap;
 use kestrel_ledger::{Account, Address, Transfer};
 
-use super::{Client, History, Identified, Origin, Outbox};
+use super::{Client, History, Identified, Origin, Outbox, Queue};
 use crate::{
-    params::{ADOPTED, ADOPTED_AFTER_JUNK, ADOPTED_ROOMS, JUNK_PENALTY_BLOCKS},
+    params::{
+        ADOPTED, ADOPTED_A_FINAL, ADOPTED_AFTER_JUNK, ADOPTED_ROOMS, JUNK_PENALTY_BLOCKS,
+        MERIT_BLOCKS,
+    },
     select::Accounts,
 };
 
@@ -32,15 +35,25 @@ impl Penalty {
 impl Outbox {
     /// How many more transfers may be adopted from this peer.
     pub fn adoption_room(&self, origin: Origin) -> usize {
-        let room = if self.clock < self.penalty.until { ADOPTED_AFTER_JUNK } else { ADOPTED };
+        let mut share = self.share_of(origin, ADOPTED, |_| 0);
+        if self.clock < self.penalty.until {
+            let earned = |queue: &Queue| queue.merit * ADOPTED_A_FINAL / MERIT_BLOCKS;
+            share = share.min(self.share_of(origin, ADOPTED_AFTER_JUNK, earned));
+        }
+        let spare = (self.config.capacity / 2).saturating_sub(self.queued());
+        share.saturating_sub(self.queued_for(Client::Peer(origin))).min(spare)
+    }
+
+    /// A peer's part of `room`, and what it has `earned` beside that.
+    fn share_of(&self, origin: Origin, room: usize, earned: fn(&Queue) -> usize) -> usize {
         let others = self.queues.iter().filter(|(client, queue)| {
             matches!(client, Client::Peer(it) if *it != origin) && !queue.ids.is_empty()
         });
-        let (peers, held) = others.fold((1, 0), |(n, held), (_, it)| (n + 1, held + it.ids.len()));
+        let unearned = others.map(|(_, it)| it.ids.len().saturating_sub(earned(it)));
+        let (peers, held) = unearned.fold((1, 0), |(n, held), it| (n + 1, held + it));
         // Peers that came early hold more than a share, until their transfers leave.
-        let share = (room / peers).max(1).min((ADOPTED_ROOMS * room).saturating_sub(held));
-        let spare = (self.config.capacity / 2).saturating_sub(self.queued());
-        share.saturating_sub(self.queued_for(Client::Peer(origin))).min(spare)
+        let part = (room / peers).max(1).min((ADOPTED_ROOMS * room).saturating_sub(held));
+        part + self.queues.get(&Client::Peer(origin)).map_or(0, earned)
     }
 
     /// Takes on those of a peer's transfers that would apply, as far as there is room.

@@ -96,6 +96,25 @@ fn once_adopted_transfers_have_turned_into_junk_the_room_is_tiny_for_an_hour() {
     assert_eq!(pool.hand(peer(3), &third), ADOPTED / 2);
 }
 
+#[test]
+fn a_strangers_junk_does_not_keep_the_room_tiny_for_a_peer_whose_transfers_become_final() {
+    let mut pool = Pool::new(Config::default());
+    pool.hand(peer(1), &run_of(1, 1, 0..100));
+    pool.pass(STUCK_BLOCKS);
+    pool.review_all(0, 1);
+    pool.pass(1);
+
+    let pass = |pass: u64| {
+        let sent = Vec::from_iter((0..3000).map(|it| pay(pass * 3000 + it, 9, 1, 0)));
+        let adopted = pool.hand(peer(2), &sent);
+        pool.finalize(&sent[..adopted]);
+        pool.pass(2);
+        adopted
+    };
+    let adopted = Vec::from_iter((1..=8).map(pass));
+    assert!(matches!(adopted[..], [64, .., 3000]), "{adopted:?}");
+}
+
 fn run_of(from: u64, amount: u64, nonces: std::ops::Range<u64>) -> Vec<Identified> {
     nonces.map(|nonce| pay(from, 9, amount, nonce)).collect()
 }
