@@ -137,6 +137,18 @@ fn the_later_of_two_rivals_goes_on_once_the_earlier_is_parked() {
     assert_eq!(sent_on(&mut pool), [[valid], [valid]]);
 }
 
+/// P24 asks for this, and P23 for the opposite. See journal/mempool/bug-correction-replaces-an-overdraft.md.
+#[test]
+#[should_panic(expected = "the later has replaced the earlier")]
+fn the_earlier_of_two_rivals_comes_first_when_its_funds_are_late() {
+    let (mut pool, earlier, later) = (Pool::new(CONFIG), pay(1, 9, 11, 0), pay(1, 9, 10, 0));
+    pool.submit(&[earlier, later]).unwrap();
+    pool.pass(STUCK_BLOCKS);
+    pool.review_all(10, 0);
+    pool.finalize(&[pay(2, 1, 1, 0)]);
+    assert!(comes_first(&mut pool, &earlier, &later), "the later has replaced the earlier");
+}
+
 #[test]
 fn a_rival_from_a_peer_does_not_keep_our_clients_transfer_from_being_forwarded() {
     let (mut pool, valid) = (Pool::new(CONFIG), pay(1, 9, 10, 0));
