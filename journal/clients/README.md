@@ -43,6 +43,7 @@
 - [Both clients fell back on an old answer of a retired set](bug-old-answer-of-a-retired-set.md). If no node had a recent answer, `account` returned the newest old one, and did not check again whether its signers had retired.
 - [The command called a balance of any age verified](bug-old-balance.md). A node with no keys could repeat an old answer, and `kestrel balance` printed it as verified.
 - [One dropped block left every paid row of a payroll open](bug-one-dropped-block-left-all-rows-open.md). When the first row's block was gone, the command and `send_all` gave up all rows with used nonces.
+- [One reader took all that a node allows for queries](bug-one-reader-took-all-queries.md). Five limits on queries went to whoever came first.
 - [Commands with one record and two copies of a key did not take turns](bug-one-record-two-locks.md). The record was locked only for a key that came through a pipe.
 - [Ordinary files of addresses were refused](bug-ordinary-tables-were-refused.md). Lists and tables go through one reader, which tells them apart by their content.
 - [One false poll held the TypeScript client's thread for seconds](bug-oversized-poll.md). The client hashed a poll of any size.
@@ -66,6 +67,8 @@
 - [Two kills made `kestrel send` pay twice](bug-second-kill-pays-twice.md). A command that finished the payment of a killed one recorded that before it said so.
 - [What retired keys said of a later height outlasted the news of their handover](bug-signers-judged-by-height.md). Both clients told a retired set's answers from the next set's by their height, which a forger chooses.
 - [The TypeScript client gave up a receipt on one node's word](bug-stale-nonce-on-one-nodes-word.md). For a transfer that the caller had numbered, `send` failed with `stale_nonce` if its first node could not find it.
+- [A stalled upload stopped everyone behind the same proxy](bug-stalled-upload-held-the-turn.md). A body took its address's turn before its first byte had come, and kept it for 10 s.
+- [A client that read steadily was cut off](bug-steady-reader-was-cut-off.md). The node took a socket that was not writable for a client that read nothing.
 - [A node that was stuck in the past kept a receipt back](bug-stuck-node-kept-a-receipt-back.md). The TypeScript client's `send` never got its receipt if one node gave only old answers and the honest one was slow.
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.

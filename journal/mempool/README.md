@@ -16,11 +16,16 @@
 
 - [A stranger could have every validator forward its junk](bug-adopting-junk.md). A node adopts a peer's transfer only if it would apply after its sender's others, with all fees.
 - [Bug: backlogs that were only claimed held a leader's credit](bug-claimed-backlogs-held-the-credit.md). While a draft runs dry, a peer also gets credit for the part of the block that it has really supplied.
+- [A later transfer replaces an earlier one that lacks funds](bug-correction-replaces-an-overdraft.md). At one node, a transfer that lacks funds loses its nonce to a later one that has them, against P24.
 - [Bug: a block that came early ended the turn before its own](bug-early-block-ended-the-turn-before.md). The pool ignores a valid block for a later round than the first whose proposal is still to come.
+- [One stranger's junk kept the room for adoption tiny for every peer](bug-junk-shrank-every-peers-room.md). For one fee an hour, a stranger could hold a follower that depends on a node to 64 transfers in each pass.
+- [One stranger's junk kept saved payments from being settled](bug-junk-used-everyones-allowance.md). The allowance for batches that fail the mempool's sample went to whoever came first.
+- [A sender's later nonces kept its next one out](bug-later-nonces-shut-out-the-next.md). Transfers that were sent highest nonce first, again and again, never became final.
 - [A later equal payment replaced one that was parked](bug-parked-payment-replaced.md). A parked transfer now keeps its signature if an equal one is sent to the same node.
 - [Clients that resent kept the chain below its load](bug-resending-sustains-a-backlog.md). Behind a backlog, a node looks at only 4,096 more transfers a second, and refuses the rest with 429 before it hashes them.
 - [A stranger could keep a busy sender out of every block](bug-squatting-on-a-sender.md). A leader drops nothing from one peer because of what another sent.
 - [Of two transfers with one nonce, the later won half of the time](bug-the-later-rival-won.md). Transfers of one sender with one nonce, which are called rivals, keep their order of arrival, and a node forwards only the first of them.
+- [Junk could pass the sample by using up the reads for it](bug-unread-senders-counted-as-funded.md). A sender whose account was not read counted as funded, also if the junk itself had used up the reads.
 - [Valid transfers stayed parked](bug-valid-transfers-stayed-parked.md). A recheck judges a sender's parked rivals too, and wakes the first that applies.
 - [A few bytes woke all the junk that a node had parked](bug-waking-parked-junk.md). Parked transfers wake a few at a time, and only those that become final wake more.
 

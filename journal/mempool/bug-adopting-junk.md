@@ -25,7 +25,7 @@ next. It reads the recipients too, if new accounts have a fee. No check on arriv
 64 adopted transfers are parked in one block, the room shrinks from 4,096 to 64 for 3,600 blocks.
 
 **Cost.** For one fee an hour, a stranger can keep a node's room at 64. A follower that depends on that node then gets
-at most 64 transfers through it in each pass of 3 s. The first wave of junk still delays the node's clients until it is
+at most 64 transfers through it in each pass of 3 s. ([It can now earn more](bug-junk-shrank-every-peers-room.md).) The first wave of junk still delays the node's clients until it is
 parked, which takes four blocks or more.
 
 **Tests.** The last three of `crates/mempool/src/pool/tests/adoption.rs`, and

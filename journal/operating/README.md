@@ -35,6 +35,7 @@
 - [A failed restore left its blocks, and removed its mark](bug-failed-restore-lost-its-mark.md). If the disk of `data/chain` was away when a restore cleaned up, a validator later started on its blocks as if it had lost nothing.
 - [`kestrel validator` called a change final that never happened](bug-false-final-change.md). The command printed `final` if the set looked as the change would have left it.
 - [One node could block changes of the set by showing one as pending](bug-false-pending-change.md). `kestrel validator` numbered its change after those that its first node showed as pending.
+- [A node that caught up during a halt called the last block new](bug-fetched-block-counted-as-new.md). Only the first block of a process was aged by its timestamp.
 - [A change of the set that was final was reported as failed](bug-final-change-reported-as-failed.md). If no node confirmed that it had taken the change, `kestrel validator` ended without a look at the blocks.
 - [A follower never synced the name of its data folder](bug-folder-names-never-synced.md). A node that makes the folder of its state now syncs `data/` and its home.
 - [A folder that could not be listed ended every start](bug-folder-that-cannot-be-listed.md). One damaged byte in the list of names of `data/chain`, `data/state` or `data/consensus` ended every start.

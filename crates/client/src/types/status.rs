@@ -68,8 +68,8 @@ pub struct Status {
     /// falling behind, and at 16 or at its share of the memory it stops voting and answering.
     pub unwritten_blocks: u64,
     /// How long ago this node got the newest final block. It keeps growing on a halted chain,
-    /// whatever the block's timestamp. For the first block after a start, the age of that timestamp
-    /// is added.
+    /// whatever the block's timestamp. If the node got it after a start, a pause or a cut, the age of
+    /// that timestamp is added, up to the time for which the node was out of touch.
     pub block_age_ms: Option<u64>,
     /// For how long its state has been too far behind that block to answer from. Null until that
     /// has lasted 10 s. From then on `voting` is false, as `ready` is from the start.

@@ -85,6 +85,6 @@ pub enum DropReason {
     StaleNonce,
     /// It was parked for too long. Sent again, it may yet apply.
     Expired,
-    /// It was parked, and the room was needed. Sent again, it may yet apply.
+    /// It lacked funds or an earlier nonce, and its room was needed. Sent again, it may yet apply.
     Evicted,
 }
