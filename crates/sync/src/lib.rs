@@ -64,6 +64,7 @@ mod slow_disk;
 mod stats;
 mod syncer;
 mod transport;
+mod unavailable;
 pub mod wire;
 mod workers;
 
@@ -79,6 +80,7 @@ pub use serve::{Server, ServerConfig};
 #[cfg(feature = "adversary")]
 pub use slow_disk::SlowDisk;
 pub use stats::{ServerStats, Stats, Traffic};
-pub use syncer::{Syncer, Unavailable};
+pub use syncer::Syncer;
 pub use transport::{Contact, Lane, Transport, Unreachable};
+pub use unavailable::Unavailable;
 pub use workers::Threads;
