@@ -23,6 +23,17 @@ impl<K: Eq + Hash, V: Copy> Recent<K, V> {
         self.young.get(key).or_else(|| self.old.get(key)).copied()
     }
 
+    pub fn remove(&mut self, key: &K) {
+        for map in [&mut self.young, &mut self.old].into_iter().filter(|it| !it.is_empty()) {
+            map.remove(key);
+        }
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(V) -> bool) {
+        self.young.retain(|_, value| keep(*value));
+        self.old.retain(|_, value| keep(*value));
+    }
+
     pub fn insert(&mut self, key: K, value: V) {
         if self.young.len() >= self.generation {
             std::mem::swap(&mut self.young, &mut self.old);

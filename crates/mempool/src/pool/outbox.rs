@@ -271,12 +271,17 @@ impl Outbox {
             queue.merit > 0 || !queue.ids.is_empty()
         });
         for (id, transfer) in transfers {
+            self.dropped.remove(id);
             if let Some(sender) = self.senders.get_mut(&transfer.from) {
                 sender.moves_until = self.clock + STUCK_BLOCKS;
                 self.use_nonces(&transfer.from, transfer.nonce.saturating_add(1), Some(id));
             }
         }
         self.wake_after(transfers, has_skipped);
+        if has_skipped {
+            // Another node may have brought them into a block that we did not see.
+            self.dropped.retain(|why| !matches!(why, Dropped::Expired | Dropped::Evicted));
+        }
     }
 
     /// Removes a sender's entries with nonces below `next`. `winner` took the last of those, if we saw it.
