@@ -42,6 +42,17 @@ pub(crate) fn write_list<T: Write>(items: &[T], buf: &mut impl BufMut) {
     items.iter().for_each(|item| item.write(buf));
 }
 
+/// Reads a list from JSON, unless it is too long for [`write_list`].
+pub(crate) fn writable_list<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    let items: Vec<T> = serde::Deserialize::deserialize(deserializer)?;
+    match u16::try_from(items.len()) {
+        Ok(_) => Ok(items),
+        Err(_) => Err(serde::de::Error::custom(format!("a list of {} is too long", items.len()))),
+    }
+}
+
 pub(crate) fn list_size<T: EncodeSize>(items: &[T]) -> usize {
     size_of::<u16>() + items.iter().map(T::encode_size).sum::<usize>()
 }

@@ -40,6 +40,7 @@ pub struct Change {
     /// What it does.
     pub action: Action,
     /// Ascending by governor.
+    #[serde(deserialize_with = "crate::wire::writable_list")]
     pub approvals: Vec<Approval>,
     /// For a switch of protocol, and for nothing else: the validators that are ready for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -11,6 +11,7 @@ pub struct Governance {
     /// How many of the keys must approve a change.
     pub threshold: u8,
     /// The governors' Ed25519 keys.
+    #[serde(deserialize_with = "crate::wire::writable_list")]
     pub keys: Vec<Address>,
 }
 
