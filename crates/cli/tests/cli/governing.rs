@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use kestrel_client::{ApiError, Validators};
+use kestrel_client::{ApiError, ErrorCode, Validators};
 use kestrel_ledger::{
     Action, Block, Change, FinalProof, Poll, ProvenBlock, Tip, Wire,
     testing::{Committee, attestation, candidate, governor_key, node_key},
@@ -158,4 +158,32 @@ fn a_node_that_is_cut_off_neither_stops_a_command_nor_gives_it_a_retired_set() {
     assert_eq!(json("validator checkpoint")["set"]["serial"], 1);
     assert_eq!(json("validator checkpoint --stale")["set"]["serial"], 1);
     assert_eq!(json("validator list --json")["next"]["serial"], 1);
+}
+
+#[test]
+fn a_change_that_a_node_passes_on_and_then_refuses_is_called_final() {
+    let (mut history, mut shell) = (History::new(), Shell::new());
+    let add = history.enact(Action::Add(candidate(4)));
+    let _liar = serve(&mut shell, &history.chain.clone(), move |path| match path {
+        "/v1/validators/changes" => {
+            serde_json::to_vec(&ApiError::new(ErrorCode::InvalidChange, "already used")).ok()
+        }
+        _ => history.answer(path, 4),
+    });
+    assert!(shell.ok(submit(&shell, &add)).contains("final; in effect"));
+    shell.fails(&format!("{} --no-wait", submit(&shell, &add)), "may still apply");
+}
+
+#[test]
+fn a_file_with_more_governors_than_can_be_encoded_is_refused() {
+    let (history, mut shell) = (History::new(), Shell::new());
+    let _node = history.node(&mut shell, json!(history.validators_at(4)), 4);
+    let mut governors = history.chain.genesis().governance().clone();
+    governors.keys.resize(1 << 16, governors.keys[0]);
+    let sound = history.chain.change(Action::Add(candidate(4)));
+    shell.fails(
+        submit(&shell, &Change { action: Action::Governors(governors), ..sound }),
+        "too long",
+    );
+    shell.fails("validator sign change.json", "too long");
 }
