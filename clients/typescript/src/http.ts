@@ -5,6 +5,10 @@ import { ApiError, check, given, InputError, printable, VerificationError } from
 
 /** Above a full block in JSON, which is the largest honest answer. */
 const MAX_ANSWER_BYTES = 32 << 20;
+/** Twice as many as a full block has. Three bytes of JSON can take a hundred in memory. */
+const MAX_VALUES = 1 << 20;
+/** After so many retryable refusals a connection is closed, since a balancer may have a better node. */
+const REFUSALS_A_CONNECTION = 8;
 const ATTEMPT_MS = 10_000;
 /** Once no byte of a block has come in such a part of an attempt, the next node is asked beside it. */
 const QUIET_MS = 2000;
@@ -43,7 +47,7 @@ export class Http {
     // An `@` that is left ends a login with a slash, whose parts were taken for a host and a path.
     if (!/^https?:[^?#@]*$/.test(this.url))
       throw new InputError(`${shown} is not the URL of an API`);
-    this.#fetch = login === ":" ? send : withLogin(send, login);
+    this.#fetch = reconnecting(login === ":" ? send : withLogin(send, login));
   }
 
   /** With a body, this is a POST. */
@@ -76,6 +80,19 @@ function withLogin(send: typeof fetch, login: string): typeof fetch {
   );
   const authorization = `Basic ${btoa(bytes)}`;
   return (url, init) => send(url, { ...init, headers: { ...init?.headers, authorization } });
+}
+
+/** Gives up a connection that brings refusals. A browser leaves that header out. */
+function reconnecting(send: typeof fetch): typeof fetch {
+  let refusals = 0;
+  return async (url, init) => {
+    if (refusals >= REFUSALS_A_CONNECTION)
+      [refusals, init] = [0, { ...init, headers: { ...init?.headers, connection: "close" } }];
+    const response = await send(url, init);
+    if (response.status === 410) refusals = REFUSALS_A_CONNECTION;
+    if (response.status > 501) refusals++;
+    return response;
+  };
 }
 
 /** One request, which goes on for as long as bytes keep coming. */
@@ -148,7 +165,7 @@ class Download {
         return [response, await read(response, signal, onProgress)] as const;
       };
       let [response, answer] = await request();
-      for (let tries = 1; response.status === 410 && !body && tries < GONE_TRIES; tries++)
+      for (let tries = 1; response.status === 410 && tries < GONE_TRIES; tries++)
         [response, answer] = await request();
       if (response.ok) return answer;
       // A proxy's errors are not in the API's shape.
@@ -194,6 +211,11 @@ export function readJson<T>(bytes: Uint8Array): T {
 }
 
 function parse(bytes: Uint8Array) {
+  // Each value comes after a comma, a bracket or a brace.
+  for (let [at, values] = [0, 0]; bytes.length > MAX_VALUES && at < bytes.length; at++) {
+    const byte = bytes[at];
+    if ((byte === 0x2c || byte === 0x5b || byte === 0x7b) && ++values > MAX_VALUES) return;
+  }
   try {
     return JSON.parse(new TextDecoder().decode(bytes));
   } catch {

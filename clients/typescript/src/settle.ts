@@ -21,11 +21,6 @@ import type { Trust } from "./trust.js";
 import type { Verifier } from "./verifier.js";
 
 const POLL_MS = 200;
-/**
- * If the first blocks after a payment are gone, so many of the newest are searched for its nonce. To
- * read all that are kept could take hours, most often in vain.
- */
-const NEWEST_BLOCKS = 256;
 /** The most transfers in one request, and the most that a node holds for one sender. */
 const MAX_BATCH = 4096;
 const WINDOW = 16_384;
@@ -77,6 +72,8 @@ export class Settlement {
   /** How far down the list each node has been given the transfers. */
   readonly #given = new Map<Http, number>();
   #batch = MAX_BATCH;
+  /** A search has read all blocks to be had, and none used an open nonce below this one. */
+  #missingBelow = 0n;
 
   /** The transfers are well signed, of one sender, and their nonces rise. */
   constructor(
@@ -97,14 +94,23 @@ export class Settlement {
       try {
         this.#settle(await this.#blockOf(transfer, this.#signal()));
       } catch (error) {
-        // No later nonce can be used before this one. But if this one is long used, the new ones can.
-        const unused = this.#sightings[0]?.nonce ?? 0n;
         const open = { status: "open", error: leavingOpen(error, ADVICE) } as const;
+        const end = this.#firstWithHope(transfer, error);
         for (const { nonce } of this.#transfers.slice(this.#outcomes.length))
-          if (transfer.nonce >= unused || nonce < unused) this.#outcomes.push(open);
+          if (nonce < end) this.#outcomes.push(open);
       }
       yield this.#outcomes.slice(first);
     }
+  }
+
+  /** The lowest nonce that may still be settled, now that `transfer` has failed. */
+  #firstWithHope({ nonce }: Transfer, error: unknown): bigint | number {
+    if (nonce < this.#missingBelow) return this.#missingBelow;
+    // No later nonce can be used before this one. But if this one is long used, the new ones can.
+    const unused = this.#sightings[0]?.nonce ?? 0n;
+    if (nonce >= unused) return Infinity;
+    // Each of the other old ones would take a timeout of its own.
+    return isRetryable(error) ? unused : nonce + 1n;
   }
 
   /** Takes the outcomes of the first open transfers from a block, for as long as it has them. */
@@ -258,12 +264,6 @@ export class Settlement {
 
   /** Finds which block up to `usedAt` used the transfer's nonce. */
   async #search(transfer: Transfer, usedAt: number): Promise<Block> {
-    const read = async (height: number) => {
-      const signal = this.#signal();
-      this.#verifier.checkVerifiable(height);
-      const block = this.#nodes.ask(signal, (node) => this.#verifier.block(node, height, signal));
-      return this.#ifUses(transfer, await block);
-    };
     const [set, named] = [this.#trust.firstHeight, this.#named(transfer)];
     // A node that hangs holds up the search for one turn at most.
     const waited = new AbortController();
@@ -271,22 +271,57 @@ export class Settlement {
       waited.abort(),
     );
     if (early) return early;
+    // Why blocks were missed. One that may yet come counts for more than one that is gone.
+    let gap: unknown;
+    const widen = (error: unknown) => {
+      if (!gap || (isRetryable(error) && !(gap instanceof InputError))) gap = error;
+    };
     for (let height = this.#unusedAt(transfer)! + 1; height <= usedAt; height++) {
+      let block: Block;
       try {
-        const block = await read(height);
-        if (block) return block;
+        block = await this.#read(height, false);
       } catch (error) {
         // The payment may have waited for a block that is kept. What was proven before the search
         // learnt of a handover may be the word of retired keys.
-        let block = await (set === this.#trust.firstHeight ? named : this.#named(transfer));
-        const floor =
-          error instanceof InputError ? usedAt : Math.max(height, usedAt - NEWEST_BLOCKS);
-        for (let newest = usedAt; !block && newest > floor; newest--) block = await read(newest);
-        if (block) return block;
-        throw error;
+        const found =
+          !gap && (await (set === this.#trust.firstHeight ? named : this.#named(transfer)));
+        if (found) return found;
+        // If the checkpoint is too new, the caller can turn to an older one, which is quicker.
+        if (error instanceof InputError && transfer === this.#transfers.at(-1)) throw error;
+        widen(error);
+        height = (await this.#endOfGap(height, usedAt, widen)) - 1;
+        continue;
       }
+      if (this.#ifUses(transfer, block)) return block;
+      const nonce = block.transfers.find((it) => it.from === this.#from)?.nonce ?? -1n;
+      if (nonce < transfer.nonce) continue;
+      if (!gap) break;
+      this.#sightings[1] = { nonce, height: height - 1, set: this.#trust.firstHeight };
+      this.#missingBelow = nonce;
+      throw gap;
     }
-    throw new InputError("the payment's nonce was used at or before its `unusedAt`");
+    if (!gap) throw new InputError("the payment's nonce was used at or before its `unusedAt`");
+    this.#missingBelow = this.#sightings[0]!.nonce;
+    throw gap;
+  }
+
+  /** With `isHasty`, each node is asked only once. */
+  async #read(height: number, isHasty: boolean): Promise<Block> {
+    const signal = this.#signal();
+    this.#verifier.checkVerifiable(height);
+    const question = (node: Http) => this.#verifier.block(node, height, signal);
+    return this.#nodes.ask(signal, question, () => isHasty);
+  }
+
+  /** The first height above `missing` whose block can be had, or `top + 1`. Its steps double, and then halve. */
+  async #endOfGap(missing: number, top: number, onError: (error: unknown) => void) {
+    let [kept, step] = [top + 1, 1];
+    while (missing + 1 < kept) {
+      const height = kept > top ? Math.min(missing + step, top) : Math.floor((missing + kept) / 2);
+      if (await this.#read(height, true).catch(onError)) kept = height;
+      else [missing, step] = [height, 2 * step];
+    }
+    return kept;
   }
 
   /** Asks all nodes at once, and takes the first block that one of them proves. */
@@ -300,6 +335,10 @@ export class Settlement {
       void Promise.allSettled(asked).then(() => resolve(undefined));
     });
   }
+}
+
+function isRetryable(error: unknown): boolean {
+  return error instanceof ApiError && error.retryable;
 }
 
 function savedHeight(transfer: Transfer | Payment): number | undefined {

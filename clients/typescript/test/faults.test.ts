@@ -1,6 +1,9 @@
 // What a client does with nodes that stall, lag or talk back, and with a caller's slips. No network runs.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { hash, text } from "../src/bytes.js";
 import { type Downloads, Http } from "../src/http.js";
@@ -162,14 +165,16 @@ test("a poll that is larger than any node makes is refused unread", () => {
   }
 });
 
+const strangers = AccountKey.generate().sign(genesis.chain_id, { to, amount: 1n, nonce: 7n });
+
 /** A payment from height 0 whose nonce went to `paid` in block 4. Blocks 1 and 2 are dropped. */
 function sendLate(paid: bigint, newest: number, namer?: string) {
-  const pay = (amount: bigint, nonce = 0n) => key.sign(genesis.chain_id, { to, amount, nonce });
+  const pay = (amount: bigint) => key.sign(genesis.chain_id, { to, amount, nonce: 0n });
   const client = clientOf((url) => {
     const height = Number(url.match(/blocks\/(\d+)/)?.[1]);
     if (height < 3) return Response.json({ code: "gone", retryable: false }, { status: 410 });
     assert.ok(!height || height < 10, "a search from the newest block would not reach it");
-    const held = height === 4 ? pay(paid) : pay(1n, 7n);
+    const held = height === 4 ? pay(paid) : strangers;
     if (height) return Response.json(forgeBlock(genesis, held, { ...signed, height }));
     if (url.includes("/accounts/"))
       return Response.json(forge(genesis, pay(1n).from, { ...signed, height: newest }, 1));
@@ -187,6 +192,61 @@ test("one node that names a payment's block is enough, though earlier blocks are
 test("a recent block settles a payment that no node names, though earlier ones are gone", async () => {
   assert.equal((await sendLate(10n, 5)).height, 4);
   await assert.rejects(sendLate(11n, 5), { name: "ConflictError", height: 4 });
+});
+
+test("a rival is found in any block that is kept", async () => {
+  await assert.rejects(sendLate(11n, 300), { name: "ConflictError", height: 4 });
+});
+
+test("payments in kept blocks are paid, though the blocks of earlier ones are gone", async () => {
+  const heights = [1, 2, 5, 7];
+  const payments = [0n, 1n, 2n, 3n].map((nonce) => ({
+    ...key.sign(genesis.chain_id, { to, amount: 1n, nonce }),
+    unusedAt: 0,
+  }));
+  const client = clientOf((url) => {
+    const height = Number(url.match(/blocks\/(\d+)/)?.[1]);
+    if (height < 4) return Response.json({ code: "gone", retryable: false }, { status: 410 });
+    const held = payments[heights.indexOf(height)] ?? strangers;
+    if (height) return Response.json(forgeBlock(genesis, held, { ...signed, height }));
+    if (!url.includes("/accounts/")) return Response.json({ status: "dropped" });
+    return Response.json(forge(genesis, payments[0]!.from, { ...signed, height: 9 }, 4));
+  });
+  const outcomes = await client.sendAll(payments, { signal: never });
+  const results = outcomes.map((it) => (it.status === "paid" ? it.height : it.status));
+  assert.deepEqual(results, ["open", "open", 5, 7]);
+});
+
+test("an answer with more values than a full block is refused unread", async () => {
+  const node = new Http(
+    "http://a",
+    async () => new Response(`[${"{},".repeat(600_000)}0]`),
+    new Map(),
+  );
+  await assert.rejects(node.json("/v1/status", never), { name: "VerificationError" });
+});
+
+test("a connection that brings only refusals is given up", async (t) => {
+  for (const status of [503, 410]) {
+    // Like a balancer of connections that has taken a node out, but has left its connections open.
+    let isLeft = false;
+    const server = createServer(({ socket }, response) => {
+      socket.setMaxListeners(0).on("close", () => (isLeft = true));
+      response.writeHead(isLeft ? 200 : status).end("{}");
+    });
+    server.keepAliveTimeout = 600_000;
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    t.after(() => server.close().closeAllConnections());
+    const node = new Http(
+      `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+      fetch,
+      new Map(),
+    );
+    let answer;
+    for (let tries = 0; !answer && tries < 20; tries++)
+      answer = await node.json("/v1/accounts", never, "{}").catch(() => {});
+    assert.ok(answer, `it stays with ${status}`);
+  }
 });
 
 test("with a wrong clock, nodes that hang do not use up a payment's time", async (t) => {

@@ -1,11 +1,23 @@
 //! One method for each route. Each believes the answer.
 
-use std::{error::Error as _, fmt, time::Duration};
+use std::{
+    error::Error as _,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use kestrel_ledger::{
     Address, Block, Change, Digest, Handover, Poll, ProvenBlock, Transfer, TransferId, Wire,
 };
-use reqwest::{Certificate, RequestBuilder, Response, Url, header::CONTENT_TYPE, redirect::Policy};
+use reqwest::{
+    Certificate, RequestBuilder, Response, Url,
+    header::{CONNECTION, CONTENT_TYPE},
+    redirect::Policy,
+};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,7 +25,10 @@ use crate::{
     AccountAnswer, AccountQuery, AccountsAnswer, AccountsQuery, ApiError, BlockAnswer,
     BlockPayments, ChangeAccepted, Error, ErrorCode, Events, Handovers, Overview, Status,
     Submitted, TransferFate, Validators,
-    params::{GONE_TRIES, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF},
+    params::{
+        GONE_TRIES, MAX_BACKOFF, MAX_DOWNLOAD, MAX_JSON_VALUES, MAX_REPLY_BYTES, MIN_BACKOFF,
+        REFUSALS_A_CONNECTION,
+    },
 };
 
 /// A connection to one node's API. Clones share their sockets.
@@ -27,6 +42,8 @@ pub struct Client {
     /// The same without them.
     shown: String,
     pub(crate) timeout: Duration,
+    /// The refusals since a connection was last given up.
+    refusals: Arc<AtomicUsize>,
 }
 
 impl fmt::Debug for Client {
@@ -69,7 +86,14 @@ impl Client {
         let base = url.trim_end_matches('/').to_owned();
         let has_login = parsed.is_some_and(|it| it.authority().contains('@'));
         let shown = if has_login { without_login(&base) } else { base.clone() };
-        Ok(Self { queries: http.clone(), http, base, shown, timeout: Duration::from_secs(10) })
+        Ok(Self {
+            queries: http.clone(),
+            http,
+            base,
+            shown,
+            timeout: Duration::from_secs(10),
+            refusals: Arc::default(),
+        })
     }
 
     fn builder() -> reqwest::ClientBuilder {
@@ -134,7 +158,7 @@ impl Client {
 
     /// Up to [`crate::MAX_ADDRESSES`] accounts at one final height.
     pub async fn accounts(&self, query: &AccountsQuery) -> Result<AccountsAnswer, Error> {
-        self.json(self.post("/v1/accounts").json(query)).await
+        self.past_pruned(|| self.json(self.post("/v1/accounts").json(query))).await
     }
 
     /// Sends up to [`crate::MAX_BATCH`] transfers. Sending them again is harmless.
@@ -170,8 +194,7 @@ impl Client {
     /// The same for as long as bytes keep coming. The timeout is only that of a pause.
     pub(crate) async fn download(&self, height: u64) -> Result<ProvenBlock, Error> {
         let path = format!("/v1/blocks/{height}/raw?proof=true");
-        let send = || self.get(&path).timeout(MAX_DOWNLOAD).send();
-        let begin = self.past_pruned(|| async { succeeded(send().await?).await });
+        let begin = self.past_pruned(|| self.send(self.get(&path).timeout(MAX_DOWNLOAD)));
         let mut response = timeout(self.timeout, begin).await.map_err(Error::too_slow)??;
         let mut body = Vec::new();
         while let Some(chunk) =
@@ -266,11 +289,27 @@ impl Client {
     }
 
     async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        serde_json::from_slice(&self.bytes(request).await?).map_err(Error::malformed)
+        parse(&self.bytes(request).await?)
     }
 
     async fn bytes(&self, request: RequestBuilder) -> Result<Vec<u8>, Error> {
-        read(succeeded(request.timeout(self.timeout).send().await?).await?).await
+        read(self.send(request.timeout(self.timeout)).await?).await
+    }
+
+    /// Gives up a connection that brings refusals, since a load balancer may have a better node for the next.
+    async fn send(&self, mut request: RequestBuilder) -> Result<Response, Error> {
+        let reset = |count| (count >= REFUSALS_A_CONNECTION).then_some(0);
+        if self.refusals.fetch_update(Relaxed, Relaxed, reset).is_ok() {
+            request = request.header(CONNECTION, "close");
+        }
+        let response = request.send().await?;
+        let weight = match response.status().as_u16() {
+            410 => REFUSALS_A_CONNECTION,
+            502.. => 1,
+            _ => return succeeded(response).await,
+        };
+        self.refusals.fetch_add(weight, Relaxed);
+        succeeded(response).await
     }
 }
 
@@ -304,13 +343,21 @@ async fn succeeded(response: Response) -> Result<Response, Error> {
     if status.is_success() {
         return Ok(response);
     }
-    let error = serde_json::from_slice(&read(response).await?);
+    let error = parse(&read(response).await?);
     // A proxy's errors are not in the API's shape.
     let of_proxy = |_| ApiError {
         retryable: matches!(status.as_u16(), 408 | 429 | 502..),
         ..ApiError::new(ErrorCode::Internal, format!("the reply is {status}"))
     };
     Err(error.unwrap_or_else(of_proxy).into())
+}
+
+/// JSON from a node. Two bytes of it can take a hundred in memory, so its values are counted first.
+pub(crate) fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    if json.iter().filter(|it| matches!(it, b'[' | b'{' | b',')).count() > MAX_JSON_VALUES {
+        return Err(Error::malformed("it has too many values"));
+    }
+    serde_json::from_slice(json).map_err(Error::malformed)
 }
 
 /// The body, up to [`MAX_REPLY_BYTES`].
@@ -328,4 +375,52 @@ fn append(body: &mut Vec<u8>, chunk: &[u8]) -> Result<(), Error> {
     }
     body.extend_from_slice(chunk);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+        thread,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_reply_with_more_values_than_a_full_block_is_refused_unread() {
+        let with = |lists| format!(r#"{{"x":[{}0],"status":"pending"}}"#, "[],".repeat(lists));
+        assert_eq!(parse::<TransferFate>(with(9).as_bytes()).unwrap(), TransferFate::Pending);
+        assert!(parse::<TransferFate>(with(MAX_JSON_VALUES / 2).as_bytes()).is_err());
+    }
+
+    /// Like a balancer of connections that has taken a node out, but has left its connections open.
+    fn refusing_on_the_first_connection(refusal: u16) -> Client {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for (at, link) in listener.incoming().flatten().enumerate() {
+                let status = if at == 0 { refusal } else { 200 };
+                let reply = format!("HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n");
+                thread::spawn(move || {
+                    let lines = BufReader::new(&link).lines().map_while(Result::ok);
+                    lines
+                        .filter(String::is_empty)
+                        .try_for_each(|_| (&link).write_all(reply.as_bytes()))
+                });
+            }
+        });
+        Client::new(&url).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_brings_only_refusals_is_given_up() {
+        for (refusal, tries) in [(503, REFUSALS_A_CONNECTION + 1), (410, 2)] {
+            let client = refusing_on_the_first_connection(refusal);
+            for _ in 0..tries {
+                let _ = client.ready().await;
+            }
+            client.ready().await.unwrap();
+        }
+    }
 }

@@ -7,7 +7,7 @@ use reqwest::Response;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::{ApiError, Error, Event, params::MAX_REPLY_BYTES};
+use crate::{ApiError, Error, Event, client::parse, params::MAX_REPLY_BYTES};
 
 /// A stream of one node's events, with no gaps.
 #[derive(Debug)]
@@ -51,12 +51,12 @@ impl<T> Events<T> {
             while let Some(end) = self.buffer[self.searched..].iter().position(|&it| it == b'\n') {
                 let line = self.buffer.split_to(std::mem::take(&mut self.searched) + end + 1);
                 let Some(data) = line.strip_prefix(b"data:") else { continue };
-                match serde_json::from_slice(data) {
+                match parse(data) {
                     Ok(event) => return Ok(Some(event)),
                     Err(_) if self.passes_over_unknown => {}
                     Err(why) => {
-                        let refusal = serde_json::from_slice(data);
-                        return Err(refusal.map_or_else(|_| Error::malformed(why), Error::Api));
+                        let refusal = parse(data);
+                        return Err(refusal.map_or(why, Error::Api));
                     }
                 }
             }
