@@ -20,6 +20,8 @@ import { Watch } from "./watch.js";
 const OLD_MS = 30_000;
 /** After so many signatures, the program's other work gets a turn. */
 const SIGNED_AT_ONCE = 256;
+/** Nearly 25 days. A longer timer would fire at once. */
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const NOT_SENT = "This call has sent nothing";
 
 export interface ClientOptions {
@@ -86,7 +88,8 @@ export class Client {
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);
     this.#verifier = new Verifier(this.#trust);
-    this.#timeoutMs = options.timeoutMs ?? 30_000;
+    this.#timeoutMs = Math.min(Math.ceil(options.timeoutMs ?? 30_000), LONGEST_TIMER_MS);
+    if (!(this.#timeoutMs >= 0)) throw new InputError(`${options.timeoutMs} is not a timeout`);
   }
 
   /** The newest validator set seen. Save it, and give it to the next client. */
@@ -249,10 +252,16 @@ export class Client {
     orders: Order[],
     options: CallOptions = {},
   ): Promise<Payment[]> {
-    const cost = await this.#cost(orders, options);
+    let cost = await this.#cost(orders, options);
     let sender = await this.account(key.address, options);
     // An old nonce ends in a conflict, which only nodes that still have its block can prove.
     if (!isOfAboutNow(sender)) sender = await this.recentAccount(key.address, options);
+    if (cost > sender.balance) {
+      // Those answers may be from before a deposit. No later one is older than the poll.
+      await this.recentAccount(key.address, options);
+      cost = await this.#cost(orders, options);
+      sender = await this.account(key.address, options);
+    }
     const { balance, nonce, height } = sender;
     if (cost > balance) {
       throw new InputError(

@@ -16,7 +16,7 @@ const QUIET_MS = 2000;
  * One URL may be several nodes, so a `gone` is believed only when it has come so often in a row. If
  * a balancer draws from three nodes of which one has the block, two blocks in a million are missed.
  */
-const GONE_TRIES = 32;
+export const POOL_TRIES = 32;
 /** A block's download may go on for so long, while the other nodes are asked beside it. */
 const MAX_DOWNLOAD_MS = 300_000;
 /** It is given up once nobody has asked any node for it for so long. */
@@ -165,7 +165,7 @@ class Download {
         return [response, await read(response, signal, onProgress)] as const;
       };
       let [response, answer] = await request();
-      for (let tries = 1; response.status === 410 && tries < GONE_TRIES; tries++)
+      for (let tries = 1; response.status === 410 && tries < POOL_TRIES; tries++)
         [response, answer] = await request();
       if (response.ok) return answer;
       // A proxy's errors are not in the API's shape.

@@ -7,13 +7,16 @@ import type { Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
 import { UnknownSetError, VerificationError } from "./errors.js";
 import { decodeHeader } from "./header.js";
-import { type Http, readJson } from "./http.js";
+import { type Http, POOL_TRIES, readJson } from "./http.js";
 import type { Handover, Trust } from "./trust.js";
 
 /** The most addresses in one request. */
 export const MAX_ADDRESSES = 10_000;
 /** So many blocks are kept, since the payments of many senders end in the same ones. */
 const KEPT_BLOCKS = 4;
+
+/** For how long one URL is asked again for the handovers that its answer needs. */
+const POOL_MS = 5000;
 
 /** An account, and the first height of the set that signed it. */
 export interface Signed {
@@ -55,12 +58,15 @@ export class Verifier {
   /** Verifies a node's answer, first taking its handovers if that is signed by a set not yet known. */
   async #verify<T>(node: Http, signal: AbortSignal, verify: () => T): Promise<T> {
     try {
-      try {
-        return verify();
-      } catch (error) {
-        if (!(error instanceof UnknownSetError)) throw error;
-        await this.sync(node, signal);
-        return verify();
+      // Behind a load balancer, the handovers may come from a node that has yet to see them.
+      for (let [tries, deadline] = [0, performance.now() + POOL_MS]; ; tries++) {
+        try {
+          return verify();
+        } catch (error) {
+          const isOver = tries >= POOL_TRIES || (tries > 0 && performance.now() > deadline);
+          if (!(error instanceof UnknownSetError) || isOver) throw error;
+          await this.sync(node, signal);
+        }
       }
     } catch (error) {
       if (!(error instanceof VerificationError)) throw error;

@@ -249,6 +249,33 @@ test("a connection that brings only refusals is given up", async (t) => {
   }
 });
 
+test("an answer from before a deposit does not have a payment refused", async () => {
+  const client = clientOf((url) => {
+    const nonce = url.match(/nonce=(\w+)/)?.[1];
+    const attestations = nonce && [0, 1, 2].map((node) => attest(genesis, node, nonce, 9));
+    if (attestations) return Response.json({ levels: [], attestations });
+    const [height, balance] = url.startsWith("http://a") ? [8, 5] : [9, 100];
+    return Response.json(
+      forge(genesis, url.match(/accounts\/(\w+)/)![1]!, { ...signed, height }, 0, balance),
+    );
+  });
+  assert.equal((await client.prepare(key, to, 100n)).unusedAt, 9);
+  await assert.rejects(client.prepare(key, to, 101n), { code: "insufficient_funds" });
+});
+
+test("a very long timeout does not end a call at once", async () => {
+  for (const timeoutMs of [2 ** 31, Infinity]) {
+    const fetch = async () => {
+      await new Promise((resolve) => setTimeout(resolve, 50));
+      return Response.json(forge(genesis, to, { ...signed, height: 2 }));
+    };
+    assert.equal(
+      (await new Client({ url: "http://a", genesis, fetch, timeoutMs }).account(to)).height,
+      2,
+    );
+  }
+});
+
 test("with a wrong clock, nodes that hang do not use up a payment's time", async (t) => {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
   const [old, timeout] = [{ ...signed, ageMs: 600_000 }, new AbortController()];

@@ -52,19 +52,27 @@ export function forgeGenesis(periodS: number, state_root = hash()): Genesis {
   return { chain_id, state_root, epoch_blocks: 4, governance, validators, trusting };
 }
 
-/** An answer that `address` holds 127. `nonce` must be below 128. */
+/** An answer that `address` holds `balance`. That and `nonce` must be below 128. */
 export function forge(
   genesis: Genesis,
   address: string,
   forgery: Forgery,
   nonce = 0,
+  balance = 127,
 ): AccountAnswer {
-  const [key, value] = [hash(fromHex(address)), `7f${toHex(uint(1, nonce))}`];
+  const [key, value] = [hash(fromHex(address)), toHex(Uint8Array.of(balance, nonce))];
   const root = hash(fromHex(`00${key}${value}`));
   const { header, certificate } = certify(genesis, forgery, root, hash());
   const proof = { path: `40${key}02${value}`, headers: [header], certificate };
   const { height } = forgery;
-  return { height, state_root: root, exists: true, balance: "127", nonce: `${nonce}`, proof };
+  return {
+    height,
+    state_root: root,
+    exists: true,
+    balance: `${balance}`,
+    nonce: `${nonce}`,
+    proof,
+  };
 }
 
 /** What a validator of `forgeGenesis` answers to a poll on `nonce`. */

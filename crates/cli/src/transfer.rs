@@ -70,7 +70,7 @@ async fn search(client: &VerifyingClient, id: TransferId) -> Result<(u64, Transf
     };
     let (prove, slow) = (&prove, &RefCell::new(BTreeSet::new()));
     let ask = |node: Client| async move {
-        let why = match node.transfer(&id).await? {
+        let why = match node.past(ErrorCode::NotFound, || node.transfer(&id)).await? {
             TransferFate::Final { height } => {
                 if !slow.borrow().contains(&height)
                     && let Ok(proven) = timeout(CLAIM_TIMEOUT, prove(height)).await

@@ -221,14 +221,29 @@ impl Client {
         &self,
         request: impl Fn() -> F,
     ) -> Result<T, Error> {
-        let (deadline, mut tries) = (Instant::now() + self.timeout / 2, 1..GONE_TRIES);
+        self.past(ErrorCode::Gone, request).await
+    }
+
+    /// Repeats a request that is refused with `code`, in case another node is behind the URL.
+    pub async fn past<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        code: ErrorCode,
+        request: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let mut repeats = self.repeats();
         loop {
             let result = request().await;
-            let is_gone = result.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::Gone));
-            if !is_gone || tries.next().is_none() || Instant::now() > deadline {
+            if !result.as_ref().is_err_and(|it| it.code() == Some(code)) || repeats.next().is_none()
+            {
                 return result;
             }
         }
+    }
+
+    /// One item for each time that a request, first made now, may be repeated to reach another node.
+    pub(crate) fn repeats(&self) -> impl Iterator<Item = usize> + use<> {
+        let deadline = Instant::now() + self.timeout / 2;
+        (1..GONE_TRIES).take_while(move |_| Instant::now() <= deadline)
     }
 
     /// Opens the stream of what the node says was paid to or from up to [`crate::MAX_WATCHED`]

@@ -11,7 +11,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, Error, ErrorCode, ErrorKind,
-    params::{MAX_BACKOFF, MIN_BACKOFF, PENALTY, PENALTY_FACTOR, SHORT_PENALTY, SLOW_ANSWER},
+    params::{
+        MAX_BACKOFF, MIN_BACKOFF, PATIENCE, PENALTY, PENALTY_FACTOR, SHORT_PENALTY, SLOW_ANSWER,
+    },
 };
 
 type Observer = dyn Fn(&str, &Error) + Send + Sync;
@@ -76,7 +78,16 @@ impl Nodes {
     pub(crate) fn call(&self, retry_timeout: Duration) -> Call {
         let (now, standings) = (Instant::now(), vec![Standing::Unasked; self.clients.len()]);
         let (nodes, deadline) = (self.clone(), now + retry_timeout);
-        Call { nodes, deadline, standings, pause: MIN_BACKOFF, node: 0, began: now, lie: None }
+        Call {
+            nodes,
+            opened: now,
+            deadline,
+            standings,
+            pause: MIN_BACKOFF,
+            node: 0,
+            began: now,
+            lie: None,
+        }
     }
 
     fn first_among(&self, is_eligible: impl Fn(usize, Instant) -> bool) -> Option<usize> {
@@ -102,6 +113,7 @@ impl fmt::Debug for Nodes {
 /// One question, put to one node after another.
 pub(crate) struct Call {
     nodes: Nodes,
+    opened: Instant,
     deadline: Instant,
     standings: Vec<Standing>,
     pause: Duration,
@@ -126,8 +138,9 @@ impl Call {
     /// The node to ask now. Pass its result to [`Self::conclude`].
     pub async fn next_node(&mut self) -> Client {
         let (is_overdue, soon) = (self.is_overdue(), Instant::now() + SHORT_PENALTY);
+        let is_impatient = self.opened.elapsed() > PATIENCE;
         let is_due = |node: usize, penalty| match self.standings[node] {
-            Standing::Unasked => is_overdue || penalty < soon,
+            Standing::Unasked => is_overdue || is_impatient || penalty < soon,
             Standing::Asked => !is_overdue && penalty < soon,
             Standing::JustAsked | Standing::Out => false,
         };
@@ -149,7 +162,12 @@ impl Call {
         let took = self.began.elapsed();
         let is_out = result.as_ref().is_err_and(|error| !error.is_retryable());
         if result.is_err() || took > SLOW_ANSWER {
-            let penalty = if is_out { PENALTY } else { Duration::ZERO };
+            let penalty = match result {
+                // It is true, and this machine's clock may be what is wrong.
+                Err(Error::Old { .. }) => SHORT_PENALTY / 2,
+                _ if is_out => PENALTY,
+                _ => Duration::ZERO,
+            };
             let until = Instant::now() + penalty.max(took * PENALTY_FACTOR);
             self.nodes.penalties.lock()[self.node] = until;
         } else {
@@ -242,6 +260,20 @@ mod tests {
         let began = Instant::now();
         assert_eq!(ask(&nodes).await.unwrap(), "honest");
         assert_eq!(began.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_is_down_does_not_keep_a_call_from_one_that_has_failed_before() {
+        let gone = ApiError::new(ErrorCode::Gone, "gone").into();
+        for (error, seconds) in [(Error::Old { seconds: 60 }, 0), (gone, PATIENCE.as_secs())] {
+            let nodes = nodes(&["honest", "behind"]);
+            let mut call = nodes.call(RETRY_TIMEOUT);
+            call.next_node().await;
+            call.conclude::<()>(Err(error));
+            let began = Instant::now();
+            assert_eq!(ask(&nodes).await.unwrap(), "honest");
+            assert_eq!(began.elapsed().as_secs(), seconds);
+        }
     }
 
     #[tokio::test(start_paused = true)]

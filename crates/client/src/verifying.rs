@@ -355,12 +355,15 @@ impl VerifyingClient {
         check: impl Fn(&Trust) -> Result<T, VerifyError>,
     ) -> Result<T, Error> {
         self.share_trust();
-        let verdict = match check(&self.trust) {
-            Err(VerifyError::Finality(ProofError::UnknownSet)) => {
-                self.sets_from(node).await.and_then(|()| Ok(check(&self.trust)?))
+        let (mut verdict, mut repeats) =
+            (check(&self.trust).map_err(Error::Verify), node.repeats());
+        // Behind a load balancer, the handovers may come from a node that has yet to see them.
+        while let Err(Error::Verify(VerifyError::Finality(ProofError::UnknownSet))) = verdict {
+            verdict = self.sets_from(node).await.and_then(|()| Ok(check(&self.trust)?));
+            if repeats.next().is_none() {
+                break;
             }
-            verdict => verdict.map_err(Error::Verify),
-        };
+        }
         // With the wrong genesis or the wrong URL, every honest answer would look like a lie.
         if matches!(verdict, Err(Error::Verify(_)))
             && let Ok(Status { chain_id: Some(theirs), .. }) = node.status().await

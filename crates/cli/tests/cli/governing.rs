@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use kestrel_client::{ApiError, ErrorCode, Validators};
+use kestrel_client::{ApiError, Client, ErrorCode, Validators, VerifyingClient};
 use kestrel_ledger::{
     Action, Block, Change, FinalProof, Poll, ProvenBlock, Tip, Wire,
     testing::{Committee, attestation, candidate, governor_key, node_key},
@@ -186,4 +186,21 @@ fn a_file_with_more_governors_than_can_be_encoded_is_refused() {
         "too long",
     );
     shell.fails("validator sign change.json", "too long");
+}
+
+#[test]
+fn a_lagging_node_behind_a_url_does_not_make_a_change_of_the_set_fatal() {
+    let (mut history, mut shell) = (History::new(), Shell::new());
+    let (old, is_lagging) = (history.clone(), Arc::new(AtomicBool::new(true)));
+    history.enact(Action::Add(candidate(4)));
+    let pool = serve(&mut shell, &old.chain.clone(), move |path| {
+        let is_lagging = path.starts_with("/v1/handovers") && is_lagging.swap(false, Relaxed);
+        if is_lagging { old.answer(path, 4) } else { history.answer(path, 8) }
+    });
+    let genesis = serde_json::from_value(shell.json("genesis.json")).unwrap();
+    let mut client = VerifyingClient::new(Client::new(&pool.url).unwrap(), &genesis);
+    assert_eq!(
+        tokio::runtime::Runtime::new().unwrap().block_on(client.block(8)).unwrap().height(),
+        8
+    );
 }

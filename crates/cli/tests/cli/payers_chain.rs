@@ -185,12 +185,14 @@ impl Wallet {
         self.chain.lock()
     }
 
-    /// A second node of the chain, which calls `before` with each path.
-    pub fn another_node(&self, before: impl Fn(&str) + Clone + Send + Sync + 'static) -> Proxy {
+    /// A second node of the chain. It answers truly unless `first` has a reply for the path and the body.
+    pub fn another_node(
+        &self,
+        first: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
+    ) -> Proxy {
         let chain = self.chain.clone();
         Proxy::answering(move |path, body| {
-            before(path);
-            chain.lock().answer(path, body)
+            first(path, body).or_else(|| chain.lock().answer(path, body))
         })
     }
 

@@ -88,8 +88,10 @@ fn copies_of_a_key_with_one_record_take_turns() {
     fs::copy(shell.path("my.key"), shell.path("copy.key")).unwrap();
     // The first command stays in its turn for as long as a node of its own holds back a reply.
     let release = shell.path("release");
-    let slow =
-        wallet.another_node(move |path| eventually(|| path != "/v1/transfers" || release.exists()));
+    let slow = wallet.another_node(move |path, _| {
+        eventually(|| path != "/v1/transfers" || release.exists());
+        None
+    });
     let first = shell.start(&send(&format!("--record record --api {}", slow.url)), "first");
     eventually(|| shell.read("first").contains("nonce"));
     let mut second = shell.start(&send("--record record").replace("my.key", "copy.key"), "second");

@@ -8,7 +8,8 @@ use tokio::{task::JoinSet, time::Instant};
 use super::{Finding, Payment, Receipt, Sent, Settlement, search::Found};
 use crate::{
     AccountQuery, ApiError, Client, Error, ErrorCode, InvalidPayment, MAX_BATCH, RejectCode,
-    VerifyError, VerifyingClient, params::PAYMENTS_IN_FLIGHT,
+    VerifyError, VerifyingClient,
+    params::{OFFER_BLOCKS, PAYMENTS_IN_FLIGHT},
 };
 
 impl VerifyingClient {
@@ -16,7 +17,7 @@ impl VerifyingClient {
     pub async fn submit(&self, payment: &Payment) -> Result<(), Error> {
         self.check(&[*payment])?;
         let if_used = || Err(Error::Rejected(RejectCode::StaleNonce));
-        self.hand_over(&[payment.transfer], if_used).await.map(drop)
+        self.hand_over(&[payment.transfer], false, if_used).await.map(drop)
     }
 
     /// Sends a payment, again with each block, until the chain has settled it.
@@ -104,17 +105,31 @@ impl VerifyingClient {
         let mut deadline = Instant::now() + self.retry_timeout;
         // The highest nonce that a node has been given, and should still hold.
         let (mut given, mut round, mut offers) = (None, 0, JoinSet::new());
-        let mut window = PAYMENTS_IN_FLIGHT;
+        let (mut window, mut has_looked) = (PAYMENTS_IN_FLIGHT, false);
+        // However long one node has taken, each other is to have the first payment for a few blocks.
+        let others = self.nodes.all().len() - 1;
+        let least_rounds = if others > 0 { others + OFFER_BLOCKS } else { 0 };
+        let mut last_progress = 0;
         while let Some(&first) = open.front() {
+            let mut has_offered = false;
             // The window halves while a node has no room for it, and doubles as payments are settled.
             loop {
                 let within = open.iter().take(window).map(|it| it.transfer);
                 let new = within.filter(|it| Some(it.nonce) > given).take(MAX_BATCH);
                 let batch = Vec::from_iter(new);
                 let Some(last) = batch.last() else { break };
-                if self.hand_over(&batch, || Ok(())).await? {
+                if self.hand_over(&batch, batch.len() > 1 || !has_looked, || Ok(())).await? {
                     given = Some(last.nonce);
+                } else if !std::mem::replace(&mut has_looked, true) {
+                    // A node takes used nonces for junk, and those need no room.
+                    let sender = self.account(&last.from).await?.account.unwrap_or_default();
+                    given = given.max(sender.nonce.checked_sub(1));
                 } else {
+                    // That may be one node's lie, so all get a whole batch even so.
+                    if others > 0 && !std::mem::replace(&mut has_offered, true) {
+                        (0..=others)
+                            .for_each(|node| self.offer(&mut offers, node, &open, MAX_BATCH));
+                    }
                     window = window.min(open.len()).div_ceil(2);
                 }
             }
@@ -158,20 +173,25 @@ impl VerifyingClient {
                     }
                 }
                 deadline = Instant::now() + self.retry_timeout;
-                window = PAYMENTS_IN_FLIGHT.min(2 * window);
-            } else if Instant::now() > deadline {
+                (window, last_progress) = (PAYMENTS_IN_FLIGHT.min(2 * window), round);
+            } else if Instant::now() > deadline && round - last_progress >= least_rounds {
                 return Err(ApiError::not_yet("the payment is not final yet").into());
             } else {
                 // A node can accept a transfer and drop it unnoticed, so each gets the first in turn.
                 (given, round) = (None, round + 1);
-                let node = self.nodes.nth(round);
-                let batch = open.iter().take(MAX_BATCH.min(window)).map(|it| it.transfer);
-                let batch = Vec::from_iter(batch);
-                offers.spawn(async move { node.submit(&batch).await });
+                self.offer(&mut offers, round, &open, MAX_BATCH.min(window));
             }
             seen = Some((sender.height, signers));
         }
         Ok(())
+    }
+
+    /// Gives the first payments to the node at this place in the list, without waiting for its answer.
+    fn offer(&self, offers: &mut JoinSet<()>, place: usize, open: &VecDeque<Payment>, most: usize) {
+        let batch = Vec::from_iter(open.iter().take(most).map(|it| it.transfer));
+        let node = self.nodes.nth(place);
+        while offers.try_join_next().is_some() {}
+        offers.spawn(async move { drop(node.submit(&batch).await) });
     }
 
     fn check(&self, payments: &[Payment]) -> Result<(), Error> {
@@ -187,10 +207,11 @@ impl VerifyingClient {
         Ok(())
     }
 
-    /// False if a node has no room for so many. `if_used` is the result if a node says that a nonce is used.
+    /// With `can_spare`, false if a node has no room. `if_used` is the result if a node says that a nonce is used.
     async fn hand_over(
         &self,
         batch: &[Transfer],
+        can_spare: bool,
         if_used: fn() -> Result<(), Error>,
     ) -> Result<bool, Error> {
         let is_full = |error: &Error| {
@@ -198,7 +219,7 @@ impl VerifyingClient {
         };
         let submit = |node: Client| async move {
             let answer = match node.submit(batch).await {
-                Err(error) if batch.len() > 1 && is_full(&error) => return Ok(false),
+                Err(error) if can_spare && is_full(&error) => return Ok(false),
                 answer => answer?,
             };
             answer.rejected.iter().try_for_each(|it| match it.code {

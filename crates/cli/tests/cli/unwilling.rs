@@ -1,0 +1,90 @@
+//! Paying beside a node that answers truly, but takes no transfers or too few.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use kestrel_client::{ApiError, Client, ErrorCode, Nodes, Payment, Sent, VerifyingClient};
+use kestrel_ledger::{Address, Transfer};
+
+use crate::{payers_chain::Wallet, proxy::Proxy};
+
+const FRIEND: Address = Address([7; 32]);
+
+fn full() -> Option<Vec<u8>> {
+    serde_json::to_vec(&ApiError::new(ErrorCode::MempoolFull, "the mempool is full")).ok()
+}
+
+fn payments(wallet: &Wallet, count: u64) -> Vec<Payment> {
+    let sign = |nonce| wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 1, nonce);
+    (0..count).map(|nonce| Payment { transfer: sign(nonce), unused_at: 1 }).collect()
+}
+
+/// The heights at which they are paid, by a client whose time is used up from the start.
+fn pay(wallet: &Wallet, nodes: &[&Proxy], payments: &[Payment]) -> Vec<u64> {
+    let nodes = Nodes::new(nodes.iter().map(|it| Client::new(&it.url).unwrap())).unwrap();
+    let mut client =
+        VerifyingClient::new(nodes, wallet.founded.genesis()).with_retry_timeout(Duration::ZERO);
+    let sent = tokio::runtime::Runtime::new().unwrap().block_on(client.send_all(payments));
+    let height = |sent| match sent {
+        Sent::Paid(receipt) => receipt.height,
+        other => panic!("{other:?}"),
+    };
+    sent.unwrap().into_iter().map(height).collect()
+}
+
+#[test]
+fn a_payment_whose_nonce_is_used_is_settled_though_the_node_has_no_room() {
+    let wallet = Wallet::new();
+    let payments = payments(&wallet, 1);
+    wallet.chain().include(&[payments[0].transfer]);
+    let node = wallet.another_node(|path, _| full().filter(|_| path == "/v1/transfers"));
+    assert_eq!(pay(&wallet, &[&node], &payments), [2]);
+}
+
+/// Each block takes a second, as on a real chain, in which an offer to the other node arrives.
+fn unwilling(wallet: &Wallet, reply: fn(usize) -> Option<Vec<u8>>) -> Proxy {
+    wallet.chain().refuses = Box::new(|path| {
+        std::thread::sleep(Duration::from_secs(path.contains("/accounts/").into()));
+        false
+    });
+    wallet.another_node(move |path, body| {
+        reply(body.len() / Transfer::SIZE).filter(|_| path == "/v1/transfers")
+    })
+}
+
+#[test]
+fn a_node_that_drops_a_payment_and_uses_up_its_time_does_not_keep_it_from_the_others() {
+    let wallet = Wallet::new();
+    let node = unwilling(&wallet, |_| Some(r#"{"accepted":1,"rejected":[]}"#.into()));
+    pay(&wallet, &[&node, &wallet.node], &payments(&wallet, 1));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
+}
+
+#[test]
+fn a_node_that_refuses_every_batch_does_not_hold_a_payroll_to_a_row_a_block() {
+    let wallet = Wallet::new();
+    let node = unwilling(&wallet, |count| full().filter(|_| count > 1));
+    let mut heights = pay(&wallet, &[&node, &wallet.node], &payments(&wallet, 40));
+    heights.dedup();
+    assert!(heights.len() <= 3, "{heights:?}");
+}
+
+#[test]
+fn a_transfer_is_found_though_one_node_behind_the_url_does_not_know_it() {
+    let wallet = Wallet::new();
+    let (transfer, knows) = (payments(&wallet, 1)[0].transfer, Arc::new(AtomicBool::new(false)));
+    wallet.chain().include(&[transfer]);
+    let pool = wallet.another_node(move |path, _| {
+        path.strip_prefix("/v1/transfers/")?;
+        match knows.swap(true, Ordering::Relaxed) {
+            true => Some(r#"{"status":"final","height":2}"#.into()),
+            false => serde_json::to_vec(&ApiError::new(ErrorCode::NotFound, "in no block")).ok(),
+        }
+    });
+    wallet.shell.ok(&format!("transfer {} --api {}", transfer.id(), pool.url));
+}
