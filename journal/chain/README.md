@@ -39,6 +39,7 @@
 - [Two seconds of read errors hid every block of the newest file](bug-outage-emptied-the-archive.md). A write that met a read error copied the file's readable blocks to a new file, and in an outage there were none.
 - [A slow fetch of the past handovers started again from nothing](bug-past-handovers-start-again.md). A node that starts from a checkpoint threw away the earlier handovers that it had verified, every 30 s and whenever a call failed.
 - [`history_blocks` deleted blocks that a power cut made the state need again](bug-pruned-before-the-state-was-synced.md). A node kept the blocks above its state as written, and not as synced.
+- [A change that was final was reported as refused](bug-refused-change-was-final.md). The command took `invalid_change` as proof that no node had the change.
 - [`history_blocks` never deleted a replaced file of blocks](bug-replaced-files-never-pruned.md). A file of 1,024 blocks that had a bad sector stayed on the disk for ever, however short the history was.
 - [A reply that ended in junk made unwritten blocks count as held](bug-reply-that-ends-in-junk.md). The good blocks of a reply were kept in memory before its last record was checked.
 - [An old balance passed for recent on the poll of a retired set](bug-retired-sets-poll.md). Validators that were cut off at their set's last block still attested that nothing came after it.
@@ -47,6 +48,7 @@
 - [Whoever carried a candidate's file could take the seat](bug-stolen-seat.md). Anyone could put its own vote key under a real node's name, and no command showed it.
 - [A stop passed for clean after a sync that hung](bug-stop-after-a-hung-sync.md). A stop waits for every write of the archive that is under way.
 - [A stop passed for clean though the archive had refused a block](bug-stop-hid-a-refused-block.md). A node that is asked to stop exits with 1 if its archive has refused a block that it had shown as final, and still lacks it.
+- [A file with 65,536 governors aborted the command](bug-too-many-governors-aborted.md). A list that was read from JSON could be too long for its encoding, whose length has 16 bits.
 - [A wiped node ignored its checkpoint, and believed retired founders](bug-wiped-node-ignored-its-checkpoint.md). The latest validator set that a home knows always wins, whatever the dates are.
 - [A wrong clock overwrote the date of a node's own checkpoint](bug-wrong-clock-redated-the-checkpoint.md). The date never goes back, and goes forward only as far as the blocks or the time since the start agree.
 

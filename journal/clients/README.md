@@ -19,6 +19,7 @@
 - [`send --once` called a payment final whose block was abandoned](bug-abandoned-payment-called-final.md). After `db restore --abandon-above`, a payer's file still spoke for a block that the chain had taken back.
 - [An error advised `--resume` with the previous command's payment](bug-advice-named-the-earlier-payment.md). A payment that was never signed could be reported as final.
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
+- [A client stayed on a cut-off node behind a balancer](bug-balancer-pinned-a-client.md). An exchange stopped crediting deposits in silence, because its retries kept one connection busy for ever.
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
 - [`1,500` was paid as 1](bug-comma-cut-an-amount.md). A row whose amount a comma may have cut or moved is refused, unless the header and the other rows clear it.
 - [A corrected payroll said that nothing was sent](bug-corrected-payroll-said-nothing-was-sent.md). `kestrel send` now says how many of a file's payments are paid when it refuses other rows, and no row can hide in the header of a CSV file.
@@ -32,17 +33,24 @@
 - [A retired set could forge a deposit at any height](bug-forged-deposit.md). A quorum of retired keys could make both clients believe a made-up block of any height.
 - [A node could draw a verified balance on the user's terminal](bug-forged-screen.md). The text of a node's error was printed as it came.
 - [One reply froze the TypeScript client](bug-frozen-client.md). A false path of 1.5 MB held the client's thread for 9 to 12 s.
+- [A node that said it was full held a payroll to a row a block](bug-full-node-throttled-a-payroll.md). One node's `mempool_full` shrank the window for all.
 - [A gap in one node's history blocked a key](bug-gap-blocked-a-key.md). If one of its nodes lacked some old blocks for good, every later `kestrel send` of a key could fail.
 - [A client left its only healthy node unasked for 70 s](bug-healthy-node-left-unasked.md). A node that had once timed out stayed behind the others for 80 s, even when those were down.
+- [A stranger's junk kept saved payments from being settled](bug-junk-kept-saved-payments-open.md). The clients looked for a payment's block only once a node had taken the transfer, even if its nonce was long used.
 - [A key file was taken for a list of addresses](bug-key-file-as-addresses.md). `kestrel watch --addresses-file` now refuses a key file, and no error advises correcting one.
+- [Behind a balancer, a change of the set made honest nodes look like liars](bug-lagging-node-behind-a-balancer.md). The answer came from one node, and an empty list of handovers from another that was cut off.
 - [One large block stopped `kestrel watch` on a slow link](bug-large-block-on-a-slow-link.md). Every attempt to download a block had 10 s, and began from nothing.
+- [A very long `timeoutMs` ended every call at once](bug-long-timeout-ended-at-once.md). Timers overflow at 2^31 ms.
 - [A payment that had lost its nonce stayed "may or may not be paid"](bug-lost-payment-stayed-in-doubt.md). On nodes that drop old blocks, `send --once FILE` could fail for good after a copy of the key took its nonce.
 - [Retired keys could have a payment made twice](bug-made-up-rival.md). A retired set could show a block in which a transfer that nobody had signed took a payment's nonce.
 - [The TypeScript client signed the nonce "10" as 16](bug-nonce-of-another-type.md). It checked the type of an amount, and not that of a nonce.
 - [`kestrel send` said that nothing was sent, and left the payment for the next run to send](bug-nothing-was-sent-but-recorded.md). A save of the payment's record could fail after the file had changed.
+- [With a wrong clock, the command asked only the node that was down](bug-old-answer-kept-a-client-on-a-dead-node.md). A true answer that looked old got its node a liar's penalty of 60 s.
 - [Both clients fell back on an old answer of a retired set](bug-old-answer-of-a-retired-set.md). If no node had a recent answer, `account` returned the newest old one, and did not check again whether its signers had retired.
 - [The command called a balance of any age verified](bug-old-balance.md). A node with no keys could repeat an old answer, and `kestrel balance` printed it as verified.
 - [One dropped block left every paid row of a payroll open](bug-one-dropped-block-left-all-rows-open.md). When the first row's block was gone, the command and `send_all` gave up all rows with used nonces.
+- [One node's refusal ended `transfer` and a list of accounts](bug-one-no-behind-a-balancer.md). Only requests for blocks were repeated in case another node is behind the URL.
+- [In TypeScript, one old payment left later paid ones open](bug-one-old-payment-left-the-rest-open.md). `sendAll` gave the first error to every payment whose nonce was used, without looking for any.
 - [One reader took all that a node allows for queries](bug-one-reader-took-all-queries.md). Five limits on queries went to whoever came first.
 - [Commands with one record and two copies of a key did not take turns](bug-one-record-two-locks.md). The record was locked only for a key that came through a pipe.
 - [Ordinary files of addresses were refused](bug-ordinary-tables-were-refused.md). Lists and tables go through one reader, which tells them apart by their content.
@@ -54,11 +62,14 @@
 - [One old answer left a payment that nobody could settle](bug-payment-on-an-old-nonce.md). A payment could be signed on an answer of any age, if no other node had a newer one just then.
 - [A payment that waited longer than the history could not be proven](bug-payment-that-outwaited-the-history.md). Both clients gave up at the first block that was gone, although a later block held the payment.
 - [A payment that was proven paid became "may or may not be paid"](bug-proven-payment-forgotten.md). Only `send --once` wrote the outcome beside its file.
+- [Through nginx, all 32 tries reached the same pruned node](bug-proxy-hid-a-closed-connection.md). A node closes the connection after `gone`, but that holds for one hop.
 - [A lone quotation mark dropped a row of a table](bug-quotation-mark-dropped-a-row.md). The CSV reader trimmed away the line end by which a swallowed row is recognised.
 - [Stray quotation marks swallowed a row with a mistyped address](bug-quotation-marks-hid-a-mistyped-row.md). A row of several lines is refused if two of its lines look like rows, whether or not their addresses parse.
 - [An older copy of a file of `385e602` paid a second time](bug-random-successor-paid-twice.md). A `--once` file that an earlier release began is no longer signed anew once an equal payment has used its nonce or a later one.
 - [The TypeScript client took a receipt from a set that it knew to be retired](bug-receipt-from-a-retired-set.md). Once `send` asked several nodes at a time, an answer could arrive after the client had learnt that its signers had retired.
+- [A replayed answer had a funded payment refused](bug-replayed-balance-refused-a-payment.md). Both clients refused a payment for lack of funds on one node's answer, which could be 30 s old.
 - [A reply that stopped in the middle froze the TypeScript client](bug-reply-that-stalls.md). The client's timeout did not reach the body of a reply.
+- [One reply made a client take gigabytes](bug-reply-took-gigabytes.md). A reply of 41 MB of nested lists took 2.5 GB to parse.
 - [`--resume` gave the receipt of an equal payment](bug-resume-of-an-equal-payment.md). An error about a payment of `--once` advised `kestrel send --resume ID`, which could call it paid although only an equal payment was.
 - [A payment stayed in doubt although the block that used its nonce was kept](bug-rival-beyond-the-newest-blocks.md). Past a dropped block, the clients read only the newest 256.
 - [A saved payroll was sent without the funds for all rows](bug-saved-payroll-sent-without-funds.md). Funds were checked only when rows were signed.
@@ -66,6 +77,7 @@
 - [The TypeScript client could never settle an old payment](bug-search-never-ends.md). `send` read all blocks since a payment was prepared under one timeout, and began again at each call.
 - [Two kills made `kestrel send` pay twice](bug-second-kill-pays-twice.md). A command that finished the payment of a killed one recorded that before it said so.
 - [What retired keys said of a later height outlasted the news of their handover](bug-signers-judged-by-height.md). Both clients told a retired set's answers from the next set's by their height, which a forger chooses.
+- [One slow node used up a payment's time before any other had it](bug-slow-node-used-up-a-payments-time.md). The Rust client checked its deadline before it offered a payment to the other nodes.
 - [The TypeScript client gave up a receipt on one node's word](bug-stale-nonce-on-one-nodes-word.md). For a transfer that the caller had numbered, `send` failed with `stale_nonce` if its first node could not find it.
 - [A stalled upload stopped everyone behind the same proxy](bug-stalled-upload-held-the-turn.md). A body took its address's turn before its first byte had come, and kept it for 10 s.
 - [A client that read steadily was cut off](bug-steady-reader-was-cut-off.md). The node took a socket that was not writable for a client that read nothing.

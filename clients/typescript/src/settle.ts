@@ -12,6 +12,7 @@ import {
   InputError,
   leavingOpen,
   type SendError,
+  VerificationError,
 } from "./errors.js";
 import { type Http, sleep } from "./http.js";
 import { type Nodes, TURN_MS } from "./nodes.js";
@@ -227,8 +228,13 @@ export class Settlement {
     const end = Math.min(first + WINDOW, this.#transfers.length);
     for (let at = Math.max(first, this.#given.get(node) ?? 0); at < end;) {
       const batch = this.#transfers.slice(at, Math.min(at + this.#batch, end));
+      // A node takes used nonces for junk, for which it may have no room.
+      const [seen] = this.#sightings;
+      const due = batch.filter(
+        (it) => seen?.set !== this.#trust.firstHeight || it.nonce >= seen.nonce,
+      );
       try {
-        await submit(node, batch, signal);
+        if (due.length > 0) await submit(node, due, signal);
       } catch (error) {
         const isFull = error instanceof ApiError && error.code.endsWith("_full");
         if (isFull) this.#batch = Math.ceil(batch.length / 2);
@@ -271,10 +277,11 @@ export class Settlement {
       waited.abort(),
     );
     if (early) return early;
-    // Why blocks were missed. One that may yet come counts for more than one that is gone.
+    // Why blocks were missed. One that may yet come counts for most, and one that is gone for least.
     let gap: unknown;
     const widen = (error: unknown) => {
-      if (!gap || (isRetryable(error) && !(gap instanceof InputError))) gap = error;
+      const isWorse = isRetryable(error) || error instanceof VerificationError;
+      if (!gap || (isWorse && !isRetryable(gap) && !(gap instanceof InputError))) gap = error;
     };
     for (let height = this.#unusedAt(transfer)! + 1; height <= usedAt; height++) {
       let block: Block;

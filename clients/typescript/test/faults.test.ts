@@ -276,6 +276,24 @@ test("a very long timeout does not end a call at once", async () => {
   }
 });
 
+test("a payment whose nonce is used is settled without room at any node", async () => {
+  const [paid, ended] = [
+    key.sign(genesis.chain_id, { to, amount: 1n, nonce: 0n }),
+    new AbortController(),
+  ];
+  const client = clientOf((url) => {
+    if (url.endsWith("/transfers")) {
+      ended.abort();
+      return Response.json({ code: "mempool_full", retryable: true }, { status: 429 });
+    }
+    if (url.includes("/blocks/"))
+      return Response.json(forgeBlock(genesis, paid, { ...signed, height: 1 }));
+    if (!url.includes("/accounts/")) return Response.json({ status: "dropped" });
+    return Response.json(forge(genesis, paid.from, { ...signed, height: 2 }, 1));
+  });
+  assert.equal((await client.send({ ...paid, unusedAt: 0 }, ended)).height, 1);
+});
+
 test("with a wrong clock, nodes that hang do not use up a payment's time", async (t) => {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
   const [old, timeout] = [{ ...signed, ageMs: 600_000 }, new AbortController()];
