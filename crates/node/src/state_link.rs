@@ -74,6 +74,7 @@ pub struct StateLink {
     network: Network,
     service: ServiceId,
     upstream: Upstream,
+    is_far: bool,
     #[cfg(feature = "baselines")]
     first_few_only: bool,
 }
@@ -85,6 +86,7 @@ impl StateLink {
             network,
             service: STATE,
             upstream,
+            is_far: false,
             #[cfg(feature = "baselines")]
             first_few_only: false,
         }
@@ -93,6 +95,11 @@ impl StateLink {
     /// Asks the same peers for dated pieces.
     pub fn for_pieces(network: Network, upstream: Upstream) -> Self {
         Self { service: PIECES, ..Self::new(network, upstream) }
+    }
+
+    /// Asks all other known addresses for them.
+    pub fn for_far_pieces(network: Network, upstream: Upstream) -> Self {
+        Self { is_far: true, ..Self::for_pieces(network, upstream) }
     }
 
     /// Asks only the three peers with the lowest addresses, as if everybody kept the same seeds.
@@ -106,6 +113,13 @@ impl Transport for StateLink {
     type Peer = Peer;
 
     fn peers(&self) -> Vec<Contact<Peer>> {
+        if self.is_far {
+            let (near, all) = (self.network.peers(), self.network.addresses().into_iter());
+            return all
+                .filter(|peer| near.iter().all(|it| it.peer != *peer))
+                .map(Contact::new)
+                .collect();
+        }
         let is_follower = !self.network.is_validator();
         let contact = |info: PeerInfo| Contact {
             peer: info.peer,

@@ -13,7 +13,7 @@
 //! `docs/recovery.md` has the rules. In the source, each module uses only those before it:
 //!
 //! 1. `params`, `config`, `report`, `blocks` and `wire` say what goes in and out.
-//! 2. `cover` picks the newest copy of each key, `shelves` does so on one machine and `sources` on all.
+//! 2. `cover` picks the newest copy of each key, `shelves` does so on one machine and `sources` on all, with those that `far` finds.
 //! 3. `effects` turns blocks into changes of accounts, and `roll` adds those to a cover.
 //! 4. `keep`, `standstill` and `catch_up` decide when, and `repair` runs them. `offline` rolls without a node.
 
@@ -22,6 +22,7 @@ mod catch_up;
 mod config;
 mod cover;
 mod effects;
+mod far;
 mod keep;
 mod offline;
 mod params;

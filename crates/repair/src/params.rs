@@ -37,6 +37,10 @@ pub const RECENT_BLOCKS: u64 = 7200;
 pub const LOOK_FOR_NEWER: Duration = Duration::from_secs(10);
 /// How long peers have to say whether they hold any piece. It doubles with each roll while a loss is reported.
 pub const SURVEY_TIME: Duration = Duration::from_secs(3);
+/// While a loss is reported, a survey also asks so many nodes beyond the working set that gave a piece the last
+/// time, and so many others.
+pub const FAR_HOLDERS: usize = 256;
+pub const FAR_STRANGERS: usize = 32;
 /// So many chunks come in [`CALL_TIME`] on a link of 1 Mbit/s.
 pub const CALLS_A_PEER: usize = 4;
 pub const CALL_TIME: Duration = Duration::from_secs(30);

@@ -35,6 +35,13 @@ impl Repair {
         Self { shared, catch_up: Arc::default() }
     }
 
+    /// Once its peers have lacked something, it also goes through those of `far`, however many they are.
+    #[must_use]
+    pub fn searching(self, far: impl Transport) -> Self {
+        self.shared.far_peers.get_or_init(|| crate::far::search(far));
+        self
+    }
+
     /// Keeps and fetches blocks, and rolls when the fill stands still. Run it once, from the start. The
     /// owner must still call [`Store::maintain`].
     pub async fn run(&self) -> Infallible {

@@ -1,6 +1,6 @@
 //! What all parts of a repair work with.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,9 @@ use crate::wire::MAX_REPLY_BYTES;
 pub(crate) type Call =
     Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, Unreachable>> + Send + Sync>;
 
+/// Lists whom to ask.
+pub(crate) type Peers = Box<dyn Fn() -> Vec<Call> + Send + Sync>;
+
 pub(crate) struct Shared {
     pub config: Config,
     /// A subtree with so many leaves is rolled in parts.
@@ -29,7 +32,8 @@ pub(crate) struct Shared {
     pub syncer: Syncer,
     pub shelves: Arc<Shelves>,
     pub blocks: Box<dyn Blocks>,
-    pub peers: Box<dyn Fn() -> Vec<Call> + Send + Sync>,
+    pub peers: Peers,
+    pub far_peers: OnceLock<Peers>,
     pub worker: Worker,
     pub report: Mutex<Report>,
     /// What has become of [`LOOK_FOR_NEWER`] since the store was last complete.
@@ -66,6 +70,7 @@ impl Shared {
             shelves,
             blocks,
             peers,
+            far_peers: OnceLock::new(),
             worker,
             report,
             look_for_newer,
@@ -85,7 +90,7 @@ impl Shared {
     }
 }
 
-fn call_to<T: Transport>(transport: Arc<T>, contact: Contact<T::Peer>) -> Call {
+pub(crate) fn call_to<T: Transport>(transport: Arc<T>, contact: Contact<T::Peer>) -> Call {
     Box::new(move |request| {
         let (transport, peer) = (transport.clone(), contact.peer.clone());
         async move { transport.call(&peer, Lane::Bulk, request, MAX_REPLY_BYTES).await }.boxed()

@@ -11,7 +11,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cover::Cover;
-use crate::params::{BUSY_REST, CALL_TIME, CALLS_A_PEER};
+use crate::params::{BUSY_REST, CALL_TIME, CALLS_A_PEER, SURVEY_TIME};
 use crate::shared::{Call, Shared};
 use crate::shelves::{Found, Scope};
 use crate::wire::{MAX_REPLY_BYTES, Pieces, Reply};
@@ -97,7 +97,10 @@ impl<'a> Sources<'a> {
     /// The peers that have any piece of these `heights`, or are too busy to say.
     async fn survey(&self, heights: RangeInclusive<u64>) -> Vec<Peer> {
         let request = self.any(heights).encode();
-        let (calls, patience) = ((self.shared.peers)(), *self.shared.survey_time.lock());
+        let (mut calls, patience) = ((self.shared.peers)(), *self.shared.survey_time.lock());
+        if patience > SURVEY_TIME {
+            calls.extend(self.shared.far_peers.get().into_iter().flat_map(|list| list()));
+        }
         let replies = join_all(calls.iter().map(|it| timeout(patience, it(request.clone())))).await;
         let nothing = Reply::default().encode();
         let peer = |call| {

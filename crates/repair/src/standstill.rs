@@ -83,7 +83,7 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
         report(shared, if is_stuck { &missing } else { &[] });
         if pace.stands_still(now) && pace.has_rested(now) {
             if is_stuck && !missing.is_empty() {
-                // The only copy may be on a slow disk.
+                // The only copy may be on a slow disk, or beyond the working set.
                 let mut patience = shared.survey_time.lock();
                 *patience = CALL_TIME.min(*patience * 2);
             }

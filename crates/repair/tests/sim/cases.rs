@@ -558,3 +558,21 @@ fn a_long_line_of_payments_takes_no_more_sweeps_than_a_short_one() {
     };
     assert_eq!(reads(101), reads(11));
 }
+
+/// The two that have them are too far apart in the list for one survey.
+#[test]
+fn pieces_beyond_the_working_set_are_found_and_put_together() {
+    simulate(async {
+        let mut run = Run::new(Setup { nodes: 80, ..FOUR }, 0);
+        (1..80).for_each(|node| run.world.machine(node).is_far = true);
+        for (node, half) in [1, 50].into_iter().zip(<[_; 2]>::from(Position::ROOT.children())) {
+            run.world.machine(node).backup = run.backup(0, half);
+            run.world.machine(node).troubles.has_no_repair = true;
+        }
+        for node in (2..80).filter(|node| *node != 50) {
+            run.kill(node).await;
+        }
+        run.wait(60 * SECOND).await;
+        assert!(run.world.process(0).unwrap().store.is_complete());
+    });
+}

@@ -26,13 +26,18 @@ pub struct Link {
     pub from: usize,
     pub service: Service,
     pub life: Weak<()>,
+    pub is_far: bool,
 }
 
 impl Transport for Link {
     type Peer = usize;
 
     fn peers(&self) -> Vec<Contact<usize>> {
-        (0..self.world.setup.nodes).filter(|peer| *peer != self.from).map(Contact::new).collect()
+        let others = (0..self.world.setup.nodes).filter(|peer| *peer != self.from);
+        others
+            .filter(|peer| self.world.machine(*peer).is_far == self.is_far)
+            .map(Contact::new)
+            .collect()
     }
 
     async fn call(
@@ -42,7 +47,7 @@ impl Transport for Link {
         request: Bytes,
         max_reply: usize,
     ) -> Result<Bytes, Unreachable> {
-        let Self { world, from, service, life } = self;
+        let Self { world, from, service, life, .. } = self;
         let round_trip = SECOND * world.rng.lock().random_range(20..150) / 1000;
         sleep(round_trip).await;
         let process = life.upgrade().and(world.reach(*from, to)).ok_or(Unreachable)?;

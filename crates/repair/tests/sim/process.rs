@@ -56,8 +56,13 @@ async fn run(world: &Arc<World>, index: usize) -> Result<Infallible, Error> {
         Store::begin_open(Switched { inner, life: Arc::downgrade(&life) }, setup.store)?;
     store.set_synced_blocks(0);
 
-    let link =
-        |service| Link { world: world.clone(), from: index, service, life: Arc::downgrade(&life) };
+    let link = |service| Link {
+        world: world.clone(),
+        from: index,
+        service,
+        life: Arc::downgrade(&life),
+        is_far: false,
+    };
     let threads = Threads::Inline;
     let config = kestrel_sync::Config { seed, threads, fill, ..Default::default() };
     let syncer = Syncer::spawn(store.clone(), link(Service::State), config)?;
@@ -78,7 +83,8 @@ async fn run(world: &Arc<World>, index: usize) -> Result<Infallible, Error> {
     let blocks = || NodeBlocks { world: world.clone(), node: index };
     let piece_server = kestrel_repair::Server::new(store.clone(), blocks(), &config);
     let repair =
-        Repair::new(store.clone(), syncer.clone(), blocks(), link(Service::Pieces), config);
+        Repair::new(store.clone(), syncer.clone(), blocks(), link(Service::Pieces), config)
+            .searching(Link { is_far: true, ..link(Service::Pieces) });
     let state_server = kestrel_sync::Server::new(store.clone(), server_config(world, index, seed))?;
     let process = Arc::new(Process {
         store: store.clone(),

@@ -91,6 +91,8 @@ pub struct Machine {
     /// The oracle does not read it, so it may be of another chain.
     pub second_backup: Option<MemoryDisk>,
     pub has_fill_off: bool,
+    /// It is in no other node's working set.
+    pub is_far: bool,
     /// What it takes to answer a request for pieces.
     pub piece_time: Option<Duration>,
     /// The keys that it first asked a peer for pieces of, other than in a survey.
