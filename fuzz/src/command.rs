@@ -1,12 +1,15 @@
 //! What the command reads from its user. It is no library, so its files are compiled here again.
 
 #[allow(dead_code)]
+#[path = "../../crates/cli/src/send/files.rs"]
+mod files;
+#[allow(dead_code)]
 #[path = "../../crates/cli/src/send/record.rs"]
 mod record;
 #[allow(dead_code)]
 #[path = "../../crates/cli/src/send/saved.rs"]
 mod saved;
-#[path = "../../crates/cli/src/table.rs"]
+#[path = "../../crates/cli/src/table/mod.rs"]
 mod table;
 #[path = "../../crates/cli/src/trust_digest.rs"]
 mod trust_digest;
@@ -34,9 +37,9 @@ fn payments() -> Target {
     Target::new("json_payments", seeds, move |bytes| {
         let path = folder.join("payments");
         fs::create_dir_all(&folder).and_then(|()| fs::write(&path, bytes)).unwrap();
-        let record = Record::lock(&path, Some(path.clone()), CHAIN.genesis.chain_id()).unwrap();
-        let last = record.load().ok().flatten().map(|(saved, _)| saved);
-        let Some(mut saved) = last.or(record::load(&path).ok().flatten()) else { return false };
+        let record = Record::open(&path, Some(path.clone()), CHAIN.genesis.chain_id());
+        let last = record.ok().and_then(|it| Some(it.last()?.saved.clone()));
+        let Some(mut saved) = last.or(files::load(&path).ok().flatten()) else { return false };
         assert_eq!(saved.outcome().is_some(), saved.rows().all(|it| it.outcome().is_some()));
         assert!(saved.unpaid().iter().is_sorted_by_key(|it| it.transfer.nonce));
         true

@@ -12,6 +12,9 @@ mod command;
 mod disk;
 mod fixture;
 mod ledger;
+#[allow(dead_code)]
+#[path = "../../crates/cli/src/params.rs"]
+mod params;
 mod peers;
 mod replay;
 mod state;

@@ -22,7 +22,8 @@ waited for each other's earlier handovers. Reading again took only later ones fr
 `so_do_validators_that_then_begin_at_their_own_checkpoints` forces that case.
 
 **Cost.** An older checkpoint in the settings no longer overrules `trust/`. To go back on purpose, as after abandoning
-blocks, move that folder aside. `join` on an existing home now asks the nodes, and only warns if they fail and the home has not expired.
+blocks, remove the checkpoints there. A second independent tester (a model) saw `join` succeed on such a home, so it now fails if the nodes do not lead to the home's set.
+`join` on an existing home now asks the nodes, and only warns if they fail and the home has not expired.
 
 **Tests.** `a_wiped_node_begins_at_its_own_checkpoint_though_genesis_has_not_expired`. The unit test that demanded the bug is now
 `the_latest_set_wins_and_a_recent_date_counts_only_together_with_its_set`, with its other cases kept.

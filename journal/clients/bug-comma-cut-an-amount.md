@@ -17,14 +17,19 @@ two slips cancel, and the row is valid CSV.
 | Judge each row alone | `750,101` is sound if another row has `1500,102`, and not if that has `1500,late` |
 
 **Fix.** `cli/table/commas.rs` notes each doubtful row, and decides at the end of the file. Thousands are in doubt unless the
-next column is all numbers, one of which cannot be thousands. Decimals are in doubt if that column has text or gaps, no
+next column is all numbers of three digits, one of which cannot be thousands. Decimals are in doubt if that column has words, no
 name, or a name such as `note`. A moved amount needs a later number, and a sign of a split before it. Quoted
-fields, semicolons and amounts in the last column are never in doubt.
+fields and semicolons are never in doubt.
 
-**Cost.** A sound file with amounts below 1,000 and an unquoted number of three digits after each is refused. The message says how to write it.
+**The first fix was wrong both ways,** as a second independent tester (a model) showed. It paid 1 for `1,500 USD`, let any sound row clear the others, and
+took amounts in the last column for safe, where `ADDRESS,1,500` under `address,note,amount` paid 500. And it refused
+`52000,40` as a decimal because another row had no hours.
 
-**What no rule can see.** `12,50` in every row, under a column that could hold numbers, is the very same file as a
-sound one. So is `Doe,John,40,1500` with no other row to compare.
+**Cost.** A sound file is refused if an amount below 1,000 could join a number beside it, or two digits follow an amount in a column that also has words.
+The message says how to write it.
+
+**What no rule can see.** `1,500` beside a column of like numbers is the very same file as a
+sound one. So is `12,50`, and `Doe,John,40,1500` with no other row to compare.
 
 **Tests.** `an_amount_that_a_comma_may_have_cut_or_moved_is_refused`, whose first case was an expected failure until now, and
 `a_typed_file_is_read_as_it_was_meant_or_refused`, with 2,048 files of combined slips.

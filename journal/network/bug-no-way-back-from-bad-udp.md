@@ -19,4 +19,7 @@ With UDP limited, one run then had a gap of 6.9 s, and made 63 blocks in the nex
 **Cost.** A path that stays bad is tried again after 5 minutes, then 10, and so on, and each try stalls it for seconds. Each
 sender decides for itself, so a peer of an earlier build still sends by QUIC. A peer that is paused for several seconds loses its connections sooner in a large set.
 
+Ordinary loss does not set it off. In three runs each of `scenarios/join-lossy.toml` with 5 million accounts, on an idle machine of 32 cores, no path fell back.
+The time to duty was 1.33 to 1.85 s at `441817a2`, and 1.74 to 1.79 s at `6e531ff7`, which has other fixes too. Finality's p99 was 1.24 to 1.28 s for both.
+
 **Test.** `connections_go_back_to_tcp_where_udp_passes_only_a_handshake`.

@@ -5,15 +5,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_client::{Client, Nodes, VerifyingClient};
-use kestrel_ledger::{Checkpoint, Endpoint, Trust, unix_ms};
+use kestrel_ledger::{Checkpoint, Endpoint, Trust, ValidatorSet, unix_ms};
 use kestrel_node::home;
 use tokio::time::timeout;
 
 use crate::{
-    params::{CLAIM_TIMEOUT, RETRY_TIMEOUT},
-    remote::Remote,
-    setup::NewHome,
-    trust_digest::TrustDigest,
+    params::RETRY_TIMEOUT, remote::Remote, setup::NewHome, trust_digest::TrustDigest,
     validator::Candidate,
 };
 
@@ -43,7 +40,7 @@ impl Args {
             self.renew().await?;
         } else {
             let trust = self.fetch().await?;
-            self.new.peers.extend(self.successors(&trust).await?);
+            self.new.peers.extend(gained(trust.latest(), self.continued(&trust).await?.latest()));
             let is_genesis = trust.checkpoint() == Trust::new(trust.genesis()).checkpoint();
             self.new.write(trust.genesis(), (!is_genesis).then(|| trust.checkpoint()), None)?;
         }
@@ -66,10 +63,19 @@ impl Args {
                 eprintln!("warning: the checkpoint has not expired, and is not renewed: {error}");
                 return Ok(());
             }
-            fetched => fetched?.checkpoint(),
+            fetched => fetched?,
         };
-        let checkpoint =
-            home::own_checkpoint(path, &genesis).into_iter().fold(fetched, Checkpoint::or_newer);
+        let own = home::own_checkpoint(path, &genesis);
+        if let Some(Checkpoint { set, .. }) = &own
+            && set.serial() > fetched.latest().serial()
+        {
+            ensure!(
+                self.continued(&fetched).await?.sets().contains(set),
+                "{name} knows later validators than these nodes do. Name another node, or if the \
+                 chain has abandoned blocks, see \"Leave an abandoned history\" in docs/disasters.md"
+            );
+        }
+        let checkpoint = own.into_iter().fold(fetched.checkpoint(), Checkpoint::or_newer);
         let folder = path.join(home::TRUST_DIR);
         kestrel_chain::save_own_checkpoint(&folder, &checkpoint)
             .with_context(|| format!("cannot write to {}", folder.display()))?;
@@ -81,19 +87,13 @@ impl Args {
         Remote::at(self.from.clone(), self.ca_file.clone()).nodes()
     }
 
-    /// Some addresses that the set has gained since the digest was made. All of its own may be gone.
-    async fn successors(&self, trust: &Trust) -> Result<Vec<Endpoint>> {
-        let mut walk = VerifyingClient::trusting(self.nodes()?, trust.clone())
-            .with_retry_timeout(CLAIM_TIMEOUT);
+    /// `trust` with the later sets that the nodes prove.
+    async fn continued(&self, trust: &Trust) -> Result<Trust> {
+        let mut walk = VerifyingClient::trusting(self.nodes()?, trust.clone());
         if !matches!(timeout(RETRY_TIMEOUT, walk.follow_sets()).await, Ok(Ok(()))) {
-            eprintln!(
-                "warning: if all of the digest's validators have been replaced, it takes a --peer"
-            );
+            eprintln!("warning: no node says whether the digest's validators have been replaced");
         }
-        let addresses = walk.trust().latest().iter().map(|it| it.state_address.clone());
-        let is_new =
-            |address: &Endpoint| trust.latest().iter().all(|it| it.state_address != *address);
-        Ok(addresses.filter(is_new).take(MOST_SUCCESSORS).collect())
+        Ok(walk.trust().clone())
     }
 
     /// What the digest stands for, from the first node that has it.
@@ -131,4 +131,10 @@ impl Args {
         let found = walk.trust().sets().iter().find_map(|set| self.trust.pin(&genesis, set));
         found.context("its genesis and validators do not match --trust")
     }
+}
+
+/// Some addresses that the set has gained since the digest was made. All of its own may be gone.
+fn gained(then: &ValidatorSet, now: &ValidatorSet) -> Vec<Endpoint> {
+    let is_new = |address: &Endpoint| then.iter().all(|it| it.state_address != *address);
+    now.iter().map(|it| it.state_address.clone()).filter(is_new).take(MOST_SUCCESSORS).collect()
 }

@@ -1,6 +1,6 @@
 //! Finds amounts that an unquoted comma may have cut, as in `1,500`, or moved, as after `Doe, John`.
 //!
-//! Such a comma makes one field too many, which is refused. But if the row also leaves out its last
+//! Such a comma makes one field too many, which is refused. But if the row also leaves out a
 //! cell, it is valid CSV. Then only its look, the header and the other rows tell.
 
 use anyhow::{Result, bail};
@@ -11,20 +11,49 @@ use super::rows::Row;
 const TEXTS: [&str; 8] =
     ["note", "memo", "comment", "remark", "descr", "reason", "purpose", "name"];
 
+/// What a column beside the amounts is seen to hold.
+#[derive(Default)]
+struct Column {
+    has_numbers: bool,
+    /// By its name, or in some row.
+    has_words: bool,
+    has_gaps: bool,
+}
+
+impl Column {
+    fn named(name: &str) -> Self {
+        let name = name.to_lowercase();
+        let has_words = name.is_empty() || TEXTS.iter().any(|it| name.contains(it));
+        Self { has_words, ..Self::default() }
+    }
+
+    fn note(&mut self, cell: &str) {
+        self.has_numbers |= is_number(cell);
+        self.has_words |= cell.contains(char::is_alphabetic);
+        self.has_gaps |= cell.is_empty();
+    }
+
+    fn is_numeric(&self) -> bool {
+        !self.has_words && !self.has_gaps
+    }
+}
+
 /// What the rows so far show. Each line is the first of its kind.
 #[derive(Default)]
 pub struct Commas {
     /// The first column in which a comma moves the amount and not the address.
     from: usize,
     amount: usize,
-    /// Whether the column after the amounts is anything but a column of numbers.
-    has_text_after: bool,
-    /// Whether it has a number that cannot be the thousands of its row's amount.
+    before: Column,
+    after: Column,
+    /// Whether some row has a number after its amount that cannot be its thousands, and one that
+    /// has not three digits. A column of such numbers, as of employees, has only the first.
     has_own_number_after: bool,
-    has_number_before: bool,
-    /// The amount and the next field read as one number, with thousands or with decimals.
+    has_other_length_after: bool,
+    /// The amount reads as the head of a number with thousands or with decimals, or as its tail.
     thousands: Option<u64>,
     decimals: Option<u64>,
+    tail: Option<u64>,
     /// A later field could be the amount, and before the amount there is: a comma as in prose, one
     /// as in thousands, or text.
     after_prose: Option<u64>,
@@ -35,12 +64,9 @@ pub struct Commas {
 impl Commas {
     /// `columns` are the places of the address and the amount. `None` if no amount can be misread.
     pub fn under(header: &Row, columns: &[usize]) -> Option<Self> {
-        let &[address, amount] = columns else { return None };
-        (header.delimiter == b',' && amount + 1 < header.width()).then(|| {
-            let next = header.cell(amount + 1).to_lowercase();
-            let has_text_after = next.is_empty() || TEXTS.iter().any(|it| next.contains(it));
-            Self { from: address + 1, amount, has_text_after, ..Self::default() }
-        })
+        let (&[address, amount], b',') = (columns, header.delimiter) else { return None };
+        let [before, after] = beside(header, amount).map(Column::named);
+        Some(Self { from: address + 1, amount, before, after, ..Self::default() })
     }
 
     /// Takes a row that is as wide as the header.
@@ -48,40 +74,48 @@ impl Commas {
         let Self { from, amount, .. } = *self;
         let mark =
             |first: &mut Option<u64>, holds: bool| *first = first.or(holds.then_some(row.line));
-        let (next, is_cut) = (row.cell(amount + 1), has_thousands(row, amount));
-        self.has_text_after |= !is_number(next);
+        let ([previous, next], is_cut) = (beside(row, amount), has_thousands(row, amount));
+        self.before.note(previous);
+        self.after.note(next);
         self.has_own_number_after |= !is_cut;
+        self.has_other_length_after |= next.len() != 3;
         mark(&mut self.thousands, is_cut);
-        mark(&mut self.decimals, next.len() <= 2 && is_joined(row, amount));
+        mark(&mut self.decimals, is_number(next) && digits_after(row, amount) == Some(2));
+        mark(&mut self.tail, amount > 0 && has_thousands(row, amount - 1));
 
-        if from < amount {
-            self.has_number_before |= is_number(row.cell(amount - 1));
-            if (amount + 1..row.width()).any(|it| is_number(row.cell(it))) {
-                let is_spaced = |place: usize| row.fields[place].starts_with(b" ");
-                let is_prose = |place| is_spaced(place + 1) && is_unquoted(row, place);
-                mark(&mut self.after_prose, !is_spaced(amount + 1) && (from..amount).any(is_prose));
-                mark(&mut self.after_thousands, (from..amount).any(|it| has_thousands(row, it)));
-                mark(&mut self.after_text, row.cell(amount - 1).contains(char::is_alphabetic));
-            }
+        if from < amount && (amount + 1..row.width()).any(|it| is_number(row.cell(it))) {
+            let is_spaced = |place: usize| row.fields[place].starts_with(b" ");
+            let is_prose = |place| is_spaced(place + 1) && is_unquoted(row, place);
+            mark(&mut self.after_prose, !is_spaced(amount + 1) && (from..amount).any(is_prose));
+            mark(&mut self.after_thousands, (from..amount).any(|it| has_thousands(row, it)));
+            mark(&mut self.after_text, previous.contains(char::is_alphabetic));
         }
     }
 
     /// Fails if the whole file leaves a row in doubt.
     pub fn conclude(self) -> Result<()> {
+        let may_end_early = !self.after.is_numeric();
+        let has_ids_after = self.has_own_number_after && !self.has_other_length_after;
         let doubts = [
-            self.thousands.filter(|_| self.has_text_after || !self.has_own_number_after),
-            self.decimals.filter(|_| self.has_text_after),
+            self.thousands.filter(|_| may_end_early || !has_ids_after),
+            self.decimals.filter(|_| self.after.has_words),
+            self.tail.filter(|_| !self.before.is_numeric()),
             self.after_prose,
-            self.after_thousands.filter(|_| self.has_text_after),
-            self.after_text.filter(|_| self.has_text_after && self.has_number_before),
+            self.after_thousands.filter(|_| may_end_early),
+            self.after_text.filter(|_| may_end_early && self.before.has_numbers),
         ];
         let Some(line) = doubts.into_iter().flatten().min() else { return Ok(()) };
         bail!(
             "line {line}: a comma, as in 1,500 or in a name, may have cut or moved its amount. Write \
-             amounts with digits only, and put names in quotation marks. If the row is right, make \
-             the amounts the last column, or separate the fields by semicolons"
+             amounts with digits only. If the row is right, put its fields in quotation marks, or \
+             save the file with semicolons or tabs"
         )
     }
+}
+
+/// The cells before and after the one at `place`, which are empty beyond the row's ends.
+fn beside(row: &Row, place: usize) -> [&str; 2] {
+    [place.wrapping_sub(1), place + 1].map(|it| if it < row.width() { row.cell(it) } else { "" })
 }
 
 fn is_number(cell: &str) -> bool {
@@ -94,18 +128,14 @@ fn is_unquoted(row: &Row, place: usize) -> bool {
     row.text.windows(pair.len()).any(|it| it == pair)
 }
 
-/// The same for two numbers.
-fn is_joined(row: &Row, place: usize) -> bool {
-    place + 1 < row.width()
-        && is_number(row.cell(place))
-        && is_number(row.cell(place + 1))
-        && row.fields[place + 1][0].is_ascii_digit()
-        && is_unquoted(row, place)
+/// How many digits follow the number at `place` after nothing but a comma.
+fn digits_after(row: &Row, place: usize) -> Option<usize> {
+    let digits = row.fields.get(place + 1)?.iter().take_while(|it| it.is_ascii_digit()).count();
+    (digits > 0 && is_number(row.cell(place)) && is_unquoted(row, place)).then_some(digits)
 }
 
 /// Whether a number such as `1,500`, `1,500.00` or `1,50,000` may begin at `place`.
 fn has_thousands(row: &Row, place: usize) -> bool {
-    let groups = (place..).take_while(|it| is_joined(row, *it));
-    let mut lengths = groups.filter_map(|it| row.cell(it + 1).split('.').next().map(str::len));
-    row.cell(place).len() <= 3 && lengths.find(|it| *it != 2) == Some(3)
+    let mut groups = (place..).map_while(|it| digits_after(row, it));
+    row.cell(place).len() <= 3 && groups.find(|it| *it != 2) == Some(3)
 }

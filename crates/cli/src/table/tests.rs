@@ -91,7 +91,11 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,amount,id,x\n@,1,50,000\n",
         "name,address,amount,id\n\"Doe, Jo\",@,12,50\nAnn,@,7,x\n",
         "address,amount,\n@,12,50\n",
-        "address,amount,Notes\n@,1200,5\n@,13,75\n",
+        "address,amount,Notes\n@,1200,50\n@,13,75\n",
+        "address,amount,note\n@,1,500 USD\n",
+        "address,amount,x\n@,1,500.-\n",
+        "address,amount,hours\n@,1,500\n@,900,40\n",
+        "address,note,amount\n@,1,500\n",
         "address,name,hours,amount,x\n@,Doe, John,40,1500\n",
         "address,name,hours,amount,x\n@,Doe,John,40,1500\n@,Ann,38,1400,\n",
         "address,rate,amount,x\n@,1,200,48000\n@,900,36000,\n",
@@ -105,6 +109,10 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
 fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
     for text in [
         "address,amount,hours\n@,750,40\n@,1500,8\n",
+        "address,amount,hours\n@,750,40\n@,1500,\n",
+        "address,amount,memo\n@,750,7\n@,1500,8\n",
+        "address,id,amount\n@,1,750\n@,2,1500\n",
+        "address,amount,x\n@,750,\"c/o Bob\nMain St, 12, Berlin\"\n@,1500,\n",
         "address,amount,id\n@,750,101\n@,1500,102\n",
         "address,amount,note\n@,\"750\",101\n@,1500,\"50\"\n",
         "address,amount,note\n@,750,2024\n@,1500,12 days\n",

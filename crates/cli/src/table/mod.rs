@@ -116,7 +116,9 @@ impl<const N: usize> Header<N> {
             let mut rows =
                 (row.line..).zip(row.lines()).filter(|it| self.is_row(it.1, row.delimiter));
             if let Some((line, _)) = rows.nth(1) {
-                bail!("a quotation mark is never closed in this row, and takes in line {line}");
+                bail!(
+                    "a quotation mark is never closed on this line, and takes in line {line}, which looks like a row"
+                );
             }
         }
         ensure!(row.is_closed(), "a quotation mark is never closed");
@@ -130,7 +132,9 @@ impl<const N: usize> Header<N> {
     fn is_row(&self, line: &[u8], delimiter: u8) -> bool {
         let cells = Vec::from_iter(line.split(|it| *it == delimiter));
         let is_amount = |cell: &&[u8]| {
-            cell.iter().any(u8::is_ascii_digit) && !cell.iter().any(u8::is_ascii_alphabetic)
+            !cell.starts_with(b" ")
+                && cell.iter().any(u8::is_ascii_digit)
+                && !cell.iter().any(u8::is_ascii_alphabetic)
         };
         let has_amount = self.columns.get(1).and_then(|it| cells.get(*it)).is_some_and(is_amount);
         (has_address(line) && cells.len() >= self.width.min(2))
