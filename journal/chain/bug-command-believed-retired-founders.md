@@ -15,6 +15,6 @@ earlier handovers when they are needed would add a walk that lying nodes can sta
 if headers link it to the newest set, as for any client that has seen the handover.
 
 **Cost.** With a home that has just been wiped, blocks from before its checkpoint cannot be verified until its node has fetched the
-handovers. If the chain halts on the last block of a set, a command that is given a home verifies no account until the next set signs.
+handovers. If the chain halts on the last block of a set, a command that is given a home verifies no account or block until the next set signs. `--genesis` or `--checkpoint` begins from the earlier set.
 
 **Test.** `a_home_never_goes_back_to_the_founders_though_genesis_has_not_expired`.

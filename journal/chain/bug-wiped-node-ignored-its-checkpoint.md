@@ -25,5 +25,7 @@ waited for each other's earlier handovers. Reading again took only later ones fr
 blocks, remove the checkpoints there. A second independent tester (a model) saw `join` succeed on such a home, so it now fails if the nodes do not lead to the home's set.
 `join` on an existing home now asks the nodes, and only warns if they fail and the home has not expired.
 
+The same tester found that the recipe for fewer than f + 1 disks now needed that step too.
+
 **Tests.** `a_wiped_node_begins_at_its_own_checkpoint_though_genesis_has_not_expired`. The unit test that demanded the bug is now
 `the_latest_set_wins_and_a_recent_date_counts_only_together_with_its_set`, with its other cases kept.

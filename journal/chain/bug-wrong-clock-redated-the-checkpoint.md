@@ -16,7 +16,8 @@ Refusing an own date in the future would stop every node whose clock is set back
 timestamp and the start's time plus what has elapsed. A start with a clock over a period ahead is refused as before.
 
 **Cost.** A date that is too late stands until the true time passes it. That takes a start with a clock that is ahead by less
-than a period, or with `--accept-expired`, and adds that much to the period once.
+than a period, or with `--accept-expired`, and adds that much to the period once. A second independent tester (a model)
+found that such a date also spoiled the checkpoint in backups, and survived `join`. Commands now read it as the present, and `join` puts it right.
 
 **Tests.** `a_clock_that_was_set_back_does_not_age_a_nodes_own_checkpoint` and
 `a_wrong_clock_dates_a_checkpoint_only_as_far_as_something_else_agrees`.

@@ -52,7 +52,7 @@ impl Args {
         Ok(())
     }
 
-    /// Leaves a home as it is, but for its checkpoint, which never goes back.
+    /// Leaves a home as it is, but for its checkpoint, whose set never goes back.
     async fn renew(&self) -> Result<()> {
         let path = &self.new.home;
         let genesis = home::read_json(&path.join(home::GENESIS_FILE))?;
@@ -76,9 +76,11 @@ impl Args {
             );
         }
         let checkpoint = own.into_iter().fold(fetched.checkpoint(), Checkpoint::or_newer);
-        let folder = path.join(home::TRUST_DIR);
-        kestrel_chain::save_own_checkpoint(&folder, &checkpoint)
-            .with_context(|| format!("cannot write to {}", folder.display()))?;
+        let beside_blocks = Some(home::chain_dir(path)).filter(|it| it.is_dir());
+        for folder in [path.join(home::TRUST_DIR)].into_iter().chain(beside_blocks) {
+            kestrel_chain::save_own_checkpoint(&folder, &checkpoint)
+                .with_context(|| format!("cannot write to {}", folder.display()))?;
+        }
         eprintln!("{name} has the newest checkpoint, and keeps its key, settings and data.");
         Ok(())
     }

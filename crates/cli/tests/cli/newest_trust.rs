@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use kestrel_node::home::read_config;
+use kestrel_chain::save_own_checkpoint;
+use kestrel_ledger::{Checkpoint, unix_ms};
+use kestrel_node::home::{read_config, read_json};
 use rustix::process::Signal;
 
 use crate::{
@@ -26,6 +28,14 @@ fn a_home_never_goes_back_to_the_founders_though_genesis_has_not_expired() {
     };
     eventually(|| serial(4) == Some(1));
     follower.stop(Signal::TERM);
+
+    // As after a start with a clock that was far ahead.
+    let files =
+        ["trust", "data/chain"].map(|it| shell.path(&format!("net/node4/{it}/checkpoint.json")));
+    let ahead = Checkpoint { in_office_ms: 2 * unix_ms(), ..read_json(&files[0]).unwrap() };
+    files.iter().for_each(|it| save_own_checkpoint(it.parent().unwrap(), &ahead).unwrap());
+    shell.ok(&format!("join --home net/node4 --from {} --trust {}", shell.api(0), digest()));
+    assert!(files.iter().all(|it| read_json::<Checkpoint>(it).unwrap().in_office_ms <= unix_ms()));
 
     // This node hides the handover, so a command that began at genesis could verify nothing new.
     let node = Proxy::lying(&shell.api(0), "/handovers", |_| br#"{"handovers":[]}"#.into());
