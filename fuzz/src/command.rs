@@ -61,7 +61,7 @@ fn tables() -> Target {
             last = line;
             table::number(amount).map(drop)
         });
-        read.is_ok()
+        table::addresses(&path).is_ok() || read.is_ok()
     })
 }
 
