@@ -56,8 +56,8 @@ impl Chain {
         self.shared.copies.state_readings.serve(read).await
     }
 
-    /// Takes the operator's word that the blocks and headers at `heights` are on no disk. They are still
-    /// fetched if they turn up, but are no [`Shortfall`].
+    /// Takes the operator's word that the blocks at `heights` are on no disk. They are still
+    /// fetched if they turn up, but are no [`Shortfall`]. Nor are their headers, if no validator has those.
     pub fn declare_lost(&self, heights: RangeInclusive<u64>) {
         self.shared.copies.declared_lost.lock().extend(set_of(heights));
     }

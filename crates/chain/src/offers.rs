@@ -133,7 +133,7 @@ pub(crate) struct Count<'a> {
 
 impl Count<'_> {
     /// A key has one address in the set, so each is another validator's.
-    fn of_validators(&self) -> impl Iterator<Item = &Claim> {
+    pub(crate) fn of_validators(&self) -> impl Iterator<Item = &Claim> {
         let claims = self.claims.iter().filter(|(_, it)| it.is_validator);
         BTreeMap::from_iter(claims.map(|(_, it)| (it.key, *it))).into_values()
     }

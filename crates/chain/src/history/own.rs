@@ -43,8 +43,12 @@ pub(crate) fn wanted_blocks(shared: &Shared) -> Option<Set> {
     Some(without(lacking(shared, &kept(shared))?, &shared.copies.declared_lost.lock()))
 }
 
-/// The same of the headers.
+/// The same of the headers. They outlive their blocks, so none is given up that a validator claims.
 pub(crate) fn wanted_headers(shared: &Shared) -> Set {
     let lacking = without(set_of(1..=*kept(shared).end()), &own_headers(shared));
-    without(lacking, &shared.copies.declared_lost.lock())
+    let (declared, rule) = (shared.copies.declared_lost.lock().clone(), rule(shared));
+    let offers = shared.copies.offers.lock();
+    let lost =
+        offers.count(rule).of_validators().fold(declared, |lost, it| without(lost, &it.headers));
+    without(lacking, &lost)
 }

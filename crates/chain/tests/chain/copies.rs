@@ -122,3 +122,17 @@ async fn a_follower_asks_as_many_validators_for_the_state_as_it_needs_and_each_s
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_headers_of_blocks_that_are_declared_lost_are_still_needed_while_a_validator_has_them()
+{
+    let mut world = World::new();
+    world.grow(40);
+    let _others = validators_without(&mut world, 1..4, |it| it <= 10).await;
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.chain.declare_lost(1..=10);
+    eventually(async || joiner.chain.shortfall(true) == Some(Shortfall::default())).await;
+    let _holder = world.start_full(0).await;
+    let headers = Shortfall { headers: 10, ..Shortfall::default() };
+    eventually(async || joiner.chain.shortfall(true) == Some(headers)).await;
+}

@@ -134,7 +134,7 @@ async fn why_absent(
     protocol: u32,
     tip: u64,
 ) -> Option<String> {
-    let Report { build, health, .. } = match report {
+    let Report { build, health, is_standby, .. } = match report {
         Ok(report) => report,
         Err(why) => return Some(why.to_string()),
     };
@@ -142,7 +142,7 @@ async fn why_absent(
         Some(format!("runs {build}"))
     } else if !health.keeps_up(tip) {
         Some("not in touch with the chain".into())
-    } else if health.standby {
+    } else if *is_standby {
         Some("runs as a standby".into())
     } else if is_in_place {
         (!health.signing).then(|| "not signing".into())
@@ -164,10 +164,10 @@ mod tests {
         let chain = Committee::new(4, 8, kestrel_trie::Hash([0; 32]));
         let member = chain.set().get(0).unwrap();
         let would_sign = async |height, following| {
-            let health =
-                Health { height, complete: true, following, signing: true, standby: false };
+            let health = Health { height, complete: true, following, signing: true };
             let build = Build::this().clone();
-            let report = Ok(Report { key: member.mesh_key, build, health, ready: None });
+            let report =
+                Ok(Report { key: member.mesh_key, build, health, ready: None, is_standby: false });
             why_absent(member, &report, true, 2, 500).await.is_none()
         };
         assert!(would_sign(499, true).await);
@@ -180,18 +180,13 @@ mod tests {
         let chain = Committee::new(4, 8, kestrel_trie::Hash([0; 32]));
         let survives = |heights: [u64; 2]| {
             let reports = chain.set().iter().zip(heights).map(|(member, height)| {
-                let health = Health {
-                    height,
-                    complete: true,
-                    following: true,
-                    signing: false,
-                    standby: false,
-                };
+                let health = Health { height, complete: true, following: true, signing: false };
                 Ok(Report {
                     key: member.mesh_key,
                     build: Build::this().clone(),
                     health,
                     ready: None,
+                    is_standby: false,
                 })
             });
             let survey = Survey { after: chain.set(), reports: reports.collect(), absent: vec![] };

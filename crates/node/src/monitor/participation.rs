@@ -20,18 +20,16 @@ use kestrel_chain::Chain;
 use kestrel_client::MissingValidator;
 use kestrel_consensus::{Event, Handle, Step, Wait};
 use kestrel_ledger::{MeshKey, Tip, ValidatorSet};
-use kestrel_net::{CallError, Lane, Network, Peer, ServiceId};
+use kestrel_net::{CallError, Lane, Network, Peer};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use self::signers::{Certified, OwnVotes, Signers, Standing};
+use crate::census::PARTICIPATION;
 use crate::standby::Standby;
 
-/// The request is empty. The reply is the node's key. If it knows them at first hand, a set's digest
-/// follows, and the [`Standing`] of each member.
-const PARTICIPATION: ServiceId = ServiceId::new("participation").max_request(0).max_reply(2048);
 const TICK: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
