@@ -17,11 +17,13 @@
 ## Bugs
 
 - [`send --once` called a payment final whose block was abandoned](bug-abandoned-payment-called-final.md). After `db restore --abandon-above`, a payer's file still spoke for a block that the chain had taken back.
+- [An abandoned change of the set locked a key, and its payment was called paid](bug-abandoned-set-locked-a-key.md). The command failed on the saved validator set before it looked at the saved block, and its error said `was paid`.
 - [An error advised `--resume` with the previous command's payment](bug-advice-named-the-earlier-payment.md). A payment that was never signed could be reported as final.
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
 - [A client stayed on a cut-off node behind a balancer](bug-balancer-pinned-a-client.md). An exchange stopped crediting deposits in silence, because its retries kept one connection busy for ever.
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
 - [`1,500` was paid as 1](bug-comma-cut-an-amount.md). A row whose amount a comma may have cut or moved is refused, unless the header and the other rows clear it.
+- [Copies of a file paid twice after blocks were abandoned](bug-copies-paid-twice-after-an-abandonment.md). The fix for abandoned payments sent a successor again, although the loss that allowed it was abandoned too.
 - [A corrected payroll said that nothing was sent](bug-corrected-payroll-said-nothing-was-sent.md). `kestrel send` now says how many of a file's payments are paid when it refuses other rows, and no row can hide in the header of a CSV file.
 - [A customer named `constructor` stopped the exchange's program](bug-customer-named-constructor.md). The program in `docs/exchange.md` crashed at that customer's first deposit, and again at each restart.
 - [An equal payment replaced the record of an unproven one](bug-equal-payment-took-the-record.md). The record of a payment whose outcome is unproven now gives way only to a later nonce.
@@ -53,6 +55,7 @@
 - [In TypeScript, one old payment left later paid ones open](bug-one-old-payment-left-the-rest-open.md). `sendAll` gave the first error to every payment whose nonce was used, without looking for any.
 - [One reader took all that a node allows for queries](bug-one-reader-took-all-queries.md). Five limits on queries went to whoever came first.
 - [Commands with one record and two copies of a key did not take turns](bug-one-record-two-locks.md). The record was locked only for a key that came through a pipe.
+- [A payment that was signed at an abandoned height locked its key](bug-open-payment-at-an-abandoned-height.md). An open payment kept a height of the abandoned history, so the search for it began above its block.
 - [Ordinary files of addresses were refused](bug-ordinary-tables-were-refused.md). Lists and tables go through one reader, which tells them apart by their content.
 - [One false poll held the TypeScript client's thread for seconds](bug-oversized-poll.md). The client hashed a poll of any size.
 - [`nothing was sent` was said of a paid payroll](bug-paid-payroll-said-nothing-was-sent.md). A payroll that was run again could fail with `nothing was sent`, and print no row, although all were paid.

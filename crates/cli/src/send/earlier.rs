@@ -40,7 +40,7 @@ impl Payer<'_> {
                 self.tell(entry, Stage::Signed, true)?;
             }
         }
-        let reached = reach_set(&mut self.client, &last.saved).await;
+        let reached = reach_set(&mut self.client, &last.saved, self.accept_abandoned).await;
         reached.context("cannot go on from the key's last payment")?;
         // A node that is behind would name a nonce that is used.
         let next = self.sender_after(height).await?.account.unwrap_or_default().nonce;
@@ -58,7 +58,7 @@ impl Payer<'_> {
     async fn close(&mut self, last: &mut Entry, rows: &[(Address, u64)]) -> Result<u64> {
         let saved = &mut last.saved;
         let settled = async {
-            reach_set(&mut self.client, saved).await?;
+            reach_set(&mut self.client, saved, self.accept_abandoned).await?;
             // Asked first, since nobody has looked for the block of a nonce that is used only after a failure.
             let scope = Scope { deferrable: Some(self.next_nonce(0).await?), ..Scope::OWN };
             self.admit(saved).await?;

@@ -44,13 +44,20 @@ impl Payer<'_> {
 
     /// Checks payments that an earlier run has saved against the chain as it is now.
     pub(super) async fn take_up(&mut self, own: &mut Entry) -> Result<()> {
-        for entry in self.record.entries() {
-            own.saved.learn(&entry.saved);
+        let mut is_abandoned =
+            !reach_set(&mut self.client, &own.saved, self.accept_abandoned).await?;
+        if is_abandoned {
+            own.saved.checkpoint = Some(self.client.trust().checkpoint());
         }
-        reach_set(&mut self.client, &own.saved).await?;
-        if self.reopen_abandoned(&mut own.saved).await? {
+        // The file is checked alone first, since the record may be of another history.
+        is_abandoned |= self.reopen_abandoned(&mut own.saved).await?;
+        let standing = self.record.entries().iter().filter(|it| it.stage != Stage::Withdrawn);
+        if standing.filter(|it| own.saved.learn(&it.saved)).count() > 0 {
+            is_abandoned |= self.reopen_abandoned(&mut own.saved).await?;
+        }
+        if is_abandoned {
             eprintln!(
-                "warning: the chain has abandoned a block that had settled {}",
+                "warning: the chain has abandoned blocks from the time of {}",
                 own.saved.describe()
             );
             let next = self.next_nonce(0).await?;

@@ -225,7 +225,8 @@ impl Record {
     pub fn withdraw(&mut self, next: u64, reopened: Option<&Saved>) -> Result<()> {
         let mut entries = self.entries.clone();
         for entry in &mut entries {
-            let reopened = reopened.filter(|it| entry.is_of(it));
+            let reopened =
+                reopened.filter(|it| entry.saved.first.signed_first() == it.first.signed_first());
             if reopened.is_some() || entry.saved.last_nonce() >= next && entry.stage.holds_nonce() {
                 entry.stage = Stage::Withdrawn;
             }

@@ -26,11 +26,14 @@ pub struct Row {
     /// How it is proven to have lost its nonce.
     #[serde(skip_serializing_if = "Option::is_none")]
     lost: Option<Settlement>,
+    /// For a successor, the payment that was signed first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Payment>,
 }
 
 impl Row {
     pub fn new(Payment { transfer, unused_at }: Payment) -> Self {
-        Self { transfer, unused_at, paid_at: None, lost: None }
+        Self { transfer, unused_at, paid_at: None, lost: None, origin: None }
     }
 
     pub fn payment(&self) -> Payment {
@@ -43,6 +46,11 @@ impl Row {
             .or(self.lost)
     }
 
+    /// The same for a payment and all its successors.
+    pub fn signed_first(&self) -> Transfer {
+        self.origin.map_or(self.transfer, |it| it.transfer)
+    }
+
     pub fn is_paid(&self) -> bool {
         self.paid_at.is_some()
     }
@@ -53,14 +61,16 @@ impl Row {
     }
 
     /// Forgets an outcome whose block the chain has abandoned.
-    pub fn reopen(&mut self, unused_at: u64) {
-        *self = Self::new(Payment { transfer: self.transfer, unused_at });
+    pub fn reopen(&mut self) {
+        (self.paid_at, self.lost) = (None, None);
     }
 
     /// Becomes its successor, with a nonce that no block below `height` has used.
     pub fn sign_anew(&mut self, key: &AccountKey, chain: &ChainId, nonce: u64, height: u64) {
         let transfer = key.successor(chain, &self.transfer, nonce);
-        *self = Self::new(Payment { transfer, unused_at: height.saturating_sub(1) });
+        let origin = self.origin.or(Some(self.payment()));
+        *self =
+            Self { origin, ..Self::new(Payment { transfer, unused_at: height.saturating_sub(1) }) };
     }
 }
 

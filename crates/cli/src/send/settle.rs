@@ -5,11 +5,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::{
-    AccountQuery, Error, ErrorCode, ErrorKind, Finding, Payment, VerifyingClient,
+    AccountQuery, Error, ErrorCode, ErrorKind, Finding, InvalidPayment, Payment, VerifyingClient,
 };
 use kestrel_ledger::{Checkpoint, Digest};
 
-use super::{Payer, saved::Saved};
+use super::{Payer, saved::Saved, verdict::Disputed};
 use crate::params::{NEWEST_BLOCKS, RETRY_TIMEOUT};
 
 const OTHER_HISTORY: &str =
@@ -45,7 +45,11 @@ impl Payer<'_> {
     /// Before saved rows are sent: settles those whose nonces are used, and sees that all the others
     /// can apply.
     pub(super) async fn admit(&mut self, saved: &mut Saved) -> Result<()> {
-        let mut next = self.next_nonce(0).await?;
+        let signed_at = saved.rows().map(|it| it.unused_at).fold(0, u64::max);
+        let sender = self.sender_after(signed_at).await?;
+        // That is lower only if the chain has abandoned blocks.
+        saved.rows_mut().for_each(|it| it.unused_at = it.unused_at.min(sender.height));
+        let mut next = sender.account.unwrap_or_default().nonce;
         loop {
             let free = saved.rows().map(|it| it.transfer.nonce).filter(|it| *it >= next).min();
             let Some(free) = free else { return Ok(()) };
@@ -124,6 +128,7 @@ impl Payer<'_> {
                     Finding::Unproven(_, why @ Error::BeforeCheckpoint(_)) if untried.is_some() => {
                         return Err(why);
                     }
+                    Finding::Unproven(_, why @ Error::InvalidPayment(_)) => return Err(why),
                     Finding::Unproven(count, why) => {
                         let stuck = open.drain(..count).map(|it| it.transfer.nonce).max();
                         let why = unlinked.take().unwrap_or(why);
@@ -145,6 +150,14 @@ impl Payer<'_> {
                 match (client.send_in_steps(&payments, depth, tell).await, untried.take()) {
                     (Ok(()), _) => return failure.map_or(Ok(()), |it| Err(it.into())),
                     (Err(Error::BeforeCheckpoint(_)), Some(checkpoint)) => checkpoint,
+                    // They were signed at a height that the chain has abandoned.
+                    (Err(Error::InvalidPayment(InvalidPayment::UnusedAt)), checkpoint)
+                        if open.iter().any(|it| it.unused_at > 0) =>
+                    {
+                        open.iter_mut().for_each(|it| it.unused_at = 0);
+                        untried = checkpoint;
+                        continue;
+                    }
                     (Err(error), _) => return Err(error.into()),
                 };
             if let Some(client) = self.remote.earlier_client(&checkpoint)? {
@@ -174,8 +187,13 @@ fn is_unanswered(error: &Error) -> bool {
 
 /// Has a client that starts from an earlier set learn the one that is saved with a payment, so that it
 /// believes no keys which had retired by then. The saved set itself never overrules the checkpoint.
-pub async fn reach_set(client: &mut VerifyingClient, saved: &Saved) -> Result<()> {
-    let Some(Checkpoint { set, .. }) = &saved.checkpoint else { return Ok(()) };
+/// False if that set is abandoned, which only the caller can tell from a history that retired keys have forged.
+pub async fn reach_set(
+    client: &mut VerifyingClient,
+    saved: &Saved,
+    accept_abandoned: bool,
+) -> Result<bool> {
+    let Some(Checkpoint { set, .. }) = &saved.checkpoint else { return Ok(true) };
     let is_reached = |client: &VerifyingClient| {
         client.trust().set_for(set.first_epoch()).is_none_or(|it| it == set)
     };
@@ -188,11 +206,8 @@ pub async fn reach_set(client: &mut VerifyingClient, saved: &Saved) -> Result<()
     if !is_reached(client) {
         client.follow_sets().await?;
     }
-    ensure!(
-        is_reached(client),
-        "the nodes show a history without the validators under which it was signed: ask another node"
-    );
-    Ok(())
+    ensure!(is_reached(client) || accept_abandoned, Disputed::Set);
+    Ok(is_reached(client))
 }
 
 /// Whether the handovers that `earlier` is shown lead to the newest set of `client`. If so, retired

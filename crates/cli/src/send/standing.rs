@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_client::{Error, Verified};
 use kestrel_ledger::{Block, Digest};
@@ -10,6 +10,7 @@ use kestrel_ledger::{Block, Digest};
 use super::{
     Payer,
     saved::{Row, Saved},
+    verdict::{Disputed, Verdict},
 };
 use crate::params::RETRY_TIMEOUT;
 
@@ -25,7 +26,9 @@ impl Payer<'_> {
     /// Reopens the rows whose blocks the chain is proven not to have, and says whether there were any.
     pub(super) async fn reopen_abandoned(&mut self, saved: &mut Saved) -> Result<bool> {
         let height_of = |row: &Row| row.outcome().map(|it| it.height);
-        let newest = |saved: &Saved| saved.rows().filter_map(height_of).max();
+        let newest = |saved: &Saved| {
+            saved.rows().filter_map(height_of).chain(saved.block.map(|it| it.0)).max()
+        };
         let Some(height) = newest(saved) else { return Ok(false) };
         let sender = self.sender_after(height).await?;
         let (next, mut has_reopened) = (sender.account.unwrap_or_default().nonce, false);
@@ -34,18 +37,27 @@ impl Payer<'_> {
             let mut rows =
                 Vec::from_iter(saved.rows_mut().filter(|it| height_of(it) == Some(height)));
             if height <= sender.height && rows.iter().all(|it| it.transfer.nonce < next) {
-                let block = self.block_in_doubt(height, digest).await.with_context(|| {
-                    format!("no node confirms that the chain still has block {height}")
-                })?;
-                if block.is_none_or(|block| settles(&block, &mut rows)) {
+                let block =
+                    self.block_in_doubt(height, digest).await.context(Disputed::Block(height))?;
+                let is_same = |it: Block| {
+                    digest.map_or_else(|| settles(&it, &mut rows), |own| own == it.digest())
+                };
+                if block.is_none_or(is_same) {
                     break;
                 }
             }
-            for row in rows {
-                // The height at which it was signed may be abandoned too.
-                row.reopen(if row.transfer.nonce < next { 0 } else { sender.height });
-            }
+            rows.into_iter().for_each(Row::reopen);
             (saved.block, has_reopened) = (None, true);
+        }
+        if has_reopened {
+            // A loss may be undone, and a copy of the file would then pay what it had lost. So all start over.
+            let may_hide_one =
+                saved.no_successor_from.is_none() && saved.rows().all(|it| it.origin.is_none());
+            ensure!(!may_hide_one || saved.file.is_none(), Verdict::abandoned(saved));
+            for row in saved.rows_mut() {
+                row.origin.inspect(|origin| *row = Row::new(*origin));
+            }
+            saved.no_successor_from = Some(saved.first.transfer.nonce);
         }
         Ok(has_reopened)
     }

@@ -69,14 +69,26 @@ impl Known {
 fn of_own(saved: &Saved, signs_anew: bool, cause: anyhow::Error) -> anyhow::Error {
     let (what, command) = (saved.describe(), follow_up(saved));
     match saved.outcome() {
-        Some(Settlement { paid: true, height, .. }) => cause.context(format!(
-            "{what} was paid in block {height}, and {command} confirms that safely"
-        )),
-        Some(lost) if !signs_anew => Verdict::lost(saved, lost).into(),
+        Some(Settlement { paid: true, height, .. }) if !cause.is::<Disputed>() => cause.context(
+            format!("{what} was paid in block {height}, and {command} confirms that safely"),
+        ),
+        Some(lost) if !signs_anew && !cause.is::<Disputed>() => Verdict::lost(saved, lost).into(),
         _ => {
             cause.context(format!("{what} may or may not be paid, and {command} finds out safely"))
         }
     }
+}
+
+/// The nodes' word against what is saved.
+#[derive(Debug, thiserror::Error)]
+pub enum Disputed {
+    #[error("no node confirms that the chain still has block {0}")]
+    Block(u64),
+    #[error(
+        "the nodes show a history without the validators under which it was signed: ask another node, \
+         or if the chain has abandoned blocks, pass a --checkpoint from after that"
+    )]
+    Set,
 }
 
 /// A failure that says all by itself.
@@ -110,6 +122,16 @@ impl Verdict {
                     .into()
             }
         })
+    }
+
+    /// Of a file that may hold a successor, and does not say of what.
+    pub fn abandoned(saved: &Saved) -> Self {
+        Self(format!(
+            "{NOTHING_NEW}: the chain has abandoned a block that had settled {}, and an earlier release's \
+             file cannot safely be paid again. Put it and its copies away, see with `kestrel transfer ID` \
+             what stands, and pay the rest with a new file",
+            saved.describe()
+        ))
     }
 
     pub fn unknown() -> Self {

@@ -126,6 +126,7 @@ impl Chain {
                 let attest = |it| attestation(it, chain, nonce, self.height(), false);
                 json!(Poll { levels: Vec::new(), attestations: (0..4).map(attest).collect() })
             }
+            ["handovers", _] => json!({"handovers": []}),
             ["transfers"] => {
                 let transfers =
                     body.chunks(Transfer::SIZE).map(|it| Transfer::from_bytes(it).unwrap());

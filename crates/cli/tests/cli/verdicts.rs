@@ -3,7 +3,8 @@
 use std::fs;
 
 use kestrel_client::{Client, Payment, Sent, VerifyingClient};
-use kestrel_ledger::{Address, Transfer};
+use kestrel_ledger::{Action, Address, Transfer, testing::candidate};
+use serde_json::json;
 
 use crate::{
     payers_chain::{FUNDS, Wallet},
@@ -168,6 +169,76 @@ fn a_key_goes_on_paying_after_its_last_payments_were_abandoned() {
 }
 
 #[test]
+fn a_payment_that_was_signed_at_an_abandoned_height_is_settled() {
+    for is_sent_by_a_stranger in [false, true] {
+        let wallet = with_payroll(&[1, 2]);
+        (0..5).for_each(|_| wallet.chain().step());
+        let transfers = save_payroll(&wallet, "");
+        wallet.chain().abandon_above(1);
+        if is_sent_by_a_stranger {
+            wallet.chain().include(&transfers);
+            (0..9).for_each(|_| wallet.chain().step());
+        }
+        assert_eq!(wallet.shell.ok(PAYROLL).matches(",paid,2,").count(), 2);
+    }
+}
+
+#[test]
+fn copies_of_a_file_pay_once_though_the_loss_of_its_nonce_is_abandoned() {
+    for is_successor_paid in [true, false] {
+        let wallet = with_payroll(&[1, 2]);
+        let transfers = save_payroll(&wallet, "");
+        wallet.shell.write("copy", wallet.shell.read("run"));
+        pay_from_a_copy(&wallet, 11);
+        wallet.chain().include(&transfers[1..]);
+        let run = wallet.shell.path("run");
+        wallet.chain().refuses = Box::new(move |path| {
+            let has_successor = fs::read_to_string(&run).unwrap().contains(r#""nonce":"2""#);
+            path == "/v1/transfers" && has_successor && !is_successor_paid
+        });
+        assert_eq!(wallet.shell.output(PAYROLL).status.success(), is_successor_paid);
+        wallet.refuse(None);
+
+        wallet.chain().abandon_above(1);
+        let results = wallet.shell.ok(&PAYROLL.replace("run", "copy --record other"));
+        assert_eq!(wallet.shell.ok(PAYROLL), results);
+        assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2]);
+    }
+}
+
+#[test]
+fn a_payment_under_an_abandoned_set_is_in_doubt_until_the_caller_accepts_that() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let mut chain = wallet.founded.clone();
+    let change = chain.change(Action::Add(candidate(4)));
+    let mut invoice = wallet.shell.json("invoice");
+    invoice["checkpoint"]["set"] = json!(chain.step().set.apply(&[change], 1).unwrap());
+    wallet.shell.write("invoice", invoice.to_string());
+    wallet.chain().abandon_above(1);
+    wallet.shell.fails(&send("--once invoice"), "may or may not be paid");
+
+    wallet.shell.ok(&send("--once invoice --accept-abandoned"));
+    wallet.shell.ok(&send("--once invoice"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_payment_whose_first_save_fails_after_the_file_has_changed_is_sent_by_no_command() {
+    const NO_FOLDER_SYNC: &str = "#include <errno.h>\n#include <sys/stat.h>\n
+        int fsync(int fd) { struct stat it; fstat(fd, &it); errno = EIO; return -S_ISDIR(it.st_mode); }";
+    let mut wallet = Wallet::new();
+    crate::slow_disk::preload(&mut wallet.shell, NO_FOLDER_SYNC);
+    let (printed, said) = wallet.failure(&send("--record record"));
+    assert!(printed.is_empty() && said.starts_with("error: nothing was sent"), "{said}");
+    assert!(wallet.shell.path("record").exists());
+    wallet.shell.variables.pop();
+    wallet.shell.ok(&send("--record record"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
+}
+
+#[test]
 fn rows_in_kept_blocks_are_paid_though_the_first_rows_blocks_are_dropped() {
     let wallet = with_payroll(&[1; 20]);
     let transfers = save_payroll(&wallet, "");
@@ -191,7 +262,7 @@ fn rows_in_kept_blocks_are_paid_though_the_first_rows_blocks_are_dropped() {
 fn an_earlier_releases_payment_stops_its_own_command_also_after_another_has_settled_it() {
     let wallet = Wallet::new();
     let transfer = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 10, 0);
-    let payment = serde_json::json!({"transfer": transfer, "unused_at": 1});
+    let payment = json!({"transfer": transfer, "unused_at": 1});
     wallet.shell.write("record", format!(r#"{{"payment": {payment}, "stage": "signed"}}"#));
     let (own, other) = (send("--record record"), send("--record record").replace(" 10 ", " 11 "));
     wallet.shell.fails(&other, "nothing new was sent");
