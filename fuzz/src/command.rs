@@ -9,8 +9,10 @@ mod record;
 #[allow(dead_code)]
 #[path = "../../crates/cli/src/send/saved.rs"]
 mod saved;
-#[path = "../../crates/cli/src/table/mod.rs"]
-mod table;
+#[path = "../../crates/cli/src"]
+mod cli {
+    pub mod table;
+}
 #[path = "../../crates/cli/src/trust_digest.rs"]
 mod trust_digest;
 
@@ -19,7 +21,7 @@ use std::{env, fs, path::PathBuf};
 use kestrel_ledger::Trust;
 use serde_json::json;
 
-use self::{record::Record, trust_digest::TrustDigest};
+use self::{cli::table, record::Record, trust_digest::TrustDigest};
 use crate::{fixture::CHAIN, target::Target};
 
 pub fn targets() -> Vec<Target> {

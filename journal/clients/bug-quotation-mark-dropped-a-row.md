@@ -8,7 +8,7 @@ four rows were paid, with exit code 0. `watch`, `balance` and `testnet --account
 **Cause.** A lone mark opens a quoted field, which takes in the next row. The guard refuses a field that holds an address
 and a line end. With just one row taken in, the line end lies at the field's edge, where `Trim::All` had removed it.
 
-**Fix.** The reader in `cli/table/mod.rs` no longer trims, and values are trimmed after the guard. By reasoning, that alone
+**Fix.** The reader in `cli/table.rs` no longer trims, and values are trimmed after the guard. By reasoning, that alone
 would refuse files from Windows with the address in the last column, since that field ends in a carriage return. So
 at a field's edge only the file's own terminator counts. The cost is that a file with ditto marks is refused.
 

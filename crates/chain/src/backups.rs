@@ -5,26 +5,25 @@
 
 mod listing;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc};
 
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 
 use self::listing::Backup;
-use crate::{
-    archive::{Archive, Heights},
-    chain::Chain,
-    record::Record,
-    shared::Shared,
-};
-
-const LIST_AGAIN: Duration = Duration::from_secs(10);
+use crate::archive::{Archive, Heights};
 
 #[derive(Default)]
 pub(crate) struct Backups(Mutex<Vec<Arc<Backup>>>);
 
 impl Backups {
-    fn all(&self) -> impl Iterator<Item = Arc<Backup>> + use<> {
+    pub(crate) fn add(&self, dir: PathBuf) -> Arc<Backup> {
+        let backup = Arc::new(Backup::new(dir));
+        self.0.lock().push(backup.clone());
+        backup
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = Arc<Backup>> + use<> {
         self.0.lock().clone().into_iter()
     }
 
@@ -40,53 +39,5 @@ impl Backups {
     /// Those that are in reach. Nothing in them is verified.
     pub(crate) fn archives(&self) -> Vec<Arc<Archive>> {
         self.all().filter_map(|it| it.archive()).collect()
-    }
-}
-
-impl Chain {
-    /// From now on it also reads the archive in `dir`, which a backup may be adding to.
-    pub fn read_backup(&self, dir: PathBuf) {
-        let (shared, backup) = (self.shared.clone(), Arc::new(Backup::new(dir)));
-        shared.backups.0.lock().push(backup.clone());
-        self.spawn(async move {
-            loop {
-                let backup = backup.clone();
-                let list = move |it: &Shared| backup.list(it.height(), |at| it.proven_header(at));
-                if shared.blocking(list).await {
-                    shared.gaps.notify_one();
-                }
-                tokio::time::sleep(LIST_AGAIN).await;
-            }
-        });
-    }
-
-    /// Whether reading this block may wait for a folder of backups. It never waits itself.
-    pub fn is_only_backed_up(&self, height: u64) -> bool {
-        self.shared.is_only_backed_up(height)
-    }
-}
-
-impl Shared {
-    pub(crate) fn is_only_backed_up(&self, height: u64) -> bool {
-        let is_archived = self.archive.blocks.inventory().holds(height);
-        !is_archived && !self.backups.held(height..=height).is_empty()
-    }
-
-    /// The proven block at `height`, with a true certificate if any folder has one. Blocks on the disk.
-    pub(crate) fn backed_up(&self, height: u64) -> Option<Record> {
-        self.backups.held(height..=height).first()?;
-        let (header, mut bare) = (self.proven_header(height)?, None);
-        for record in self.backups.all().filter_map(|it| it.read(&header)) {
-            let block = record.block.clone();
-            match self.check_certificate(record) {
-                Ok(record) if record.certificate.is_some() => return Some(record),
-                Ok(record) => bare = Some(record),
-                Err(fault) if fault.is_lie() => {
-                    bare = Some(self.as_in_force(Record::new(block, None)));
-                }
-                Err(_) => {}
-            }
-        }
-        bare
     }
 }

@@ -25,9 +25,9 @@ use crate::{
     AccountAnswer, AccountQuery, AccountsAnswer, AccountsQuery, ApiError, BlockAnswer,
     BlockPayments, ChangeAccepted, Error, ErrorCode, Events, Handovers, Overview, Status,
     Submitted, TransferFate, Validators,
+    json::parse,
     params::{
-        GONE_TRIES, MAX_BACKOFF, MAX_DOWNLOAD, MAX_JSON_VALUES, MAX_REPLY_BYTES, MIN_BACKOFF,
-        REFUSALS_A_CONNECTION,
+        GONE_TRIES, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF, REFUSALS_A_CONNECTION,
     },
 };
 
@@ -367,14 +367,6 @@ async fn succeeded(response: Response) -> Result<Response, Error> {
     Err(error.unwrap_or_else(of_proxy).into())
 }
 
-/// JSON from a node. Two bytes of it can take a hundred in memory, so its values are counted first.
-pub(crate) fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
-    if json.iter().filter(|it| matches!(it, b'[' | b'{' | b',')).count() > MAX_JSON_VALUES {
-        return Err(Error::malformed("it has too many values"));
-    }
-    serde_json::from_slice(json).map_err(Error::malformed)
-}
-
 /// The body, up to [`MAX_REPLY_BYTES`].
 async fn read(mut response: Response) -> Result<Vec<u8>, Error> {
     let mut body = Vec::new();
@@ -401,6 +393,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::params::MAX_JSON_VALUES;
 
     #[test]
     fn a_reply_with_more_values_than_a_full_block_is_refused_unread() {

@@ -7,7 +7,7 @@ use reqwest::Response;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::{ApiError, Error, Event, client::parse, params::MAX_REPLY_BYTES};
+use crate::{ApiError, Error, Event, json::parse, params::MAX_REPLY_BYTES};
 
 /// A stream of one node's events, with no gaps.
 #[derive(Debug)]

@@ -26,6 +26,7 @@ mod client;
 mod downloads;
 mod error;
 mod events;
+mod json;
 mod nodes;
 mod params;
 mod payment;

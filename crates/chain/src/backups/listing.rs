@@ -16,7 +16,7 @@ use crate::{
 const FUTILE_READS: usize = 4;
 const ALL: Heights = 1..=u64::MAX;
 
-pub(super) struct Backup {
+pub(crate) struct Backup {
     dir: PathBuf,
     disk: Arc<Impatient>,
     /// Never held while the disk is used.
@@ -35,19 +35,19 @@ struct Listing {
 }
 
 impl Backup {
-    pub(super) fn new(dir: PathBuf) -> Self {
+    pub(crate) fn new(dir: PathBuf) -> Self {
         Self { disk: Impatient::new(dir.clone()).into(), dir, listing: Mutex::default() }
     }
 
-    pub(super) fn archive(&self) -> Option<Arc<Archive>> {
+    pub(crate) fn archive(&self) -> Option<Arc<Archive>> {
         self.listing.lock().archive.clone()
     }
 
-    pub(super) fn held(&self, within: Heights) -> RangeInclusiveSet<u64> {
+    pub(crate) fn held(&self, within: Heights) -> RangeInclusiveSet<u64> {
         clip(&self.listing.lock().held, within).into_iter().collect()
     }
 
-    pub(super) fn may_have(&self, height: u64) -> bool {
+    pub(crate) fn may_have(&self, height: u64) -> bool {
         let Listing { archive, held, doubted, .. } = &*self.listing.lock();
         archive.is_none() || held.contains(&height) || doubted.contains(&height)
     }
@@ -55,7 +55,7 @@ impl Backup {
     /// Peers are offered the result, so it has nothing of a history other than the `proven` one up to `tip`.
     /// Unless the folder has shrunk, it reads the tables only of the files that had gaps. Says whether the
     /// result has changed. Blocks on the disk.
-    pub(super) fn list(&self, tip: u64, proven: impl Fn(u64) -> Option<Header>) -> bool {
+    pub(crate) fn list(&self, tip: u64, proven: impl Fn(u64) -> Option<Header>) -> bool {
         let (before, archive) = (self.held(ALL), Archive::open(self.disk.clone()).ok());
         let (mut held, mut doubted) = (RangeInclusiveSet::new(), set_of(ALL));
         if let Some(archive) = &archive {
@@ -98,7 +98,7 @@ impl Backup {
     }
 
     /// The block with this `header`. Its certificate is not checked. Blocks on the disk.
-    pub(super) fn read(&self, header: &Header) -> Option<Record> {
+    pub(crate) fn read(&self, header: &Header) -> Option<Record> {
         let height = header.height;
         self.held(height..=height).first()?;
         let record = record_in(&*self.archive()?, header);
