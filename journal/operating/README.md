@@ -42,6 +42,7 @@
 - [Two founders could share an address](bug-founders-shared-an-address.md). `kestrel genesis` now refuses two candidates that name the same host and port.
 - [`kestrel validator` used only one of its nodes](bug-governing-through-one-node.md). Changes, `list` and `checkpoint` went through whichever node answered first.
 - [Half a restore passed for a whole state](bug-half-a-restore-called-sound.md). A killed restore could leave a sealed state without half of its accounts, which `db verify` called sound and `db snapshot` copied.
+- [After half a restore, a command deleted another disk](bug-half-restore-deleted-another-disk.md). If an old disk was mounted after a restore had been cut short, `db set-aside` deleted its state and blocks.
 - [The runbook's check of the history passed on a backup](bug-history-check-passed-on-a-backup.md). "See that the history is safe" passed on nodes that had dropped nearly every block.
 - [`init --key --host` advertised a port on which it did not listen](bug-init-advertised-the-wrong-port.md). The founder's ports are now chosen before the advertised address is made.
 - [A founder's home could lack its accounts](bug-init-cut-short.md). `kestrel init` now writes `config.toml` last, once the accounts are in place and synced.

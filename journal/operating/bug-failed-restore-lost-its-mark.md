@@ -7,8 +7,8 @@ The mark `restoring` now stays in any doubt.
 
 **Cause.** `Path::exists` is false for a link that leads nowhere, and for any error. So the folder counted as cleared.
 
-**Fix.** Only a name that is known to be absent is skipped. That is not enough for a mount point, which looks like an empty folder. So a restore notes the device
-and inode of each folder, and neither ends nor removes its mark if one has changed. It also keeps a mark that it found, since it cannot know where the earlier restore wrote.
+**Fix.** Only a name that is known to be absent is skipped. That is not enough for a mount point, which looks like an empty folder. So a restore [marks each folder](bug-half-restore-deleted-another-disk.md),
+and neither ends nor cleans up if one of those marks has gone. It also keeps a mark that it found, since it cannot know where the earlier restore wrote.
 
 **Cost.** After such a failure the node starts only once a restore has succeeded, or the data is set aside.
 

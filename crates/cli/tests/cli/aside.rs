@@ -61,6 +61,7 @@ fn data_that_is_set_aside_is_never_mixed_with_other_data_nor_used_in_part() {
     shell.fails(&db("put-back old"), "was left as it is");
     shell.ok(&db("reset --force"));
     shell.write("net/node0/data/restoring", "");
+    shell.ok(&db("set-aside new"));
     shell.ok(&db("put-back old"));
     assert!(shell.ok(&db("verify")).contains("accounts  300\nholes     0\n"));
 }

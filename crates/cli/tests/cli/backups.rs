@@ -200,6 +200,7 @@ fn bad_input_changes_nothing_and_a_second_backup_repairs_the_first() {
     // As after a restore that was killed.
     fs::create_dir_all(shell.path("net/node4/data/state")).unwrap();
     shell.write("net/node4/data/restoring", "");
+    shell.write("net/node4/data/state/restoring", "");
     shell.write("net/node4/data/state/00000001.heap", "half");
     fails(&shell, "run --home net/node4", "was cut short");
     assert!(shell.ok(restore).contains("every block"));

@@ -27,7 +27,6 @@ impl Home {
         if !is_resumed && let Some(path) = self.asides(name)?.pop() {
             return Err(HomeError::Exists { path });
         }
-        self.drop_half_a_restore().map_err(HomeError::io(&self.data))?;
         self.under(&mark, |folder| {
             let (entries, aside) = (in_use(folder)?, folder.join(format!("{ASIDE}{name}")));
             if !entries.is_empty() {
@@ -47,8 +46,7 @@ impl Home {
                 let path = self.data.join(format!("*/{ASIDE}{name}"));
                 return Err(HomeError::Io { path, error: ErrorKind::NotFound.into() });
             }
-            self.drop_half_a_restore().map_err(HomeError::io(&self.data))?;
-            self.ensure_no_data()?;
+            self.ensure_no_data(|_| false)?;
             self.clear_data().map_err(HomeError::io(&self.data))?;
         }
         File::create(self.data.join(RESTORED_FILE)).map_err(HomeError::io(&self.data))?;
@@ -91,7 +89,7 @@ impl Home {
         for folder in self.folders()? {
             change(&folder).and_then(|()| sync_folder(&folder)).map_err(HomeError::io(&folder))?;
         }
-        synced(fs::remove_file(mark))
+        synced(self.give_up_a_restore().and_then(|()| fs::remove_file(mark)))
     }
 
     fn folders(&self) -> Result<Vec<PathBuf>, HomeError> {

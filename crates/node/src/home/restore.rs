@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -19,93 +18,97 @@ use super::{
 pub const BACKED_UP_BLOCKS: &str = "blocks";
 /// The folder in a backup that has the pieces of the state.
 pub const BACKED_UP_PIECES: &str = "pieces";
-/// While this file is in `data/`, all else there is from a restore that has not ended.
+/// While this file is in `data/`, a restore has not ended. Each folder that it writes to has one too, since
+/// another disk may take that folder's place.
 const RESTORING_FILE: &str = "restoring";
 
 impl Home {
     /// Fails if the data is that of a restore or a move which has not ended.
     pub fn ensure_no_restore(&self) -> Result<(), HomeError> {
         self.ensure_no_move()?;
-        match self.is_half_restored().map_err(HomeError::io(&self.data))? {
+        let is_marked = has_mark(&self.data).map_err(HomeError::io(&self.data))?;
+        match is_marked || self.restored_folders().iter().any(|it| matches!(has_mark(it), Ok(true)))
+        {
             true => Err(HomeError::HalfRestored { path: self.data.clone() }),
             false => Ok(()),
         }
     }
 
-    fn is_half_restored(&self) -> io::Result<bool> {
-        self.data.join(RESTORING_FILE).try_exists()
+    fn restored_folders(&self) -> [PathBuf; 3] {
+        [self.state_dir(), self.chain_dir(), self.consensus_dir()]
     }
 
-    /// Refuses a home that has any state, block or vote. From now on no node starts in it.
+    /// Refuses a home that has any state, block or vote, but for those of a restore that was cut short.
+    /// From now on no node starts in it.
     pub fn begin_restore(&self) -> Result<Restoring<'_>, HomeError> {
         self.ensure_no_move()?;
-        let look = || Ok((self.is_half_restored()?, self.places()?));
-        let (was_cut_short, places) = look().map_err(HomeError::io(&self.data))?;
-        if !was_cut_short {
-            self.ensure_no_data()?;
-        }
-        self.mark_restoring()
-            .and_then(|()| self.clear_data())
-            .map_err(HomeError::io(&self.data))?;
-        Ok(Restoring { home: self, places, was_cut_short })
+        let was_cut_short = has_mark(&self.data).map_err(HomeError::io(&self.data))?;
+        self.ensure_no_data(|folder| was_cut_short && matches!(has_mark(folder), Ok(true)))?;
+        let begin = || {
+            mark(&self.data)?;
+            self.clear_data()?;
+            self.restored_folders()
+                .iter()
+                .try_for_each(|it| fs::create_dir_all(it).and_then(|()| mark(it)))
+        };
+        begin().map_err(HomeError::io(&self.data))?;
+        Ok(Restoring { home: self, was_cut_short })
     }
 
-    /// The backup still has all of that.
-    pub(super) fn drop_half_a_restore(&self) -> io::Result<()> {
-        if self.is_half_restored()? {
-            self.clear_data()?;
-            // What may be left on a disk that is away must not pass for the node's own.
-            fs::rename(self.data.join(RESTORING_FILE), self.data.join(RESTORED_FILE))?;
+    /// The marks in the folders stay with their files.
+    pub(super) fn give_up_a_restore(&self) -> io::Result<()> {
+        let marks = present([self.data.join(RESTORING_FILE)])?;
+        marks.iter().try_for_each(|it| fs::rename(it, self.data.join(RESTORED_FILE)))
+    }
+
+    pub(super) fn ensure_no_data(
+        &self,
+        is_exempt: impl Fn(&Path) -> bool,
+    ) -> Result<(), HomeError> {
+        let is_mark =
+            |file: &PathBuf| super::is_stamp(file) || file.metadata().is_ok_and(|it| it.len() == 0);
+        for folder in data_folders(&self.data).skip(1).filter(|it| !is_exempt(it)) {
+            if !files_in(&folder).map_err(HomeError::io(&folder))?.iter().all(is_mark) {
+                return Err(HomeError::HasData { path: self.data.clone() });
+            }
         }
         Ok(())
     }
 
-    fn mark_restoring(&self) -> io::Result<()> {
-        File::create(self.data.join(RESTORING_FILE)).and_then(|_| sync_folder(&self.data))
-    }
-
-    /// The device and the inode of each folder that is there.
-    fn places(&self) -> io::Result<Vec<(u64, u64)>> {
-        let folders = present(data_folders(&self.data))?.into_iter();
-        folders.map(|it| it.metadata().map(|it| (it.dev(), it.ino()))).collect()
-    }
-
-    pub(super) fn ensure_no_data(&self) -> Result<(), HomeError> {
-        let is_mark =
-            |file: &PathBuf| super::is_stamp(file) || file.metadata().is_ok_and(|it| it.len() == 0);
-        match self.data_files().map_err(HomeError::io(&self.data))?.iter().all(is_mark) {
-            true => Ok(()),
-            false => Err(HomeError::HasData { path: self.data.clone() }),
-        }
-    }
-
     pub(super) fn clear_data(&self) -> io::Result<()> {
-        let mut files = self.data_files()?;
-        files.retain(|file| !file.ends_with(NEWCOMER_FILE));
-        files.iter().try_for_each(fs::remove_file)?;
-        present(data_folders(&self.data))?.iter().try_for_each(|it| sync_folder(it))
-    }
-
-    /// Not those in a folder that was set aside.
-    fn data_files(&self) -> io::Result<Vec<PathBuf>> {
-        let inner = [
-            self.chain_dir().join("voted"),
-            self.consensus_dir().join(kestrel_consensus::MARKS_FOLDER),
-        ];
-        let mut files = Vec::new();
-        for folder in present(data_folders(&self.data).skip(1).chain(inner))? {
-            files.extend(list(&folder)?.into_iter().filter(|it| !Path::is_dir(it)));
+        for folder in present(data_folders(&self.data).skip(1))? {
+            let mut files = files_in(&folder)?;
+            files.retain(|file| !file.ends_with(NEWCOMER_FILE));
+            files.sort_by_key(|file| file.ends_with(RESTORING_FILE));
+            files.iter().try_for_each(fs::remove_file)?;
+            sync_folder(&folder)?;
         }
-        Ok(files)
+        Ok(())
     }
+}
+
+fn has_mark(folder: &Path) -> io::Result<bool> {
+    folder.join(RESTORING_FILE).try_exists()
+}
+
+fn mark(folder: &Path) -> io::Result<()> {
+    File::create(folder.join(RESTORING_FILE)).and_then(|_| sync_folder(folder))
+}
+
+/// Not those in a folder that was set aside.
+fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let inner = ["voted", kestrel_consensus::MARKS_FOLDER].map(|it| folder.join(it));
+    let mut files = Vec::new();
+    for folder in present([folder.into()].into_iter().chain(inner))? {
+        files.extend(list(&folder)?.into_iter().filter(|it| !it.is_dir()));
+    }
+    Ok(files)
 }
 
 /// A restore that is under way.
 #[must_use]
 pub struct Restoring<'a> {
     home: &'a Home,
-    /// Those of the folders that it found, which may be links or mount points.
-    places: Vec<(u64, u64)>,
     /// An earlier restore may have left files on a disk that is away now.
     was_cut_short: bool,
 }
@@ -114,12 +117,11 @@ impl Restoring<'_> {
     /// Removes all that it has written. In any doubt the mark stays, on which no node starts.
     pub fn cancel(&self) -> io::Result<()> {
         let data = &self.home.data;
-        if !self.home.is_half_restored()? {
-            self.home.mark_restoring()?;
+        if !has_mark(data)? {
+            mark(data)?;
         }
-        self.ensure_same_disks()?;
+        self.ensure_same_folders()?;
         self.home.clear_data()?;
-        self.ensure_same_disks()?;
         // A link or a mount point stays.
         data_folders(data).for_each(|folder| drop(fs::remove_dir(folder)));
         if self.was_cut_short { Ok(()) } else { fs::remove_file(data.join(RESTORING_FILE)) }
@@ -129,7 +131,7 @@ impl Restoring<'_> {
     pub fn end(&self) -> Result<(), HomeError> {
         let Home { path, data, .. } = self.home;
         create_durably(path, &self.home.chain_dir())?;
-        self.ensure_same_disks()
+        self.release_folders()
             .and_then(|()| fs::rename(data.join(RESTORING_FILE), data.join(RESTORED_FILE)))
             .and_then(|()| sync_folder(data))
             .map_err(HomeError::io(data))
@@ -146,16 +148,23 @@ impl Restoring<'_> {
             let marks = present([chain.join(NEWCOMER_FILE), data.join(RESTORED_FILE)])?;
             marks.iter().try_for_each(fs::remove_file)?;
             [&chain, &votes, data].into_iter().try_for_each(|it| sync_folder(it))?;
-            self.ensure_same_disks()?;
+            self.release_folders()?;
             fs::remove_file(data.join(RESTORING_FILE))?;
             sync_folder(data)
         };
         end().map_err(HomeError::io(data))
     }
 
-    fn ensure_same_disks(&self) -> io::Result<()> {
-        let now = self.home.places()?;
-        let is_same = self.places.iter().all(|it| now.contains(it));
+    fn ensure_same_folders(&self) -> io::Result<()> {
+        let is_same =
+            self.home.restored_folders().iter().all(|it| matches!(has_mark(it), Ok(true)));
         is_same.then_some(()).ok_or_else(|| io::Error::other("a disk in it has gone away"))
+    }
+
+    fn release_folders(&self) -> io::Result<()> {
+        self.ensure_same_folders()?;
+        let release =
+            |it: &PathBuf| fs::remove_file(it.join(RESTORING_FILE)).and_then(|()| sync_folder(it));
+        self.home.restored_folders().iter().try_for_each(release)
     }
 }

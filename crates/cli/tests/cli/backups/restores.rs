@@ -112,3 +112,22 @@ fn a_restore_has_the_handovers_although_both_of_their_files_are_damaged() {
     }
     fails(&shell, "db verify --home net/node4", "handovers that lead to block");
 }
+
+#[test]
+fn after_a_killed_restore_no_command_deletes_a_disk_that_it_never_wrote_to() {
+    let (mut shell, ..) = halted_chain();
+    on_sealing(&mut shell, "raise(SIGKILL)");
+    assert_eq!(shell.output(RESTORE).status.code(), None);
+    shell.variables.clear();
+    let (chain, db) =
+        (shell.path("net/node4/data/chain"), |it| format!("db {it} --home net/node4"));
+    fs::rename(&chain, shell.path("half")).unwrap();
+    fs::rename(shell.path("net/node0/data/chain"), &chain).unwrap();
+    fails(&shell, RESTORE, "was left as it is");
+    shell.ok(&db("set-aside old"));
+    assert!(chain.join("aside-old/0000000000.blocks-v1").exists());
+
+    // The half state keeps its own mark.
+    shell.ok(&db("put-back old"));
+    fails(&shell, &db("verify"), "was cut short");
+}
