@@ -1,0 +1,57 @@
+"""A file of --once was copied while open. It then lost its nonce, and its successor was paid.
+Both blocks are abandoned. The copy now pays the first version, and the file its successor.
+--control: no rival took the nonce.
+"""
+
+import shutil
+import subprocess
+import time
+
+from kit.payers import (
+    CONTROL,
+    KESTREL,
+    abandon,
+    back_up,
+    balance,
+    blocks,
+    fresh,
+    height,
+    kestrel,
+    key,
+    main,
+    network,
+    proxy,
+)
+from kit.rig import wait
+
+
+def test():
+    net = network()
+    n = net.nodes[0]
+    a, b = key(net, 0, "a/my.key"), key(net, 0, "b/my.key")
+    to = fresh()
+    top = back_up(n)
+
+    def pay(k, file):
+        return ["send", "--key", k, "--to-hex", to, "--amount", "300", "--once", file]
+
+    slow = proxy(
+        18000,
+        lambda method, path: (method == "POST" and "transfers" in path and time.sleep(10**4), n)[1],
+    )
+    p = subprocess.Popen([KESTREL, *pay(a, "a/invoice"), "--api", slow], stdout=subprocess.PIPE)
+    p.stdout.readline(), p.kill(), p.wait()
+    shutil.copy("a/invoice", "b/invoice")
+    if not CONTROL:
+        assert kestrel("send", "--key", b, "--to-hex", fresh(), "--amount", 5).returncode == 0
+    assert kestrel(*pay(a, "a/invoice")).returncode == 0
+    old = height(n)
+    abandon(net, top)
+    assert wait(lambda: height(n) > old + 3, 90) and balance(n, to) == 0
+    codes = [kestrel(*pay(b, "b/invoice")).returncode, kestrel(*pay(a, "a/invoice")).returncode]
+    blocks(n, 2)
+    if balance(n, to) > 300:
+        return f"the receiver of one payment of 300 has {balance(n, to)}; exits {codes}"
+
+
+main(test)

@@ -1,0 +1,49 @@
+"""Three validators have data/ on a volume of its own, as on Kubernetes. Each volume is
+snapshotted while its node runs. Over a minute later they crash, and the snapshots are restored.
+The homes, with trust/, stay current. With --control each node is restarted once after the
+snapshot. Needs root, for loop devices.
+"""
+
+from kit.operators import BINARY, CONTROL, height, is_ready, main, need, show
+from kit.rig import WORK, Net, say, sh, wait
+
+
+def test():
+    net = Net(BINARY, 4, 0, accounts=2000, senders=100, rate=4)
+    *three, w = net.nodes
+    for n in three:
+        sh(
+            f"cd {WORK} && truncate -s 400M v{n} && mkfs.ext4 -q -I 256 -b 4096 -d "
+            f"{n.home}/data v{n} && rm -r {n.home}/data/* && mount -o loop v{n} "
+            f"{n.home}/data"
+        )
+    [n.start() for n in net.nodes]
+    net.forever(net.send, 0.5)
+    need(lambda: height(w) > 6, 60, "chain")
+    [n.pause() for n in three]
+    [sh(f"sync -f {n.home}/data && cp --sparse=always {WORK}/v{n} {WORK}/snap{n}") for n in three]
+    [n.pause(False) for n in three]
+    at = height(w)
+    need(lambda: height(w) > at + 3, 60, "blocks")
+    for n in three * CONTROL:
+        n.stop(), n.start(), need(lambda n=n: is_ready(n), 40, "ready")
+    need(lambda: height(w) > at + 70, 120, "blocks")
+
+    def hashes(n):
+        return {
+            h: r[1]["hash"] for h in range(1, at + 12) if (r := n.call(f"/v1/blocks/{h}"))[0] == 200
+        }
+
+    before = hashes(w)
+    [n.kill() for n in net.nodes]
+    [sh(f"umount {n.home}/data && mount -o loop {WORK}/snap{n} {n.home}/data") for n in three]
+    sh(f"cd {three[0].home} && echo trust/* data/chain/origin*")
+    [n.start() for n in three]
+    wait(lambda: height(three[0]) > at + 5, 30)
+    after = hashes(three[0])
+    say([n.log.read_text().count("copied or restored") for n in three], [show(n) for n in three])
+    if forked := [h for h in after if before.get(h, after[h]) != after[h]]:
+        return f"heights {forked} are final with other blocks than before"
+
+
+main(test)

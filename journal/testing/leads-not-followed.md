@@ -1,0 +1,70 @@
+# Leads that nobody has followed
+
+**These are the suspicions, unexplained failures and untried cases that were left after the fixes since `441817a2`.** None has been
+shown to be a bug, or shown to be none. What is known to be broken, by a run or by reading, is in [the known issues](../../docs/known-issues.md).
+
+They come from independent testers (models), from reviews of the code and from the work on the fixes. The machine was often overloaded,
+so times are rough. [The testers' libraries](../../checker/reproductions/README.md) are the quickest way to try one on real processes.
+
+## May lose data, pay wrongly or answer wrongly
+
+| Lead | Basis | To try |
+|---|---|---|
+| An earlier `kestrel send` that rewrites a key's record probably drops `earlier`, and the tickets with it | Read | Kill a payment of this build, pay with `441817a2`, and resume by the ticket |
+| A peer on `441817a2` that has header 1 is taken to have all headers | Read, in `chain/src/history/claim/earlier.rs` | Damage later headers on such peers, and ask for `safe-to-wipe` |
+| If the hole is the root, one cell that is lost everywhere may keep all other accounts from being rebuilt | Read | Destroy every state, and give the nodes a backup that lacks one cell |
+| A validator's disk may pass for a good one if it is that of a twin that stood aside, or of a retired validator under another key | Other old disks did | Restart a quorum so, cut off from the rest |
+| Founders whose genesis files differ only in `block_limit` have one chain id | Read | Found a chain so, and fill its blocks |
+| The two signature libraries must give one verdict, and only unit tests compare them | Read | Run one network on processors with and without AVX-512 |
+| Drafts across an epoch's end or a switch [gave one way to a wrong vote](../runs/attacking-the-faster-node.md). A `Transition` still does not name its tariff | Read | Switch the protocol under load, with both fees and late slices |
+| The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
+| A failed `syncfs` at a start [is only a warning](../recovery/bug-copy-never-synced.md) | Read | Fail it after a copy, and cut the power |
+
+## Seen, and not explained
+
+| What was seen | What is known |
+|---|---|
+| After a primary's machine vanished, 3 of 25 promotions took 10 to 18 s | The host was overloaded |
+| One storm of damage missed its limit of 240 s, with its best node at a fill of 0.65 | Overloaded, and not repeated. A slow roll is followed by a rest ten times as long |
+| With the exchange guide's renewed checkpoint, `kestrel transfer ID` failed 26 times on blocks that were seconds old, with "older than the checkpoint". TypeScript's `accounts` failed so 8 times at a named height | One tester's record, before the fixes of trust |
+| With two validators' clocks skewed, TypeScript's `onFault` blamed honest nodes 8,223 times with `old` | The same tester, before the fixes of the clients |
+| A snapshot from an abandoned fork ends the node, with an error that blames the build | Not followed up |
+| A backup without its empty file `readers` did not restore, and the error named no file. One bad byte in its `genesis.json` stopped both restore and backup | Before the fixes of backups |
+| With a log of the state removed, `db verify` fails with "0 cells and 0 files are damaged" | Not followed up |
+| One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
+| A wiped standby in a half upgraded network took 20 s to become ready | Not followed up |
+
+These are older. A later pass explains none of them.
+
+- CI refused `07caa5fc` over `keeps-state` in `last-holder-rots`. The record is lost, and 16 runs did not repeat it. Waste was fixed, but a loss was not ruled out.
+- `just-complete` [stood still near height 30](../recovery/checking-the-new-recovery.md) before any fault, on starved cores. A test of `lost_state` halted once.
+- `STORE_SEEDS=7112..7113` and seed 7161 [fail with "garbage stays"](../runs/attacking-the-faster-node.md), and 7112 is not deterministic.
+- A fill [never asked for 1/32 of the keys](../joining/bug-offers-starved-the-sweep.md) in 4 of 120 runs. Offers now expire, but why they were never fetched is unknown.
+- Among 300, `true-margin` [failed 1,209 and 802 times](../runs/separate-machines.md). The fixes leave about 96 of those unexplained, and never ran at that size.
+- `stranded-vote` (seed `e40d24c6`) and `voters-away` (`77c9d358`) have no recorded pass with those seeds. `short-history` (`aaafb360`) paused its fill for 14.3 s.
+- Polls [collapsed](../chain/polls-without-seats.md) on an overloaded machine with 300 validators and 700 followers.
+
+## May cost time
+
+- A follower's `safe-to-stop` may never pass during a halt.
+- `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
+- Old headers, and paths that queries store, are outside the allowance of room on the disk.
+- How fast a closed port shows in the margin of 300 validators [was not measured](../operating/bug-margin-could-be-wrong.md).
+- A voted block has one copy on each disk. If every voter loses it and keeps its votes, the chain should wait for ever.
+- `SECURITY.md` reckons with full blocks of 5.8 MB, but the largest limit on blocks makes them 9.4 MB.
+- quinn closes a connection with over 1,024 gaps in a stream, which scattered loss on a long, fast link might reach.
+- A roll of 1.5 billion accounts is calculated at 25 minutes or more, and never ran.
+
+## Not tried by the testers
+
+- **The core:** protocol 1 with empty accounts, XFS, a file system without birth times, a whole disk that fails its reads for a while, and sets of over 20 under damage.
+- **Operation:** real systemd, Docker and Kubernetes, and the alert rules in Prometheus.
+- **The last check of a record against the promises** left out P9 to P11, P22, P37, P38 and P41 to P46. Of the manual's other statements, it left out most of those on
+  rolls and scrubs, the ports' limits, HTTP/2, browsers, load balancers, backups, the recipes for disasters and upgrades.
+
+## Causes that a review expects to breed more bugs
+
+- **The rules of a block are derived in several places:** its protocol from the lineage, the roster or a checkpoint, and the account fee in the ledger, the mempool and the roll. A `Switch` remembers one step, so a third protocol will make some of those wrong.
+- **Work done ahead shares one slot with the real work:** `Builder::outgoing`, `Relay::coming` and the mempool's round. Each was safe while "ahead" meant the next view of the same epoch.
+- **Constants hide whole paths from small runs:** `SPARSE_CELL_DEPTH`, `MANY_TRANSFERS` and `RECENT_BLOCKS`.
+- **Tests check overflow and `debug_assert`, and a release does neither.**
