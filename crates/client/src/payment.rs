@@ -95,7 +95,12 @@ impl VerifyingClient {
         if rows.iter().any(|(to, _)| to.is_anyones()) {
             return Err(Error::InvalidPayment(InvalidPayment::AnyonesAddress));
         }
-        let (verified, cost) = self.funded_sender(&key.address(), rows).await?;
+        let (mut verified, mut cost) = self.funded_sender(&key.address(), rows).await?;
+        // An old nonce ends in a conflict, which only nodes that still have its block can prove.
+        if verified.seconds_from_now() >= STALE_ANSWER_SECONDS {
+            self.recent_account(&key.address(), 0).await?;
+            (verified, cost) = self.funded_sender(&key.address(), rows).await?;
+        }
         let (sender, chain) =
             (verified.account.unwrap_or_default(), self.trust().genesis().chain_id());
         let unpayable = |reason| Error::Unpayable { reason, cost };
@@ -117,33 +122,24 @@ impl VerifyingClient {
         rows: &[(Address, u64)],
     ) -> Result<(Verified, u64), Error> {
         let balance = |sender: Verified| sender.account.unwrap_or_default().balance;
-        let (mut sender, mut cost) = (self.sender(address).await?, self.total(rows, rows.len()));
+        let (mut sender, mut cost) = (self.account(address).await?, self.total(rows, rows.len()));
         if cost.is_none_or(|it| it > balance(sender)) {
             // Only then does it matter which recipients have accounts.
             cost = self.cost_of_all(rows).await?;
             // Last, so that no handover is learnt between the sender's answer and its use.
-            sender = self.sender(address).await?;
+            sender = self.account(address).await?;
         }
         if cost.is_none_or(|it| it > balance(sender)) {
             // Those answers may be from before a deposit. No later one is older than the poll.
             self.recent_account(address, 0).await?;
             cost = self.cost_of_all(rows).await?;
-            sender = self.sender(address).await?;
+            sender = self.account(address).await?;
         }
         let reason = Rejection::InsufficientFunds { balance: balance(sender) };
         match cost {
             Some(cost) if cost <= balance(sender) => Ok((sender, cost)),
             _ => Err(Error::Unpayable { reason, cost: cost.unwrap_or(u64::MAX) }),
         }
-    }
-
-    async fn sender(&mut self, address: &Address) -> Result<Verified, Error> {
-        let verified = self.account(address).await?;
-        // An old nonce ends in a conflict, which only nodes that still have its block can prove.
-        if verified.seconds_from_now() >= STALE_ANSWER_SECONDS {
-            return self.recent_account(address, 0).await;
-        }
-        Ok(verified)
     }
 
     /// The most that a payment takes from its sender, with the fees. It is less if somebody else
