@@ -65,6 +65,7 @@
 - [`safe-to-stop` passed beside a broken link](bug-safe-to-stop-beside-a-broken-link.md). With two of four validators unable to reach each other, the gate let a third stop, and the chain halted.
 - [`safe-to-stop` ignored a change of the set that was final](bug-safe-to-stop-ignored-a-change.md). The gate passed on a follower that the chain would need a few blocks later.
 - [After a rollback and a second upgrade, a node called its own state expired](bug-second-upgrade-expired.md). The node preferred a copy of its checkpoint that the earlier build does not renew.
+- [`db set-aside` took a backup along](bug-set-aside-took-a-backup.md). If `data/chain` was the root of a disk that also held a backup, "Replace a disk" deleted that backup.
 - [A signature that could not be written destroyed the earlier ones](bug-sign-emptied-its-file.md). `kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.
 - [A snapshot that could not catch up counted as a copy](bug-snapshot-counted-as-a-copy.md). A validator whose state is over 30 blocks old no longer counts in `complete_validators`.
 - [`validator checkpoint --stale` could print an old time without a word](bug-stale-checkpoint-not-dated.md). If no node answered for an account within 2 s, the checkpoint kept the time that the command had started from, or took that of the set's first block.

@@ -8,7 +8,7 @@ them again, we did so by hand; systemd itself was not tried. After `rm -r data.o
 
 **Cause.** Mounts move with a renamed parent, so one volume was then under both names. A link is renamed without its target, which moved the node to the root disk.
 
-**Fix.** The contents of each folder go into its own subfolder `aside-NAME`.
+**Fix.** [The node's own contents](bug-set-aside-took-a-backup.md) of each folder go into its own subfolder `aside-NAME`.
 
 | Option | Verdict |
 |---|---|

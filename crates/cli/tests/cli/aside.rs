@@ -53,7 +53,12 @@ fn data_that_is_set_aside_is_never_mixed_with_other_data_nor_used_in_part() {
     {
         shell.fails(command, "run `kestrel db set-aside old` again");
     }
+    fs::create_dir(shell.path("net/node0/data/chain/backup")).unwrap();
     shell.ok(&db("set-aside old"));
+    assert!(
+        shell.path("net/node0/data/chain/backup").exists(),
+        "it took a folder of the operator's"
+    );
     assert!(shell.ok(&db("verify")).contains("empty"));
 
     shell.write("net/node0/data/chain/0000000000.blocks-v1", "newer");

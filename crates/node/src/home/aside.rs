@@ -14,7 +14,7 @@ use kestrel_chain::durable::sync_folder;
 
 use super::{
     Home, HomeError, RESTORED_FILE, data_folders,
-    folders::{ASIDE, is_aside, list, present},
+    folders::{ASIDE, list, present},
 };
 
 /// Followed by the command that has yet to end, and its argument.
@@ -102,9 +102,22 @@ impl Home {
     }
 }
 
+/// A folder may be a disk's root, so a subfolder that no node has made stays where it is.
 fn in_use(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    // Those with a hyphen are the starts of names that earlier builds used.
+    let own: &[&str] = match folder.file_name().and_then(|it| it.to_str()) {
+        Some("chain") => &["voted"],
+        Some("consensus") => {
+            &[kestrel_consensus::MARKS_FOLDER, "votes-", "copy-of-votes-", "recent-"]
+        }
+        _ => &[],
+    };
     let mut entries = list(folder)?;
-    entries.retain(|it| !is_aside(it) && !it.ends_with("lost+found"));
+    entries.retain(|entry| {
+        let name = entry.file_name().unwrap_or_default().to_string_lossy();
+        !entry.is_dir()
+            || own.iter().any(|it| name == *it || (it.ends_with('-') && name.starts_with(it)))
+    });
     Ok(entries)
 }
 
