@@ -63,7 +63,7 @@ Four validators on loopback, on three cores that another network shared, at 100 
 The key signed 206 votes in 145 blocks, and none against another. The case from the top of this page now has no view in which both signed, and the second process warned 1.5 s after its start.
 
 Six more failovers, by hand, dropped what the primary of five validators sent: three times all of it, and three times all but its calls to one peer's mesh port. Each promotion took 3.5 to 4.6 s. The primary
-stood aside within 2 s of the healing, and no view had votes of both. No test in the repository puts a partition between twins.
+stood aside within 2 s of the healing, and no view had votes of both.
 
 The rule does not slow a start that we could measure. One validator of seven on loopback was killed and started 70 times, beside a network of `385e602`. These are the medians of the time to its first `notarize`.
 Single starts range from 0.3 to 2.1 s with the phase of the block, and we did not repeat this over a slow link.
@@ -115,6 +115,6 @@ Two more errors showed only on real processes, and both took a standby for the v
 Twins count as one faulty validator, so none of these forks the chain within the assumptions. The model shows the first two.
 
 - **Liars** can keep a connection to each twin, or hide an earlier one.
-- **A partition, in a set of over 81.** There connections may be quiet for up to 8 s, so a process notices a cut up to 6 s after its peers can. It must still hear of new views by some other way, while its twin is cut off from all who keep its notes.
+- **A reset that only the peers see,** just as a second process starts. Other cuts are covered by [leases](bug-one-way-cut-between-twins.md), which have replaced the third part of the rule.
 - **A peer that has restarted** does not know whom it was connected to. That makes a process begin again, but not in its first 10 s, or 99 validators that join together would all ask twice. A conflict then needs a twin that was signing through such peers alone.
 - A twin that takes over has forgotten votes, so [the fence's exception](double-signing.md#the-rule) applies to it.

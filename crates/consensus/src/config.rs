@@ -25,6 +25,8 @@ pub struct Config {
     /// When this process started. The earlier it is, the sooner it may vote, so take it as soon as the
     /// data folder is locked.
     pub started: Instant,
+    /// Whether this process has been a standby. It then waits until its twin's leases have run out.
+    pub takes_over: bool,
     /// In a set of up to this size everyone sends to everyone, which is two hops quicker. In a
     /// larger one a few validators collect the votes. All validators must agree on it.
     pub direct_up_to: usize,
@@ -43,6 +45,7 @@ impl Config {
             sockets: Sockets::default(),
             block_time: BLOCK_TIME,
             started: Instant::now(),
+            takes_over: false,
             direct_up_to: 20,
             rest_share: REST_SHARE,
             most_validators: MAX_VALIDATORS,

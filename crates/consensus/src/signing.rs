@@ -7,6 +7,7 @@
 pub(crate) mod evidence;
 pub(crate) mod guard;
 pub(crate) mod inquirer;
+mod leases;
 pub(crate) mod scheme;
 #[cfg(test)]
 mod tests;

@@ -18,7 +18,7 @@ use crate::{
 pub const ROUNDS_KEPT: usize = 64;
 
 /// A process whose connections have gone without a review for so long has been paused.
-const PAUSE: Duration = Duration::from_secs(1);
+pub const PAUSE: Duration = Duration::from_secs(1);
 /// The least time between two new beginnings. The honest answer within it, whatever liars say first.
 const BEGIN_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
@@ -120,6 +120,11 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
     /// What may be signed in `round`, whose epoch has these `voters`.
     pub fn permission(&self, round: Round, voters: &[K]) -> Permission {
         self.tenure.permission(&self.fence, round, voters)
+    }
+
+    /// Whether no other process with this key can be signing.
+    pub fn has_tenure(&self) -> bool {
+        self.tenure.is_held()
     }
 
     /// The newest question.

@@ -34,7 +34,7 @@
 //! | The heights of this process's `finalize` votes | `consensus/voting/outbox.rs` | told to `chain/undecided.rs` before each is sent |
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/inquirer.rs` | sent by that validator over the mesh, to this process |
-//! | A [`Connection`] | `consensus/transport/links.rs` | that peer's only one with this key, and ended or overdue before the peer takes another |
+//! | A [`Connection`] | `consensus/transport/links.rs`, `consensus/signing/leases.rs` | that peer's only one with this key, and ended or overdue before the peer answers another process |
 //! | This disk's highest round | `consensus/vote_store/marks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/vote_store/marks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
 //! | That a validator is a newcomer | `chain/blank.rs`, `consensus/signing/guard.rs` | so only if its disk is older than its set, or its key is new |
@@ -56,7 +56,7 @@ mod tenure;
 
 pub use fence::{Claim, Fence, Permission};
 pub use freshness::{Freshness, LEASE, VOTE_GRACE};
-pub use guard::{Answer, Evidence, Guard, Question, ROUNDS_KEPT, Refusal, Vote};
+pub use guard::{Answer, Evidence, Guard, PAUSE, Question, ROUNDS_KEPT, Refusal, Vote};
 pub use history::Moment;
 pub use tally::{Attestation, Tally};
 pub use tenure::{Connection, Tenure};

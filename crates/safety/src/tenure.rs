@@ -2,7 +2,7 @@
 //!
 //! A validator keeps one connection to each key, so processes that share a key share out its peers. One
 //! gains *tenure* once a quorum, itself included, is connected to it and has been to no other since the moment
-//! of which its [`Fence`] speaks. It keeps tenure while it is connected to f + 1 others. It signs only
+//! of which its [`Fence`] speaks. It keeps tenure while it has a lease from f + 1 others. It signs only
 //! with tenure.
 //!
 //! A quorum leaves only f others. So two processes never have tenure at once, and whatever another has
@@ -20,7 +20,7 @@ use crate::{Fence, Permission, faults, fence::quorum};
 pub struct Connection {
     /// Tells it from other connections to that peer.
     pub id: u64,
-    /// Whether the peer has been silent for so long that it may have hung up.
+    /// Whether the peer has answered no question for so long that it may be answering another process.
     pub is_overdue: bool,
 }
 
@@ -83,9 +83,8 @@ impl<K: Ord + Clone> Tenure<K> {
         {
             self.last_round = Some(round);
         }
-        let new = if self.is_held { Peer::Ours } else { Peer::Unasked };
         let describe = |(key, it): (K, Connection)| {
-            let peer = self.on(&key, it.id).unwrap_or(new);
+            let peer = self.on(&key, it.id).unwrap_or(Peer::Unasked);
             (key, (it, peer))
         };
         let open = BTreeMap::from_iter(open.into_iter().map(describe));
@@ -98,12 +97,8 @@ impl<K: Ord + Clone> Tenure<K> {
             && fence.believes(round.epoch())
             && voters.iter().filter(is_live).count() >= enough;
         let peers = open.into_iter().map(|(key, (Connection { id, is_overdue }, peer))| {
-            let peer = match self.on(&key, id) {
-                _ if is_kept => peer,
-                Some(Peer::Ours) if is_overdue => Peer::OursIfOpen,
-                before => before.unwrap_or(Peer::Unasked),
-            };
-            (key, (id, peer))
+            let is_in_doubt = peer == Peer::Ours && is_overdue && !is_kept;
+            (key, (id, if is_in_doubt { Peer::OursIfOpen } else { peer }))
         });
         self.peers = peers.collect();
         self.is_held = is_kept || self.has_quorum(voters, &[Peer::Ours]);
@@ -140,10 +135,11 @@ impl<K: Ord + Clone> Tenure<K> {
         !self.is_held && self.has_quorum(voters, &[Peer::Ours, Peer::Shared])
     }
 
-    /// Records that the fence now speaks of the present. The open connections are older than that, so a
-    /// liar on one of them can no longer stand in the way.
+    /// Records that the fence now speaks of the present. Those who have answered had left other processes by
+    /// then, so a liar among them can no longer stand in the way.
     pub fn begin_again(&mut self) {
-        self.peers.values_mut().for_each(|it| it.1 = Peer::OursIfOpen);
+        let answered = self.peers.values_mut().filter(|it| it.1 != Peer::Unasked);
+        answered.for_each(|it| it.1 = Peer::OursIfOpen);
     }
 
     fn on(&self, key: &K, connection: u64) -> Option<Peer> {

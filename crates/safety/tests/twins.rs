@@ -1,8 +1,9 @@
 //! A model check of the real tenure and fence, for two processes with one key.
 //!
 //! The key is validator 0 of four. An adversary decides which process each peer is connected to, which answers
-//! arrive and who signs each certificate. It also pauses and restarts the processes. Each signs all that it
-//! may, as soon as it may. `journal/consensus/one-key-twice.md` has the results and the limits.
+//! arrive and who signs each certificate. It also cuts links one way, and pauses and restarts the processes.
+//! Each signs all that it may, as soon as it may.
+//! `journal/consensus/one-key-twice.md` has the results and the limits.
 #![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeSet;
@@ -29,6 +30,8 @@ struct Setup {
     ignores_pauses: bool,
     /// A running process may take any time to notice that a peer has hung up.
     notices_late: bool,
+    /// An old rule: a connection counts while bytes arrive, and a peer that has hung up owes it nothing.
+    has_no_leases: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +41,14 @@ enum Action {
         peer: usize,
     },
     HangUp {
+        peer: usize,
+    },
+    /// The peer hears nothing and hangs up, while its bytes still arrive.
+    CutOneWay {
+        peer: usize,
+    },
+    /// The lease that it had given before that cut runs out.
+    Expire {
         peer: usize,
     },
     Notice {
@@ -85,6 +96,8 @@ struct Process {
     tenure: Tenure<usize>,
     /// The peers that it takes itself to be connected to.
     open: [bool; 4],
+    /// Those of them whose lease has run out.
+    overdue: [bool; 4],
     /// The view that each peer had signed in at the fence's moment.
     claims: [u8; 4],
     /// The peers at which a connection with this key has ended since.
@@ -98,14 +111,14 @@ impl Process {
     fn start(claims: [u8; 4]) -> Self {
         let mut fence = Fence::new(0, Round::zero(), false);
         fence.catch_up(Epoch::zero(), false);
-        let (open, shared, is_paused, votes) = Default::default();
-        Self { fence, tenure: Tenure::new(0), open, claims, shared, is_paused, votes }
+        let (open, overdue, shared, is_paused, votes) = Default::default();
+        Self { fence, tenure: Tenure::new(0), open, overdue, claims, shared, is_paused, votes }
     }
 
     /// Does what the inquirer does at each tick, and then signs in every view up to the newest.
     fn run(&mut self, newest: u8, signed: [u8; 4]) {
         let open = PEERS.into_iter().filter(|peer| self.open[*peer]);
-        let open = open.map(|peer| (peer, Connection { id: 0, is_overdue: false }));
+        let open = open.map(|peer| (peer, Connection { id: 0, is_overdue: self.overdue[peer] }));
         self.tenure.review(open, (round(newest), VOTERS), &self.fence);
         if self.tenure.should_begin_again(VOTERS) {
             self.tenure.begin_again();
@@ -133,6 +146,8 @@ struct World {
     earlier: Vec<Votes>,
     /// The process that each peer is connected to.
     seats: [Option<usize>; 4],
+    /// The process that each has hung up on, while its lease runs.
+    owed: [Option<usize>; 4],
     signed: [u8; 4],
     /// The first view without a certificate.
     view: u8,
@@ -154,14 +169,26 @@ impl World {
                 this.open[peer] = this.is_paused || setup.notices_late;
                 self.faults += 1;
             }
+            Action::CutOneWay { peer } => {
+                ensure(self.owed[peer].is_none())?;
+                self.owed[peer] = Some(self.hang_up(peer)?);
+                self.faults += 1;
+            }
+            Action::Expire { peer } => {
+                let process = self.owed[peer].take()?;
+                let this = &mut self.processes[process];
+                this.overdue[peer] = this.open[peer] && self.seats[peer] != Some(process);
+                self.processes[1 - process].shared[peer] = true;
+            }
             Action::Notice { process, peer } => {
                 let this = &mut self.processes[process];
                 ensure(this.open[peer] && self.seats[peer] != Some(process) && !this.is_paused)?;
-                this.open[peer] = false;
+                (this.open[peer], this.overdue[peer]) = (false, false);
             }
             Action::Answer { process, peer } => {
                 let (this, is_honest) = (&mut self.processes[process], setup.liar != Some(peer));
                 ensure(self.seats[peer] == Some(process) && !this.is_paused)?;
+                ensure(self.owed[peer] != Some(1 - process) || setup.has_no_leases)?;
                 let signed = round(this.claims[peer] * u8::from(is_honest));
                 let claim = Claim { signed, ever_signed: Some(signed), timed_out: Round::zero() };
                 this.fence.hear(peer, claim);
@@ -226,8 +253,15 @@ impl Model for Setup {
     /// The first process has all peers, and the second has just started.
     fn init_states(&self) -> Vec<World> {
         let (processes, seats) = ([(); 2].map(|()| Process::start([0; 4])), [None; 4]);
-        let world =
-            World { processes, earlier: Vec::new(), seats, signed: [0; 4], view: 1, faults: 0 };
+        let world = World {
+            processes,
+            earlier: Vec::new(),
+            seats,
+            owed: seats,
+            signed: [0; 4],
+            view: 1,
+            faults: 0,
+        };
         let steps =
             |peer| [Action::Connect { process: 0, peer }, Action::Answer { process: 0, peer }];
         vec![
@@ -241,7 +275,9 @@ impl Model for Setup {
     fn actions(&self, _: &World, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend(VOTERS.iter().map(|&absent| Certify { absent }));
-        actions.extend(PEERS.map(|peer| HangUp { peer }));
+        for peer in PEERS {
+            actions.extend([HangUp { peer }, CutOneWay { peer }, Expire { peer }]);
+        }
         for process in 0..2 {
             actions.extend([Pause { process }, Resume { process }, Restart { process }]);
             for peer in PEERS {
@@ -306,6 +342,11 @@ fn a_fence_from_the_start_of_a_standby_let_it_sign_against_its_primary() {
 #[test]
 fn a_primary_that_ignored_its_pause_signed_against_its_standby() {
     assert!(Setup { ignores_pauses: true, ..with_faults(3) }.search().contains(NO_CONFLICT));
+}
+
+#[test]
+fn a_primary_that_counted_on_arriving_bytes_signed_against_its_standby() {
+    assert!(Setup { has_no_leases: true, ..with_faults(2) }.search().contains(NO_CONFLICT));
 }
 
 /// Both are limits that `SECURITY.md` states.

@@ -1,10 +1,10 @@
 //! Asks the other validators what they had signed when this process started, and answers them.
 //! The same messages show whether this process has its key [to itself](kestrel_safety::Tenure).
 //!
-//! Each validator is asked as soon as it is connected, and again until it answers. While this node
-//! is stuck in a view where it may not sign, it keeps asking who else has timed out there. It also
-//! spreads the certificate that let it into that view, since the engine does so only along with a
-//! vote, and validators that lack it would never join the timeout.
+//! Each validator is asked as soon as it is connected, again until it answers, and from then on to
+//! renew its [lease](super::leases). While this node is stuck in a view where it may not sign, it keeps asking
+//! who else has timed out there. It also spreads the certificate that let it into that view, since the
+//! engine does so only along with a vote, and validators that lack it would never join the timeout.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -22,7 +22,10 @@ use kestrel_safety::{Answer, Claim, Moment, Question};
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::guard::Guard;
+use super::{
+    guard::Guard,
+    leases::{Grants, Nonce, renewal, term},
+};
 use crate::{
     error::Error,
     params::{CLOCK_RATE_MARGIN, JOINING, RETRY, TICK},
@@ -36,7 +39,10 @@ use crate::{
     vote_store::VoteStore,
 };
 
-/// The nonce names the asking process and its question, so that no earlier answer is taken for fresh. Both
+/// The number of the questions of a [`Ping`].
+const PING: u16 = u16::MAX;
+
+/// The [`Nonce`] names the asking process and its question, so that no earlier answer is taken for fresh. Both
 /// messages carry the sender's age, so that of two validators each knows whether the other is new.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Message {
@@ -89,10 +95,11 @@ impl Message {
     }
 }
 
-/// Puts the same question to everyone only to see who answers in time. It has a nonce of its own, so
+/// Puts the same question to everyone only to see who answers in time. It has a number of its own, so
 /// the fence never hears those answers.
 pub(crate) struct Ping {
     outlet: Outlet,
+    process: u64,
     started: Instant,
     /// The latest nonce, and who has answered it.
     answered: Mutex<(u128, HashSet<PublicKey>)>,
@@ -100,12 +107,13 @@ pub(crate) struct Ping {
 
 impl Ping {
     pub fn new(outlet: Outlet, started: Instant) -> Self {
-        Self { outlet, started, answered: Mutex::default() }
+        Self { outlet, process: rand::random(), started, answered: Mutex::default() }
     }
 
     /// Returns after `time`, with the peers that have answered.
     pub async fn answers_within(&self, time: Duration) -> HashSet<PublicKey> {
-        let (nonce, age_ms) = (rand::random(), millis_since(self.started));
+        let (process, age_ms) = (self.process, millis_since(self.started));
+        let nonce = Nonce { process, takes_over: false, question: PING, age_ms }.encode();
         *self.answered.lock() = (nonce, HashSet::new());
         self.outlet.clone().send(
             Recipients::All,
@@ -132,11 +140,15 @@ pub(crate) struct Inquirer {
     pub links: Arc<Links>,
     pub ping: Arc<Ping>,
     pub status: Arc<Status>,
+    /// See [`Config::takes_over`](crate::Config::takes_over).
+    pub takes_over: bool,
+    /// When each peer's lease ends.
+    pub leases: Mutex<HashMap<PublicKey, Instant>>,
 }
 
 impl Inquirer {
     pub async fn run(self, (outlet, inlet): (Outlet, Inlet)) -> Error {
-        let process = rand::random();
+        let process = self.ping.process;
         tokio::select! {
             failed = self.listen(process, outlet.clone(), inlet) => failed,
             Err(failed) = self.ask(process, outlet) => failed,
@@ -144,11 +156,19 @@ impl Inquirer {
         }
     }
 
-    async fn listen(&self, process: u128, mut outlet: Outlet, inlet: Inlet) -> Error {
-        let take = |peer, bytes| match Message::decode(bytes) {
+    async fn listen(&self, process: u64, mut outlet: Outlet, inlet: Inlet) -> Error {
+        let mut grants = Grants::new(self.started);
+        let take = |peer: PublicKey, bytes| match Message::decode(bytes) {
             Some(Message::Ask { nonce, age_ms, ago_ms }) => {
                 self.record_age(&peer, age_ms);
-                let ago = Duration::from_millis(ago_ms);
+                let (ago, now) = (Duration::from_millis(ago_ms), Instant::now());
+                let (asker, loss) = (Nonce::decode(nonce), self.links.last_loss(&peer));
+                // A release without leases draws all of its nonce.
+                let takes_over = asker.takes_over && asker.age_ms == age_ms;
+                let asker = Nonce { takes_over, age_ms, ..asker };
+                if !grants.grant((peer.clone(), asker), loss, self.members(), now) {
+                    return;
+                }
                 let reply = Reply {
                     nonce,
                     age_ms: millis_since(self.started),
@@ -156,22 +176,37 @@ impl Inquirer {
                         .guard
                         .read()
                         .claim(ago.mul_f64(1.0 - CLOCK_RATE_MARGIN), Moment::now()),
-                    was_shared: self.links.has_lost_within(&peer, ago),
+                    was_shared: loss.is_some_and(|it| now - it.at < ago)
+                        || grants.was_shared_within(&peer, ago, now),
                     is_complete: !self.status.is_filling(),
                 };
                 outlet.send(Recipients::One(peer), Message::Answer(reply).encode(), true);
             }
             Some(Message::Answer(reply)) => {
-                let question = self.guard.read().question();
-                if reply.nonce == nonce_of(process, question) {
-                    self.hear(peer, question, reply);
-                } else {
+                let (question, ours) = (self.guard.read().question(), Nonce::decode(reply.nonce));
+                if (ours.process, ours.question) != (process, number_of(question)) {
                     self.ping.hear(peer, reply.nonce);
+                } else if self.renew(&peer, ours) {
+                    self.hear(peer, question, reply);
                 }
             }
             None => {}
         };
         inlet.serve(take).await
+    }
+
+    fn members(&self) -> usize {
+        let connected = || self.routes.connected.borrow().len() + 1;
+        self.progress.current().map_or_else(connected, |(roster, _)| roster.set.len())
+    }
+
+    /// False if the answer has been under way for so long that it shows nothing.
+    fn renew(&self, peer: &PublicKey, ours: Nonce) -> bool {
+        let now = Instant::now();
+        let asked = now.min(self.started + Duration::from_millis(ours.age_ms));
+        let until = asked + term(self.members());
+        self.leases.lock().insert(peer.clone(), until);
+        now < until
     }
 
     fn hear(&self, peer: PublicKey, question: Question, reply: Reply) {
@@ -182,8 +217,9 @@ impl Inquirer {
         // validators that join together would all have to ask twice.
         let is_younger = reply.age_ms < millis_since(question.about);
         let was_shared = reply.was_shared || (is_younger && self.started.elapsed() > JOINING);
-        if let Some(((roster, _), connection)) =
+        if let Some(((roster, round), connection)) =
             self.progress.current().zip(self.links.id_of(&peer))
+            && self.wants_answer(&peer, round)
         {
             let answer = Answer { question, connection, was_shared, claim: reply.claim };
             self.guard
@@ -191,11 +227,19 @@ impl Inquirer {
         }
     }
 
+    fn wants_answer(&self, peer: &PublicKey, round: Round) -> bool {
+        self.guard.read().wants_answer(peer, round)
+    }
+
     /// This waits for no disk, since a gap between reviews is taken for a pause of the process.
     async fn review_connections(&self) -> Infallible {
         loop {
             if let Some((roster, round)) = self.progress.current() {
-                self.guard.review(self.links.connections(), round, roster.voters());
+                let (mut open, now) = (self.links.connections(), Instant::now());
+                for (peer, connection) in &mut open {
+                    connection.is_overdue |= self.leases.lock().get(peer) <= Some(&now);
+                }
+                self.guard.review(open, round, roster.voters());
             }
             sleep(TICK).await;
         }
@@ -207,9 +251,9 @@ impl Inquirer {
         }
     }
 
-    async fn ask(&self, process: u128, mut outlet: Outlet) -> Result<Infallible, Error> {
+    async fn ask(&self, process: u64, mut outlet: Outlet) -> Result<Infallible, Error> {
         let mut asked: HashMap<PublicKey, (Question, Instant)> = HashMap::new();
-        let mut next_spread = Instant::now();
+        let (mut next_spread, mut takes_over) = (Instant::now(), self.takes_over);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -217,17 +261,22 @@ impl Inquirer {
             let connected = self.routes.connected.borrow().clone();
             let Some((roster, round)) = self.progress.current() else { continue };
             let (now, question) = (Instant::now(), self.guard.read().question());
-            asked.retain(|_, (what, at)| *what == question && now - *at < RETRY);
+            asked
+                .retain(|_, (what, at)| *what == question && now - *at < renewal(roster.set.len()));
+            takes_over &= !self.guard.read().has_tenure();
             let peers: Vec<_> = (connected.iter())
                 .filter(|peer| {
-                    self.guard.read().wants_answer(peer, round) && !asked.contains_key(peer)
+                    asked
+                        .get(peer)
+                        .is_none_or(|(_, at)| now - *at >= RETRY && self.wants_answer(peer, round))
                 })
                 .cloned()
                 .collect();
             if !peers.is_empty() {
                 asked.extend(peers.iter().map(|peer| (peer.clone(), (question, now))));
                 let [age_ms, ago_ms] = [self.started, question.about].map(millis_since);
-                let ask = Message::Ask { nonce: nonce_of(process, question), age_ms, ago_ms };
+                let nonce = Nonce { process, takes_over, question: number_of(question), age_ms };
+                let ask = Message::Ask { nonce: nonce.encode(), age_ms, ago_ms };
                 outlet.send(Recipients::Some(peers), ask.encode(), true);
             }
 
@@ -245,8 +294,9 @@ impl Inquirer {
     }
 }
 
-fn nonce_of(process: u128, question: Question) -> u128 {
-    process.wrapping_add(question.number.into())
+/// A number comes again only long after its answers have run out.
+fn number_of(question: Question) -> u16 {
+    (question.number % u64::from(PING)) as u16
 }
 
 fn millis_since(moment: Instant) -> u64 {

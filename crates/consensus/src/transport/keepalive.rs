@@ -124,8 +124,8 @@ impl Keepalive {
         }
     }
 
-    /// Whether a question and its answer should have come by now. With up to 80 connections, that is so
-    /// by the time that the peer can have given a cut connection's place to another process.
+    /// Whether a question and its answer should have come by now. A peer of a release without leases
+    /// may then give this connection's place to another process.
     pub fn is_overdue(&self, connections: usize, now: Instant) -> bool {
         now - self.heard.max(self.grew) >= usual_quiet(connections) + PEER_TIMEOUT
     }

@@ -49,10 +49,18 @@ pub(crate) struct Links {
     doubts: Notify,
     /// The peers that called while they seemed connected, and until when each one's call is awaited.
     returned: Mutex<HashMap<PublicKey, Instant>>,
-    /// When each peer's last connection ended, if it had spoken on it.
-    lost: Mutex<HashMap<PublicKey, Instant>>,
+    /// The end of each peer's last connection on which it had spoken.
+    lost: Mutex<HashMap<PublicKey, Loss>>,
     /// The peers with which this node has begun a handshake, each with its start and a way to end it.
     calling: watch::Sender<HashMap<PublicKey, (Instant, Arc<Notify>)>>,
+}
+
+/// The end of a connection.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Loss {
+    pub at: Instant,
+    /// Whether this node hung up, which the process at the other end may not know.
+    pub was_silent: bool,
 }
 
 pub(super) struct Link {
@@ -83,9 +91,9 @@ impl Links {
         self.open.borrow().get(peer).map(|link| link.id)
     }
 
-    /// Whether a connection with `peer`'s key has ended in the last `time`.
-    pub fn has_lost_within(&self, peer: &PublicKey, time: Duration) -> bool {
-        self.lost.lock().get(peer).is_some_and(|at| at.elapsed() < time)
+    /// How the last connection with `peer`'s key ended.
+    pub fn last_loss(&self, peer: &PublicKey) -> Option<Loss> {
+        self.lost.lock().get(peer).copied()
     }
 
     pub(super) fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
@@ -246,11 +254,12 @@ pub(super) struct Line<R> {
     links: Arc<Links>,
     flow: Flow,
     link: Option<Arc<Link>>,
+    was_silent: bool,
 }
 
 impl<R> Line<R> {
     pub fn new(receiver: R, peer: PublicKey, links: Arc<Links>, flow: Flow) -> Self {
-        Self { receiver, peer, links, flow, link: None }
+        Self { receiver, peer, links, flow, link: None, was_silent: false }
     }
 }
 
@@ -281,7 +290,10 @@ impl<R: Receiver> Receiver for Line<R> {
         let message = tokio::select! {
             biased;
             message = self.receiver.recv() => message.map_err(LineError::Failed)?,
-            () = link.hang_up.notified() => return Err(LineError::Silent),
+            () = link.hang_up.notified() => {
+                self.was_silent = true;
+                return Err(LineError::Silent);
+            }
         };
         link.keepalive.lock().heard(Instant::now());
         Ok(message)
@@ -291,7 +303,8 @@ impl<R: Receiver> Receiver for Line<R> {
 impl<R> Drop for Line<R> {
     fn drop(&mut self) {
         if self.link.as_ref().is_some_and(|link| link.keepalive.lock().has_spoken) {
-            self.links.lost.lock().insert(self.peer.clone(), Instant::now());
+            let loss = Loss { at: Instant::now(), was_silent: self.was_silent };
+            self.links.lost.lock().insert(self.peer.clone(), loss);
         }
         self.links.open.send_if_modified(|open| {
             let both = open.get(&self.peer).zip(self.link.as_ref());

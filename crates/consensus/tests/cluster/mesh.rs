@@ -111,3 +111,24 @@ async fn a_joiner_gets_an_open_block_although_every_reply_comes_after_its_timeou
     delay_ms.store(0, SeqCst);
     network.all_vote([0]).await;
 }
+
+#[tokio::test]
+async fn a_validator_that_hears_and_is_not_heard_stops_signing_before_its_twin_begins() {
+    use std::sync::atomic::Ordering::SeqCst;
+
+    let (mut network, first, second) = (Network::new(4, 1, 1000), 4, 3);
+    network.delay_links().await;
+    network.make_twin(first, second);
+    network.start(0..3);
+    network.until("their links", |_| (0..3).all(|it| network.handle(it).connected() == 2)).await;
+    network.cut.selects.store(true, SeqCst);
+    network.start([first]);
+    network.until("its links", |_| network.handle(first).connected() == 3).await;
+    network.all_vote([first]).await;
+
+    network.cut.selects.store(false, SeqCst);
+    network.cut.has_begun.store(true, SeqCst);
+    network.start([second]);
+    network.until("the second to take over", |_| network.handle(second).voting()).await;
+    assert!(!network.handle(first).voting(), "both may sign");
+}
