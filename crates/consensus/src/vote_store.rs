@@ -23,7 +23,6 @@ use std::{
     ops::RangeBounds,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -36,10 +35,7 @@ use parking_lot::Mutex;
 use self::log::{Log, side_by_side};
 pub use self::marks::{MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored};
 pub(crate) use self::{marks::Marks, pages::PAGE};
-use crate::error::Error;
-
-/// How often a validator that may have lost votes reads its log again.
-const READ_AGAIN_AFTER: Duration = Duration::from_secs(2);
+use crate::{error::Error, params::READ_AGAIN_AFTER};
 
 /// The pages of some views.
 type Views = BTreeMap<Round, Bytes>;

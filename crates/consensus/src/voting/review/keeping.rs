@@ -2,19 +2,42 @@
 //!
 //! In a halt every view adds a block with the same parent, and memory would have no bound. So a block
 //! that comes long after its parent is held there only once it is notarized.
+//!
+//! This disk may have the only copy of a block that the chain needs. So one that cannot be read is tried
+//! again for as long as it is kept.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use commonware_consensus::types::Round;
 use commonware_cryptography::Committable;
-use kestrel_ledger::{Block, engine::Commitment};
-use tokio::sync::mpsc;
+use kestrel_ledger::{Block, Digest, engine::Commitment};
+use tokio::time::sleep;
 
 use super::Reviews;
-use crate::{coding::Coded, params::BLOCKS_KEPT, roster::Roster, signing::evidence::Synced};
+use crate::{
+    coding::Coded,
+    params::{BLOCKS_KEPT, READ_AGAIN_AFTER},
+    roster::Roster,
+    signing::evidence::Synced,
+};
 
 fn follows_a_halt(round: Round, block: &Block) -> bool {
     round.view().get().saturating_sub(block.header().context.parent.0.get()) > BLOCKS_KEPT
+}
+
+/// What has become of the kept blocks that were read since a start.
+#[derive(Default)]
+struct Reading {
+    held: BTreeSet<Digest>,
+    left_out: BTreeSet<Digest>,
+    parents: BTreeSet<Digest>,
+}
+
+impl Reading {
+    fn lacks(&self, block: &Digest) -> bool {
+        !self.held.contains(block)
+            && (self.parents.contains(block) || !self.left_out.contains(block))
+    }
 }
 
 impl Reviews {
@@ -43,7 +66,7 @@ impl Reviews {
             }
             Some(_) => {}
             None => {
-                if let Some(block) = self.host.voted_block(commitment.block().into()).await {
+                if let Some(block) = self.read_patiently(commitment.block().into()).await {
                     self.hold_again(&roster, round, block).await;
                 }
             }
@@ -52,24 +75,51 @@ impl Reviews {
 
     /// After a start, holds the blocks above `height` that this validator has voted for. Its journal may bind
     /// it to one that is notarized and not final, and every other validator may have restarted too.
-    pub async fn hold_voted_above(&self, height: u64, roster: &Roster) {
-        let ((sender, mut voted), mut left_out) = (mpsc::channel::<Arc<Block>>(1), BTreeSet::new());
-        let hold = async {
-            while let Some(block) = voted.recv().await {
-                let (round, parent) = (block.header().context.round, block.header().parent);
-                if left_out.remove(&parent)
-                    && let Some(parent) = self.host.voted_block(parent).await
+    pub async fn hold_voted_above(self: &Arc<Self>, height: u64, roster: &Roster) {
+        let (this, roster, mut reading) = (self.clone(), roster.clone(), Reading::default());
+        if !this.hold_readable(height, &roster, &mut reading).await {
+            tokio::spawn(async move {
+                while this.progress.finalized().epoch() <= roster.epoch
+                    && !this.hold_readable(height, &roster, &mut reading).await
                 {
-                    self.hold_again(roster, parent.header().context.round, parent).await;
+                    sleep(READ_AGAIN_AFTER).await;
                 }
-                if follows_a_halt(round, &block) {
-                    left_out.insert(block.digest());
+            });
+        }
+    }
+
+    /// Returns whether all have now been read.
+    async fn hold_readable(&self, height: u64, roster: &Roster, reading: &mut Reading) -> bool {
+        let Some(kept) = self.host.voted_above(height).await else { return false };
+        // A block that was left out may turn out to be a parent.
+        for digest in kept.iter().chain(&kept) {
+            if reading.lacks(digest)
+                && let Some(block) = self.host.voted_block(*digest).await
+            {
+                let round = block.header().context.round;
+                reading.parents.insert(block.header().parent);
+                if follows_a_halt(round, &block) && !reading.parents.contains(digest) {
+                    reading.left_out.insert(*digest);
                 } else {
+                    reading.held.insert(*digest);
                     self.hold_again(roster, round, block).await;
                 }
             }
-        };
-        tokio::join!(self.host.voted_above(height, sender), hold);
+        }
+        !kept.iter().any(|digest| reading.lacks(digest))
+    }
+
+    /// `None` once it is known that the block is not kept.
+    async fn read_patiently(&self, digest: Digest) -> Option<Arc<Block>> {
+        loop {
+            let block = self.host.voted_block(digest).await;
+            if block.is_some()
+                || self.host.voted_above(0).await.is_some_and(|it| !it.contains(&digest))
+            {
+                return block;
+            }
+            sleep(READ_AGAIN_AFTER).await;
+        }
     }
 
     async fn hold_again(&self, roster: &Roster, round: Round, block: Arc<Block>) {
