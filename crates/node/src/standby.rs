@@ -2,13 +2,16 @@
 //!
 //! That two never sign at once is the job of [tenure](kestrel_consensus#promises). This tells the operator of
 //! a twin, and keeps all but one process off the mesh, where they would take each other's connections.
+//!
+//! A process that has been unable to sign for a while is *stuck*. It goes on trying, but claims no more than one that
+//! stands aside. The disk of one whose twin may sign counts as lost, since it lacks those votes.
 
 mod note;
 mod twins;
 
 use std::convert::Infallible;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -16,6 +19,7 @@ use std::time::{Duration, Instant};
 use kestrel_chain::Chain;
 use kestrel_consensus::Handle;
 use kestrel_net::Network;
+use kestrel_work::blocking;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::{error, info, warn};
@@ -23,25 +27,36 @@ use tracing::{error, info, warn};
 use self::note::Stance;
 use self::twins::{Twin, Twins};
 use crate::home::{Home, PROMOTE_FILE};
+use crate::monitor::participation::Participation;
 
 const TICK: Duration = Duration::from_millis(50);
+/// How long a process keeps its rank while it cannot sign, and the same if it has yet to begin.
+const STUCK_AFTER: Duration = Duration::from_secs(8);
+const STUCK_STARTING_AFTER: Duration = Duration::from_secs(20);
 
 pub struct Standby {
     twins: Twins,
     stance: watch::Sender<Stance>,
+    is_stuck: AtomicBool,
     is_key_contested: AtomicBool,
+    participation: Participation,
+    /// The folder of this process's votes.
+    votes: PathBuf,
     /// The latest vote that the stance does not show yet.
     signed: Mutex<Option<(u64, u64)>>,
 }
 
 impl Standby {
     /// Call it before the status can show a standby, since it drops any request that an earlier process left.
-    pub fn new(home: &Home, is_standby: bool) -> Self {
+    pub fn new(home: &Home, is_standby: bool, participation: Participation) -> Self {
         let _ = fs::remove_file(home.data_dir().join(PROMOTE_FILE));
         Self {
             twins: Twins::new(home.key.clone(), *home.genesis.chain_id()),
             stance: watch::Sender::new(if is_standby { Stance::Standby } else { Stance::Starting }),
+            is_stuck: AtomicBool::new(false),
             is_key_contested: AtomicBool::new(false),
+            participation,
+            votes: home.consensus_dir(),
             signed: Mutex::default(),
         }
     }
@@ -82,23 +97,38 @@ impl Standby {
     ) -> Infallible {
         tokio::join!(
             self.decide(data, chain, consensus),
-            self.twins.run(network, chain, || self.stance())
+            self.twins.run(network, chain, || rank(self.stance(), self.is_stuck.load(Relaxed)))
         )
         .0
     }
 
     async fn decide(&self, data: &Path, chain: &Chain, consensus: &OnceLock<Handle>) -> Infallible {
         let (request, mut since) = (data.join(PROMOTE_FILE), Instant::now());
-        let mut retreat = self.stance().min(Stance::Aside);
+        let (mut retreat, mut stuck_from) =
+            (self.stance().min(Stance::Aside), since + STUCK_STARTING_AFTER);
+        let (mut lacks_votes, mut is_marked) = (self.is_standby(), false);
         loop {
+            if lacks_votes && !is_marked {
+                self.mark_votes_as_lacking().await;
+            }
+            is_marked = lacks_votes;
             tokio::time::sleep(TICK).await;
             let (stance, twins) = (self.stance(), self.twins.present(Instant::now()));
             let is_promoted = stance == Stance::Standby && request.exists();
             let voting = consensus.get().filter(|consensus| consensus.voting());
             let turn = voting.and_then(|consensus| *consensus.turn().borrow());
             let opened = turn.filter(|_| stance == Stance::Starting).map(|it| (it.epoch, it.view));
+            if stance < Stance::Starting {
+                stuck_from = Instant::now() + STUCK_STARTING_AFTER;
+            } else if voting.is_some() && (opened.is_some() || self.participation.is_signing(chain))
+            {
+                stuck_from = Instant::now() + STUCK_AFTER;
+            }
+            let is_stuck = Instant::now() >= stuck_from;
+            self.is_stuck.store(is_stuck, Relaxed);
             let situation = Situation {
                 process: self.twins.process,
+                is_stuck,
                 stance,
                 since,
                 retreat,
@@ -125,7 +155,22 @@ impl Standby {
             if self.is_idle() {
                 chain.another_process_votes();
             }
+            let twin_signs = twins.iter().any(|twin| twin.stance > Stance::Starting);
+            lacks_votes = self.is_idle() && (lacks_votes || twin_signs || self.is_standby());
             self.report_contested_key(retreat == Stance::Aside, &twins);
+        }
+    }
+
+    /// The process stays idle until this has succeeded.
+    async fn mark_votes_as_lacking(&self) {
+        loop {
+            let votes = self.votes.clone();
+            let Err(error) = blocking(move || kestrel_consensus::mark_restored(&votes)).await
+            else {
+                return;
+            };
+            warn!(%error, "cannot record that another process signs, and so cannot take over");
+            tokio::time::sleep(STUCK_AFTER).await;
         }
     }
 
@@ -148,11 +193,17 @@ impl Standby {
     }
 }
 
+/// The stance by which a process is compared with its twins.
+fn rank(stance: Stance, is_stuck: bool) -> Stance {
+    if is_stuck { stance.min(Stance::Aside) } else { stance }
+}
+
 /// What a process decides its stance by. No I/O.
 #[derive(Clone, Copy)]
 struct Situation {
     process: u64,
     stance: Stance,
+    is_stuck: bool,
     /// When it was last idle. A twin that was last seen before may be the one whose place it has taken.
     since: Instant,
     /// The stance that it takes if it gives way.
@@ -165,7 +216,8 @@ struct Situation {
 impl Situation {
     fn next(self, twins: &[Twin]) -> Stance {
         let outranks = |twin: &Twin| {
-            twin.seen >= self.since && (twin.stance, twin.process) > (self.stance, self.process)
+            twin.seen >= self.since
+                && (twin.stance, twin.process) > (rank(self.stance, self.is_stuck), self.process)
         };
         match self.stance {
             Stance::Standby if !self.is_promoted => Stance::Standby,
@@ -199,6 +251,7 @@ mod tests {
         ] {
             let situation = Situation {
                 process: 5,
+                is_stuck: false,
                 stance,
                 since,
                 retreat: Aside,

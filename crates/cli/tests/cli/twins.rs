@@ -146,6 +146,59 @@ fn a_standby_answers_and_is_promoted_only_once_its_primary_has_stopped() {
     scene.assert_no_conflict();
 }
 
+/// Its notes still reach the others, by the state port.
+#[test]
+fn a_process_that_has_lost_the_mesh_gives_way_to_its_twin() {
+    const DEAF_MESH: &str = r#"
+        #include <arpa/inet.h>
+        #include <errno.h>
+        #include <stdlib.h>
+        #include <unistd.h>
+        static int is_mesh(int name(int, struct sockaddr *, socklen_t *), int socket) {
+            struct sockaddr_in6 address = {0};
+            socklen_t length = sizeof address;
+            name(socket, (struct sockaddr *)&address, &length);
+            int port = ntohs(address.sin6_port) - atoi(getenv("BASE_PORT"));
+            return port > 0 && port < 12 && port % 3 == 1;
+        }
+        ssize_t recv(int socket, void *buffer, size_t length, int flags) {
+            if (!access("deaf", F_OK) && (is_mesh(getsockname, socket) || is_mesh(getpeername, socket)))
+                return errno = ECONNRESET, -1;
+            return recvfrom(socket, buffer, length, flags, 0, 0);
+        }"#;
+    let mut scene = Scene::new();
+    scene.stop(3, Signal::TERM);
+    scene.shell.variables.push(("BASE_PORT", scene.shell.base_port.to_string()));
+    let _first = crate::slow_disk::start_with(&mut scene.shell, DEAF_MESH, &home(3), "");
+    scene.shell.await_status(&home(3), |it| it["voting"] == true);
+    scene.start(4, "");
+    eventually(|| scene.says(4, "key_in_use_elsewhere"));
+    scene.shell.write("deaf", "");
+    eventually(|| !scene.says(3, "voting"));
+    scene.await_vote(4);
+}
+
+/// Their primaries may have signed any number of blocks meanwhile.
+#[test]
+fn standbys_that_have_once_signed_do_not_take_the_chain_back() {
+    let shell = Shell::with_testnet("--copy-state");
+    let start = |flags| [1, 2, 3].map(|node| shell.start_node(&home(node), flags));
+    let nodes = start("");
+    (1..4).for_each(|node| shell.await_status(&home(node), |it| it["height"].as_u64() > Some(2)));
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    let _standbys = start("--standby");
+    for node in 1..4 {
+        shell.await_status(&home(node), |it| it["standby"] == true);
+        shell.write(&format!("{}/data/promote", home(node)), "");
+    }
+    (1..4).for_each(|node| shell.await_status(&home(node), |it| it["connected_validators"] == 2));
+    // Past all leases. On a machine that is too busy for them to begin by then, the test proves less.
+    thread::sleep(std::time::Duration::from_secs(10));
+    for node in 1..4 {
+        assert_eq!(shell.get(node, "/v1/status").1["voting"], false);
+    }
+}
+
 /// Polls go to the old primary, so one more failure would leave nobody able to answer.
 #[test]
 fn a_promoted_standby_is_left_out_of_the_margin_while_its_address_leads_to_the_old_primary() {

@@ -1,0 +1,14 @@
+# A process that could not sign kept its twin from signing
+
+**A process kept the rank of its last vote for ever.** After 8 s without being able to sign, it now claims no more than one that stands aside.
+
+**How it showed.** An independent tester (a model) saw neither of two processes sign (F2). We repeated it with a primary whose mesh connections all fail, while its state port works.
+
+**Cause.** Twins compare notes by the state port, and a note said only what its sender had once done.
+
+**Fix.** A stuck process goes on trying, but its notes say `aside`, which `441817a2` understands too. It gives way as soon as a twin starts. If that one cannot sign within 20 s either, they take turns.
+Simply standing aside after a while was rejected: a promotion looks for a twin only for a moment, and would mostly have missed it.
+
+**Cost.** While no quorum is up, twins that are no standbys swap every 20 s, and a promotion is not refused.
+
+**Test.** `a_process_that_has_lost_the_mesh_gives_way_to_its_twin` waited in vain without the fix.
