@@ -20,12 +20,12 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    time::Instant,
 };
 
 use commonware_cryptography::{Hasher, Sha256};
 use kestrel_safety::VOTE_GRACE;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::{durable, wire::Nonce};
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::ValidatorSet;
 use kestrel_safety::Tally;
-use tokio::time::Instant;
 
 use super::{
     answers::Answers,
@@ -69,7 +68,7 @@ pub(super) async fn ask_members(
 }
 
 fn own_answer(shared: &Shared, signer: usize, nonce: Nonce) -> Answer {
-    let decided_from = shared.undecided.decided_from(Instant::now());
+    let decided_from = shared.undecided.decided_from(crate::clock::now());
     let (attestation, chain) = (shared.attestation(), shared.genesis.chain_id());
     let to_sign = nonce_to_sign(nonce, attestation.height, decided_from);
     let signature = attestation_signature(attestation, &shared.key, chain, &to_sign);

@@ -3,15 +3,18 @@
 //! Whenever the node is current, a quorum of its newest set has just spoken, so that set is in office.
 //! The period runs from that. It does not run from the newest block's timestamp, which one leader
 //! chooses, and which ages on a halted chain. A running node does not count on the wall clock, so
-//! setting that cannot stop it.
+//! setting that cannot stop it. It does count the time for which its machine is suspended.
 
 use std::{path::PathBuf, time::Duration};
 
 use kestrel_ledger::{Checkpoint, Expired, Genesis, MAX_AHEAD_MS, Trust, unix_ms};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::{own_checkpoint, save_own_checkpoint};
-use crate::shared::Shared;
+use crate::{
+    clock::{now, sleep_until},
+    shared::Shared,
+};
 
 /// The checkpoint is renewed ten times a period, and at least this often.
 const RENEW_EVERY: Duration = Duration::from_mins(1);
@@ -36,7 +39,8 @@ pub(crate) async fn keep(
         }
     };
     let (period, clock) = (trusting.period(), Clock::start(unix_ms(), own.newest.in_office_ms));
-    let mut deadline = Instant::now() + time_left;
+    let mut deadline = now() + time_left;
+    *shared.trusted_until.lock() = Some(deadline);
     loop {
         let current = async {
             loop {
@@ -47,13 +51,21 @@ pub(crate) async fn keep(
                 }
             }
         };
-        if timeout_at(deadline, current).await.is_err() {
-            return Expired { age: period + deadline.elapsed(), is_ahead: false, period };
+        tokio::select! {
+            biased;
+            () = current => {}
+            () = sleep_until(deadline) => {
+                return Expired { age: period + (now() - deadline), is_ahead: false, period };
+            }
         }
-        deadline = Instant::now() + period;
+        deadline = now() + period;
+        *shared.trusted_until.lock() = Some(deadline);
         let tip_ms = shared.tip.borrow().as_ref().map_or(0, |tip| tip.block.header().timestamp);
         own.save(shared, clock.date(unix_ms(), tip_ms)).await;
-        let _ = timeout(RENEW_EVERY.min(period / 10), own.is_outdated(shared)).await;
+        tokio::select! {
+            () = own.is_outdated(shared) => {}
+            () = sleep_until(deadline - period + RENEW_EVERY.min(period / 10)) => {}
+        }
     }
 }
 
