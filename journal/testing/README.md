@@ -11,6 +11,7 @@
 - [Faults on real processes](faults.md). The lab injects faults into real processes, and records everything that clients send and receive.
 - [Measuring from outside](lab.md). The lab runs real nodes, and measures them only from outside, as a client would.
 - [A model of a large set](large-set-model.md). Hundreds of validators run on one machine as hollow nodes in slowed time, with the hollowness hung on the node's edges and not inside the state layer.
+- [Leads that nobody has followed](leads-not-followed.md). These are the suspicions, unexplained failures and untried cases that were left after the fixes since `441817a2`.
 - [The gate runs its stages side by side, and goes on after a failure](overlapping-the-gate.md). `cargo xtask test` builds once, runs what only computes, then the simulator, then the tests with sockets, and last the fault runs.
 - [Planted bugs](planted-bugs.md). For every promise we keep at least one planted bug, a small edit that breaks it.
 - [Reading whole crates for code to delete](reading-for-deletions.md). Reading eleven crates from end to end saved 106 lines and left 72,048, so we stopped short of the 71,746 of `385e602`: the rest would cost a feature.
