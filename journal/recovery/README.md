@@ -31,6 +31,7 @@
 - [A backup's certificate was served unchecked](bug-false-certificate-from-a-backup.md). A node passed on whatever certificate a folder in `backups` had beside a true header.
 - [Two liars made the only keeper safe to wipe](bug-false-claims-of-blocks.md). `safe-to-wipe` believed any two claims to hold a block, whatever f was.
 - [A false piece hid the true ones](bug-false-piece-hid-true-ones.md). A folder in `backups` with a newer piece of another chain, or of an abandoned fork, kept a sound backup from bringing the state back.
+- [A fill asked for more than its room](bug-fill-asked-for-more-than-its-room.md). A fill still ran a small disk full, because replies on their way did not count against its allowance.
 - [A fill ran the disk full between two looks](bug-fill-ran-the-disk-full.md). A joiner with too little room ended within seconds, though its fill was meant to wait.
 - [A file of another chain counted as the history](bug-foreign-file-counted-as-history.md). A wrong file of blocks made a node call itself durable, and deny final transfers.
 - [A follower counted copies of the state by hearsay](bug-hearsay-of-the-state.md). Two of seven validators could tell a follower that all seven held the state, and its only copy was wiped.

@@ -9,7 +9,7 @@
 **Fix.** `kestrel_work::Room` is the allowance. A look sets it to half of what the state's disk has beyond the reserve, and comes after 0.5 s once it is used up.
 Looking more often lost on reasoning: it only moves the speed at which a fill gets past.
 
-The tester's joiner now votes with 35% of the state and 29 MB free. That is below its reserve of 48 MB. Replies that are on their way are still stored, and we did not find out how much of the difference they make.
+With this the joiner voted with 35% of the state and 29 MB free. That was below its reserve of 48 MB, because [replies on their way did not count](bug-fill-asked-for-more-than-its-room.md).
 
 **Cost.** A fill on a nearly full disk pauses for up to 0.5 s each time that it has used half of the room. `Syncer::suspend_fill` is now `Syncer::room`.
 

@@ -203,7 +203,7 @@ impl<T: Transport> Driver<T> {
         let lacks_room = self.shared.room.is_used_up();
         let actions = match &mut self.fill {
             Some(_) if !is_complete && lacks_room => Vec::new(),
-            Some(fill) if !is_complete => fill.poll(now, &mut self.peers),
+            Some(fill) if !is_complete => fill.poll(now, self.shared.room.left(), &mut self.peers),
             Some(fill) => {
                 fill.on_complete();
                 Vec::new()

@@ -31,6 +31,11 @@ impl Room {
         });
     }
 
+    /// The bytes that are allowed and not yet spent.
+    pub fn left(&self) -> u64 {
+        self.0.borrow().left
+    }
+
     /// The bytes since the start.
     pub fn spent(&self) -> u64 {
         self.0.borrow().spent

@@ -135,10 +135,12 @@ impl<'a, 'b> Sweep<'a, 'b> {
                 self.tops.extend(self.around(position).map(|hole| (hole, None)));
             }
         }
-        if self.ready.len() == WIDTH {
+        let leaves: usize = self.ready.iter().map(|chunk| chunk.cover.leaves()).sum();
+        let room = self.roll.shared.syncer.room();
+        if self.ready.len() == WIDTH || (leaves * LEAF_BYTES) as u64 >= room.left() {
             self.rebuild().await?;
         }
-        Ok(())
+        if room.is_used_up() { Err(Stop::Overtaken) } else { Ok(()) }
     }
 
     /// With an account fee, starts to ask anew who paid it if `cover` has the oldest piece so far.

@@ -509,6 +509,25 @@ fn a_node_without_room_neither_rolls_nor_asks_for_a_restore() {
     }
 }
 
+#[test]
+fn a_roll_stops_with_the_chunk_that_uses_up_its_room() {
+    simulate(async {
+        let mut run = Run::new(FOUR, 3);
+        run.world.machine(3).backup = run.backup(0, Position::ROOT);
+        run.wait(SECOND / 2000).await;
+        let room = run.world.process(3).unwrap().syncer.room().clone();
+        room.allow(0);
+        run.pay(3, 0, 0..4).await;
+        run.inflict_on(0..3, &[KILL]).await;
+        room.allow(1000);
+        run.wait(400 * SECOND).await;
+        let (rolled, one_chunk) = (run.report(3).rolled_accounts, 256);
+        assert!((1..one_chunk).contains(&rolled), "{rolled}");
+        room.allow(u64::MAX);
+        assert!(run.settle().await);
+    });
+}
+
 /// A roll asks for the keys of all the holes that it has listed.
 #[test]
 fn a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes() {

@@ -9,6 +9,7 @@ use kestrel_trie::Position;
 
 use super::chunk::Chunk;
 use super::congestion::InFlight;
+use crate::params::fill::LARGEST_CHUNK;
 use crate::peers::PeerId;
 
 pub(super) struct Flight {
@@ -54,6 +55,13 @@ impl Flights {
 
     pub fn sums(&self) -> InFlight {
         self.sums
+    }
+
+    /// Whether one more chunk fits in so many bytes. Those that have arrived count too, since a look at the disk
+    /// does not see them yet. The last bytes go to one chunk at a time, so that a peer cannot hold them by stalling.
+    pub fn leave_room_for_another(&self, room: u64) -> bool {
+        self.sums.chunks + self.sums.backlog == 0
+            || (self.by_position.len() as u64) < room / LARGEST_CHUNK
     }
 
     /// No other may have its position.
