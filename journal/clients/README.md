@@ -7,6 +7,7 @@
 - [Attacking the fixes to payments, searches and serving](attacking-the-mends.md). A `kestrel send` that is resumed or retried must name its payment, by its id or by a file of its own.
 - [Clients that get past bad nodes](client-failover.md). Both client libraries rank their nodes by one number, the time at which each node's penalty ends.
 - [Successors that are derived from the lost payment](derived-successors.md). When a payment of `--once` loses its nonce, its successor is signed with the next nonce and a signature derived from the lost one, so copies of the file pay once wherever they run.
+- [Showing the open bugs of slow calls without waiting for them](expected-failures-of-slow-calls.md). Each has a test that does not depend on the machine's speed.
 - [Many balances at one height](many-balances.md). `POST /v1/accounts` reads up to 10,000 accounts through the same function as one, and a joiner with no state proves 1,000 cold ones of 20 million in 66 to 190 ms.
 - [A payment that reports success is paid, once](paid-once.md). Each payment gets a randomized signature, and a client gives a receipt only if a final block holds those very bytes.
 - [Streams of payments](payment-streams.md). The API streams one event for every final block, and ends the stream where the node lacks a block.
@@ -85,6 +86,7 @@
 - [A stalled upload stopped everyone behind the same proxy](bug-stalled-upload-held-the-turn.md). A body took its address's turn before its first byte had come, and kept it for 10 s.
 - [A client that read steadily was cut off](bug-steady-reader-was-cut-off.md). The node took a socket that was not writable for a client that read nothing.
 - [A node that was stuck in the past kept a receipt back](bug-stuck-node-kept-a-receipt-back.md). The TypeScript client's `send` never got its receipt if one node gave only old answers and the honest one was slow.
+- [A successor can pay twice after blocks are abandoned](bug-successors-outlive-an-abandonment.md). This is open.
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.

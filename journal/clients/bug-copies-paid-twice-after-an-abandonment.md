@@ -8,6 +8,6 @@
 
 **Cost.** A successor takes twice the room in its file. An earlier release's file that may hold one is refused after an abandonment.
 
-**Not covered,** by reasoning: a successor that skipped nonces of blocks which are abandoned while the loss itself stands and the successor is still open, and an abandoned successor that a stranger sends again.
+**Not covered.** [Three other ways to pay twice](bug-successors-outlive-an-abandonment.md) stay open.
 
 **Test.** `copies_of_a_file_pay_once_though_the_loss_of_its_nonce_is_abandoned`.

@@ -32,7 +32,7 @@ fn save_payroll(wallet: &Wallet, flags: &str) -> Vec<Transfer> {
     wallet.failure(&format!("{PAYROLL} {flags}"));
     wallet.refuse(None);
     let run = wallet.shell.json("run");
-    let rows = [&run].into_iter().chain(run["more"].as_array().unwrap());
+    let rows = [&run].into_iter().chain(run["more"].as_array().into_iter().flatten());
     rows.map(|row| serde_json::from_value(row["transfer"].clone()).unwrap()).collect()
 }
 
@@ -204,6 +204,75 @@ fn copies_of_a_file_pay_once_though_the_loss_of_its_nonce_is_abandoned() {
         assert_eq!(wallet.shell.ok(PAYROLL), results);
         assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2]);
     }
+}
+
+/// A known issue (`docs/known-issues.md`): the original and its successor are both valid again.
+#[test]
+#[should_panic(expected = "paid [1, 1]")]
+fn a_payment_is_made_once_though_a_stranger_sends_its_abandoned_successor() {
+    let wallet = with_payroll(&[1]);
+    save_payroll(&wallet, "");
+    pay_from_a_copy(&wallet, 11);
+    wallet.shell.ok(PAYROLL);
+    let successor = serde_json::from_value(wallet.shell.json("run")["transfer"].clone()).unwrap();
+
+    wallet.chain().abandon_above(1);
+    wallet.shell.ok(PAYROLL);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
+    wallet.chain().include(&[successor]);
+    let paid = wallet.chain().paid_to(FRIEND);
+    assert!(paid == [1], "paid {paid:?}");
+}
+
+/// A known issue (`docs/known-issues.md`): an earlier command's payment is sent with no check of its loss.
+#[test]
+#[should_panic(expected = "paid [1, 1]")]
+fn the_keys_next_command_sends_no_successor_whose_loss_is_abandoned() {
+    let wallet = with_payroll(&[1]);
+    save_payroll(&wallet, "");
+    wallet.shell.write("copy", wallet.shell.read("run"));
+    pay_from_a_copy(&wallet, 11);
+    let run = wallet.shell.path("run");
+    wallet.chain().refuses = Box::new(move |path| {
+        path == "/v1/transfers" && fs::read_to_string(&run).unwrap().contains(r#""nonce":"1""#)
+    });
+    wallet.failure(PAYROLL);
+    wallet.refuse(None);
+
+    wallet.chain().abandon_above(1);
+    wallet.shell.ok(&PAYROLL.replace("run", "copy --record other"));
+    wallet.shell.ok(&format!("send --key my.key --to {} --amount 10", Address([8; 32])));
+    let paid = wallet.chain().paid_to(FRIEND);
+    assert!(paid == [1], "paid {paid:?}");
+}
+
+/// The payment loses nonce 0 at height 2. Its successor skips nonce 1, which the key used at height 3,
+/// and stays open. Then the file and a copy of it are run on the chain up to `kept`.
+fn check_open_successor(kept: u64) {
+    let wallet = with_payroll(&[1]);
+    save_payroll(&wallet, "");
+    wallet.shell.write("copy", wallet.shell.read("run"));
+    pay_from_a_copy(&wallet, 11);
+    wallet.shell.ok(&format!("send --key my.key --to {} --amount 10", Address([8; 32])));
+    assert_eq!(save_payroll(&wallet, "")[0].nonce, 2);
+
+    wallet.chain().abandon_above(kept);
+    wallet.shell.ok(&PAYROLL.replace("run", "copy --record other"));
+    wallet.shell.ok(PAYROLL);
+    let paid = wallet.chain().paid_to(FRIEND);
+    assert!(paid == [11, 1], "paid {paid:?}");
+}
+
+#[test]
+fn copies_of_a_file_pay_once_though_an_open_successor_has_skipped_a_nonce() {
+    check_open_successor(3);
+}
+
+/// A known issue (`docs/known-issues.md`): only the block of the loss is checked, and that stands.
+#[test]
+#[should_panic(expected = "paid [11, 1, 1]")]
+fn copies_of_a_file_pay_once_though_the_block_of_a_skipped_nonce_is_abandoned() {
+    check_open_successor(2);
 }
 
 #[test]

@@ -345,3 +345,36 @@ fn the_node_by_node_baseline_takes_a_round_trip_for_every_few_levels() {
         assert!(joiner.query(world.chain.random_key()).await.unwrap() >= 4 * ROUND_TRIP);
     });
 }
+
+/// Asks twice for a list, at a height that is so far below the head.
+fn check_list_is_fetched_once(depth: usize) {
+    simulate(async {
+        let world = world(3);
+        let joiner = join(&world).await;
+        let version = joiner.store.head().unwrap();
+        let keys = Vec::from_iter((0..1000).map(|_| world.chain.random_key()));
+        for _ in 0..depth {
+            world.chain.grow(10);
+            joiner.step().await.unwrap();
+        }
+        let received = async || {
+            joiner.syncer.query(&version, &keys, asker(1), Instant::now() + SECOND).await.unwrap();
+            sleep(2 * SECOND).await;
+            joiner.syncer.stats().query.received
+        };
+        let (first, both) = (received().await, received().await);
+        assert!(both < first * 3 / 2, "it was fetched again: {first} bytes, and {both} for both");
+    });
+}
+
+#[test]
+fn a_list_at_the_head_is_fetched_once() {
+    check_list_is_fetched_once(0);
+}
+
+/// A known issue (`docs/known-issues.md`): imports fill only the head, so no try gets further than the last.
+#[test]
+#[should_panic(expected = "it was fetched again")]
+fn a_list_below_the_head_is_fetched_once() {
+    check_list_is_fetched_once(1);
+}
