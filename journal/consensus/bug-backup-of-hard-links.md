@@ -14,3 +14,7 @@ Counting links at a start was rejected: after `rm -r data && mv backup data` the
 **Cost.** Two syncs for each stamp that is linked, and none otherwise.
 
 **Test.** `backups_of_hard_links_do_not_take_the_chain_back` fails without the fix.
+
+**The fix first held up a start.** CI failed `stranded-vote` and `voters-away`, whose nodes must serve their blocks while no sync of the votes returns. We first blamed
+a nearly full disk, which had failed two other runs. But the lab mocks a power cut with hard links, and spoiling those took a sync before the start.
+The votes' stamp of a start is now spoilt in the background, and the running one by the next vote.

@@ -79,6 +79,11 @@ pub fn is_outdated(folder: &Path) -> io::Result<bool> {
     }
 }
 
+/// Whether `folder` is known to have a stamp of [`renew`] that is not outdated.
+pub fn is_current(folder: &Path) -> bool {
+    folder.join(RUNNING).exists() && matches!(is_outdated(folder), Ok(false))
+}
+
 fn length_of(stamp: &Metadata) -> Option<u64> {
     birth(stamp).map(|time| 1 + (time.as_nanos() % u128::from(LENGTHS)) as u64)
 }

@@ -24,7 +24,7 @@ use std::{
 };
 
 use kestrel_chain::durable;
-use kestrel_disk::stamp::{Linked, birth, is_outdated, is_spoilt, renew, retire};
+use kestrel_disk::stamp::{Linked, birth, is_current, is_outdated, is_spoilt, renew, retire};
 
 use super::{
     Home, HomeError, TRUST_DIR, data,
@@ -81,11 +81,15 @@ impl Home {
         let _ = data::name_state(&self.path, self.genesis.chain_id());
         let own = stamps(&self.chain_dir()).map(|it| number(&it));
         let number = self.newest_stamp().into_iter().chain(own).max().unwrap_or(0) + 1;
-        for folder in [self.chain_dir(), self.consensus_dir()] {
-            // A node must be able to start on a full disk. The old stamp then stays.
-            let _ = stamp(&folder, number);
+        // A node must be able to start on a full disk. The old stamp then stays.
+        let _ = stamp(&self.chain_dir(), number, Linked::spoil);
+        // Its blocks may be the only copy, so a start does not wait for a sync of the votes' disk.
+        // The next vote spoils any link to the running stamp.
+        let votes = self.consensus_dir();
+        let _ = stamp(&votes, number, |old| thread::Builder::new().spawn(|| old.spoil()).map(drop));
+        if !is_current(&votes) {
+            let _ = renew(&votes).map(|old| old.map(Linked::spoil));
         }
-        let _ = renew(&self.consensus_dir()).map(|old| old.map(Linked::spoil));
     }
 
     /// A job that notes in `trust/` which stamp the data has, so that older data is known as such wherever it
@@ -122,7 +126,7 @@ impl Home {
     }
 }
 
-fn stamp(folder: &Path, number: u64) -> io::Result<()> {
+fn stamp(folder: &Path, number: u64, spoil: fn(Linked) -> io::Result<()>) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     let file = folder.join(format!("{STAMP}{number}"));
     let [born, _] = times(&File::create(&file)?.metadata()?);
@@ -132,9 +136,8 @@ fn stamp(folder: &Path, number: u64) -> io::Result<()> {
     if last.max_by_key(|it| number_of(it)).is_none_or(|last| fs::rename(last, &record).is_err()) {
         File::create(&record)?;
     }
-    let remove = |old: PathBuf| {
-        retire(folder, &old, || fs::remove_file(&old))?.map_or(Ok(()), Linked::spoil)
-    };
+    let remove =
+        |old: PathBuf| retire(folder, &old, || fs::remove_file(&old))?.map_or(Ok(()), spoil);
     // One that cannot be removed must not keep the others.
     let old = stamps(folder)?.into_iter().filter(|old| ![&file, &record].contains(&old));
     Vec::from_iter(old.map(remove)).into_iter().collect()
@@ -225,12 +228,12 @@ mod tests {
         ] {
             let parent = tempfile::tempdir().unwrap();
             let data = parent.path().join("data");
-            stamp(&data, 1).unwrap();
+            stamp(&data, 1, Linked::spoil).unwrap();
             run(parent.path(), "cp -a data backup && cp -al data links");
-            stamp(&data, 2).unwrap();
+            stamp(&data, 2, Linked::spoil).unwrap();
             run(parent.path(), script);
             assert_eq!(is_copy(&data).unwrap(), is_noticed, "{script}");
-            stamp(&data, 3).unwrap();
+            stamp(&data, 3, Linked::spoil).unwrap();
             let left = stamps(&data).unwrap();
             assert_eq!((is_copy(&data).unwrap(), number(&left), left.len()), (false, 3, 2));
         }
