@@ -23,9 +23,9 @@ fields and semicolons are never in doubt.
 
 **The first fix was wrong both ways,** as a second independent tester (a model) showed. It paid 1 for `1,500 USD`, let any sound row clear the others, and
 took amounts in the last column for safe, where `ADDRESS,1,500` under `address,note,amount` paid 500. And it refused
-`52000,40` as a decimal because another row had no hours.
+`52000,40` as a decimal because another row had no hours. A third tester found that the second fix took the first digits of an address for thousands, and let `12,5` pass.
 
-**Cost.** A sound file is refused if an amount below 1,000 could join a number beside it, or two digits follow an amount in a column that also has words.
+**Cost.** A sound file is refused if an amount below 1,000 could join a number beside it, or one or two digits follow an amount in a column that also has words.
 The message says how to write it.
 
 **What no rule can see.** `1,500` beside a column of like numbers is the very same file as a

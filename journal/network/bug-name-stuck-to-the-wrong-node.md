@@ -7,8 +7,12 @@ changed (H2). The others went on calling the old machine. With one more validato
 
 **Cause.** A name was resolved once for each connection, and polls kept that from ever being idle.
 
-**Fix.** `Sockets::moved` ends the connection. So does a reply that shows another key, another chain, another version or this very node, since
+**Fix.** `Sockets::moved` ends the connection. So does a refusal that shows another chain, another version or this very node, since
 a proxy can move without any change of address.
+
+**Undone.** We also dialled anew when a validator's address answered without its key. A second independent tester (a model) showed that
+an idle standby does that for ever, so every long reply of it was cut, and a follower on a thin link never got its blocks.
+So a proxy that moves to another node of the same chain, and keeps its old connections, still goes unnoticed.
 
 **Cost.** One lookup for each named connection every 15 s. A name whose answers rotate among more addresses than one answer holds is dialled anew more often.
 

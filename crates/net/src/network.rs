@@ -215,11 +215,6 @@ impl Network {
         self.discovery.directory.change(|book, now| book.shun(peer, now));
     }
 
-    /// Has the connections to `peer` made anew within seconds, since another node has answered on one.
-    pub fn redial(&self, peer: &Peer) {
-        self.discovery.client.redial(peer);
-    }
-
     /// Bytes received and sent since the start.
     pub fn traffic(&self) -> Traffic {
         self.counters.read()

@@ -74,13 +74,19 @@ impl Commas {
         let Self { from, amount, .. } = *self;
         let mark =
             |first: &mut Option<u64>, holds: bool| *first = first.or(holds.then_some(row.line));
-        let ([previous, next], is_cut) = (beside(row, amount), has_thousands(row, amount));
+        // An address may begin with digits, and would not parse if it had been moved.
+        let is_address_next = from == amount + 2;
+        let ([previous, next], is_cut) =
+            (beside(row, amount), !is_address_next && has_thousands(row, amount));
         self.before.note(previous);
         self.after.note(next);
         self.has_own_number_after |= !is_cut;
         self.has_other_length_after |= next.len() != 3;
         mark(&mut self.thousands, is_cut);
-        mark(&mut self.decimals, is_number(next) && digits_after(row, amount) == Some(2));
+        mark(
+            &mut self.decimals,
+            is_number(next) && matches!(digits_after(row, amount), Some(1 | 2)),
+        );
         mark(&mut self.tail, amount > 0 && has_thousands(row, amount - 1));
 
         if from < amount && (amount + 1..row.width()).any(|it| is_number(row.cell(it))) {

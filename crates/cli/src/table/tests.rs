@@ -1,6 +1,7 @@
 use super::*;
 
-const A: Address = Address([1; 32]);
+/// In hex it begins with just three digits.
+const A: Address = Address(*b"\x12\x3a and thirty bytes more than it");
 
 /// UTF-8, UTF-16 and Windows-1252.
 const ENCODINGS: [fn(String) -> Vec<u8>; 3] = [
@@ -91,7 +92,7 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,amount,id,x\n@,1,50,000\n",
         "name,address,amount,id\n\"Doe, Jo\",@,12,50\nAnn,@,7,x\n",
         "address,amount,\n@,12,50\n",
-        "address,amount,Notes\n@,1200,50\n@,13,75\n",
+        "address,amount,Notes\n@,1200,5\n@,13,75\n",
         "address,amount,note\n@,1,500 USD\n",
         "address,amount,x\n@,1,500.-\n",
         "address,amount,hours\n@,1,500\n@,900,40\n",
@@ -110,7 +111,7 @@ fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
     for text in [
         "address,amount,hours\n@,750,40\n@,1500,8\n",
         "address,amount,hours\n@,750,40\n@,1500,\n",
-        "address,amount,memo\n@,750,7\n@,1500,8\n",
+        &format!("amount,address\n750,{}\n1500,@\n", A.to_hex()),
         "address,id,amount\n@,1,750\n@,2,1500\n",
         "address,amount,x\n@,750,\"c/o Bob\nMain St, 12, Berlin\"\n@,1500,\n",
         "address,amount,id\n@,750,101\n@,1500,102\n",

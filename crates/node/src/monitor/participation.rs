@@ -278,12 +278,8 @@ impl Participation {
         let call =
             network.call_within(&address, PARTICIPATION, Lane::Urgent, Bytes::new(), CALL_TIMEOUT);
         let standings = match call.await {
-            Ok(reply) if reply.starts_with(&from.0) => Some(reply.slice(from.0.len()..)),
-            // Another node answers at its address.
-            Ok(_) => {
-                network.redial(&address);
-                None
-            }
+            // Another node may answer at its address.
+            Ok(reply) => reply.strip_prefix(&from.0).map(|rest| reply.slice_ref(rest)),
             Err(CallError::Busy | CallError::NoService) => Some(Bytes::new()),
             _ => None,
         };
