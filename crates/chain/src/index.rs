@@ -208,13 +208,15 @@ impl TransferIndex {
     /// A table would outlast the discovery that any other is false.
     async fn newest_missing(&self, within: RangeInclusive<u64>) -> Option<u64> {
         let within = Some(within).filter(|heights| !heights.is_empty())?;
-        let gaps = RangeInclusiveSet::from_iter(self.contents.borrow().covered.gaps(&within));
-        let gaps = &gaps & &self.chain.shared.links.lock().linked();
+        let gaps: Vec<_> = self.contents.borrow().covered.gaps(&within).collect();
+        let linked = self.chain.shared.links.lock().linked();
         for (bottom, mut top) in gaps.into_iter().rev().map(RangeInclusive::into_inner) {
             while top >= bottom {
-                match self.chain.shared.newest_gap(bottom..=top).await {
-                    Some(absent) if *absent.end() == top => top = absent.start() - 1,
-                    _ => return Some(top),
+                let absent = self.chain.shared.newest_gap(bottom..=top).await;
+                let unlinked = linked.gaps(&(bottom..=top)).last();
+                match absent.into_iter().chain(unlinked).find(|it| *it.end() == top) {
+                    Some(unusable) => top = unusable.start() - 1,
+                    None => return Some(top),
                 }
             }
         }
