@@ -28,7 +28,6 @@ use tracing::{info, warn};
 
 use self::signers::{Certified, OwnVotes, Signers, Standing};
 use crate::census::PARTICIPATION;
-use crate::standby::Standby;
 
 const TICK: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_secs(2);
@@ -198,15 +197,15 @@ impl Participation {
         chain: Chain,
         network: Network,
         consensus: Arc<OnceLock<Handle>>,
-        standby: Arc<Standby>,
+        is_idle: impl Fn() -> bool + Clone + Send + Sync + 'static,
     ) {
-        let (served, process) = (self.clone(), standby.clone());
+        let (served, stands_by) = (self.clone(), is_idle.clone());
         // A standby's word counts in no poll, so it must not pass for the validator at whose address it is.
         network.register(PARTICIPATION, move |_, _, _| {
-            std::future::ready(if process.is_idle() { Bytes::new() } else { served.reply(&own) })
+            std::future::ready(if stands_by() { Bytes::new() } else { served.reply(&own) })
         });
         tokio::join!(
-            self.track_signers(own, &chain, &consensus, &standby),
+            self.track_signers(own, &chain, &consensus, is_idle),
             self.ask_validators(own, &chain, &network)
         );
     }
@@ -216,7 +215,7 @@ impl Participation {
         own: MeshKey,
         chain: &Chain,
         consensus: &OnceLock<Handle>,
-        standby: &Standby,
+        is_idle: impl Fn() -> bool,
     ) {
         let (mut tips, mut certified, mut log) =
             (chain.tip(), Certified::default(), Log::default());
@@ -231,7 +230,7 @@ impl Participation {
 
             let consensus = consensus.get().inspect(|it| it.set_signing(is_signing));
             // A standby goes by what others say of its key, as a follower does.
-            let own_index = set.index_of(&own).filter(|_| !standby.is_idle());
+            let own_index = set.index_of(&own).filter(|_| !is_idle());
 
             let state = &mut *self.0.lock();
             state.reports.retain(|report| now - report.at < REPORT_LASTS);
