@@ -107,6 +107,6 @@ pub(crate) fn replace(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Resul
 }
 
 pub(crate) fn contents(file: Arc<dyn File>) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; file.size()? as usize];
+    let mut bytes = vec![0; file.written_size()? as usize];
     file.read(0, &mut bytes)?.then_some(bytes).ok_or(ErrorKind::UnexpectedEof.into())
 }

@@ -38,6 +38,17 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// In bytes.
     fn size(&self) -> io::Result<u64>;
+    /// The same up to any long stretch of zeros. Damage can add terabytes of those, so ask this of a
+    /// file that is read whole.
+    fn written_size(&self) -> io::Result<u64> {
+        const STEP: usize = 32 << 20;
+        let is_unwritten = |offset: &u64| {
+            let mut bytes = vec![0; 1 << 20];
+            self.is_read(*offset, &mut bytes) && bytes.iter().all(|byte| *byte == 0)
+        };
+        let size = self.size()?;
+        Ok((STEP as u64..size).step_by(STEP).find(is_unwritten).unwrap_or(size))
+    }
     /// Fills `buffer`. False if the file ends first.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool>;
     /// Fills `buffer`. False if any of those bytes are missing for now, whatever the cause.

@@ -88,6 +88,19 @@ fn a_bad_sector_in_one_file_of_votes_costs_no_vote() {
 }
 
 #[test]
+fn files_that_have_grown_by_a_terabyte_end_no_start_and_cost_no_vote() {
+    keeps_votes("BAD_SECTORS", |log| {
+        let data = log.ancestors().nth(2).unwrap();
+        let files = |folder| fs::read_dir(data.join(folder)).unwrap().map(|it| it.unwrap().path());
+        let of_state = files("state").filter(|it| it.extension().is_some_and(|it| it == "log"));
+        for file in of_state.chain(files("chain/voted")).chain([log.into()]) {
+            fs::File::options().write(true).open(file).unwrap().set_len(1 << 40).unwrap();
+        }
+        String::new()
+    });
+}
+
+#[test]
 fn junk_in_one_file_of_votes_costs_no_vote() {
     keeps_votes("BAD_SECTORS", |log| fs::write(log, [0x5a; 8192]).map(|()| String::new()).unwrap());
 }

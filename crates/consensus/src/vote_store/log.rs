@@ -176,7 +176,7 @@ fn read_copy(disk: &dyn Disk, generation: u64, copy: &str) -> io::Result<Vec<Sec
     let name = name(generation, copy);
     let warn = || tracing::warn!(name, "a copy of the votes is damaged; check the disk");
     let file = disk.open_on_device(&name).inspect_err(|_| warn())?;
-    let mut bytes = vec![0; file.size()? as usize];
+    let mut bytes = vec![0; file.written_size()? as usize];
     let is_all_read = file.is_read(0, &mut bytes);
     let sectors =
         Vec::from_iter(bytes.chunks_exact_mut(SECTOR).enumerate().map(|(index, bytes)| {

@@ -50,7 +50,7 @@ pub(super) fn read(name: SealName, file: &dyn File, length: usize) -> Option<Vec
 
 /// Whether the halves are the same. If so, and the content can be read, both copies are sound.
 pub(crate) fn has_both_copies(file: &dyn File) -> bool {
-    let mut bytes = vec![0; file.size().unwrap_or(0) as usize];
+    let mut bytes = vec![0; file.written_size().unwrap_or(0) as usize];
     file.is_read(0, &mut bytes) && bytes[..bytes.len() / 2] == bytes[bytes.len() / 2..]
 }
 
