@@ -194,6 +194,12 @@ impl<K: Ord + Clone> Fence<K> {
         self.claims.get(validator).is_none_or(|claim| claim.ever_signed.is_none())
     }
 
+    /// Whether a quorum has answered, and too few of it remember what they signed.
+    pub fn is_too_blank(&self, voters: &[K]) -> bool {
+        let remember = self.claims_of(voters).filter(|claim| claim.ever_signed.is_some());
+        self.claims_of(voters).count() >= quorum(voters) && remember.count() <= faults(voters.len())
+    }
+
     /// What may be signed in `round`, whose epoch has these `voters`.
     pub fn permission(&self, round: Round, voters: &[K]) -> Permission {
         if self.is_held || !self.believes(round.epoch()) {

@@ -192,11 +192,22 @@ fn standbys_that_have_once_signed_do_not_take_the_chain_back() {
         shell.write(&format!("{}/data/promote", home(node)), "");
     }
     (1..4).for_each(|node| shell.await_status(&home(node), |it| it["connected_validators"] == 2));
-    // Past all leases. On a machine that is too busy for them to begin by then, the test proves less.
-    thread::sleep(std::time::Duration::from_secs(10));
-    for node in 1..4 {
-        assert_eq!(shell.get(node, "/v1/status").1["voting"], false);
-    }
+    crate::runbook::await_refusal_of_the_last_three(&shell);
+}
+
+/// A known issue: the restarted validator's poll goes to the dead primary's address.
+#[test]
+#[should_panic(expected = "the halt goes on")]
+fn a_failover_ends_a_halt_in_which_another_validator_has_restarted() {
+    let mut scene = Scene::new();
+    scene.start(4, "--standby");
+    eventually(|| scene.says(4, "ready") && scene.says(4, "complete"));
+    [2, 3].into_iter().for_each(|node| scene.stop(node, Signal::KILL));
+    scene.restart(1, "");
+    scene.shell.write("net/node4/data/promote", "");
+    scene.shell.await_status(&home(4), |it| it["connected_validators"] == 2);
+    thread::sleep(std::time::Duration::from_secs(15));
+    assert!(scene.says(1, "voting"), "the halt goes on");
 }
 
 /// Polls go to the old primary, so one more failure would leave nobody able to answer.

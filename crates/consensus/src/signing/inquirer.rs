@@ -153,6 +153,7 @@ impl Inquirer {
             failed = self.listen(process, outlet.clone(), inlet) => failed,
             Err(failed) = self.ask(process, outlet) => failed,
             never = self.review_connections() => match never {},
+            never = self.warn_of_blank_disks() => match never {},
         }
     }
 
@@ -242,6 +243,25 @@ impl Inquirer {
                 self.guard.review(open, round, roster.voters());
             }
             sleep(TICK).await;
+        }
+    }
+
+    /// Polls see only who has lost blocks, and a standby has all of those.
+    async fn warn_of_blank_disks(&self) -> Infallible {
+        let mut seconds = 0_u64;
+        loop {
+            let waits = self.progress.current().is_some_and(|(roster, round)| {
+                let fence = &self.guard.read().fence;
+                !fence.is_clear(round.epoch()) && fence.is_too_blank(roster.voters().as_ref())
+            });
+            seconds = if waits { seconds + 1 } else { 0 };
+            if seconds % 30 == 5 {
+                tracing::warn!(
+                    "too many validators have empty disks, or have been standbys, to tell what was \
+                     signed; waiting for the others (see \"Restart a halted chain\" in the runbook)"
+                );
+            }
+            sleep(Duration::from_secs(1)).await;
         }
     }
 
