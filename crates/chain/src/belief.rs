@@ -28,6 +28,20 @@ impl Shared {
         self.believed(self.read_record(height)?)
     }
 
+    /// [`Self::believed_record`], also beyond the history for as long as the block has not been deleted.
+    pub(crate) async fn record_to_prove(self: &Arc<Self>, height: u64) -> Result<Record, Absent> {
+        let read = move |it: &Self| {
+            if !it.archive.blocks.gaps(height..=height).is_empty() {
+                return Err(Absent::Dropped);
+            }
+            it.believed(Record::decode(it.read_if_left(height)?).or(Err(Absent::NotYet))?)
+        };
+        match self.believed_record(height).await {
+            Err(Absent::Dropped) => self.blocking(read).await,
+            found => found,
+        }
+    }
+
     fn believed(&self, record: Record) -> Result<Record, Absent> {
         // Its certificate was checked when it came, against the set that it names.
         let is_of_newest_set = record.certificate.is_some()

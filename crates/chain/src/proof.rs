@@ -9,7 +9,7 @@ use crate::{error::Absent, shared::Shared};
 pub(crate) async fn of(shared: &Arc<Shared>, height: u64) -> Result<FinalProof, Absent> {
     let mut headers = Vec::new();
     for height in (height..=u64::MAX).take(MAX_PROOF_HEADERS) {
-        match shared.believed_record(height).await {
+        match shared.record_to_prove(height).await {
             Ok(record) => {
                 headers.push(record.block.header().clone());
                 if let Some(certificate) = record.certificate {
