@@ -33,7 +33,7 @@ use kestrel_work::blocking;
 use parking_lot::Mutex;
 
 use self::log::{Log, side_by_side};
-pub use self::marks::{MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored};
+pub use self::marks::{MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored, marked_rounds};
 pub(crate) use self::{marks::Marks, pages::PAGE};
 use crate::{error::Error, params::READ_AGAIN_AFTER};
 

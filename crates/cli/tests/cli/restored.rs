@@ -94,6 +94,24 @@ fn backups_of_hard_links_do_not_take_the_chain_back() {
     );
 }
 
+/// A move keeps all that a snapshot does, and the blocks are current.
+#[test]
+fn old_votes_whose_stamps_hold_count_as_restored() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    in_homes(&shell, [3], "mv data/consensus votes");
+    run_for_a_while(&shell);
+    for (script, is_restored) in
+        [("rm -r data/consensus && mv votes data/consensus", true), ("true", false)]
+    {
+        in_homes(&shell, [3], script);
+        let node = shell.start_node("net/node3", "");
+        shell.await_status("net/node3", |_| true);
+        assert!(node.stop(Signal::TERM).success());
+        assert_eq!(shell.read("net/node3.log").contains("copied or restored"), is_restored);
+    }
+}
+
 #[test]
 fn data_from_before_the_first_start_does_not_begin_the_chain_again() {
     let shell = Shell::with_testnet("--copy-state");

@@ -44,6 +44,20 @@ pub fn mark_last_vote(directory: &Path, last: Option<&Certificate>) -> io::Resul
     create_in(directory, &[&hex::encode(last.map_or(Round::zero(), round).encode())])
 }
 
+/// The epoch and view of each mark there, ascending. The last may be on its way to the disk, unless it is alone.
+pub fn marked_rounds(directory: &Path) -> io::Result<Vec<(u64, u64)>> {
+    let names = match Folder::unlocked(&directory.join(MARKS_FOLDER)).and_then(|it| it.list()) {
+        Err(error)
+            if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
+        {
+            Vec::new()
+        }
+        names => names?,
+    };
+    let rounds = std::collections::BTreeSet::from_iter(names.iter().filter_map(|it| round_of(it)));
+    Ok(rounds.iter().map(|it| (it.epoch().get(), it.view().get())).collect())
+}
+
 fn create_in(directory: &Path, names: &[&str]) -> io::Result<()> {
     fs::create_dir_all(directory.join(MARKS_FOLDER))?;
     create(&Folder::unlocked(&directory.join(MARKS_FOLDER))?, names)?;

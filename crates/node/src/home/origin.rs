@@ -9,7 +9,7 @@
 //!
 //! - Each vote [renews](kestrel_disk::stamp::renew) one more stamp.
 //! - A stamp that lives on as a hard link is spoilt when it is replaced.
-//! - The home notes the newest N in `trust/`.
+//! - The home notes the newest N in `trust/`, and [its last vote](super::last_vote).
 //!
 //! A home has no stamp before its first start, so it can be copied to its machine. An image of a whole
 //! disk keeps birth times. There the operator says that it is restored, with the file `data/restored`.
@@ -72,13 +72,15 @@ impl Home {
         // The state of genesis alone would make a founder of it.
         let has_data = chain.try_exists()? || self.state_dir().try_exists()?;
         let was_swapped = has_data && number(&stamps(&chain)?) < self.newest_stamp()?;
-        Ok(was_swapped || is_copy(&chain)? || is_copy(&self.consensus_dir())? || is_declared)
+        let is_old = was_swapped || self.last_vote().is_missing()?;
+        Ok(is_old || is_copy(&chain)? || is_copy(&self.consensus_dir())? || is_declared)
     }
 
     pub(super) fn stamp_anew(&self) {
         // A state that got its name after the stamp would pass for a copy, and hold up the next start.
         let _ = fs::create_dir(self.state_dir());
         let _ = data::name_state(&self.path, self.genesis.chain_id());
+        let _ = self.last_vote().forget_missing();
         let own = stamps(&self.chain_dir()).map(|it| number(&it));
         let number = self.newest_stamp().into_iter().chain(own).max().unwrap_or(0) + 1;
         // A node must be able to start on a full disk. The old stamp then stays.
@@ -105,7 +107,10 @@ impl Home {
             let note = trust.join(format!("{STAMP}{}.{chain_id}", number(&stamps(&folders[0])?)));
             File::create(&note)?;
             durable::sync_folder(&trust)?;
-            stamps(&trust)?.iter().filter(|old| **old != note).try_for_each(fs::remove_file)
+            stamps(&trust)?
+                .iter()
+                .filter(|old| **old != note && number_of(old).is_some())
+                .try_for_each(fs::remove_file)
         }
     }
 
@@ -185,7 +190,7 @@ fn number_of(stamp: &Path) -> Option<u64> {
 }
 
 /// None only if there is no such folder.
-fn stamps(folder: &Path) -> io::Result<Vec<PathBuf>> {
+pub(super) fn stamps(folder: &Path) -> io::Result<Vec<PathBuf>> {
     match list(folder) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             Ok(Vec::new())
