@@ -14,7 +14,7 @@ downloading. And a stop waited only for its own write of those 12.
 **Fix.** The chain notes the height of each block that enters its memory, and of each whose write fails. A stop looks at the heights that are
 in both sets, once no write is under way.
 
-**Cost.** A stop lasts as long as a sync hangs. The heights take 16 bytes for each unbroken run of them. No format or message changes.
+**Cost.** A stop lasts as long as a sync hangs, [up to 28 s](../operating/bug-stop-that-never-ends.md). The heights take 16 bytes for each unbroken run of them. No format or message changes.
 
 **Tests.** `a_stop_is_not_clean_after_a_sync_that_hung_and_then_failed` and `a_stop_waits_for_the_outcome_of_a_sync_that_hangs` in
 `crates/cli`. Both failed without the fix.

@@ -97,3 +97,12 @@ fn a_stop_waits_for_the_outcome_of_a_sync_that_hangs() {
     assert_eq!(follower.wait().code(), Some(1), "it passed for a clean stop");
     assert!(shell.read("net/node4.log").contains("the archive could not take final block"));
 }
+
+#[test]
+fn a_stop_gives_up_on_a_sync_that_hangs_for_good() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    let (follower, validators) = hang_a_sync(&mut shell);
+    drop(validators);
+    assert_eq!(follower.stop(Signal::TERM).code(), Some(1));
+    assert!(shell.read("net/node4.log").contains("the stop has not ended"));
+}
