@@ -33,6 +33,7 @@
 - [A stranger served history without its certificates](bug-history-without-certificates.md). A peer could pass on the true old blocks and leave out their certificates.
 - [After a power cut, the index of transfers came back late](bug-index-after-a-power-cut.md). The files of the index were never synced, so a power cut could take many of them, and making them again took longer than the 5 s that are promised.
 - [On busy cores, a restarted node was slow to find its transfers again](bug-index-on-busy-cores.md). After a start, the first 128 blocks that the index lacks are indexed at the priority of answers.
+- [A height whose state was kept was called `gone`](bug-kept-height-called-gone.md). Its proof needs a certificate, which went with the block when `history_blocks` was below `retain_blocks`.
 - [Anyone could sign for the address of all zeros](bug-keys-of-small-order.md). One fixed signature holds for each of 14 addresses, so a stranger could spend from them, or govern as one.
 - [Five strangers stopped a follower's download of old blocks](bug-liars-in-turn.md). Five followers that sent junk in turn kept a follower from ever asking a validator for old blocks.
 - [A node from a checkpoint said that there were no earlier handovers](bug-no-earlier-handovers.md). It answered with an empty list, so a client with an older checkpoint could verify none of its answers and called it a liar.

@@ -39,8 +39,10 @@
 - [A power cut just after an epoch was marked halted the chain](bug-epoch-marked-early.md). A validator marks an epoch, and starts its engine, only once the last block of the epoch before is synced in its archive.
 - [A failed `stat` hid that data was copied](bug-failed-stat-hid-a-copy.md). An error counted as "no stamp", and the same start then replaced the evidence.
 - [A failed sync of the votes ended the node with a crash](bug-failed-sync-aborts.md). An error of the disk under `data/consensus` gave a panic, a backtrace and signal 6.
+- [A failover cannot end a halt in which another validator has restarted](bug-failover-cannot-end-a-halt.md). Open.
 - [A standby that had once signed passed for a good disk](bug-former-primary-passed-for-a-good-disk.md). Its votes ended at the last failover, and it vouched for them as the key's newest.
 - [A full disk was reported as an unreadable store of blocks](bug-full-disk-under-another-name.md). A validator that started on a full disk could end with `consensus cannot read its store of blocks`.
+- [A file that had grown aborted every start](bug-grown-file-aborts-every-start.md). Several files were read into as much memory as their size said.
 - [A halt went on for minutes after the congestion that caused it](bug-halt-outlasts-congestion.md). In a long halt each validator pings the others.
 - [A liar that showed a final header and kept its block halted the chain](bug-header-without-its-block.md). When a node has verified a final header and its block has not come within a second, it gives the certificate to the engine, which fetches the block from its voters.
 - [A leap outlives its epoch's keys](bug-leap-outlives-its-scheme.md). The store of recent blocks is given one leap at a time, and the validators' keys for that leap are kept until the store has checked it.
@@ -53,7 +55,9 @@
 - [A file of old blocks that could not be deleted ended every start](bug-old-file-that-cannot-be-deleted.md). With `history_blocks`, the failure to delete an old file was reported as the failure to write a new block.
 - [A cut in one direction let two processes sign with one key](bug-one-way-cut-between-twins.md). A process kept tenure while bytes arrived, though its peers no longer heard it and had gone to its twin.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
+- [After three failovers at once, nothing said why the chain stood](bug-silent-halt-after-failovers.md). The halt was right, but the warning by which the runbook finds its recipe never came.
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.
+- [Old votes passed beside a current home](bug-snapshot-beside-a-current-home.md). The note in `trust/` had only the number of a start, and was held only against the blocks.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.
 - [A log of votes that had lost its end passed for whole](bug-vote-log-lost-its-end.md). Zeros at the end of the log look like a write that a power cut prevented, so sent votes were forgotten in silence.

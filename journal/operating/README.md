@@ -39,6 +39,7 @@
 - [A change of the set that was final was reported as failed](bug-final-change-reported-as-failed.md). If no node confirmed that it had taken the change, `kestrel validator` ended without a look at the blocks.
 - [A follower never synced the name of its data folder](bug-folder-names-never-synced.md). A node that makes the folder of its state now syncs `data/` and its home.
 - [A folder that could not be listed ended every start](bug-folder-that-cannot-be-listed.md). One damaged byte in the list of names of `data/chain`, `data/state` or `data/consensus` ended every start.
+- [An upgraded follower kept the old format's number](bug-follower-kept-the-old-format.md). So `385e602` still ran on data that it misreads.
 - [Two founders could share an address](bug-founders-shared-an-address.md). `kestrel genesis` now refuses two candidates that name the same host and port.
 - [`kestrel validator` used only one of its nodes](bug-governing-through-one-node.md). Changes, `list` and `checkpoint` went through whichever node answered first.
 - [Half a restore passed for a whole state](bug-half-a-restore-called-sound.md). A killed restore could leave a sealed state without half of its accounts, which `db verify` called sound and `db snapshot` copied.
@@ -66,6 +67,7 @@
 - [`safe-to-stop` ignored a change of the set that was final](bug-safe-to-stop-ignored-a-change.md). The gate passed on a follower that the chain would need a few blocks later.
 - [After a rollback and a second upgrade, a node called its own state expired](bug-second-upgrade-expired.md). The node preferred a copy of its checkpoint that the earlier build does not renew.
 - [`db set-aside` took a backup along](bug-set-aside-took-a-backup.md). If `data/chain` was the root of a disk that also held a backup, "Replace a disk" deleted that backup.
+- [SIGHUP ended a node for good](bug-sighup-ended-a-node.md). It died without a line, and systemd takes that for a clean end.
 - [A signature that could not be written destroyed the earlier ones](bug-sign-emptied-its-file.md). `kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.
 - [A snapshot that could not catch up counted as a copy](bug-snapshot-counted-as-a-copy.md). A validator whose state is over 30 blocks old no longer counts in `complete_validators`.
 - [`validator checkpoint --stale` could print an old time without a word](bug-stale-checkpoint-not-dated.md). If no node answered for an account within 2 s, the checkpoint kept the time that the command had started from, or took that of the set's first block.
@@ -75,6 +77,7 @@
 - [A founder could not have its state on a disk of its own](bug-state-on-its-own-disk.md). If `data/state` was a link or a mount point, `init --accounts-file` failed after loading all accounts.
 - [A status mixed the height before a jump with the fill after it](bug-status-of-two-heights.md). For the moment in which a jump was being written, the status gave the old height with a `fill` of 0.
 - [A node that restarted itself could miss a request to stop](bug-stop-lost-in-a-restart.md). A SIGTERM or Ctrl-C was forgotten if it came just before the process replaced itself.
+- [A stop could hang for good](bug-stop-that-never-ends.md). It waited for a hung sync without limit.
 - [The test of a swallowed change failed when a node was held up](bug-swallowed-change-test-race.md). Tests wait while a node refuses `/v1/validators`, and this test passes `--force`.
 - [Unfinished requests from one address filled the proxy](bug-unfinished-requests-fill-the-proxy.md). Behind `deploy/nginx.conf`, one address could hold all of nginx's connections.
 - [Behind the proxy, one client's unread blocks kept blocks from all others](bug-unread-blocks-behind-the-proxy.md). `deploy/nginx.conf` turned buffering off for every route.
