@@ -9,6 +9,9 @@
 **Fix.** A stuck process goes on trying, but its notes say `aside`, which `441817a2` understands too. It gives way as soon as a twin starts. If that one cannot sign within 20 s either, they take turns.
 Simply standing aside after a while was rejected: a promotion looks for a twin only for a moment, and would mostly have missed it.
 
+**The first fix worked only if the stuck process had the higher random name.** Otherwise it gave way to its idle twin, and was back 50 ms later, before a note had told of that.
+A second independent tester (a model) saw halts of over 75 s. It now stays aside for 3 s.
+
 **Cost.** While no quorum is up, twins that are no standbys swap every 20 s, and a promotion is not refused.
 
 **Test.** `a_process_that_has_lost_the_mesh_gives_way_to_its_twin` waited in vain without the fix.

@@ -33,6 +33,8 @@ const TICK: Duration = Duration::from_millis(50);
 /// How long a process keeps its rank while it cannot sign, and the same if it has yet to begin.
 const STUCK_AFTER: Duration = Duration::from_secs(8);
 const STUCK_STARTING_AFTER: Duration = Duration::from_secs(20);
+/// A stuck process that has given way stays aside for so long, so that its twin hears of that.
+const REST: Duration = Duration::from_secs(3);
 
 pub struct Standby {
     twins: Twins,
@@ -106,6 +108,7 @@ impl Standby {
         let (request, mut since) = (data.join(PROMOTE_FILE), Instant::now());
         let (mut retreat, mut stuck_from) =
             (self.stance().min(Stance::Aside), since + STUCK_STARTING_AFTER);
+        let mut rests_until = since;
         let (mut lacks_votes, mut is_marked) = (self.is_standby(), false);
         loop {
             if lacks_votes && !is_marked {
@@ -126,7 +129,11 @@ impl Standby {
             }
             let is_stuck = Instant::now() >= stuck_from;
             self.is_stuck.store(is_stuck, Relaxed);
+            if is_stuck {
+                rests_until = Instant::now() + REST;
+            }
             let situation = Situation {
+                is_resting: Instant::now() < rests_until,
                 process: self.twins.process,
                 is_stuck,
                 stance,
@@ -204,6 +211,8 @@ struct Situation {
     process: u64,
     stance: Stance,
     is_stuck: bool,
+    /// Whether it was stuck a moment ago.
+    is_resting: bool,
     /// When it was last idle. A twin that was last seen before may be the one whose place it has taken.
     since: Instant,
     /// The stance that it takes if it gives way.
@@ -221,6 +230,7 @@ impl Situation {
         };
         match self.stance {
             Stance::Standby if !self.is_promoted => Stance::Standby,
+            Stance::Aside if self.is_resting => Stance::Aside,
             Stance::Aside if twins.iter().any(|twin| twin.stance > Stance::Aside) => Stance::Aside,
             Stance::Standby | Stance::Aside => Stance::Starting,
             _ if twins.iter().any(outranks) => self.retreat,
@@ -252,6 +262,7 @@ mod tests {
             let situation = Situation {
                 process: 5,
                 is_stuck: false,
+                is_resting: false,
                 stance,
                 since,
                 retreat: Aside,
@@ -261,5 +272,24 @@ mod tests {
             let twin = Twin { process, stance: twin, seen, age_ms: 0 };
             assert_eq!(situation.next(&[twin]), next, "{stance:?} beside {twin:?}");
         }
+    }
+
+    #[test]
+    fn a_stuck_process_stays_aside_until_its_idle_twin_can_have_heard_of_it() {
+        let since = Instant::now();
+        let twins = [Twin { process: 9, stance: Aside, seen: since, age_ms: 0 }];
+        let stuck = Situation {
+            process: 5,
+            stance: Signed(0, 7),
+            is_stuck: true,
+            is_resting: true,
+            since,
+            retreat: Aside,
+            is_promoted: false,
+            reached: None,
+        };
+        let aside = Situation { stance: stuck.next(&twins), is_stuck: false, ..stuck };
+        assert_eq!([aside.stance, aside.next(&twins)], [Aside, Aside]);
+        assert_eq!(Situation { is_resting: false, ..aside }.next(&twins), Starting);
     }
 }
