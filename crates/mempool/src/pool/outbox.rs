@@ -195,10 +195,12 @@ impl Outbox {
 
     /// Takes on a batch of distinct transfers with good signatures: all of it, or nothing. Those that
     /// `accounts` refute are parked. Returns how many are being forwarded that were not before.
+    /// Those that came with it and were [`claimed`](Self::claim) stay.
     pub fn add(
         &mut self,
         client: Client,
         batch: &[Identified],
+        claimed: &[TransferId],
         accounts: &Accounts,
         history: &History,
     ) -> Result<usize, Full> {
@@ -206,7 +208,7 @@ impl Outbox {
             !history.is_void(transfer) && self.entries.get(id).is_none_or(|held| held.is_parked)
         };
         let batch = Vec::from_iter(batch.iter().filter(is_new));
-        let crowding = self.room_for(client, &batch, accounts, history)?;
+        let crowding = self.room_for(client, &batch, claimed, accounts, history)?;
         let mut queued = 0;
         for (id, transfer) in batch {
             let is_parked = accounts.refutes(transfer);

@@ -1,13 +1,17 @@
 //! Whether a batch fits in the outbox, and what gives way to it.
 //!
-//! Parked transfers give way to any. Queued ones give way only to a batch that brings their sender's
-//! next nonce, since without that they would never leave.
+//! Parked transfers give way to any. Queued ones would never leave without their sender's next nonce, so
+//! a batch that brings it may take the sender beyond its bound. If even that is too little, or the pool is
+//! full, the sender's furthest give way. The batch's own never do, since it is answered as accepted.
 
-use foldhash::HashMap;
-use kestrel_ledger::{Address, Transfer};
+use foldhash::{HashMap, HashSet};
+use kestrel_ledger::{Address, Transfer, TransferId};
 
 use super::{Client, History, Identified, Outbox};
 use crate::{Dropped, Full, params::OF_FREE_ROOM, select::Accounts};
+
+/// A batch with a sender's next nonce may bring it to so many times its bound.
+const BOUNDS_FOR_THE_NEXT: usize = 2;
 
 /// The senders that a batch takes beyond a bound.
 #[derive(Default)]
@@ -15,6 +19,8 @@ pub(super) struct Crowding {
     /// Each with the number of queued entries that it may keep.
     queued: Vec<(Address, usize)>,
     parked: Vec<Address>,
+    /// All of the batch, if any sender is in `queued`.
+    spared: HashSet<TransferId>,
 }
 
 impl Outbox {
@@ -23,6 +29,7 @@ impl Outbox {
         &self,
         client: Client,
         batch: &[&Identified],
+        claimed: &[TransferId],
         accounts: &Accounts,
         history: &History,
     ) -> Result<Crowding, Full> {
@@ -44,10 +51,20 @@ impl Outbox {
                     && history.next_nonce(&address) == Some(lowest.nonce)
                     && !accounts.refutes(lowest)
                     && self.first_queued(&address).is_some_and(|first| lowest.nonce < first);
+                let full = if is_full { Full::Pool } else { Full::Sender(address) };
                 if !is_awaited {
-                    return Err(if is_full { Full::Pool } else { Full::Sender(address) });
+                    return Err(full);
                 }
-                crowding.queued.push((address, if is_full { held - parked } else { most }));
+                if crowding.spared.is_empty() {
+                    crowding.spared.extend(batch.iter().map(|(id, _)| id).chain(claimed));
+                }
+                let kept =
+                    if is_full { held - parked } else { most.saturating_mul(BOUNDS_FOR_THE_NEXT) };
+                let excess = (held - parked + growth).saturating_sub(kept);
+                if self.furthest(&address, false, excess, &crowding.spared).len() < excess {
+                    return Err(full);
+                }
+                crowding.queued.push((address, kept));
             }
             crowding.parked.extend((held + growth > most).then_some(address));
         }
@@ -65,11 +82,16 @@ impl Outbox {
         for (address, kept) in crowding.queued {
             let sender = &self.senders[&address];
             let excess = (sender.by_nonce.len() - sender.parked).saturating_sub(kept);
-            self.evict_furthest(&address, false, excess);
+            for id in self.furthest(&address, false, excess, &crowding.spared) {
+                self.discard(id, Dropped::Evicted);
+            }
         }
         for address in crowding.parked {
-            let held = self.senders[&address].by_nonce.len();
-            self.evict_furthest(&address, true, held.saturating_sub(self.config.per_sender));
+            let excess =
+                self.senders[&address].by_nonce.len().saturating_sub(self.config.per_sender);
+            for id in self.furthest(&address, true, excess, &HashSet::default()) {
+                self.discard(id, Dropped::Evicted);
+            }
         }
         while self.entries.len() > self.config.capacity
             && let Some(&id) = self.parked.values().next()
@@ -78,9 +100,15 @@ impl Outbox {
         }
     }
 
-    fn evict_furthest(&mut self, address: &Address, is_parked: bool, most: usize) {
+    fn furthest(
+        &self,
+        address: &Address,
+        is_parked: bool,
+        most: usize,
+        spared: &HashSet<TransferId>,
+    ) -> Vec<TransferId> {
         let ids = self.senders[address].by_nonce.iter().rev().map(|(_, id)| *id);
-        let ids = ids.filter(|id| self.entries[id].is_parked == is_parked).take(most);
-        Vec::from_iter(ids).into_iter().for_each(|id| self.discard(id, Dropped::Evicted));
+        let ids = ids.filter(|id| self.entries[id].is_parked == is_parked && !spared.contains(id));
+        ids.take(most).collect()
     }
 }
