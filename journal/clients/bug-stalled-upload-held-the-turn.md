@@ -19,3 +19,19 @@ stalled body merely lost its turn sooner, many of them would still add up.
 which used to wait unread. On a slow link, batches that are sent together share it after 1 s, and each still has 10 s.
 
 **Tests.** The first two of `crates/node/src/http/tests/slow.rs` fail with the fix taken out. In the tester's case the payment now takes 0.9 s.
+
+## Parallel large queries were refused
+
+**How it showed.** An independent tester (a model) sent 96 queries of 10,000 addresses, 48 at once. In two runs 43 and 34 got 503 `busy`.
+Before the fix above, all were answered.
+
+**Cause.** A body was read out of turn after 1 s, even if those ahead of it were whole and only waited for the node's own work. So a busy
+node filled its room for bodies, and dropped the oldest.
+
+**Fix.** That second counts only while no large, whole body of the address waits for its turn to be worked on. To start it anew whenever
+the line moves was rejected unbuilt, since bodies that each take just under a second would add up.
+
+**Cost.** A large batch again waits behind its address's earlier large queries. A waiting body wakes ten times a second. Beside a stalled
+upload, a burst of over 16 MiB from the same address can still get `busy`.
+
+**Test.** `bodies_stay_unread_while_whole_ones_wait_for_a_slow_node`.

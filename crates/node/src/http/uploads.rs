@@ -2,11 +2,13 @@
 //!
 //! The clients of a proxy may all have its address, and any of them can send slowly. So nothing waits long
 //! for a body that is still arriving. An address's large bodies are read one after another only as long as
-//! that is quick, and a body takes its turn to be worked on only once it is whole.
+//! that is quick, and a body takes its turn to be worked on only once it is whole. While whole ones wait for
+//! the node, the rest stay unread, since they would only overrun the room.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::IpAddr,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -36,6 +38,8 @@ pub(super) const MAX_JSON_BYTES: usize = 16 << 10;
 pub(super) const MAX_BATCH_BYTES: usize = MAX_BATCH * Transfer::SIZE;
 /// A large body waits for its address's earlier ones for this part of the time that it may take itself.
 const WAITS_A_STALL: u32 = 10;
+/// That wait is counted in so many steps.
+const STEPS_A_WAIT: u32 = 10;
 
 type Room = Permit<Option<IpAddr>, oneshot::Sender<()>>;
 /// An address, and a number that rises with each body.
@@ -50,6 +54,8 @@ pub(super) struct Bodies {
     working: RateLimiter<IpAddr>,
     /// Those that have no turn, and give their room to a younger one of their address.
     out_of_turn: Mutex<BTreeMap<Place, Arc<Room>>>,
+    /// The large ones that are whole, and wait only for their turn to be worked on.
+    backlog: Mutex<BTreeSet<Place>>,
     count: AtomicU64,
     stall: Duration,
 }
@@ -73,6 +79,7 @@ impl Bodies {
             reading: RateLimiter::per_second(1),
             working: RateLimiter::per_second(1),
             out_of_turn: Mutex::default(),
+            backlog: Mutex::default(),
             count: AtomicU64::new(0),
             stall: limits.stall,
         }
@@ -93,8 +100,7 @@ impl Bodies {
         let length = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64) as usize;
         let mut turn = None;
         if length > MAX_JSON_BYTES {
-            let in_turn = self.reading.acquire(sender.address, share(length));
-            turn = timeout(self.stall / WAITS_A_STALL, in_turn).await.ok();
+            turn = self.turn_to_read(sender.address, length).await;
         }
         let ((guard, evicted), has_turn) = (oneshot::channel(), turn.is_some());
         let room = Arc::new(self.room.acquire(Some(sender.address), 0, guard).ok_or_else(busy)?);
@@ -148,6 +154,20 @@ impl Bodies {
         Ok((serde_json::from_slice(&bytes).map_err(Refusal::malformed)?, upload))
     }
 
+    /// None if the address's earlier bodies are slow. Time in which they wait for the node does not count.
+    async fn turn_to_read(&self, address: IpAddr, length: usize) -> Option<InFlight> {
+        let mut in_turn = pin!(self.reading.acquire(address, share(length)));
+        let (step, mut steps) = (self.stall / WAITS_A_STALL / STEPS_A_WAIT, 0);
+        while steps < STEPS_A_WAIT {
+            if let Ok(turn) = timeout(step, &mut in_turn).await {
+                return Some(turn);
+            }
+            let places = (address, 0)..(address, u64::MAX);
+            steps += u32::from(self.backlog.lock().range(places).next().is_none());
+        }
+        None
+    }
+
     /// Frees the room of the address's oldest body that has no turn, if that must give way to this one.
     fn evict_older(&self, (address, number): Place, has_turn: bool) -> bool {
         let before = (address, 0)..(address, if has_turn { u64::MAX } else { number });
@@ -183,16 +203,24 @@ impl Upload<'_> {
     }
 
     async fn take(&mut self, turn: impl Future<Output = InFlight>) -> Reply<()> {
+        if self.length > MAX_JSON_BYTES {
+            self.bodies.backlog.lock().insert(self.place);
+        }
         self.turn = Some(self.wait_for(turn).await?);
-        self.bodies.out_of_turn.lock().remove(&self.place);
+        self.stop_waiting();
         self.room.reassign(None);
         Ok(())
+    }
+
+    fn stop_waiting(&self) {
+        self.bodies.out_of_turn.lock().remove(&self.place);
+        self.bodies.backlog.lock().remove(&self.place);
     }
 }
 
 impl Drop for Upload<'_> {
     fn drop(&mut self) {
-        self.bodies.out_of_turn.lock().remove(&self.place);
+        self.stop_waiting();
     }
 }
 

@@ -8,7 +8,10 @@ use tokio::{
 };
 
 use super::*;
-use crate::http::uploads::MAX_BATCH_BYTES;
+use crate::http::{
+    sender::{Sender, cpu_limit},
+    uploads::{Bodies, MAX_BATCH_BYTES},
+};
 
 /// Waits until so many bytes of bodies are held that have no turn to be worked on.
 async fn await_held(rig: &Rig, bytes: usize) {
@@ -65,4 +68,20 @@ async fn a_list_that_waits_for_its_height_holds_no_turn() {
         _ = rig.client.accounts(&query) => panic!("it held a turn until it was refused"),
         free = free => assert_eq!(free, accounts::ADDRESSES_AT_ONCE),
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_stay_unread_while_whole_ones_wait_for_a_slow_node() {
+    let limits = Limits { body_bytes: 3 * MAX_BATCH_BYTES, ..Limits::default() };
+    let (bodies, sender) =
+        (Bodies::new(&limits), Sender::new([127, 0, 0, 1].into(), cpu_limit(1.0)));
+    let query = async || {
+        let body = vec![0; MAX_BATCH_BYTES].into();
+        let (_, mut upload) = bodies.read(&sender, body, MAX_BATCH_BYTES).await?;
+        upload.turn_to_query().await?;
+        sleep(limits.stall).await;
+        Reply::Ok(())
+    };
+    let replies = futures::future::join_all((0..8).map(|_| query())).await;
+    assert_eq!(replies.iter().flatten().count(), 8);
 }
