@@ -8,6 +8,6 @@
 
 **Cost.** A successor takes twice the room in its file. An earlier release's file that may hold one is refused after an abandonment.
 
-**Not covered.** [Three other ways to pay twice](bug-successors-outlive-an-abandonment.md) stay open.
+**Not covered.** [Three other ways to pay twice](bug-successors-outlive-an-abandonment.md) were found later, and one stays open.
 
 **Test.** `copies_of_a_file_pay_once_though_the_loss_of_its_nonce_is_abandoned`.

@@ -6,9 +6,9 @@ use anyhow::{Context, Result, ensure};
 use kestrel_ledger::Address;
 
 use super::{
-    Payer, files,
+    Payer, Plain, files,
     record::{self, Entry, Heard, Stage},
-    saved::Row,
+    saved::{Row, Saved},
     settle::{Gap, Scope, reach_set},
     verdict,
 };
@@ -21,6 +21,10 @@ impl Payer<'_> {
         let Some(mut last) = self.record.last().cloned() else { return Ok(()) };
         let height = match last.closed_at() {
             Some(height) => height,
+            None if !self.can_go_on(&last.saved).await? => {
+                let next = self.next_nonce(0).await?;
+                return self.record.withdraw(next, Some(&last.saved));
+            }
             None => match self.close(&mut last, rows).await.map_err(anyhow::Error::downcast) {
                 Ok(height) => height,
                 Err(Ok(Gap { next, .. })) => return self.record.withdraw(next, None),
@@ -48,17 +52,29 @@ impl Payer<'_> {
         if next <= last.last_nonce() {
             return self.record.withdraw(next, None);
         }
-        if let Some(from) = last.no_successor_from.filter(|_| last.rows().all(Row::is_paid)) {
-            self.plain = (from..last.last_nonce() + 1, height);
+        // In another history, successors may have these nonces. It is always safe to skip none.
+        if let Some(from) = last.no_successor_from.filter(|_| last.rows().all(Row::is_paid))
+            && self.stands(&last).await.unwrap_or(false)
+            && self.still_follows(&last, height).await
+        {
+            self.plain = Plain { nonces: from..last.last_nonce() + 1, height, block: last.block };
         }
         Ok(())
+    }
+
+    /// Whether another command may send these open payments: a successor is due only while its loss stands.
+    async fn can_go_on(&mut self, saved: &Saved) -> Result<bool> {
+        let checked = async {
+            reach_set(&mut self.client, saved, self.accept_abandoned).await?;
+            self.stands(saved).await
+        };
+        checked.await.with_context(|| verdict::still_open(saved))
     }
 
     /// Returns a height by which the nonces were used.
     async fn close(&mut self, last: &mut Entry, rows: &[(Address, u64)]) -> Result<u64> {
         let saved = &mut last.saved;
         let settled = async {
-            reach_set(&mut self.client, saved, self.accept_abandoned).await?;
             // Asked first, since nobody has looked for the block of a nonce that is used only after a failure.
             let scope = Scope { deferrable: Some(self.next_nonce(0).await?), ..Scope::OWN };
             self.admit(saved).await?;

@@ -84,6 +84,9 @@ pub struct Saved {
     pub checkpoint: Option<Checkpoint>,
     /// No nonce from this one up to theirs went to a successor, as the key's earlier commands saw.
     pub no_successor_from: Option<u64>,
+    /// The height and the digest of the last of those commands' blocks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub follows: Option<(u64, Digest)>,
     /// False if an earlier release began their file.
     #[serde(default)]
     pub knows_successors: bool,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_ledger::Address;
 
 use super::{
-    Payer, files,
+    Payer, Plain, files,
     saved::{Row, Saved},
 };
 
@@ -24,7 +24,7 @@ impl Payer<'_> {
     async fn sign(&mut self, rows: &[(Address, u64)]) -> Result<Saved> {
         let mut rows = self.client.prepare_all(&self.key, rows).await?.into_iter().map(Row::new);
         let first = rows.next().context("there is no row to pay")?;
-        let (next, (plain, _)) = (first.transfer.nonce, &self.plain);
+        let (next, Plain { nonces: plain, block, .. }) = (first.transfer.nonce, &self.plain);
         ensure!(self.nonce.is_none_or(|it| it == next), "the sender's next nonce is {next}");
         let checkpoint = Some(self.client.trust().checkpoint_at(first.unused_at));
         let no_successor_from = Some(if plain.end == next { plain.start } else { next });
@@ -34,6 +34,7 @@ impl Payer<'_> {
             more,
             checkpoint,
             no_successor_from,
+            follows: block.filter(|_| plain.end == next),
             knows_successors,
             block: None,
             file: None,
@@ -47,9 +48,10 @@ impl Payer<'_> {
         let chain = *self.client.trust().genesis().chain_id();
         let (mut new, mut nonce) = (saved.clone(), saved.last_nonce() + 1);
         // Their blocks may be gone. None is skipped behind a nonce whose successor's fate is unknown.
-        let (plain, last) = self.plain.clone();
+        let Plain { nonces: plain, height: last, block } = self.plain.clone();
         let can_skip = saved.knows_successors && plain.contains(&nonce);
         let (end, height) = if can_skip { (plain.end, last) } else { (0, height) };
+        new.block = new.block.max(block.filter(|_| can_skip));
         let mut lost = new.unpaid();
         while let Some(row) = lost.pop_front() {
             row.sign_anew(&self.key, &chain, nonce, height);
@@ -68,7 +70,7 @@ impl Payer<'_> {
                 new.checkpoint = checkpoint;
             }
         }
-        *saved = Saved { no_successor_from: None, ..new };
+        *saved = Saved { no_successor_from: None, follows: None, ..new };
         files::replace(saved).map(|()| free)
     }
 }

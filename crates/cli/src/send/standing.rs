@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_client::{Error, Verified};
+use kestrel_client::{Error, ErrorCode, Verified};
 use kestrel_ledger::{Block, Digest};
 
 use super::{
@@ -57,9 +57,27 @@ impl Payer<'_> {
             for row in saved.rows_mut() {
                 row.origin.inspect(|origin| *row = Row::new(*origin));
             }
-            saved.no_successor_from = Some(saved.first.transfer.nonce);
+            (saved.no_successor_from, saved.follows) = (Some(saved.first.transfer.nonce), None);
         }
         Ok(has_reopened)
+    }
+
+    /// Whether the chain still has the blocks that an earlier command's payments rest on.
+    pub(super) async fn stands(&mut self, saved: &Saved) -> Result<bool> {
+        match self.reopen_abandoned(&mut Saved { file: None, ..saved.clone() }).await {
+            // The header differs, and no proof will ever come. That must not hold up the key.
+            Err(error) if error.downcast_ref().and_then(Error::code) == Some(ErrorCode::Gone) => {
+                Ok(false)
+            }
+            reopened => reopened.map(|it| !it),
+        }
+    }
+
+    /// Whether payments that were settled at `height` came after the block after which they were signed.
+    pub(super) async fn still_follows(&mut self, saved: &Saved, height: u64) -> bool {
+        let Some((before, digest)) = saved.follows else { return true };
+        let is_same = |block: Option<Block>| block.is_none_or(|it| it.digest() == digest);
+        before < height && self.block_in_doubt(before, Some(digest)).await.is_ok_and(is_same)
     }
 
     /// The verified block at `height`, unless a node agrees with `digest`, or none has anything to say

@@ -86,7 +86,7 @@ pub enum Disputed {
     Block(u64),
     #[error(
         "the nodes show a history without the validators under which it was signed: ask another node, \
-         or if the chain has abandoned blocks, pass a --checkpoint from after that"
+         or if the operators say that they have abandoned a change of the set, pass --accept-abandoned"
     )]
     Set,
 }

@@ -168,6 +168,39 @@ fn a_key_goes_on_paying_after_its_last_payments_were_abandoned() {
     }
 }
 
+/// An open payment of 1 in the files `run` and `copy`, whose nonce the key's record saw taken in block 2.
+fn with_lost_copies() -> Wallet {
+    let wallet = Wallet::new();
+    let transfer = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 1, 0);
+    let saved = json!({"transfer": transfer, "unused_at": 1, "no_successor_from": 0, "knows_successors": true});
+    for file in ["run", "copy"] {
+        wallet.shell.write(file, saved.to_string());
+    }
+    wallet.shell.ok(&send(""));
+    wallet
+}
+
+fn pay_lost(flags: &str) -> String {
+    send(&format!("--once {flags}")).replace(" 10 ", " 1 ")
+}
+
+#[test]
+fn a_successor_skips_no_nonce_for_a_payment_that_was_abandoned() {
+    for (before, after) in [(None, None), (None, Some("")), (Some("--no-wait"), None)] {
+        let wallet = with_lost_copies();
+        wallet.shell.ok(&send(""));
+        before.inspect(|it| drop(wallet.shell.ok(&send(it))));
+        wallet.chain().abandon_above(2);
+        wallet.chain().step();
+        wallet.shell.ok(&pay_lost("run --record other"));
+        after.inspect(|it| drop(wallet.shell.ok(&send(it))));
+        let paid = wallet.chain().paid_to(FRIEND);
+        assert_eq!(paid[..2], [10, 1]);
+        wallet.shell.ok(&pay_lost("copy"));
+        assert_eq!(wallet.chain().paid_to(FRIEND), paid);
+    }
+}
+
 #[test]
 fn a_payment_that_was_signed_at_an_abandoned_height_is_settled() {
     for is_sent_by_a_stranger in [false, true] {
@@ -224,9 +257,7 @@ fn a_payment_is_made_once_though_a_stranger_sends_its_abandoned_successor() {
     assert!(paid == [1], "paid {paid:?}");
 }
 
-/// A known issue (`docs/known-issues.md`): an earlier command's payment is sent with no check of its loss.
 #[test]
-#[should_panic(expected = "paid [1, 1]")]
 fn the_keys_next_command_sends_no_successor_whose_loss_is_abandoned() {
     let wallet = with_payroll(&[1]);
     save_payroll(&wallet, "");
@@ -268,9 +299,7 @@ fn copies_of_a_file_pay_once_though_an_open_successor_has_skipped_a_nonce() {
     check_open_successor(3);
 }
 
-/// A known issue (`docs/known-issues.md`): only the block of the loss is checked, and that stands.
 #[test]
-#[should_panic(expected = "paid [11, 1, 1]")]
 fn copies_of_a_file_pay_once_though_the_block_of_a_skipped_nonce_is_abandoned() {
     check_open_successor(2);
 }
@@ -286,6 +315,7 @@ fn a_payment_under_an_abandoned_set_is_in_doubt_until_the_caller_accepts_that() 
     wallet.shell.write("invoice", invoice.to_string());
     wallet.chain().abandon_above(1);
     wallet.shell.fails(&send("--once invoice"), "may or may not be paid");
+    wallet.shell.fails(&send("--once invoice"), "pass --accept-abandoned");
 
     wallet.shell.ok(&send("--once invoice --accept-abandoned"));
     wallet.shell.ok(&send("--once invoice"));
