@@ -33,7 +33,7 @@ def test():
     abandon(net, top)
     assert wait(lambda: height(n) > old + 3, 90)
     runs = [
-        kestrel(*pay),
+        kestrel(*pay, "--accept-abandoned"),
         kestrel(*pay, "--record", "another"),
         kestrel("send", "--key", k, "--to-hex", fresh(), "--amount", 5),
     ]

@@ -10,6 +10,7 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | Lead | Basis | To try |
 |---|---|---|
+| A file of blocks from an abandoned fork gave four wrong replies, before the node stopped with a safety violation | Seen once | Put such a file in place of a node's own, and ask for its blocks |
 | An earlier `kestrel send` that rewrites a key's record probably drops `earlier`, and the tickets with it | Read | Kill a payment of this build, pay with `441817a2`, and resume by the ticket |
 | A peer on `441817a2` that has header 1 is taken to have all headers | Read, in `chain/src/history/claim/earlier.rs` | Damage later headers on such peers, and ask for `safe-to-wipe` |
 | If the hole is the root, one cell that is lost everywhere may keep all other accounts from being rebuilt | Read | Destroy every state, and give the nodes a backup that lacks one cell |
@@ -18,6 +19,9 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | The two signature libraries must give one verdict, and only unit tests compare them | Read | Run one network on processors with and without AVX-512 |
 | Drafts across an epoch's end or a switch [gave one way to a wrong vote](../runs/attacking-the-faster-node.md). A `Transition` still does not name its tariff | Read | Switch the protocol under load, with both fees and late slices |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
+| A backup whose highest block is rotten may allow no plain restore | Read | Flip a byte in that block, and restore |
+| `set_lost_folders_aside` renames a link, and not what it leads to | Read | Damage the listing of a linked folder, and see on which disk the new one is |
+| A damaged `chain/undecided` is read as no mark | Read | Damage it on a stopped validator, and start that cut off |
 | A failed `syncfs` at a start [is only a warning](../recovery/bug-copy-never-synced.md) | Read | Fail it after a copy, and cut the power |
 
 ## Seen, and not explained
@@ -32,6 +36,8 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | A backup without its empty file `readers` did not restore, and the error named no file. One bad byte in its `genesis.json` stopped both restore and backup | Before the fixes of backups |
 | With a log of the state removed, `db verify` fails with "0 cells and 0 files are damaged" | Not followed up |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
+| With the seeds 101 and 102 of the drawn disaster, a paused node vanished with no line in its log | Both within seconds of the end of the shell that had started them. Each passed twice later |
+| A node went on writing while its fill waited for room: from 7 to 4 MiB free, on a disk of 200 MiB | The run ended after 45 s |
 | A wiped standby in a half upgraded network took 20 s to become ready | Not followed up |
 
 These are older. A later pass explains none of them.
@@ -50,6 +56,9 @@ These are older. A later pass explains none of them.
 - `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.
 - How fast a closed port shows in the margin of 300 validators [was not measured](../operating/bug-margin-could-be-wrong.md).
+- The store logs no warning of write errors that it survives.
+- A primary whose disk hangs during a halt may still keep its twin out.
+- In a half upgraded network, a path that limits the rate of UDP stayed slow.
 - A voted block has one copy on each disk. If every voter loses it and keeps its votes, the chain should wait for ever.
 - `SECURITY.md` reckons with full blocks of 5.8 MB, but the largest limit on blocks makes them 9.4 MB.
 - quinn closes a connection with over 1,024 gaps in a stream, which scattered loss on a long, fast link might reach.
@@ -58,6 +67,7 @@ These are older. A later pass explains none of them.
 ## Not tried by the testers
 
 - **The core:** protocol 1 with empty accounts, XFS, a file system without birth times, a whole disk that fails its reads for a while, and sets of over 20 under damage.
+- **Failovers** in sets of over four, or from a primary on `441817a2` to a standby of this build.
 - **Operation:** real systemd, Docker and Kubernetes, and the alert rules in Prometheus.
 - **The last check of a record against the promises** left out P9 to P11, P22, P37, P38 and P41 to P46. Of the manual's other statements, it left out most of those on
   rolls and scrubs, the ports' limits, HTTP/2, browsers, load balancers, backups, the recipes for disasters and upgrades.
