@@ -12,6 +12,9 @@ Simply standing aside after a while was rejected: a promotion looks for a twin o
 **The first fix worked only if the stuck process had the higher random name.** Otherwise it gave way to its idle twin, and was back 50 ms later, before a note had told of that.
 A second independent tester (a model) saw halts of over 75 s. It now stays aside for 3 s.
 
-**Cost.** While no quorum is up, twins that are no standbys swap every 20 s, and a promotion is not refused.
+**It also took every halt for its own fault.** A third tester saw a healthy primary hand its key to a twin that nobody could call, after which all nodes refused queries.
+So a process that is on the mesh is not stuck while the chain is halted. `a_halt_does_not_make_a_healthy_primary_give_its_key_away` covers that.
+
+**What is left.** A process that keeps a connection but cannot sign still holds its key, if the chain has halted for lack of its vote.
 
 **Test.** `a_process_that_has_lost_the_mesh_gives_way_to_its_twin` waited in vain without the fix.

@@ -35,6 +35,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(8);
 const STUCK_STARTING_AFTER: Duration = Duration::from_secs(20);
 /// A stuck process that has given way stays aside for so long, so that its twin hears of that.
 const REST: Duration = Duration::from_secs(3);
+/// With no block for so long, the chain counts as halted.
+const HALTED_AFTER: Duration = Duration::from_secs(4);
 
 pub struct Standby {
     twins: Twins,
@@ -108,7 +110,7 @@ impl Standby {
         let (request, mut since) = (data.join(PROMOTE_FILE), Instant::now());
         let (mut retreat, mut stuck_from) =
             (self.stance().min(Stance::Aside), since + STUCK_STARTING_AFTER);
-        let mut rests_until = since;
+        let (mut rests_until, mut tips, mut last_block) = (since, chain.tip(), since);
         let (mut lacks_votes, mut is_marked) = (self.is_standby(), false);
         loop {
             if lacks_votes && !is_marked {
@@ -121,7 +123,13 @@ impl Standby {
             let voting = consensus.get().filter(|consensus| consensus.voting());
             let turn = voting.and_then(|consensus| *consensus.turn().borrow());
             let opened = turn.filter(|_| stance == Stance::Starting).map(|it| (it.epoch, it.view));
-            if stance < Stance::Starting {
+            if tips.borrow_and_update().has_changed() {
+                last_block = Instant::now();
+            }
+            // A twin would do no better in a halt, and would keep the key though nobody can call it.
+            let waits_for_others = last_block.elapsed() >= HALTED_AFTER
+                && consensus.get().is_some_and(|it| it.connected() > 0);
+            if stance < Stance::Starting || waits_for_others {
                 stuck_from = Instant::now() + STUCK_STARTING_AFTER;
             } else if voting.is_some() && (opened.is_some() || self.participation.is_signing(chain))
             {

@@ -178,6 +178,21 @@ fn a_process_that_has_lost_the_mesh_gives_way_to_its_twin() {
     scene.await_vote(4);
 }
 
+#[test]
+fn a_halt_does_not_make_a_healthy_primary_give_its_key_away() {
+    let mut scene = Scene::new();
+    scene.start(4, "--standby");
+    eventually(|| scene.says(4, "ready"));
+    scene.stop(1, Signal::KILL);
+    scene.stop(2, Signal::KILL);
+    // Longer than a process that cannot sign keeps its rank.
+    thread::sleep(std::time::Duration::from_secs(12));
+    scene.shell.fails(&format!("validator promote --home {}", home(4)), "another process");
+    scene.start(1, "");
+    scene.await_vote(3);
+    assert_eq!(scene.count(4, "notarize"), 0);
+}
+
 /// Their primaries may have signed any number of blocks meanwhile.
 #[test]
 fn standbys_that_have_once_signed_do_not_take_the_chain_back() {

@@ -154,4 +154,14 @@ mod tests {
         assert!(!grants.grant((7, standby), None, 4, started + term(4)));
         assert!(grants.grant((8, HOLDER), None, 4, started));
     }
+
+    /// Expected to fail: see `docs/known-issues.md`.
+    #[test]
+    #[should_panic(expected = "both have a lease")]
+    fn a_peer_that_has_restarted_answers_no_old_twin_of_a_holder_that_it_has_forgotten() {
+        let now = Instant::now();
+        assert!(Grants::new(now).grant((7, HOLDER), None, 4, now + 60 * SECOND));
+        let (restarted, twin) = (now + 61 * SECOND, Nonce { process: 2, ..HOLDER });
+        assert!(!Grants::new(restarted).grant((7, twin), None, 4, restarted), "both have a lease");
+    }
 }
