@@ -184,3 +184,18 @@ fn a_row_without_an_end_is_refused() {
     let said = format!("{:#}", addresses(Path::new("/dev/zero")).unwrap_err());
     assert!(said.contains("line 1: it is over"), "{said}");
 }
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "was read")]
+fn a_decimal_comma_before_a_unit_is_refused() {
+    let read = rows("address,amount,note\n@,12,50 EUR\n", String::into_bytes);
+    assert!(read.is_err(), "12,50 was read as {read:?}");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "may have cut or moved")]
+fn a_sound_number_of_three_digits_after_a_small_amount_is_read() {
+    rows("address,amount,hours\n@,950,160\n@,2400,80\n", String::into_bytes).unwrap();
+}

@@ -101,3 +101,17 @@ fn a_follower_without_data_leaves_a_set_that_was_abandoned() {
     machines[4].follow(&mut shell, "Leave an abandoned history", &blanks);
     shell.await_status("net/node4", |it| it["ready"] == true && it["durable"] == true);
 }
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the operator's file was taken")]
+fn a_file_that_no_node_has_made_is_not_set_aside() {
+    let shell = Shell::with_testnet("");
+    std::fs::create_dir_all(shell.path("net/node0/data/chain")).unwrap();
+    shell.write("net/node0/data/chain/backup.tar", "mine");
+    shell.ok("db set-aside old --home net/node0");
+    assert!(
+        shell.path("net/node0/data/chain/backup.tar").exists(),
+        "the operator's file was taken"
+    );
+}

@@ -165,3 +165,22 @@ fn new_homes_may_be_copied_and_data_without_stamps_goes_on() {
     in_homes(&shell, 0..4, "rm -rf data/*/origin-* trust");
     run_for_a_while(&shell);
 }
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the home has forgotten its votes")]
+fn a_start_on_an_empty_disk_keeps_what_would_show_an_old_snapshot() {
+    let shell = Shell::with_testnet("");
+    let nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let has_note = || {
+        let mut files =
+            std::fs::read_dir(shell.path("net/node0/trust")).into_iter().flatten().flatten();
+        files.any(|it| it.file_name().to_string_lossy().starts_with("origin-voted-"))
+    };
+    crate::shell::eventually(has_note);
+    drop(nodes);
+    std::fs::remove_dir_all(shell.path("net/node0/data")).unwrap();
+    let _alone = shell.start_node("net/node0", "");
+    shell.await_status("net/node0", |it| it["chain_id"].is_string());
+    assert!(has_note(), "the home has forgotten its votes");
+}

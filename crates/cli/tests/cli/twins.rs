@@ -186,7 +186,7 @@ fn a_halt_does_not_make_a_healthy_primary_give_its_key_away() {
     scene.stop(1, Signal::KILL);
     scene.stop(2, Signal::KILL);
     // Longer than a process that cannot sign keeps its rank.
-    thread::sleep(std::time::Duration::from_secs(12));
+    thread::sleep(std::time::Duration::from_secs(20));
     scene.shell.fails(&format!("validator promote --home {}", home(4)), "another process");
     scene.start(1, "");
     scene.await_vote(3);
