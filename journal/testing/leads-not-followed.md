@@ -78,3 +78,10 @@ These are older. A later pass explains none of them.
 - **Work done ahead shares one slot with the real work:** `Builder::outgoing`, `Relay::coming` and the mempool's round. Each was safe while "ahead" meant the next view of the same epoch.
 - **Constants hide whole paths from small runs:** `SPARSE_CELL_DEPTH`, `MANY_TRANSFERS` and `RECENT_BLOCKS`.
 - **Tests check overflow and `debug_assert`, and a release does neither.**
+
+## From the last fixes
+
+All were read, and not run.
+
+- `clear` in `cli/send/earlier.rs` can repeat "is paid in block N" of an earlier payment whose block was abandoned.
+- The pings of `441817a2` have random nonces, so after a reconnection a newer peer may take them for another process's. That could lengthen a halt in a half-upgraded network.

@@ -187,8 +187,10 @@ fn a_halt_does_not_make_a_healthy_primary_give_its_key_away() {
     scene.stop(2, Signal::KILL);
     // Longer than a process that cannot sign keeps its rank.
     thread::sleep(std::time::Duration::from_secs(20));
-    scene.shell.fails(&format!("validator promote --home {}", home(4)), "another process");
+    let promotion = scene.shell.start("validator promote --home net/node4", "promote.log");
+    eventually(|| scene.shell.read("net/node4.log").contains("promoted"));
     scene.start(1, "");
+    assert!(!promotion.wait().success());
     scene.await_vote(3);
     assert_eq!(scene.count(4, "notarize"), 0);
 }
