@@ -33,7 +33,7 @@
 - [A crash at the first block made every validator count as blank](bug-blank-after-a-crash-at-the-first-block.md). No disk was lost, and the chain halted for good.
 - [Validators that had lost only their handovers counted as blank](bug-blank-after-lost-handovers.md). They had all their blocks and votes, and the chain halted for good.
 - [Newcomers that crashed just after their first vote were blank again](bug-blank-after-the-first-vote.md). If they had made their set's first block, that set never voted again.
-- [A checkpoint above all blocks that are left keeps a chain halted](bug-checkpoint-above-all-blocks.md). Validators whose checkpoint names a set of which no node has a block stay blank, though their disks are sound.
+- [A checkpoint above all blocks that were left kept a chain halted](bug-checkpoint-above-all-blocks.md). Validators whose checkpoint named a set of which no node had a block stayed blank, though their disks were sound.
 - [A new checkpoint made a sound disk count as blank](bug-checkpoint-made-a-disk-blank.md). A validator whose blocks all lay below the set of its checkpoint marked its disk as blank.
 - [A running validator's copy, put back in place, forked the chain](bug-copy-of-a-running-node.md). A backup of a running node had the same stamp as its data, so copying it back changed nothing that a start looks at.
 - [A power cut just after an epoch was marked halted the chain](bug-epoch-marked-early.md). A validator marks an epoch, and starts its engine, only once the last block of the epoch before is synced in its archive.

@@ -45,7 +45,7 @@ pub(crate) struct Blank {
     dir: PathBuf,
     is_set: AtomicBool,
     /// Whether the start found the mark, or made it.
-    was_marked: bool,
+    pub(crate) was_marked: bool,
     /// Whether the start made the mark, for no other reason than that it found no block.
     pub(crate) is_new: bool,
     /// Whether the start found the mark of a newcomer in its place.

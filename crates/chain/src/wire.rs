@@ -40,6 +40,8 @@ pub(crate) const HEADERS: ServiceId = ServiceId::new("headers")
     .max_reply(HEADER_BYTES + Header::MAX_SIZE + 4 * MAX_HEADERS + 4);
 pub(crate) const HELD: ServiceId =
     ServiceId::new("held").max_request(16).max_reply(2 * (20 * MAX_RANGES + 8) + 4).cost_us(50);
+pub(crate) const FOUNDATION: ServiceId =
+    ServiceId::new("foundation").max_request(8 + 32).max_reply(32 + 1 + 64).cost_us(50);
 
 /// Asks for a peer's newest certified header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

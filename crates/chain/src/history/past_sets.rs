@@ -53,7 +53,7 @@ pub(crate) fn restore(shared: &Shared, saved: &[Handover]) {
 }
 
 /// False if a proven header contradicts this node's handovers, and no peer has given better ones.
-pub(super) async fn replace_forged(shared: &Arc<Shared>) -> bool {
+pub(crate) async fn replace_forged(shared: &Arc<Shared>) -> bool {
     let forged = shared.blocking(|it| last_forged(it, it.lineage().since(0)));
     let Some(epoch) = forged.await else { return true };
     tracing::error!(epoch, "retired keys have forged a handover, so the true ones are fetched");
@@ -64,7 +64,9 @@ pub(super) async fn replace_forged(shared: &Arc<Shared>) -> bool {
 /// The epoch of the last of `handovers` whose height has another proven header. Blocks on the disk.
 fn last_forged(shared: &Shared, handovers: &[Handover]) -> Option<u64> {
     let is_forged = |Handover(it): &&Handover| {
-        shared.proven_header(it.header.height).is_some_and(|proven| proven != it.header)
+        let foundation = shared.foundation.get().filter(|(height, _)| *height == it.header.height);
+        foundation.is_some_and(|(_, digest)| *digest != it.header.digest())
+            || shared.proven_header(it.header.height).is_some_and(|proven| proven != it.header)
     };
     handovers.iter().rfind(is_forged).map(Handover::epoch)
 }

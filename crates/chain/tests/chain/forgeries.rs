@@ -107,6 +107,40 @@ async fn a_forged_history_that_runs_into_the_time_of_a_pinned_set_stops_the_node
     exposes(&joiner, &forged).await;
 }
 
+/// One member of the new set lies, and one knows nothing. The forgery leads to the same set.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_handover_to_a_pinned_set_is_not_built_on_though_no_later_block_is_left() {
+    let mut world = World::new();
+    world.hand_over(&[3], 1);
+    let last = world.tips[8].clone();
+    let header = Header { state_root: kestrel_trie::Hash([9; 32]), ..last.block.header().clone() };
+    let forged = world.certify(Block::seal(header, Vec::new()), &last.set);
+    let mut disk = async || Some(world.start_full(FOLLOWER).await.stop());
+    let disks = [(4, None), (1, disk().await), (2, disk().await)];
+    let liar = world.start_founder(0).await;
+    liar.add(&world.tips[..8]).await;
+    liar.add(&[forged]).await;
+    assert_eq!(liar.chain.validators(), last.next_set);
+    // It only answers from now on, so it does not stop over the true block.
+    liar.chain.close();
+
+    let (chain_id, set) = (*world.genesis().chain_id(), last.next_set);
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    let mut nodes = Vec::new();
+    for (index, dir) in disks {
+        let checkpoint = checkpoint.clone();
+        nodes.push(world.start(index, Options { dir, checkpoint, ..Options::default() }));
+        if index != 2 {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            assert!(nodes.iter().all(|node| node.height() == 0), "no quorum has named a block");
+        }
+    }
+    for node in &nodes {
+        node.reaches(9).await;
+        assert_eq!(node.chain.block(9).await.as_ref(), Ok(&last.block));
+    }
+}
+
 /// A node holds the forged blocks above `fork` but for one that it `lacks`. One validator keeps the true
 /// history but for the blocks that are `lost`, whose headers it may still have.
 async fn serves_no_forgery((fork, count, lacks, lost): Forgery, has_headers: bool) {

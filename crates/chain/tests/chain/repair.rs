@@ -196,9 +196,7 @@ async fn three_at_a_handover(world: &mut World) -> Vec<Node> {
     disks.into_iter().enumerate().map(start).collect()
 }
 
-/// A known issue (`docs/known-issues.md`): only the retired set has signed the blocks that are left.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "three sound disks of four may not vote")]
 async fn a_checkpoint_above_all_blocks_that_are_left_does_not_halt_the_chain() {
     let mut world = World::new();
     world.hand_over(&[3], 1);
@@ -208,7 +206,18 @@ async fn a_checkpoint_above_all_blocks_that_are_left_does_not_halt_the_chain() {
     assert!(waited.is_ok(), "three sound disks of four may not vote");
 }
 
-/// The runbook's way round that issue.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_validator_with_a_checkpoint_above_all_blocks_gets_the_handover_from_the_others() {
+    let mut world = World::new();
+    world.hand_over(&[3], 1);
+    let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    let _others = [world.start_full(0).await, world.start_full(1).await];
+    let wiped = world.start(2, Options { checkpoint, ..Options::default() });
+    eventually(async || wiped.chain.is_current()).await;
+    assert_eq!(wiped.chain.block(world.height()).await.as_ref(), Ok(&world.tips[8].block));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn validators_may_vote_once_a_checkpoint_above_all_blocks_is_taken_away() {
     let mut world = World::new();

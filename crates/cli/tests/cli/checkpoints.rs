@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::symlink, process::Command};
 
 use kestrel_client::Payment;
-use kestrel_ledger::Genesis;
+use kestrel_ledger::{Genesis, Trust};
 use kestrel_node::home::{Secret, read_json};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -171,9 +171,9 @@ fn a_node_from_a_checkpoint_refuses_the_earlier_handovers_until_it_has_fetched_t
     eventually(|| from(&0.into()).1["handovers"].as_array().is_some_and(|all| all.len() == 1));
 }
 
-#[test]
-fn a_chain_that_halts_on_the_last_block_of_a_set_is_restarted_with_a_new_checkpoint() {
-    let (shell, [_first, _second, down, _leaver, newcomer]) = old_chain();
+/// Also returns the first height of the new set, and the nodes 0, 1 and 3.
+fn halted_on_a_handover() -> (Shell, u64, [Running; 3]) {
+    let (shell, [one, other, down, leaver, newcomer]) = old_chain();
     // Three of the old set are up, and two of the new one.
     down.stop(Signal::KILL);
     newcomer.stop(Signal::KILL);
@@ -184,14 +184,39 @@ fn a_chain_that_halts_on_the_last_block_of_a_set_is_restarted_with_a_new_checkpo
         shell.ok(&format!("validator replace {old} new.json --force --home net/node0 {keys}"));
     let first: u64 = printed.split_whitespace().last().unwrap().parse().unwrap();
     shell.await_status("net/node0", |status| status["height"] == first - 1);
+    (shell, first, [one, other, leaver])
+}
 
+fn start_with_checkpoint(shell: &Shell, home: &str) -> Running {
+    fs::copy(shell.path("halted.json"), shell.path(&format!("{home}/checkpoint.json"))).unwrap();
+    let name = format!("{home}/config.toml");
+    let config = shell.read(&name);
+    assert!(config.contains("#checkpoint ="));
+    shell.write(&name, config.replace("#checkpoint =", "checkpoint ="));
+    shell.start_node(home, "")
+}
+
+#[test]
+fn a_chain_whose_blocks_end_on_a_handover_goes_on_with_checkpoints_of_the_next_set() {
+    let (shell, first, nodes) = halted_on_a_handover();
+    for node in nodes {
+        node.stop(Signal::TERM);
+    }
+    let mut trust = Trust::new(&read_json(&shell.path("net/genesis.json")).unwrap());
+    for handover in kestrel_chain::saved_handovers(&shell.path("net/node0/data/chain")) {
+        trust.advance(&handover).unwrap();
+    }
+    shell.write("halted.json", json!(trust.checkpoint()).to_string());
+    let _nodes = [0, 1, 4].map(|node| start_with_checkpoint(&shell, &format!("net/node{node}")));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(first));
+}
+
+#[test]
+fn a_chain_that_halts_on_the_last_block_of_a_set_is_restarted_with_a_new_checkpoint() {
+    let (shell, first, _nodes) = halted_on_a_handover();
     shell.write("halted.json", shell.ok("validator checkpoint --stale --home net/node0"));
     fs::remove_dir_all(shell.path("net/node4/data")).unwrap();
-    fs::copy(shell.path("halted.json"), shell.path("net/node4/checkpoint.json")).unwrap();
-    let config = shell.read("net/node4/config.toml");
-    assert!(config.contains("#checkpoint ="));
-    shell.write("net/node4/config.toml", config.replace("#checkpoint =", "checkpoint ="));
-    let _newcomer = shell.start_node("net/node4", "");
+    let _newcomer = start_with_checkpoint(&shell, "net/node4");
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(first));
 }
 
