@@ -8,6 +8,13 @@ use crate::tools::{build_commands, install_package, run, succeeds, target_folder
 
 const IS_NEW_ENOUGH: &str = "const [major, minor] = process.versions.node.split('.').map(Number);
     process.exit(major > 20 || (major == 20 && minor >= 19) ? 0 : 1)";
+/// What the tests behind real proxies need, and Debian's package of each.
+const PROXIES: [(&str, &str); 4] = [
+    ("/usr/sbin/nginx", "nginx"),
+    ("/usr/lib/nginx/modules/ngx_stream_module.so", "libnginx-mod-stream"),
+    ("/usr/sbin/haproxy", "haproxy"),
+    ("/usr/bin/openssl", "openssl"),
+];
 
 pub fn check() -> Result<()> {
     let advice = "the TypeScript client's tests need Node.js 20.19 or later, with npm";
@@ -17,6 +24,11 @@ pub fn check() -> Result<()> {
         }
     }
     ensure!(succeeds("node", &["-e", IS_NEW_ENOUGH]), advice);
+    for (file, package) in PROXIES {
+        if !Path::new(file).exists() {
+            install_package(package)?;
+        }
+    }
 
     build_commands()?;
     let kestrel = target_folder()?.join("debug/kestrel");
