@@ -7,6 +7,6 @@ The command now moves only files, and the subfolders that a node makes for its v
 
 **Cause.** It moved all but `lost+found`, so that it could not miss anything of the node's.
 
-**Fix.** It knows those subfolders by name. Any plain file in the four folders still counts as the node's, as it does for `db reset`.
+**Fix.** It knows those subfolders by name. Plain files [needed another fix](bug-operators-files-taken.md).
 
 **Test.** `data_that_is_set_aside_is_never_mixed_with_other_data_nor_used_in_part`.

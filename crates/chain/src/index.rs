@@ -270,11 +270,16 @@ impl Contents {
     }
 }
 
-/// The tables on `disk`. Files that cannot be read are deleted.
+/// The tables on `disk`. Those that cannot be read are deleted.
 fn open_tables(disk: &dyn Disk) -> Vec<Table> {
     let open =
         |name: &String| Table::open(disk, name).inspect_err(|_| drop(disk.remove(name))).ok();
-    disk.list().unwrap_or_default().iter().filter_map(open).collect()
+    disk.list()
+        .unwrap_or_default()
+        .iter()
+        .filter(|it| Table::is_name(it))
+        .filter_map(open)
+        .collect()
 }
 
 #[cfg(test)]

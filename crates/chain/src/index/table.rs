@@ -98,6 +98,11 @@ pub(super) struct Table {
 }
 
 impl Table {
+    /// Whether a table or its draft may have this name. The folder may have the operator's files too.
+    pub(super) fn is_name(name: &str) -> bool {
+        name.split_once(".ids-v").is_some_and(|(seed, _)| u64::from_str_radix(seed, 16).is_ok())
+    }
+
     /// Refuses a file that a crash cut short, so that it is made again before a search needs it.
     pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Self> {
         let file = disk.open(name)?;

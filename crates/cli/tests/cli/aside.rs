@@ -1,6 +1,6 @@
 //! The recipes that set data aside, where its folders are on other disks.
 
-use std::{fs, os::unix::fs::symlink};
+use std::{collections::BTreeSet, ffi::OsStr, fs, os::unix::fs::symlink};
 
 use rustix::process::Signal;
 
@@ -102,16 +102,44 @@ fn a_follower_without_data_leaves_a_set_that_was_abandoned() {
     shell.await_status("net/node4", |it| it["ready"] == true && it["durable"] == true);
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "the operator's file was taken")]
-fn a_file_that_no_node_has_made_is_not_set_aside() {
-    let shell = Shell::with_testnet("");
-    std::fs::create_dir_all(shell.path("net/node0/data/chain")).unwrap();
-    shell.write("net/node0/data/chain/backup.tar", "mine");
-    shell.ok("db set-aside old --home net/node0");
-    assert!(
-        shell.path("net/node0/data/chain/backup.tar").exists(),
-        "the operator's file was taken"
-    );
+fn a_file_that_no_node_has_made_is_neither_moved_nor_deleted() {
+    const HOME: &str = "net/node0";
+    let flags = "--copy-state --epoch-blocks 4 --trusting-period 14d";
+    let (shell, db) = (Shell::with_testnet(flags), |it| format!("db {it} --home {HOME}"));
+    let folders = ["state", "chain", "consensus", "index"].map(|it| format!("{HOME}/data/{it}"));
+    let mine = ["backup.tar", "votes-2027.tar", "recent-notes", "the.gap", "empty"];
+    for folder in &folders {
+        fs::create_dir_all(shell.path(&format!("{folder}/mine"))).unwrap();
+        for name in mine {
+            shell.write(&format!("{folder}/{name}"), name.replace("empty", ""));
+        }
+    }
+    let others = |folder: &str| {
+        let entries = fs::read_dir(shell.path(folder)).unwrap();
+        let mut names = BTreeSet::from_iter(entries.map(|it| it.unwrap().file_name()));
+        for name in mine.iter().chain(&["mine"]) {
+            assert!(names.remove(OsStr::new(name)), "the operator's {folder}/{name} was taken");
+        }
+        Vec::from_iter(names)
+    };
+    let nodes = [0, 1, 2, 3].map(|it| shell.start_node(&format!("net/node{it}"), ""));
+    shell.await_status(HOME, |it| it["height"].as_u64() > Some(0));
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator block-limit 5000 --home {HOME} {keys} --force"));
+    crate::shell::eventually(|| shell.path(HOME).join("data/chain/handovers-v1").exists());
+    shell.await_status(HOME, |it| it["durable"] == true);
+    shell.ok(&db("backup kept"));
+    drop(nodes);
+
+    shell.ok(&db("set-aside old"));
+    for folder in &folders {
+        assert!(others(folder).iter().all(|it| it == "aside-old"), "{:?}", others(folder));
+    }
+    for command in ["restore kept", "set-aside new", "put-back old"] {
+        shell.ok(&db(command));
+    }
+    fs::remove_dir_all(shell.path(HOME).join("data/state/aside-new")).unwrap();
+    shell.ok(&db("reset --force"));
+    assert_eq!(folders.map(|it| others(&it))[0], ["state.old1"]);
 }

@@ -36,7 +36,14 @@ pub(super) fn were_used(directory: &Path) -> io::Result<bool> {
 }
 
 fn is_of_format(name: &str) -> bool {
-    FOLDERS.iter().chain(&[BLOCKS, REFUSED]).any(|start| name.starts_with(start))
+    let ends_as_blocks = ["-key", "-value", "-metadata"].iter().any(|end| name.ends_with(end));
+    epoch_of(name).is_some()
+        || name.starts_with(REFUSED)
+        || (name.starts_with(BLOCKS) && ends_as_blocks)
+}
+
+fn epoch_of(name: &str) -> Option<Epoch> {
+    FOLDERS.iter().find_map(|it| name.strip_prefix(it)?.parse().ok()).map(Epoch::new)
 }
 
 pub(super) fn read(directory: &Path) -> io::Result<Found> {
@@ -45,9 +52,7 @@ pub(super) fn read(directory: &Path) -> io::Result<Found> {
         found.lost_up_to = Some(Round::new(Epoch::new(u64::MAX), View::zero()));
     }
     let is_refused = found.lost_up_to.is_some();
-    let epoch_of =
-        |name: &String| FOLDERS.iter().find_map(|it| name.strip_prefix(it)?.parse().ok());
-    for epoch in BTreeSet::from_iter(entries.iter().filter_map(epoch_of).map(Epoch::new)) {
+    for epoch in BTreeSet::from_iter(entries.iter().filter_map(|name| epoch_of(name))) {
         let folders = FOLDERS.map(|start| directory.join(format!("{start}{epoch}")));
         let lists = folders.each_ref().map(|folder| names(folder));
         if lists.iter().all(Result::is_err) {

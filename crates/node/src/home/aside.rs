@@ -15,6 +15,7 @@ use kestrel_chain::durable::sync_folder;
 use super::{
     Home, HomeError, RESTORED_FILE, data_folders,
     folders::{ASIDE, list, present},
+    names::own_entries,
 };
 
 /// Followed by the command that has yet to end, and its argument.
@@ -28,7 +29,7 @@ impl Home {
             return Err(HomeError::Exists { path });
         }
         self.under(&mark, |folder| {
-            let (entries, aside) = (in_use(folder)?, folder.join(format!("{ASIDE}{name}")));
+            let (entries, aside) = (own_entries(folder)?, folder.join(format!("{ASIDE}{name}")));
             if !entries.is_empty() {
                 fs::create_dir_all(&aside)?;
                 move_all(&entries, &aside)?;
@@ -100,25 +101,6 @@ impl Home {
         let asides = self.folders()?.into_iter().map(|it| it.join(format!("{ASIDE}{name}")));
         present(asides).map_err(HomeError::io(&self.data))
     }
-}
-
-/// A folder may be a disk's root, so a subfolder that no node has made stays where it is.
-fn in_use(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    // Those with a hyphen are the starts of names that earlier builds used.
-    let own: &[&str] = match folder.file_name().and_then(|it| it.to_str()) {
-        Some("chain") => &["voted"],
-        Some("consensus") => {
-            &[kestrel_consensus::MARKS_FOLDER, "votes-", "copy-of-votes-", "recent-"]
-        }
-        _ => &[],
-    };
-    let mut entries = list(folder)?;
-    entries.retain(|entry| {
-        let name = entry.file_name().unwrap_or_default().to_string_lossy();
-        !entry.is_dir()
-            || own.iter().any(|it| name == *it || (it.ends_with('-') && name.starts_with(it)))
-    });
-    Ok(entries)
 }
 
 fn move_all(entries: &[PathBuf], to: &Path) -> io::Result<()> {

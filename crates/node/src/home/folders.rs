@@ -43,10 +43,6 @@ impl Home {
 /// The start of the name of a subfolder with data that an operator has set aside.
 pub(super) const ASIDE: &str = "aside-";
 
-pub(super) fn is_aside(entry: &Path) -> bool {
-    entry.file_name().is_some_and(|it| it.to_string_lossy().starts_with(ASIDE))
-}
-
 pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
 }

@@ -12,6 +12,7 @@ use kestrel_ledger::Certificate;
 use super::{
     Home, HomeError, RESTORED_FILE, create_durably, data_folders,
     folders::{list, present},
+    names::own_entries,
 };
 
 /// The folder in a backup that is an archive of blocks.
@@ -95,13 +96,18 @@ fn mark(folder: &Path) -> io::Result<()> {
     File::create(folder.join(RESTORING_FILE)).and_then(|_| sync_folder(folder))
 }
 
-/// Not those in a folder that was set aside.
+/// The node's own, also those in its subfolders.
 fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let inner = ["voted", kestrel_consensus::MARKS_FOLDER].map(|it| folder.join(it));
     let mut files = Vec::new();
-    for folder in present([folder.into()].into_iter().chain(inner))? {
-        files.extend(list(&folder)?.into_iter().filter(|it| !it.is_dir()));
+    for folder in present([folder.into()])? {
+        files.extend(own_entries(&folder)?);
     }
+    for inner in ["voted", kestrel_consensus::MARKS_FOLDER].map(|it| folder.join(it)) {
+        if files.contains(&inner) {
+            files.extend(list(&inner)?);
+        }
+    }
+    files.retain(|it| !it.is_dir());
     Ok(files)
 }
 

@@ -43,7 +43,10 @@ impl Store {
             // A power cut can keep an anchor, and take its last frames.
             self.seal_anchor(name, frame.min(log.synced), names)?;
         }
-        let is_obsolete = |name: &&String| OBSOLETE_ENDINGS.iter().any(|it| name.ends_with(it));
+        let is_obsolete = |name: &&String| {
+            let is_numbered = name.bytes().take(8).all(|it| it.is_ascii_hexdigit());
+            is_numbered && OBSOLETE_ENDINGS.iter().any(|it| name.ends_with(it))
+        };
         Ok(listed.iter().filter(is_obsolete).try_for_each(|name| self.0.files.disk.remove(name))?)
     }
 
