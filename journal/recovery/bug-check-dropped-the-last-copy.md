@@ -18,7 +18,7 @@ The process now keeps in memory each sector that differs after the pages are dro
 
 **Cost.** Without direct reads, a check reads whole windows of 2 MiB, and reads twice what was not cached. A write to that file waits for the window. Elsewhere each written file costs one `fstat`, and each write a shared lock. None of this was timed.
 
-**Limits.** At most 256 MiB are kept, and only until the process ends. Frames of the log that only the cache has are still not saved: the pieces and the blocks give those back.
+**Limits.** At most 256 MiB are kept, and only until the process ends. Frames of the log that only the cache has [needed another fix](../state/bug-check-left-frames-in-the-cache.md).
 
 **Tests.** `without_direct_reads_a_check_finds_hidden_rot_and_saves_the_cached_copy` flips a byte under a real ext4 on a loop device, and is reported as ignored where none can be mounted.
 Without the fix, a second `db verify` still found damage. `rotten_and_bad_sectors_read_as_they_were_cached_and_follow_later_writes` needs no privilege.

@@ -91,10 +91,12 @@ impl Writer {
         }
         let (Draft { records, extents, is_block, .. }, root) = (draft, target.root);
         let (sequence, top) = (*self.stored.sequence + 1, self.stored.top.clone());
-        if self.is_head(height, root) && records.all().is_empty() && !self.has_stale_suspicion() {
+        if self.is_head(height, root) && records.all().is_empty() && !self.has_stale_header() {
             return Ok(None);
         }
-        let oldest = self.still_restorable(height, root).next().map(|it| &it.snapshot);
+        let drops_older = self.needs_rotten_segment();
+        let oldest = self.still_restorable(height, root).next().filter(|_| !drops_older);
+        let oldest = oldest.map(|it| &it.snapshot);
         let restore = oldest.map_or(sequence, |oldest| *oldest.sequence);
         let is_jump = top.hash != root && !is_block;
         // A block leaves a complete state complete, and there the walk would cost the most.
@@ -140,14 +142,23 @@ impl Writer {
             self.imports += 1;
             self.merges.spend(top.sizes.bases.saturating_sub(before), &self.config);
         }
+        self.restorable.retain(|_| !drops_older);
         self.advance(&header, top);
         assert_eq!(self.stored.top.hash, root, "the records do not give the root");
         Ok(Some(frame))
     }
 
-    /// Whether the last frame calls the store suspect, although the search has ended since.
-    pub fn has_stale_suspicion(&self) -> bool {
-        !self.is_suspect && self.log.last.is_some_and(|last| last.suspect)
+    /// Whether the last frame calls the store suspect although the search has ended, or needs a rotten segment.
+    pub fn has_stale_header(&self) -> bool {
+        let was_suspect = self.log.last.is_some_and(|last| last.suspect);
+        !self.is_suspect && (was_suspect || self.needs_rotten_segment())
+    }
+
+    /// Whether a restart would read a rotten segment, although all of its changes have been merged.
+    fn needs_rotten_segment(&self) -> bool {
+        let rotten = self.merges.rewrite_through;
+        let merged = |last: Header| last.start.max(1)..self.stored.top.unmerged;
+        self.log.last.is_some_and(|last| merged(last).contains(&rotten))
     }
 
     /// What the frame makes of `top`, whose older versions stay readable.

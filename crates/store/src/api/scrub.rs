@@ -15,7 +15,7 @@ use super::Store;
 use crate::cores::Cores;
 use crate::draft::{Draft, Target, collides};
 use crate::error::{Error, Result};
-use crate::files::{CellFile, or_unopened};
+use crate::files::{CellFile, Name, or_unopened};
 use crate::keys::{Edge, Keys, below};
 use crate::log::Segment;
 use crate::params::SCRUB_SLICE_BYTES;
@@ -109,10 +109,36 @@ impl Store {
         for file in self.needed() {
             damaged.extend((!self.check_file(&file)?).then(|| file.name()));
         }
+        damaged.extend(self.check_unsealed_heaps()?);
         if !damaged.is_empty() {
             self.0.writer.lock().hurry();
         }
         Ok(Report { damaged_files: Vec::from_iter(damaged), ..report })
+    }
+
+    /// Cells that no piece has are checked by the checksums in their frames. Returns the heaps that fail.
+    fn check_unsealed_heaps(&self) -> Result<Vec<String>> {
+        let (files, mut used, mut damaged) = (&self.0.files, BTreeMap::new(), Vec::new());
+        let top = self.0.writer.lock().stored.top.clone();
+        top.each_range(Position::ROOT, &mut |_, index| {
+            used.extend(index.files().map(|file| (file.name, file.clone())))
+        });
+        for needed in self.needed() {
+            let Needed::Segment(segment, _) = needed else { continue };
+            let frames = segment.read(&*or_unopened(files.disk.open(&segment.name())));
+            for span in frames.iter().flat_map(|frame| &frame.spans) {
+                if let Some(heap) = used.get(&Name::Heap(span.heap)).filter(|it| !it.is_rotten())
+                    && span.intact_in(files).is_none()
+                {
+                    if files.is_away() {
+                        return Err(Error::DiskAway);
+                    }
+                    heap.mark_rotten();
+                    damaged.push(heap.name.to_string());
+                }
+            }
+        }
+        Ok(damaged)
     }
 
     /// Returns the files of a piece that are found damaged. It may have been replaced since it was listed.
@@ -178,10 +204,10 @@ impl Store {
         true
     }
 
-    /// Writes an empty frame once the search has ended. On a halted chain no other would say so.
-    pub(super) fn note_end_of_search(&self) -> Result<()> {
+    /// Writes an empty frame if the last one is out of date. On a halted chain no other would come.
+    pub(super) fn renew_header(&self) -> Result<()> {
         let mut writer = self.0.writer.lock();
-        let Some(head) = self.head().filter(|_| writer.has_stale_suspicion()) else {
+        let Some(head) = self.head().filter(|_| writer.has_stale_header()) else {
             return Ok(());
         };
         let target = Target::bare(head.root());

@@ -3,8 +3,8 @@
 //! After the last known sync, the log ends before its first bad frame, which a crash has torn. Without
 //! any such frame it ends with the last one that has all of its records.
 //!
-//! Only the device is asked. The kernel keeps the pages of a sync that has failed, and never writes
-//! them, so frames that were built on those would be lost at the next boot.
+//! For frames after that sync, only the device is asked. The kernel keeps the pages of a sync that has failed,
+//! and never writes them, so frames that were built on those would be lost at the next boot.
 
 use std::collections::BTreeMap;
 
@@ -47,6 +47,7 @@ impl Log {
             }
         }
         log.find_end(files)?;
+        log.find_cached_end(files);
 
         let end = log.last.map_or(log.synced, |last| last.sequence) + 1;
         log.has_lost_its_end = log.last.map_or(0, |last| last.sequence) < log.synced;
@@ -91,6 +92,22 @@ impl Log {
             self.last = Some(frame.header);
         }
         Ok(heaps.values().try_for_each(|heap| heap.handle.sync())?)
+    }
+
+    /// Synced frames that the device has lost may still be in the page cache. They count only if that has the
+    /// whole log. Else the opening would write a frame on top of them, before any merge could save them.
+    fn find_cached_end(&mut self, files: &Files) -> Option<()> {
+        let synced = self.synced;
+        self.last.is_none_or(|last| last.sequence < synced).then_some(())?;
+        let open = |it: &Segment| or_unopened(files.disk.open(&it.name()));
+        let segments = self.segments.iter().rev().filter(|it| it.first <= synced);
+        let segments = segments.map(|it| Segment { end: it.end.min(synced + 1), ..*it });
+        let newest = segments.clone().next()?;
+        let last = newest.read(&*open(&newest)).pop()?.header;
+        let mut needed = segments.take_while(|it| it.end > last.start);
+        needed.all(|it| it.is_whole(&*open(&it), last.start)).then_some(())?;
+        (self.last, self.cached_end) = (Some(last), Some(newest.first));
+        Some(())
     }
 
     /// Comes before the first new frame, which whatever is left beyond the end would spoil. An empty

@@ -390,3 +390,41 @@ fn a_heap_that_has_rotted_gets_no_more_cells() {
     import(right, ALL);
     assert_eq!(heap.size().unwrap(), before);
 }
+
+/// What `kestrel db verify` does. Returns the damaged files, and the store after a boot.
+fn verify_and_boot(mut owner: Owner) -> (Vec<String>, Store) {
+    owner.restart();
+    let damaged = owner.store.check().unwrap().damaged_files;
+    maintain(&owner.store);
+    owner.store.flush().unwrap();
+    (damaged, owner.boot(0).store)
+}
+
+#[test]
+fn a_check_saves_the_frames_that_only_the_cache_has() {
+    for (skipped, segments) in [(0, 1), (1, 1), (0, 4)] {
+        let owner = with_many_segments();
+        let head = owner.store.head();
+        for name in owner.names("log").iter().rev().skip(skipped).take(segments) {
+            rot_whole(&owner.disk, name);
+        }
+        let (damaged, booted) = verify_and_boot(owner);
+        assert!(booted.head() == head && booted.is_complete() && !booted.is_suspect());
+        assert_eq!(damaged.len(), segments);
+        assert!(booted.check().unwrap().is_sound());
+    }
+}
+
+#[test]
+fn a_check_reads_the_cells_that_no_piece_has_from_the_device_too() {
+    let (disk, head) = (MemoryDisk::new(), loaded(ACCOUNTS).head().unwrap());
+    let store = Store::open_on(disk.clone(), CACHED).unwrap();
+    store.jump(0, head.root()).unwrap();
+    store.import(&[head.prove(&[leaf(7777, 0).key]).unwrap()]).unwrap();
+    store.flush().unwrap();
+    let owner = Owner { disk, store, blocks: Vec::new() };
+    let held = owner.accounts_after_a_boot();
+    let heap = rot_account(&owner, "heap", 7777);
+    let (damaged, booted) = verify_and_boot(owner);
+    assert_eq!((damaged, booted.check().unwrap().leaves), (vec![heap], held));
+}
