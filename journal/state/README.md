@@ -22,6 +22,7 @@
 
 ## Bugs
 
+- [A check left frames and cells in the page cache](bug-check-left-frames-in-the-cache.md). If the device had lost the end of the state's log and the cache still had it, `db verify` did not save it.
 - [A node held the version that it started with for good](bug-first-version-held.md). With no fault at all, a node never freed the files of its first state or the history of later changes.
 - [A node answered from the state of another chain](bug-foreign-state.md). A node that was given another chain's snapshot served its balances as final.
 - [An idle validator's memory crept up, and we found no leak](bug-idle-heap.md). The audit of `59d6e77` saw an idle validator's resident memory rise by about 1 KB a block.
