@@ -2,7 +2,7 @@
 
 > **Partly replaced.** These runs had hints, which have since given way to [slices](../consensus/streaming.md).
 
-- **Decision.** We change nothing. Neither skipping such leaders nor ignoring their hints put the joiner on duty, and
+- **Decision.** At first we changed nothing. [Reads on a leader's word are now bounded](#with-slices). Neither skipping such leaders nor ignoring their hints put the joiner on duty, and
   empty blocks get round any rule for whom to skip.
 - **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s.
 - **Status.** Open, and among [the known issues](../../docs/known-issues.md#known-issues).
@@ -49,7 +49,35 @@ leaders must carry all the honest load in their turns. Besides, the engine skips
 from. To make it skip another, a validator would have to drop that leader's votes, and liars who had spoilt an honest
 leader's turn could then take it out of the quorum.
 
-## The test
+## With slices
 
-`leaders_that_waste_their_turns_make_no_vote_of_a_slow_validator_late` shows it in simulated time, and is expected to
-fail.
+A review of the code found that the expected failure of this entry had been deleted, and that slices let a leader cause more reads than hints had. We ran the scenario
+again at `c8a741eb`, with a log of each load. Each flood made the joiner fetch 32,000 paths, in eight batches that took up to 2.3 s each. They went on after
+their view had failed, and shared the link with the next honest block's.
+
+Two rules now bound that:
+
+- The reads for a view that ends with no notarized block are cancelled.
+- A node counts the transfers that it has read on each leader's word, less those of that leader's notarized blocks. Above 4,096 it reads nothing ahead for that leader.
+  A debt is used in place of strikes, since a leader could get round those by making every second block a true and empty one.
+
+One run each, with seed 1, on a busy machine:
+
+| Build | The two leaders | The joiner's votes in 75 s | Late ones | Queries refused | Duty |
+|---|---|--:|--:|--:|---|
+| `c8a741eb` | Time out and flood | 1 | 1 | 36% | None |
+| Both rules | Time out and flood | 30 | 13 | 10% | None |
+| Both rules | Only time out | 47 | 1 | 0% | 3.9 s |
+
+The rules were not timed apart. **The scenario still fails.** By calculation, a flood's own bytes take that link 1.5 s: 4.6 MB, twice over, since in a set of seven each validator is sent all pieces.
+The honest blocks after two wasted turns had up to 19,000 keys, which took it over a second more.
+
+Relays could hold back the pieces of a leader in debt until it has proposed. We did not build that. The leader could simply propose its junk, and an honest one on a thin link, whose turn had
+failed once, would then have less time for its next. What would close it is a limit on the size of a block that depends on its leader's record.
+
+**The cost.** An honest leader whose turn of over 4,096 transfers fails is not read ahead in its next turns, until those have carried about as many. Votes on those blocks come later. That was not measured.
+
+## The tests
+
+`a_leader_whose_slices_came_to_nothing_is_not_read_again` and `the_reads_for_a_view_that_fails_are_cancelled`, in `consensus/tests/cluster/slices.rs`. Each has a planted bug.
+What remains is a matter of time, which only `scenarios/attacks/leaders-waste.toml` shows.

@@ -31,6 +31,10 @@ impl Certified {
         self.0.borrow().contains(&(round, block))
     }
 
+    pub fn has_any_of(&self, round: Round) -> bool {
+        self.0.borrow().iter().any(|(certified, _)| *certified == round)
+    }
+
     /// Waits until `block` has a certificate from `round`.
     pub async fn in_round(&self, round: Round, block: Commitment) {
         let _ = self.0.subscribe().wait_for(|known| known.contains(&(round, block))).await;

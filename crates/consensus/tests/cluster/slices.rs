@@ -86,6 +86,30 @@ async fn of_a_flood_of_slices_about_one_limit_is_read() {
 }
 
 #[tokio::test]
+async fn a_leader_whose_slices_came_to_nothing_is_not_read_again() {
+    let (network, plan) = attacked(Behaviour::SliceFlood, 4, 0);
+    while plan.counts().get(&Behaviour::SliceFlood) < Some(&6) {
+        network.blocks(1).await;
+    }
+    // A turn of which only a little was read is forgiven.
+    let most = network.genesis().validators().block_limit(network.genesis()) * 3 / 2;
+    let read = Vec::from_iter(network.record.lock().read.values().map(Vec::len));
+    assert!(!read.is_empty() && read.iter().all(|it| *it <= most), "{read:?}");
+}
+
+#[tokio::test]
+async fn the_reads_for_a_view_that_fails_are_cancelled() {
+    let mut network = Network::new(4, 0, 1000);
+    network.corrupt(0, &Plan::fixed(0, vec![Behaviour::NoBlock, Behaviour::SliceFlood], 1.0));
+    network.behaviour(1).hangs_ahead.store(true, SeqCst);
+    network.start(0..4);
+    network.until("a slice that is read", |log| log.read.contains_key(&1)).await;
+    network.kill([0]).await;
+    let hung = || std::sync::Arc::strong_count(&network.behaviour(1).hung_reads) - 1;
+    network.until("the end of those reads", |_| hung() == 0).await;
+}
+
+#[tokio::test]
 async fn a_block_gets_its_votes_whatever_false_slices_it_leaves_out() {
     let (network, _) = attacked(Behaviour::FalseSlices, 4, 5);
     let is_true = |block: &Block| block.transfers().iter().all(|it| it.to.0 == [0; 32]);

@@ -6,6 +6,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Instant};
 
+use commonware_consensus::types::Round;
 use kestrel_ledger::{Block, Draft, Genesis, Header, Transfer, ValidatorSet, engine::Context};
 use kestrel_trie::Hash;
 use tokio::{sync::mpsc::UnboundedReceiver, task::JoinSet};
@@ -27,11 +28,15 @@ impl Reviews {
         let mut following = JoinSet::new();
         while let Some(stream) = opened.recv().await {
             while following.try_join_next().is_some() {}
+            if self.unproven.is_in_debt(stream.roster.leader(stream.round)) {
+                continue;
+            }
             let reviews = self.clone();
             following.spawn(async move {
                 tokio::select! {
                     biased;
                     () = reviews.progress.wait_for(|now| now.round > stream.round) => {}
+                    never = reviews.charge(&stream) => match never {},
                     Some((draft, parent)) = reviews.draft(&stream) => {
                         reviews.execute_ahead(&stream, draft, parent).await;
                     }
@@ -42,9 +47,19 @@ impl Reviews {
         Error::Stopped(Part::Blocks)
     }
 
-    /// A read that has begun is finished whatever happens, since this node's execution of the block may be
+    async fn charge(&self, stream: &Stream) -> Infallible {
+        let mut number = 0;
+        while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
+            self.unproven.read(stream.roster.leader(stream.round), transfers.len());
+            number += 1;
+        }
+        std::future::pending().await
+    }
+
+    /// A read that has begun is finished unless its view fails, since this node's execution of the block may be
     /// waiting for it.
-    async fn read(&self, stream: &Stream) -> Infallible {
+    async fn read(self: &Arc<Self>, stream: &Stream) -> Infallible {
+        let round = stream.round;
         let protocol = stream.roster.set.protocol_in(stream.round.epoch().get(), &self.genesis);
         let (mut reads, mut number) = (JoinSet::new(), 0);
         while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
@@ -52,16 +67,26 @@ impl Reviews {
                 if reads.len() == READ_AT_ONCE {
                     reads.join_next().await;
                 }
-                let (host, batch) = (self.host.clone(), batch.to_vec());
+                let (reviews, batch) = (self.clone(), batch.to_vec());
                 let read = move || {
-                    let (host, batch) = (host.clone(), batch.clone());
-                    tokio::spawn(async move { host.read_ahead(batch, protocol).await })
+                    let (reviews, batch) = (reviews.clone(), batch.clone());
+                    tokio::spawn(async move {
+                        tokio::select! {
+                            is_done = reviews.host.read_ahead(batch, protocol) => is_done,
+                            () = reviews.fails(round) => true,
+                        }
+                    })
                 };
                 reads.spawn(async move { while let Ok(false) = read().await {} });
             }
             number += 1;
         }
         std::future::pending().await
+    }
+
+    /// Returns if this node leaves `round` with no block notarized in it.
+    async fn fails(&self, round: Round) {
+        self.progress.wait_for(|now| now.round > round && !self.certified.has_any_of(round)).await;
     }
 
     /// The block as far as it is known without its header, and its parent, once a quorum stands behind that.
