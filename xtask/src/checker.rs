@@ -6,6 +6,7 @@ use anyhow::Result;
 
 use crate::{
     python::interpreter,
+    shipped,
     tools::{build_commands, cargo, run, target_folder},
 };
 
@@ -27,19 +28,20 @@ pub fn test() -> Result<()> {
     python(&["-m", "pytest", "-q", "checker"])
 }
 
-/// The short form of every fault.
+/// The short form of every fault. [`shipped::build`] must have run.
 pub fn short_faults() -> Result<()> {
     build_commands()?;
     let (lab, out) = (in_target("--lab", "debug/kestrel-lab")?, in_target("--out", "tmp/faults")?);
-    python(&[&SHORT_FAULTS[..], &[&lab, &out]].concat())
+    python(&[&SHORT_FAULTS[..], &[&lab, &out, &on_shipped()?]].concat())
 }
 
 /// Runs fault scenarios on a release build, and judges their records. The whole timed batch includes the
 /// [`timed`] tests.
 pub fn faults(arguments: &[&str]) -> Result<()> {
+    shipped::build()?;
     cargo("build --locked --release --features adversary,next-protocol")?;
     let lab = in_target("--lab", "release/kestrel-lab")?;
-    let scenarios = python(&[&["-m", "faults", &lab], arguments].concat());
+    let scenarios = python(&[&["-m", "faults", &lab, &on_shipped()?], arguments].concat());
     if is_timed_batch(arguments) { scenarios.and(timed()) } else { scenarios }
 }
 
@@ -65,6 +67,10 @@ fn is_timed_batch(arguments: &[&str]) -> bool {
 /// Judges the record of one run.
 pub fn check(arguments: &[&str]) -> Result<()> {
     python(&[&["-m", "kestrel_checker"], arguments].concat())
+}
+
+fn on_shipped() -> Result<String> {
+    Ok(format!("--shipped={}", shipped::path()?.display()))
 }
 
 fn in_target(option: &str, path: &str) -> Result<String> {

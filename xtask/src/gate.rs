@@ -1,11 +1,11 @@
 //! What a change must pass, and the part of that which is quick.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::{
     api, checker, fuzz, mutants, packages, peers, pins,
     programs::{self, Program},
-    sim,
+    shipped, sim,
     stages::{Stages, at_most, side_by_side},
     tools::{cargo, succeeds},
     typescript,
@@ -47,6 +47,8 @@ pub fn whole() -> Result<()> {
             stages.run("packages", packages::check);
         },
         &|| _ = stages.run("benches/peers", peers::check),
+        &|| _ = stages.run("release build", shipped::build),
+        &|| _ = stages.run("larger model check", || larger_model_check(&computing)),
     ]);
     stages.run("simulator", sim::fixed_batch);
     side_by_side(&[&|| run(&stages, 2, &networks), &|| {
@@ -66,7 +68,12 @@ fn build(stages: &Stages) -> Vec<Program> {
 }
 
 fn run(stages: &Stages, at_once: usize, programs: &[Program]) {
-    at_most(at_once, programs, |program| _ = stages.run(&program.name, || program.run()));
+    at_most(at_once, programs, |program| _ = stages.run(&program.name, || program.run(&[])));
+}
+
+fn larger_model_check(programs: &[Program]) -> Result<()> {
+    let model = programs.iter().find(|program| program.name == "safety/model");
+    model.context("there is no model check")?.run(&["--ignored"])
 }
 
 fn lint(stages: &Stages) {

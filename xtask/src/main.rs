@@ -13,6 +13,7 @@ mod pins;
 mod programs;
 mod python;
 mod scenarios;
+mod shipped;
 mod sim;
 mod stages;
 mod tools;

@@ -59,13 +59,15 @@ impl Program {
     }
 
     /// Prints its output in one piece, but for the lines of the tests that passed.
-    pub fn run(&self) -> Result<()> {
+    pub fn run(&self, arguments: &[&str]) -> Result<()> {
         let logs = target_folder()?.join("test-logs");
         fs::create_dir_all(&logs)?;
         let path = logs.join(self.executable.file_name().unwrap_or_default());
+        let path = path.with_extension(arguments.concat());
         let log = File::create(&path)?;
         let most = thread::available_parallelism()?.get().min(MOST_AT_ONCE).to_string();
         let status = Command::new(&self.executable)
+            .args(arguments)
             .current_dir(&self.folder)
             .env("CARGO_MANIFEST_DIR", &self.folder)
             // Plain `cargo test` draws new cases of each property. Here a verdict must not be one of chance.

@@ -60,7 +60,10 @@ fn batch_holds(namespace: &[u8], transfers: &[&Transfer]) -> bool {
     if let Some(hollow) = crate::hollow::get() {
         return hollow.all_signed(transfers.len());
     }
-    if has_only_avx2() {
+    // So that one machine can run a network with both.
+    let takes_other = cfg!(feature = "adversary")
+        && std::env::var_os("KESTREL_OTHER_SIGNATURE_LIBRARY").is_some();
+    if has_only_avx2() != takes_other {
         batch_holds_by::<ed25519::PublicKey>(namespace, transfers)
     } else {
         batch_holds_by::<VerifyingKey>(namespace, transfers)

@@ -245,10 +245,10 @@ fn the_rule_keeps_its_promises() {
 }
 
 #[test]
-#[ignore = "takes many minutes"]
+#[ignore = "takes minutes: `cargo xtask test` runs it"]
 fn the_rule_keeps_its_promises_in_larger_runs() {
     let any_disk = &[Disk::Kept, Disk::Wiped, Disk::Old(0), Disk::Old(1)];
-    for setup in [
+    let setups = [
         Setup { disks: OLD_TOO, ..SMALL },
         Setup { sets: REPLACED, disks: OLD_TOO, ..SMALL },
         Setup { liar: Some(3), disks: any_disk, restarts: 3, ..SMALL },
@@ -272,7 +272,11 @@ fn the_rule_keeps_its_promises_in_larger_runs() {
             ..SMALL
         },
         Setup { disks: &[Disk::Damaged, Disk::Wiped], liar: Some(3), ..SMALL },
-    ] {
-        setup.check();
-    }
+    ];
+    // The last three have as many states as the first seven.
+    std::thread::scope(|scope| {
+        for half in setups.chunks(7) {
+            scope.spawn(|| half.iter().for_each(|setup| setup.check()));
+        }
+    });
 }
