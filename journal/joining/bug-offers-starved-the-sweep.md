@@ -19,4 +19,14 @@ On a real node a roll begins when the fill stands still, so this should cost onl
 | The sweep ignores queued offers | By reasoning, a herd would ask its full peers for what neighbours offer |
 | **Drop the offers only while nothing is supplied** | Chosen. The two tests passed 150 times each |
 
-The bug has no test that fails every time without the fix.
+## Why the offers were not fetched
+
+A later reading of the code gave a cause. Only the first chunk of a queue is ever assigned, and one that fails goes back to the front. A peer with a rotten cell
+in that chunk fails it each time, and rests for up to 2 s. After 3 s the whole queue is stale and is dropped. The next lap queues the same chunks in the same order,
+so those behind the rotten one are never asked for. We did not confirm that in the runs that had failed.
+
+To put a failed offer last would not do, by the same reading: with rests of 2 s, at most two offers of a scan are tried before it is stale.
+
+## The test
+
+`a_sweep_takes_over_the_offers_once_they_bring_nothing`, which the planted bug `offers-starve-the-sweep` fails.

@@ -16,7 +16,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | If the hole is the root, one cell that is lost everywhere may keep all other accounts from being rebuilt | Read | Destroy every state, and give the nodes a backup that lacks one cell |
 | A validator's disk may pass for a good one if it is that of a twin that stood aside, or of a retired validator under another key | Other old disks did | Restart a quorum so, cut off from the rest |
 | Founders whose genesis files differ only in `block_limit` have one chain id | Read | Found a chain so, and fill its blocks |
-| The two signature libraries must give one verdict, and only unit tests compare them | Read | Run one network on processors with and without AVX-512 |
 | Drafts across an epoch's end or a switch [gave one way to a wrong vote](../runs/attacking-the-faster-node.md). A `Transition` still does not name its tariff | Read | Switch the protocol under load, with both fees and late slices |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 | A backup whose highest block is rotten may allow no plain restore | Read | Flip a byte in that block, and restore |

@@ -108,9 +108,6 @@ fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_f
     let in_the_new_set = height(&shell) + 5;
     eventually(|| height_of(&shell, "kept") > Some(in_the_new_set));
     assert!(following.stop(Signal::TERM).success());
-    // It may have been stopped between taking a block and naming its height.
-    await_history(&shell, 1);
-    shell.ok("db backup --home net/node1 kept");
 
     let top = height_of(&shell, "kept").unwrap();
     await_height(&shell, 0, top + 1);

@@ -162,6 +162,14 @@ fn scattered_accounts_cost_only_the_hashes_that_prove_them() {
     assert!(received <= least * 104 / 100, "{received}, where {least} would do");
 }
 
+/// A known issue. Those hashes grow with the state, and the megabyte that is to spare does not.
+#[test]
+#[should_panic(expected = "more than the whole state")]
+fn the_hashes_that_prove_scattered_accounts_fit_within_the_size_of_the_state() {
+    let (received, _) = fill_from_a_sparse_peer_and_then_a_complete_one(100_000);
+    assert!(received <= 40 * 100_000 + 1_000_000, "{received}, more than the whole state");
+}
+
 #[test]
 fn a_fill_does_not_take_scattered_accounts_while_a_complete_peer_restarts() {
     simulate(async {
