@@ -325,3 +325,10 @@ of the state at height 24. The other two had fallen back to height 20, and could
 keys there. The chain halted for 62 s. Those two then jumped, and all four stayed at 99.98% until the run ended 85 s
 later. We infer that the missing cells had changed in blocks 21 to 24, so that the disks together could still have
 rebuilt them. [A node now does that](../recovery/bug-changed-cells-lost-after-a-jump.md).
+
+## How the promises have changed since
+
+Some statements of [promises.md](../../docs/promises.md) differ from this list. A3 used to assume that no key runs twice at
+once. P19 now lets a first vote wait, since it conflicted with P14. P36 used to have a read error of 10 s stop the node.
+P35 used to free room on an incomplete node too, which could delete blocks that P14 protects. P16 and P43 follow [the limit on blocks](../../docs/consensus.md#timing): the cap was 40,000, and
+blocks grew only as fast as the slowest validator could follow. A leader's word can make a joiner fetch for one full block a view, where it was twice a recent block.

@@ -80,7 +80,7 @@ pub struct Shape {
     /// How many of the newest final blocks each node keeps [default: all]
     #[arg(long, value_name = "B")]
     history_blocks: Option<NonZeroU64>,
-    /// The most transfers in a block, up to 65535. The default suits 4 cores and 1 Gbit/s
+    /// The most transfers in a block, up to 65535. The default suits 4 fast cores and 1 Gbit/s
     #[arg(long, value_name = "N", default_value_t = BLOCK_LIMIT, value_parser = parse_block_limit)]
     block_limit: NonZeroU16,
     // With it, damage to one node's files does not reach the others. The gain was not measured. It
