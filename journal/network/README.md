@@ -37,6 +37,7 @@
 - [A name stuck to the machine that it had left](bug-name-stuck-to-the-wrong-node.md). A connection looks its name up again every 15 s, and ends if the address is gone or the wrong node answers.
 - [Where UDP passed a handshake but not a block, the chain all but stopped](bug-no-way-back-from-bad-udp.md). A QUIC connection that does not deliver is ended, and if its replacement fails too, that path is left to TCP for a while.
 - [A standby fetched nothing from its primary](bug-standby-never-called-its-primary.md). A node greets its own advertised address if that is a validator's, and uses it if another process answers.
+- [One faulty validator could take every other validator's disk](bug-validator-took-the-disks.md). Validators are now charged for the disk's time too, beyond a short wait that is free, and so are searches by hash and short subtrees.
 - [One address could shut all others out of a port](bug-work-that-could-not-wait.md). At the state port every call passes the rate limit on its own, also in a connection's first bytes.
 
 ## Replaced

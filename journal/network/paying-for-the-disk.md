@@ -47,7 +47,5 @@ so a busy machine does not raise the charge.
 
 ## What remains
 
-- A faulty validator is not charged for the disk.
-- Subtrees and searches by hash are not either. A subtree is one long read that its bytes pay for. A search can make up
-  to 121 random reads.
+- Validators, subtrees and searches by hash were not charged. [They are now](bug-validator-took-the-disks.md).
 - It was measured on an emulated disk with one queue, and not on a real one at 1.5 billion accounts.

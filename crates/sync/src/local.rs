@@ -122,6 +122,17 @@ impl Local {
         recent.cover(target, keys).pieces()
     }
 
+    /// Whether some of the sorted `keys` are not in memory, and this node is reading all of those anyway.
+    pub fn is_loading_all(&self, version: &Version, keys: &[Key]) -> bool {
+        let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
+        let mut cover = recent.cover(Target::of(version), keys);
+        let lacks_any = !cover.rest.is_empty();
+        for load in &under_way {
+            load.groups.iter().for_each(|group| _ = cover.take(load.height, &group.prefixes));
+        }
+        lacks_any && cover.rest.is_empty()
+    }
+
     /// The least proof of the sorted `keys` for a peer. What this node has read or is reading for
     /// itself is not read again. `None` if it would take a read, and not `may_read`. It blocks.
     pub fn prove(

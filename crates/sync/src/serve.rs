@@ -32,7 +32,7 @@ use self::meter::Meter;
 use crate::Syncer;
 use crate::local::Local;
 use crate::params::serve::{
-    A_SLOW_READ, PARK_BLOCKS, PARK_FOR, PARK_POLL, STEP, STRANGERS_DISK_SHARE,
+    A_LONG_READ, A_SLOW_READ, DISK_SHARE, MEMBERS_FREE_WAIT, PARK_BLOCKS, PARK_FOR, PARK_POLL, STEP,
 };
 use crate::stats::ServerStats;
 use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Target};
@@ -224,9 +224,7 @@ impl Inner {
             }
             _ => Err(Refusal::NotHeld),
         };
-        let is_stranger = matches!(bill.payer.class, Class::Stranger);
-        let (workers, mut draft) =
-            (bill.workers(), Draft::new(request, version).for_stranger(is_stranger));
+        let (workers, mut draft) = (bill.workers(), Draft::new(request, version));
         loop {
             // Each step goes to the back of the queue, so a long request holds up no short one.
             let (purpose, bill) = (bill.payer.purpose, bill.clone());
@@ -309,9 +307,14 @@ impl Bill {
             draft.step(now(), local).inspect_err(|error| tracing::warn!(%error, "cannot serve"));
         let cpu = self.workers().time(cpu_time).saturating_sub(began[0]);
         let mut disk = A_SLOW_READ * draft.slow_reads as u32;
-        if draft.reads_cold_paths() {
+        let is_long = matches!(&body, Ok(Some(body)) if body.data().len() >= A_LONG_READ);
+        if draft.has_caused_its_waits(local, is_long) {
             let waited = self.workers().time(busy_time).saturating_sub(began[1] + cpu);
-            disk = disk.max(waited.div_f64(STRANGERS_DISK_SHARE));
+            let waited = match self.payer.class {
+                Class::Member => waited.saturating_sub(MEMBERS_FREE_WAIT),
+                Class::Stranger => waited,
+            };
+            disk = disk.max(waited.div_f64(DISK_SHARE));
         }
         let reads = budget.lock().as_cpu(disk);
         self.charge(Cost { bytes: 0, cpu: cpu + reads });

@@ -35,7 +35,12 @@ pub(crate) struct Ingress {
     workers: Arc<Semaphore>,
     /// For transfers that seem useless, with its clock.
     waste: Mutex<(Allowance<Origin>, Instant)>,
+    /// Whose forgeries have gone beyond that allowance since the last final block.
+    forgers: Mutex<HashSet<Forger>>,
 }
+
+/// A validator is told apart by its key, so that nobody at its address can have it refused.
+pub(crate) type Forger = (Origin, Option<[u8; 32]>);
 
 /// A batch is not worth checking. These accounts were read to find that out.
 pub(crate) struct Junk(pub Accounts);
@@ -45,7 +50,8 @@ impl Ingress {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let workers = (cores / 2).max(2);
         let waste = (Allowance::per_second(WASTE_A_BLOCK, A_BLOCK, largest_batch), Instant::now());
-        Self { workers: Arc::new(Semaphore::new(workers)), waste: waste.into() }
+        let workers = Arc::new(Semaphore::new(workers));
+        Self { workers, waste: waste.into(), forgers: Mutex::default() }
     }
 
     /// Runs `work` on a blocking thread. Its slot is held until it ends, even if the caller gives up.
@@ -64,7 +70,19 @@ impl Ingress {
         allowance.take(*clock, origin, transfers)
     }
 
+    /// So many signatures were checked in vain, since one of them was bad.
+    pub fn on_forgery(&self, forger: Forger, transfers: usize) {
+        if !self.may_waste(forger.0, transfers) {
+            self.forgers.lock().insert(forger);
+        }
+    }
+
+    pub fn refuses(&self, forger: &Forger) -> bool {
+        self.forgers.lock().contains(forger)
+    }
+
     pub fn on_final(&self) {
+        self.forgers.lock().clear();
         self.waste.lock().1 += A_BLOCK;
     }
 }

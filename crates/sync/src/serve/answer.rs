@@ -18,7 +18,7 @@ use crate::wire::{Asked, Body, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shap
 /// An answer that is being built.
 ///
 /// A subtree and recent paths take one step, whose work is bounded by the size of its reply. Old
-/// paths take several, and so do those that a stranger has read from the disk. To look for a node by hash can take long and yield nothing, so that takes as
+/// paths take several, and so do those that are read from the disk for this request alone. To look for a node by hash can take long and yield nothing, so that takes as
 /// many steps as it needs.
 pub(crate) struct Draft {
     request: Request,
@@ -31,7 +31,6 @@ pub(crate) struct Draft {
     paths: Option<Paths>,
     /// How many keys the last step may have read from a disk that is too slow.
     pub slow_reads: usize,
-    is_for_stranger: bool,
 }
 
 /// The proof of a request's keys, in parts.
@@ -41,24 +40,24 @@ struct Paths {
     /// Each part is the proof of so many of them.
     keys_a_step: usize,
     parts: Vec<Fragment>,
-    /// Whether they are for a stranger, and were not all in memory.
+    /// Whether this node would not otherwise read them all.
     are_cold: bool,
 }
 
 impl Draft {
     pub fn new(request: Request, version: Result<Version, Refusal>) -> Self {
         let (found, search, paths, slow_reads) = Default::default();
-        Self { request, version, found, search, paths, slow_reads, is_for_stranger: false }
+        Self { request, version, found, search, paths, slow_reads }
     }
 
-    /// Makes it read paths from the disk in short steps, between which it can be stopped.
-    pub fn for_stranger(self, is_for_stranger: bool) -> Self {
-        Self { is_for_stranger, ..self }
-    }
-
-    /// Whether it is reading a stranger's paths from the disk.
-    pub fn reads_cold_paths(&self) -> bool {
-        self.paths.as_ref().is_some_and(|paths| paths.are_cold)
+    /// Whether its caller is to pay for the waits of the last step. `is_long` says that the reply was.
+    /// In a store that is being filled, a search also waits for writes.
+    pub fn has_caused_its_waits(&self, local: &Local, is_long: bool) -> bool {
+        match self.request {
+            Request::Paths { .. } => self.paths.as_ref().is_some_and(|paths| paths.are_cold),
+            Request::Subtree { .. } if is_long => false,
+            _ => local.store.is_complete(),
+        }
     }
 
     /// Does the next step, and returns the answer if that was the last.
@@ -71,11 +70,13 @@ impl Draft {
                 let lend = local.sources.lock().lend_disk(now, *is_held, keys);
                 self.slow_reads = if lend == Lend::Dearly { keys } else { 0 };
                 let paths = self.paths.get_or_insert_with(|| Paths::new(store, &version, holes));
-                if self.is_for_stranger && !paths.are_cold {
+                if paths.parts.is_empty() {
                     if let Some(proof) = local.prove(&version, &paths.keys, false)? {
                         return Ok(Some(cut(&proof, holes)));
                     }
-                    (paths.are_cold, paths.keys_a_step) = (true, PATHS_A_SHORT_STEP);
+                    if !local.is_loading_all(&version, &paths.keys) {
+                        (paths.are_cold, paths.keys_a_step) = (true, PATHS_A_SHORT_STEP);
+                    }
                 }
                 return paths.step(local, &version, holes, lend != Lend::Not);
             }

@@ -64,17 +64,44 @@ async fn a_caller_that_hangs_up_pays_for_what_was_done_and_no_more_is() {
 #[tokio::test]
 async fn a_stranger_is_stopped_for_its_use_of_the_disk_although_that_takes_little_cpu_time() {
     let chain = Chain::new(3, 100_000, 4, 0.0);
-    let disk = chain.first_state();
-    let config = ServerConfig { threads: Threads::Dedicated, cores: 100.0, ..server_config() };
-    let server = Server::new(open(disk.clone(), 4), config).unwrap();
+    let server = slow_server(&chain, 5);
     let stranger = async |keys| {
         let request = paths(&chain, Purpose::Query, keys);
         Reply::decode(server.handle_stranger(Purpose::Query, 1, request).await).unwrap().body
     };
-    disk.set_read_time(millis(5));
     assert!(matches!(stranger(1).await, Body::Fragments(_)));
     assert!(matches!(stranger(MAX_KEYS).await, Body::Refused(Refusal::Busy { .. })));
     assert!(is_served(server.handle(2, paths(&chain, Purpose::Query, 1)).await));
+}
+
+/// A server with CPU time to spare, whose disk takes so long for each read.
+fn slow_server(chain: &Chain, read_millis: u64) -> Server {
+    let disk = chain.first_state();
+    let config = ServerConfig { threads: Threads::Dedicated, cores: 100.0, ..server_config() };
+    let server = Server::new(open(disk.clone(), 4), config).unwrap();
+    disk.set_read_time(millis(read_millis));
+    server
+}
+
+#[tokio::test]
+async fn a_validator_is_stopped_for_its_use_of_the_disk_but_others_are_served() {
+    let chain = Chain::new(3, 100_000, 4, 0.0);
+    let server = slow_server(&chain, 3);
+    let ask = async |caller, keys| {
+        is_served(server.handle(caller, paths(&chain, Purpose::Witness, keys)).await)
+    };
+    assert!(!ask("traitor", MAX_KEYS).await);
+    assert!(ask("honest", 1).await);
+}
+
+#[tokio::test]
+async fn a_search_by_hash_is_stopped_for_its_use_of_the_disk() {
+    let chain = Chain::new(3, 100_000, 4, 0.0);
+    let id = |key: Key| NodeId { position: Position::of(&key, 14), hash: Hash(key.0) };
+    let ids = (0..MAX_KEYS).map(|_| id(chain.random_key())).collect();
+    let request = Request::Nodes { purpose: Purpose::Query, ids }.encode();
+    let reply = slow_server(&chain, 2).handle_stranger(Purpose::Query, 1, request).await;
+    assert!(matches!(Reply::decode(reply).unwrap().body, Body::Refused(Refusal::Busy { .. })));
 }
 
 #[test]
