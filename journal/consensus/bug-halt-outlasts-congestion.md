@@ -31,6 +31,7 @@ withholding its `finalize` votes while the quorum needs it. A disk may become qu
 show, after its validator has used up its wakes. To a resting validator such a halt looks the same before and after, so
 a rule that tries within 15 s of the end must try every 15 s throughout. The engine cannot try a view twice, and keeps
 each, so that would undo the bound. Nor is there a sign if round trips stay over a second, though views might succeed.
+[We were wrong about the liar and the disk](bug-halt-outlasts-a-liar-or-a-disk.md).
 
 **Tests.** `views_come_to_rest_on_a_congested_network_and_go_on_when_it_clears`, in
 `crates/consensus/tests/cluster/halts.rs`, waits in vain without the pings. In `pacing/rest.rs`,

@@ -20,6 +20,7 @@ than eight views old is not passed on, since hundreds of them would use up the r
 With that alone the fetch takes about a seventieth of the halt, which is over the 15 s of `duty` after 20 minutes. With
 the rests, two peers supply the views of an hour's halt in about 7 s, those of eight hours in 30 s, and those of a month
 in under three minutes, by calculation. So after a halt of over about three hours, a small set misses those 15 s.
+Requests [have since been bundled](bug-slow-return-to-a-halt.md).
 
 A long fetch outlasts the 30 s for which a new connection wakes the others, and the chain then went back to rest. So the
 validator wakes them again when its fetch ends.

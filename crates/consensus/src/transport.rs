@@ -5,8 +5,10 @@
 //! bounds what a peer may cost. `demux` sorts a channel's messages by epoch. In a large set `routes`
 //! draws the few validators that do a job for all, and passes over the `newcomers`.
 //! `flows` shows long messages as they come off the `sockets`, so that `fetching` asks for none twice.
+//! `bundles` packs many requests for certificates into one message.
 
 mod backlog;
+pub(crate) mod bundles;
 pub(crate) mod channel;
 pub(crate) mod demux;
 mod dialing;

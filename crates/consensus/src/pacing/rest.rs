@@ -8,19 +8,20 @@
 //! A vote that is held back is only a late vote, so safety is not touched.
 //!
 //! A validator that connects, or says that it can vote again, *wakes* the others, and views go on for
-//! a while. Each may do so only a few times in one halt, since it may be a liar.
+//! a while. Each may do so only a few times in one halt, since it may be a liar, or after a long silence.
+//! Once all together have kept the views going for long, a wake gives only one try.
 //!
 //! A rest also ends when the network has cleared: a quorum was late in answering pings, and has now
 //! been prompt for a while. That gives one try, and each time after the first few it takes longer.
 
-use std::{collections::HashMap, time::Instant};
+use std::{collections::HashMap, mem::replace, time::Instant};
 
 use commonware_consensus::types::{Round, View};
 use commonware_cryptography::ed25519::PublicKey;
 
 use crate::{
     event::Step,
-    params::{Timing, VIEWS_A_TRY, VIEWS_BEFORE_REST, WAKES_A_HALT},
+    params::{SHORT_RESTS_A_HALT, Timing, VIEWS_A_TRY, VIEWS_BEFORE_REST, WAKES_A_HALT},
 };
 
 pub(crate) struct Rests {
@@ -31,11 +32,23 @@ pub(crate) struct Rests {
     finalized: (Round, Instant),
     /// The latest rest, and when this node first had a vote in it.
     rest: Option<(Round, Instant)>,
-    /// When each validator last woke this one, and how often that has counted in this halt.
-    wakes: HashMap<PublicKey, (Instant, u32)>,
+    wakes: HashMap<PublicKey, Wakes>,
+    /// Whether a wake has counted since one last shortened a rest.
+    is_woken: bool,
+    /// The latest rest that wakes have shortened, and how many they have in this halt.
+    shortened: (Round, u32),
     delays: Delays,
     /// The latest rest that ended because the network had cleared, and how many have in this halt.
     cleared: (Round, u32),
+}
+
+/// One validator's.
+struct Wakes {
+    /// When the last came, and the last that counted.
+    heard: Instant,
+    counted: Instant,
+    /// How many have counted in this halt.
+    count: u32,
 }
 
 /// What the pings of this halt have shown.
@@ -52,7 +65,18 @@ impl Rests {
     pub fn new(timing: Timing, share: f64, now: Instant) -> Self {
         let finalized = (Round::zero(), now);
         let (delays, cleared) = (Delays::Unchanged, (Round::zero(), 0));
-        Self { timing, share, finalized, rest: None, wakes: HashMap::new(), delays, cleared }
+        let (wakes, shortened) = (HashMap::new(), cleared);
+        Self {
+            timing,
+            share,
+            finalized,
+            rest: None,
+            wakes,
+            is_woken: false,
+            shortened,
+            delays,
+            cleared,
+        }
     }
 
     /// Ends the halt, if `round` is news.
@@ -60,8 +84,9 @@ impl Rests {
         if round > self.finalized.0 {
             (self.finalized, self.rest) = ((round, now), None);
             (self.delays, self.cleared) = (Delays::Unchanged, (Round::zero(), 0));
-            self.wakes.retain(|_, (at, _)| now < *at + self.timing.awake());
-            self.wakes.values_mut().for_each(|(_, count)| *count = 0);
+            self.wakes.retain(|_, it| now < it.counted + self.timing.awake());
+            self.wakes.values_mut().for_each(|it| it.count = 0);
+            (self.is_woken, self.shortened) = (false, (Round::zero(), 0));
         }
     }
 
@@ -86,8 +111,7 @@ impl Rests {
             _ => self.rest.insert((round, now)).1,
         };
         let halt = began - self.finalized.1;
-        let is_awake = self.wakes.values().any(|(at, _)| now < *at + self.timing.awake());
-        if is_awake || halt < self.timing.long_halt() {
+        if self.is_awake(round, now) || halt < self.timing.long_halt() {
             // Views in which every leader passes would otherwise go by as fast as messages do.
             return step == Step::Nullify && now < began + self.timing.short_rest();
         }
@@ -107,6 +131,22 @@ impl Rests {
         now < began + self.timing.counted_of(halt).mul_f64(self.share).max(self.timing.short_rest())
     }
 
+    fn has_spells_left(&self) -> bool {
+        self.shortened.1 < SHORT_RESTS_A_HALT
+    }
+
+    /// Whether wakes make this `rest` a short one.
+    fn is_awake(&mut self, rest: Round, now: Instant) -> bool {
+        let is_awake = match self.has_spells_left() {
+            true => self.wakes.values().any(|it| now < it.counted + self.timing.awake()),
+            false => self.is_woken || self.shortened.0 == rest,
+        };
+        if is_awake && self.shortened.0 != rest {
+            (self.is_woken, self.shortened) = (false, (rest, self.shortened.1 + 1));
+        }
+        is_awake
+    }
+
     /// Notes whether a quorum has just answered a ping in time, while this node is in `round`.
     pub fn pinged(&mut self, round: Round, is_prompt: bool, now: Instant) {
         let Some(rest) = self.next_rest(round) else { return };
@@ -120,12 +160,20 @@ impl Rests {
     /// Takes a sign that `validator` may be able to vote, and was not before.
     pub fn wake(&mut self, validator: &PublicKey, now: Instant) {
         let cost = u32::from(self.rest.is_some());
-        match self.wakes.get_mut(validator) {
-            // A burst of signs, as from a link that flaps, does not use up the validator's share.
-            Some((at, _)) if now < *at + self.timing.awake() / 2 => {}
-            Some((at, count)) if *count < WAKES_A_HALT => (*at, *count) = (now, *count + cost),
-            Some(_) => {}
-            None => drop(self.wakes.insert(validator.clone(), (now, cost))),
+        let has_spells_left = self.has_spells_left();
+        let Some(wakes) = self.wakes.get_mut(validator) else {
+            self.wakes.insert(validator.clone(), Wakes { heard: now, counted: now, count: cost });
+            self.is_woken = true;
+            return;
+        };
+        // A burst of signs, as from a link that flaps, does not use up the validator's share.
+        let is_needless = match has_spells_left {
+            true => now < wakes.counted + self.timing.awake() / 2,
+            false => self.is_woken,
+        };
+        let was_away = now >= replace(&mut wakes.heard, now) + self.timing.repair();
+        if !is_needless && (wakes.count < WAKES_A_HALT || (was_away && has_spells_left)) {
+            (wakes.counted, wakes.count, self.is_woken) = (now, wakes.count + cost, true);
         }
     }
 }
@@ -220,6 +268,33 @@ mod tests {
         assert_eq!(halt.last(30 * BLOCK_TIME, Some(&validator(0))), 0);
         halt.rests.wake(&validator(1), halt.now);
         assert!(halt.last(30 * BLOCK_TIME, None) > VIEWS_A_TRY);
+    }
+
+    #[test]
+    fn a_validator_that_has_used_up_its_wakes_ends_a_rest_when_it_returns_after_a_repair() {
+        let mut halt = Halt::new(2 * BLOCK_TIME);
+        halt.last(HOUR, Some(&validator(0)));
+        halt.last(HOUR / 6, None);
+        halt.until_a_rest_begins();
+        halt.rests.wake(&validator(0), halt.now);
+        assert!(halt.last(30 * BLOCK_TIME, None) > VIEWS_A_TRY);
+    }
+
+    #[test]
+    fn a_third_of_300_add_few_views_each_and_do_not_keep_another_from_ending_a_rest() {
+        let liars = Vec::from_iter((0..99).map(validator));
+        let (mut halt, spell) = (Halt::new(BLOCK_TIME / 20), 30 * BLOCK_TIME);
+        for liar in liars.iter().cycle().take(24 * 120) {
+            halt.rests.wake(liar, halt.now);
+            halt.last(spell, None);
+        }
+        assert!(halt.view < 9000, "{} views in a day", halt.view);
+        halt.until_a_rest_begins();
+        halt.rests.wake(&validator(99), halt.now);
+        assert!(halt.last(5 * BLOCK_TIME, None) >= VIEWS_A_TRY);
+        // It has connected, and now it has caught up.
+        halt.rests.wake(&validator(99), halt.now);
+        assert!(halt.last(5 * BLOCK_TIME, None) >= VIEWS_A_TRY);
     }
 
     #[test]

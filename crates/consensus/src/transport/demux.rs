@@ -29,7 +29,7 @@ use crate::{error::Error, params::BLOCKED_FOR};
 /// Messages for later epochs that are kept from each peer.
 const EARLY_PER_PEER: usize = 8;
 /// No vote or certificate is longer.
-const MAX_VOTE: usize = 1024;
+pub(super) const MAX_VOTE: usize = 1024;
 /// Room for all that was kept when an epoch opens, and as much again.
 const QUEUE: NonZeroUsize = NZUsize!(2 * EARLY_PER_PEER * MAX_VALIDATORS);
 
@@ -66,15 +66,22 @@ pub(crate) struct Purging<B> {
 impl Demux {
     /// Sorts what arrives, and shows each message to `notice` first.
     pub async fn run(&self, inlet: Inlet, notice: impl Fn(&PublicKey, Epoch, &IoBuf)) -> Error {
-        let take = |peer: PublicKey, mut bytes: IoBuf| {
-            if let Ok(epoch) = Epoch::read(&mut bytes)
-                && bytes.len() <= MAX_VOTE
-            {
-                notice(&peer, epoch, &bytes);
-                self.deliver(peer, epoch, bytes);
-            }
-        };
-        inlet.serve(take).await
+        inlet.serve(|peer, bytes| self.sort(peer, bytes, &notice)).await
+    }
+
+    /// The same for one message.
+    pub fn sort(
+        &self,
+        peer: PublicKey,
+        mut bytes: IoBuf,
+        notice: impl Fn(&PublicKey, Epoch, &IoBuf),
+    ) {
+        if let Ok(epoch) = Epoch::read(&mut bytes)
+            && bytes.len() <= MAX_VOTE
+        {
+            notice(&peer, epoch, &bytes);
+            self.deliver(peer, epoch, bytes);
+        }
     }
 
     pub fn deliver(&self, peer: PublicKey, epoch: Epoch, bytes: IoBuf) {

@@ -98,6 +98,10 @@ fn split(message: &IoBuf) -> Option<(Id, u8, &[u8])> {
     rest.split_first().map(|(tag, rest)| (*id, *tag, rest))
 }
 
+pub(super) fn is_request(message: &IoBuf) -> bool {
+    matches!(split(message), Some((_, REQUEST, _)))
+}
+
 impl Requests {
     fn judge(&mut self, to: &PublicKey, subject: &[u8]) -> Verdict {
         let is_busy = self.flows.of(to).is_some_and(|flow| flow.is_arriving())

@@ -3,6 +3,7 @@
 //! A new connection is such a sign, at both of its ends. A validator that has become able to vote
 //! without losing its connections tells the others, by sending them its [heartbeat](super::liveness).
 //! Nobody would notice that a congested network has cleared, so in a long halt each pings the others.
+//! For the same reason one with a slow disk goes on syncing.
 
 use std::{
     convert::Infallible,

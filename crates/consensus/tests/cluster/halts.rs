@@ -105,6 +105,30 @@ async fn views_come_to_rest_beside_a_liar_that_withholds_finality_and_go_on_when
 }
 
 #[tokio::test]
+async fn views_come_to_rest_beside_a_liar_that_withholds_finality_and_go_on_when_it_relents() {
+    let plan = Plan::fixed(0, vec![Behaviour::StallFinality], 1.0);
+    let mut network = Network::new(7, 0, 1000);
+    (network.rest_share, network.direct_up_to) = (FOR_EVER, 20);
+    // With two down and two liars, not even a liar sees a block become final.
+    (3..5).for_each(|node| network.corrupt(node, &plan));
+    network.start(0..5);
+    rests(&network).await;
+    plan.relent();
+    network.blocks(3).await;
+}
+
+#[tokio::test]
+async fn views_come_to_rest_beside_a_slow_disk_and_go_on_only_when_it_is_quick_again() {
+    let network = without_one(FOR_EVER, |it| it.block_time = BLOCK_TIME / 2).await;
+    network.behaviour(2).sync_ms.store(8 * network.block_time.as_millis() as u64, SeqCst);
+    let first = view(&network);
+    let rest = rests(&network).await;
+    network.behaviour(2).sync_ms.store(0, SeqCst);
+    wakes(&network, rest).await;
+    assert!(rest < first + 80, "a disk that stayed slow has woken the others");
+}
+
+#[tokio::test]
 async fn views_come_to_rest_when_nobody_can_propose_and_go_on_when_a_node_says_that_it_can() {
     let network = without_one(FOR_EVER, |_| {}).await;
     abstain(&network, 0..3, true);
@@ -207,7 +231,15 @@ async fn a_validator_that_is_long_in_fetching_the_views_that_it_missed_wakes_the
 
     network.start([3]);
     network.until("most of the fetch", |_| network.handle(3).views_kept() > 350).await;
-    wakes(&network, view(&network)).await;
+    // By then its connection keeps nobody awake any more.
+    let (asleep, last) = (Instant::now() + 30 * network.block_time, Cell::new(view(&network)));
+    let is_over = |_: &_| {
+        let (view, is_over) = (view(&network), Instant::now() > asleep);
+        last.set(if is_over { last.get() } else { view });
+        is_over
+    };
+    network.until("the first wake to end", is_over).await;
+    wakes(&network, last.get()).await;
 }
 
 #[tokio::test]

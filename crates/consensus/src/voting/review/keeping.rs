@@ -6,7 +6,7 @@
 //! This disk may have the only copy of a block that the chain needs. So one that cannot be read is tried
 //! again for as long as it is kept.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, convert::Infallible, mem::replace, sync::Arc, time::Instant};
 
 use commonware_consensus::types::Round;
 use commonware_cryptography::Committable;
@@ -19,6 +19,7 @@ use crate::{
     params::{BLOCKS_KEPT, READ_AGAIN_AFTER},
     roster::Roster,
     signing::evidence::Synced,
+    voting::waking::wake_all,
 };
 
 fn follows_a_halt(round: Round, block: &Block) -> bool {
@@ -43,7 +44,7 @@ impl Reading {
 impl Reviews {
     /// Syncs a block that may get this node's vote.
     pub async fn store(&self, round: Round, block: Coded) -> Synced {
-        let synced = Synced::by(|block| self.host.keep_voted(block), round, block.clone());
+        let synced = Synced::by(|block| self.sync(block), round, block.clone());
         if !follows_a_halt(round, block.inner()) {
             return tokio::join!(synced, self.blocks.hold(round, block)).0;
         }
@@ -52,6 +53,33 @@ impl Reviews {
             self.blocks.hold(round, block).await;
         }
         synced
+    }
+
+    /// While the disk is slow in a long halt, syncs the last block again and again.
+    pub async fn watch_disk(&self) -> Infallible {
+        let Self { outbox, progress, timing, slow_sync, .. } = self;
+        loop {
+            sleep(2 * timing.block).await;
+            let rest = progress.current().and_then(|(_, round)| outbox.rests().next_rest(round));
+            let slow = rest.and_then(|_| slow_sync.lock().clone());
+            if let Some((block, _)) = slow {
+                self.sync(block).await;
+            }
+        }
+    }
+
+    /// Wakes the others if the disk was slow, and now takes under half as long.
+    async fn sync(&self, block: Arc<Block>) {
+        let began = Instant::now();
+        self.host.keep_voted(block.clone()).await;
+        let took = began.elapsed();
+        // A view takes three syncs in a row.
+        let slow = (took > self.timing.block / 3).then_some((block, took));
+        let before = replace(&mut *self.slow_sync.lock(), slow);
+        if before.is_some_and(|(_, before)| took < before / 2 && took < self.timing.certification())
+        {
+            wake_all(&self.outbox);
+        }
     }
 
     pub(super) async fn hold_notarized(
