@@ -24,6 +24,8 @@ fields and semicolons are never in doubt.
 **The first fix was wrong both ways,** as a second independent tester (a model) showed. It paid 1 for `1,500 USD`, let any sound row clear the others, and
 took amounts in the last column for safe, where `ADDRESS,1,500` under `address,note,amount` paid 500. And it refused
 `52000,40` as a decimal because another row had no hours. A third tester found that the second fix took the first digits of an address for thousands, and let `12,5` pass.
+The third still cut `12,50 EUR`, since it had to let `1500,12 days` pass, and paid 50 for `12,50` under `address,note,amount`. Decimals are now also in doubt
+if a currency's code, sign or common name follows, or if the amount could be the decimals of a number in a column of words. A name that is not on the short list still passes.
 
 **Cost.** A sound file is refused if an amount below 1,000 could join a number beside it, or one or two digits follow an amount in a column that also has words.
 The message says how to write it.

@@ -11,6 +11,9 @@ use super::rows::Row;
 const TEXTS: [&str; 8] =
     ["note", "memo", "comment", "remark", "descr", "reason", "purpose", "name"];
 
+const CURRENCIES: [&str; 10] =
+    ["eur", "usd", "gbp", "chf", "dollar", "pound", "franc", "peso", "kr", "zł"];
+
 /// What a column beside the amounts is seen to hold.
 #[derive(Default)]
 struct Column {
@@ -54,6 +57,9 @@ pub struct Commas {
     thousands: Option<u64>,
     decimals: Option<u64>,
     tail: Option<u64>,
+    /// As decimals after a number, or as the head of decimals that a currency follows.
+    decimal_tail: Option<u64>,
+    priced: Option<u64>,
     /// A later field could be the amount, and before the amount there is: a comma as in prose, one
     /// as in thousands, or text.
     after_prose: Option<u64>,
@@ -83,11 +89,13 @@ impl Commas {
         self.has_own_number_after |= !is_cut;
         self.has_other_length_after |= next.len() != 3;
         mark(&mut self.thousands, is_cut);
-        mark(
-            &mut self.decimals,
-            is_number(next) && matches!(digits_after(row, amount), Some(1 | 2)),
-        );
+        mark(&mut self.decimals, is_number(next) && has_decimals(row, amount));
         mark(&mut self.tail, amount > 0 && has_thousands(row, amount - 1));
+        mark(&mut self.decimal_tail, amount > 0 && has_decimals(row, amount - 1));
+        mark(
+            &mut self.priced,
+            has_decimals(row, amount) && names_currency(&row.fields[amount + 1]),
+        );
 
         if from < amount && (amount + 1..row.width()).any(|it| is_number(row.cell(it))) {
             let is_spaced = |place: usize| row.fields[place].starts_with(b" ");
@@ -106,6 +114,8 @@ impl Commas {
             self.thousands.filter(|_| may_end_early || !has_ids_after),
             self.decimals.filter(|_| self.after.has_words),
             self.tail.filter(|_| !self.before.is_numeric()),
+            self.decimal_tail.filter(|_| self.before.has_words),
+            self.priced,
             self.after_prose,
             self.after_thousands.filter(|_| may_end_early),
             self.after_text.filter(|_| may_end_early && self.before.has_numbers),
@@ -138,6 +148,22 @@ fn is_unquoted(row: &Row, place: usize) -> bool {
 fn digits_after(row: &Row, place: usize) -> Option<usize> {
     let digits = row.fields.get(place + 1)?.iter().take_while(|it| it.is_ascii_digit()).count();
     (digits > 0 && is_number(row.cell(place)) && is_unquoted(row, place)).then_some(digits)
+}
+
+/// Whether a number such as `12,50` may begin at `place`.
+fn has_decimals(row: &Row, place: usize) -> bool {
+    matches!(digits_after(row, place), Some(1 | 2))
+}
+
+/// Whether the word after a field's first digits looks like `EUR`, `euros` or a currency's sign.
+fn names_currency(field: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(field);
+    let word = text.trim_start_matches(|it: char| it.is_ascii_digit()).split_whitespace().next();
+    word.is_some_and(|word| {
+        (word.len() == 3 && word.bytes().all(|it| it.is_ascii_uppercase()))
+            || word.contains(|it: char| it == '$' || !(it.is_ascii() || it.is_alphabetic()))
+            || CURRENCIES.iter().any(|it| word.to_lowercase().starts_with(it))
+    })
 }
 
 /// Whether a number such as `1,500`, `1,500.00` or `1,50,000` may begin at `place`.

@@ -94,6 +94,10 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,amount,\n@,12,50\n",
         "address,amount,Notes\n@,1200,5\n@,13,75\n",
         "address,amount,note\n@,1,500 USD\n",
+        "address,amount,note\n@,12,50 EUR\n",
+        "address,amount,x\n@,12,5€\n",
+        "address,amount,x\n@,12,50 euros for May\n",
+        "address,note,amount\n@,12,50\n",
         "address,amount,x\n@,1,500.-\n",
         "address,amount,hours\n@,1,500\n@,900,40\n",
         "address,note,amount\n@,1,500\n",
@@ -188,9 +192,17 @@ fn a_row_without_an_end_is_refused() {
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "was read")]
-fn a_decimal_comma_before_a_unit_is_refused() {
-    let read = rows("address,amount,note\n@,12,50 EUR\n", String::into_bytes);
-    assert!(read.is_err(), "12,50 was read as {read:?}");
+fn a_cut_amount_beside_like_numbers_is_refused() {
+    let read = rows("address,amount,id\n@,1,500\n@,2400,102\n", String::into_bytes);
+    assert!(read.is_err(), "1,500 was read as {read:?}");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "was read")]
+fn an_address_in_hex_with_a_wrong_digit_is_refused() {
+    let read = addresses(file(&A.to_hex().replacen('1', "7", 1), String::into_bytes).path());
+    assert!(read.is_err(), "it was read");
 }
 
 /// Expected to fail: see `docs/known-issues.md`.
