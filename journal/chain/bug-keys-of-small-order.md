@@ -37,3 +37,8 @@ free to take. No key that is made from a secret has small order, so no owner of 
 **The tests.** `small_order::` in `crates/ledger` tries all 14 encodings. Its test `money_at_such_an_address_cannot_be_taken`
 is expected to fail. `forgeries::no_command_pays_or_appoints_an_address_for_which_anyone_can_sign` in `crates/cli` and a
 test in each client cover the refusals to pay, and `forgeries::no_genesis_is_made_with_money_at_such_an_address` the genesis.
+
+**Later: no vote under protocol 1.** [Protocol 2](protocol-2.md) made such transfers invalid, and the mempool refuses them under both. A review of the code noted that
+one faulty leader could still spend on a chain that had not switched. Those blocks must stay valid, since old ones have to verify for ever. So a validator now
+holds back its vote for a new one, unless a quorum has notarized it. That exception keeps a network going in which a quorum still runs an earlier build.
+`a_block_that_spends_from_a_key_of_small_order_gets_no_honest_vote` shows it, with the planted bug `anyones-money-gets-votes`. It costs one more look at each sender of a block, which was not timed.

@@ -73,6 +73,8 @@ pub enum Abstention {
     Timestamp,
     #[error("it would not show who paid the fee for a new account")]
     HiddenCosts,
+    #[error("it spends from an address for which anyone can sign")]
+    AnyonesKey,
     #[error("an earlier process may have voted in this view")]
     Fenced,
     #[error("the view timed out")]

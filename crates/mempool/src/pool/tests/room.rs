@@ -29,6 +29,15 @@ fn the_next_nonce_takes_the_room_of_its_senders_furthest() {
     assert_eq!(pool.counts(), held);
 }
 
+/// A known issue. P98 asks for this, but in a full pool the next nonce could then never get in.
+#[test]
+#[should_panic(expected = "an accepted transfer is evicted")]
+fn the_next_nonce_gets_into_a_full_pool_and_all_that_was_accepted_stays() {
+    let mut pool = crowded(true);
+    pool.submit(&own([5])).unwrap();
+    assert_eq!(pool.fates(&own([16])), [Fate::Pending], "an accepted transfer is evicted");
+}
+
 #[test]
 fn the_next_nonce_evicts_nothing_up_to_twice_its_senders_bound() {
     for (last, furthest) in [(25, Fate::Pending), (26, EVICTED)] {
