@@ -40,7 +40,7 @@
 - [A node that said it was full held a payroll to a row a block](bug-full-node-throttled-a-payroll.md). One node's `mempool_full` shrank the window for all.
 - [A gap in one node's history blocked a key](bug-gap-blocked-a-key.md). If one of its nodes lacked some old blocks for good, every later `kestrel send` of a key could fail.
 - [A client left its only healthy node unasked for 70 s](bug-healthy-node-left-unasked.md). A node that had once timed out stayed behind the others for 80 s, even when those were down.
-- [`send` took a hidden final block for an abandoned one](bug-hidden-block-taken-for-abandoned.md). This is open.
+- [`send` took a hidden final block for an abandoned one](bug-hidden-block-taken-for-abandoned.md). A poll that ends below a payment's block does not prove that the chain has abandoned it, so `send` now waits for the chain to reach that height.
 - [A stranger's junk kept saved payments from being settled](bug-junk-kept-saved-payments-open.md). The clients looked for a payment's block only once a node had taken the transfer, even if its nonce was long used.
 - [A key file was taken for a list of addresses](bug-key-file-as-addresses.md). `kestrel watch --addresses-file` now refuses a key file, and no error advises correcting one.
 - [Behind a balancer, a change of the set made honest nodes look like liars](bug-lagging-node-behind-a-balancer.md). The answer came from one node, and an empty list of handovers from another that was cut off.
@@ -75,6 +75,7 @@
 - [An older copy of a file of `385e602` paid a second time](bug-random-successor-paid-twice.md). A `--once` file that an earlier release began is no longer signed anew once an equal payment has used its nonce or a later one.
 - [The TypeScript client took a receipt from a set that it knew to be retired](bug-receipt-from-a-retired-set.md). Once `send` asked several nodes at a time, an answer could arrive after the client had learnt that its signers had retired.
 - [A key's record vouched for a nonce whose block was abandoned](bug-record-vouched-for-an-abandoned-nonce.md). A successor skips the nonces that the record saw go to other payments, and nothing checked that those still stood.
+- [A refusal passed for proof that a block still stands](bug-refusal-passed-for-a-standing-block.md). `send` now follows headers down from a current block to see whether a saved one stands, and takes no silence for a yes.
 - [A replayed answer had a funded payment refused](bug-replayed-balance-refused-a-payment.md). Both clients refused a payment for lack of funds on one node's answer, which could be 30 s old.
 - [A reply that stopped in the middle froze the TypeScript client](bug-reply-that-stalls.md). The client's timeout did not reach the body of a reply.
 - [One reply made a client take gigabytes](bug-reply-took-gigabytes.md). A reply of 41 MB of nested lists took 2.5 GB to parse.

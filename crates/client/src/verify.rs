@@ -17,6 +17,8 @@ use crate::{AccountAnswer, AccountProof, AccountsAnswer, BlockAnswer, Holding};
 pub struct Verified {
     /// The final height.
     pub height: u64,
+    /// That block's digest.
+    pub block: kestrel_ledger::Digest,
     /// That block's time in Unix milliseconds, as its leader gave it. It may be up to an hour ahead.
     pub timestamp: u64,
     /// The state root at that height.
@@ -113,13 +115,14 @@ pub(crate) fn accounts_by_own_set(
         return Err(VerifyError::Contradiction);
     }
     let is_handover = trust.genesis().epochs().is_last(height) && !header.changes.is_empty();
+    let block = header.digest();
     let verify = |(address, claimed): (&Address, &Holding)| {
         let account = match state.get(&address.key()) {
             Lookup::Present(value) => Some(Account::from_value(&value)?),
             Lookup::Absent => None,
             Lookup::Missing => return Err(VerifyError::OtherAccount),
         };
-        let verified = Verified { height, timestamp, state_root, account, is_handover };
+        let verified = Verified { height, block, timestamp, state_root, account, is_handover };
         (*claimed == account.into()).then_some(verified).ok_or(VerifyError::Contradiction)
     };
     addresses.iter().zip(&answer.accounts).map(verify).collect()

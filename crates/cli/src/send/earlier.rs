@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kestrel_ledger::Address;
 
 use super::{
@@ -10,7 +10,7 @@ use super::{
     record::{self, Entry, Heard, Stage},
     saved::{Row, Saved},
     settle::{Gap, Scope, reach_set},
-    verdict,
+    verdict::{self, Verdict},
 };
 use crate::AlreadySaid;
 
@@ -41,21 +41,26 @@ impl Payer<'_> {
                 }
             } else if entry.heard == Heard::Nobody && entry.saved.pays(rows) {
                 // This may be its command run again, after another has settled it.
+                if !self.stands(&entry.saved).await? {
+                    let next = self.next_nonce(0).await?;
+                    self.record.withdraw(next, Some(&entry.saved))?;
+                    bail!(Verdict::taken_back(&entry.saved));
+                }
                 self.tell(entry, Stage::Signed, true)?;
             }
         }
         let reached = reach_set(&mut self.client, &last.saved, self.accept_abandoned).await;
         reached.context("cannot go on from the key's last payment")?;
         // A node that is behind would name a nonce that is used.
-        let next = self.sender_after(height).await?.account.unwrap_or_default().nonce;
+        let sender = self.sender_after(height).await?;
+        let next = sender.account.unwrap_or_default().nonce;
         let last = last.saved;
         if next <= last.last_nonce() {
             return self.record.withdraw(next, None);
         }
         // In another history, successors may have these nonces. It is always safe to skip none.
         if let Some(from) = last.no_successor_from.filter(|_| last.rows().all(Row::is_paid))
-            && self.stands(&last).await.unwrap_or(false)
-            && self.still_follows(&last, height).await
+            && self.is_proven(&last, &sender, height).await
         {
             self.plain = Plain { nonces: from..last.last_nonce() + 1, height, block: last.block };
         }

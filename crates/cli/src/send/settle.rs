@@ -132,9 +132,8 @@ impl Payer<'_> {
                     Finding::Unproven(count, why) => {
                         let stuck = open.drain(..count).map(|it| it.transfer.nonce).max();
                         let why = unlinked.take().unwrap_or(why);
-                        let is_gone = why.code() == Some(ErrorCode::Gone)
-                            || matches!(why, Error::BeforeCheckpoint(_) | Error::Expired(_));
-                        let can_pass = is_gone || (stuck < deferrable && is_unanswered(&why));
+                        let can_pass =
+                            is_beyond_proof(&why) || (stuck < deferrable && is_unanswered(&why));
                         if !can_pass {
                             failure.get_or_insert(why);
                         }
@@ -177,6 +176,12 @@ impl Payer<'_> {
         let sender = self.client.account_with(&self.key.address(), query).await?;
         Ok(sender.account.unwrap_or_default().nonce)
     }
+}
+
+/// Whether the block is dropped, or its set no longer believed.
+pub fn is_beyond_proof(error: &Error) -> bool {
+    error.code() == Some(ErrorCode::Gone)
+        || matches!(error, Error::BeforeCheckpoint(_) | Error::Expired(_))
 }
 
 /// Whether no node gave a true answer. A false one says no more than a refusal, but a fork is proven.

@@ -1,26 +1,36 @@
 //! Whether saved outcomes still stand. As a last resort, the operators can abandon final blocks.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_client::{Error, ErrorCode, Verified};
+use kestrel_client::{AccountQuery, Verified};
 use kestrel_ledger::{Block, Digest};
 
 use super::{
-    Payer,
+    Payer, lineage,
     saved::{Row, Saved},
+    settle::is_beyond_proof,
     verdict::{Disputed, Verdict},
 };
-use crate::params::RETRY_TIMEOUT;
+use crate::params::{AWAITED_BLOCKS, RETRY_TIMEOUT};
 
 impl Payer<'_> {
-    /// The sender's account at `height` or later, unless a quorum attests that the chain ends below that.
-    pub(super) async fn sender_after(&mut self, height: u64) -> Result<Verified, Error> {
-        match self.client.account(&self.key.address()).await? {
-            sender if sender.height >= height => Ok(sender),
-            _ => self.client.recent_account(&self.key.address(), 0).await,
+    /// The sender's account at `height` or later, unless the chain has abandoned that height.
+    ///
+    /// A quorum's word that the chain ends lower does not show that, since liars can hide final blocks
+    /// until their epoch ends. Within that reach, it waits for the chain to get there.
+    pub(super) async fn sender_after(&mut self, height: u64) -> Result<Verified> {
+        let (address, epochs) = (self.key.address(), self.client.trust().genesis().epochs());
+        let mut sender = self.client.account(&address).await?;
+        if sender.height < height {
+            sender = self.client.recent_account(&address, 0).await?;
         }
+        let may_be_hidden = epochs.of(sender.height) + 1 >= epochs.of(height);
+        while sender.height < height && may_be_hidden && !self.accept_abandoned {
+            let doubt = || Disputed::Height(height);
+            ensure!(height - sender.height <= AWAITED_BLOCKS, doubt());
+            let next = AccountQuery { min_height: Some(sender.height + 1), ..Default::default() };
+            sender = self.client.account_with(&address, next).await.with_context(doubt)?;
+        }
+        Ok(sender)
     }
 
     /// Reopens the rows whose blocks the chain is proven not to have, and says whether there were any.
@@ -37,12 +47,17 @@ impl Payer<'_> {
             let mut rows =
                 Vec::from_iter(saved.rows_mut().filter(|it| height_of(it) == Some(height)));
             if height <= sender.height && rows.iter().all(|it| it.transfer.nonce < next) {
-                let block =
-                    self.block_in_doubt(height, digest).await.context(Disputed::Block(height))?;
-                let is_same = |it: Block| {
-                    digest.map_or_else(|| settles(&it, &mut rows), |own| own == it.digest())
+                let stands = match digest {
+                    Some(digest) => self.has_block(&sender, (height, digest)).await,
+                    // An earlier release saved no digest, so only the block itself can tell.
+                    None => match self.client.block(height).await {
+                        Err(error) if is_beyond_proof(&error) => Ok(true),
+                        Err(error) => Err(error.into()),
+                        Ok(block) if !settles(&block, &mut rows) => Ok(false),
+                        Ok(block) => self.has_block(&sender, (height, block.digest())).await,
+                    },
                 };
-                if block.is_none_or(is_same) {
+                if stands.context(Disputed::Block(height))? {
                     break;
                 }
             }
@@ -64,46 +79,26 @@ impl Payer<'_> {
 
     /// Whether the chain still has the blocks that an earlier command's payments rest on.
     pub(super) async fn stands(&mut self, saved: &Saved) -> Result<bool> {
-        match self.reopen_abandoned(&mut Saved { file: None, ..saved.clone() }).await {
-            // The header differs, and no proof will ever come. That must not hold up the key.
-            Err(error) if error.downcast_ref().and_then(Error::code) == Some(ErrorCode::Gone) => {
-                Ok(false)
-            }
-            reopened => reopened.map(|it| !it),
-        }
+        Ok(!self.reopen_abandoned(&mut Saved { file: None, ..saved.clone() }).await?)
     }
 
-    /// Whether payments that were settled at `height` came after the block after which they were signed.
-    pub(super) async fn still_follows(&mut self, saved: &Saved, height: u64) -> bool {
-        let Some((before, digest)) = saved.follows else { return true };
-        let is_same = |block: Option<Block>| block.is_none_or(|it| it.digest() == digest);
-        before < height && self.block_in_doubt(before, Some(digest)).await.is_ok_and(is_same)
-    }
-
-    /// The verified block at `height`, unless a node agrees with `digest`, or none has anything to say
-    /// against it. Headers outlast their blocks.
-    async fn block_in_doubt(
-        &mut self,
-        height: u64,
-        digest: Option<Digest>,
-    ) -> Result<Option<Block>, Error> {
-        let mut is_denied = false;
-        if let Some(digest) = digest {
-            let nodes = self.client.nodes().all().iter();
-            let mut replies =
-                FuturesUnordered::from_iter(nodes.map(|it| it.headers(height, height)));
-            while let Some(reply) = replies.next().await {
-                match reply.unwrap_or_default().first() {
-                    Some(header) if header.digest() == digest => return Ok(None),
-                    header => is_denied |= header.is_some(),
-                }
+    /// Whether the chain is shown to have these settled payments' block, and before that the one after
+    /// which they were signed.
+    pub(super) async fn is_proven(&mut self, saved: &Saved, head: &Verified, height: u64) -> bool {
+        if saved.block.is_none() && !self.stands(saved).await.unwrap_or(false) {
+            return false;
+        }
+        for block in saved.block.into_iter().chain(saved.follows) {
+            let nodes = self.client.nodes().all();
+            if !lineage::leads_to(nodes, head, block, Default::default()).await.unwrap_or(false) {
+                return false;
             }
         }
-        let patience = if is_denied { RETRY_TIMEOUT } else { Duration::ZERO };
-        match self.client.clone().with_retry_timeout(patience).block(height).await {
-            Err(error) if is_denied || matches!(error, Error::Transport(_)) => Err(error),
-            block => Ok(block.ok()),
-        }
+        saved.follows.is_none_or(|(before, _)| before < height)
+    }
+
+    async fn has_block(&self, head: &Verified, block: (u64, Digest)) -> Result<bool> {
+        Ok(lineage::leads_to(self.client.nodes().all(), head, block, RETRY_TIMEOUT).await?)
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Status};
+use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Headers, Status};
 use kestrel_ledger::{
     Account, AccountKey, Address, Block, FinalProof, Header, Poll, ProvenBlock, Tip, Transfer,
     Wire,
@@ -73,6 +73,16 @@ impl Chain {
         self.blocks.truncate(height as usize);
     }
 
+    /// The node and its quorum know of no block above `height`, and make none, until the result is called.
+    pub fn hide_above(&mut self, height: u64) -> impl FnOnce(&mut Self) + use<> {
+        let (hidden, next) = (self.blocks.split_off(height as usize), height + 1);
+        self.refuses = Box::new(move |path| path.contains(&format!("min_height={next}")));
+        |chain| {
+            chain.blocks.extend(hidden);
+            chain.refuses = Box::new(|_| false);
+        }
+    }
+
     /// The amounts that `to` has had, once all that is pending has had its chance.
     pub fn paid_to(&mut self, to: Address) -> Vec<u64> {
         self.step();
@@ -107,7 +117,7 @@ impl Chain {
         Some(answer)
     }
 
-    fn answer(&mut self, path: &str, body: &[u8]) -> Option<Vec<u8>> {
+    pub fn answer(&mut self, path: &str, body: &[u8]) -> Option<Vec<u8>> {
         let words = Vec::from_iter(path.split(['/', '?', '&']).skip(2));
         let value = |name| words.iter().find_map(|it| it.strip_prefix(name));
         let tip = |height: &str| Some(&self.blocks.get(height.parse::<usize>().ok()? - 1)?.0);
@@ -133,7 +143,12 @@ impl Chain {
                 self.pending.extend(transfers);
                 json!({"accepted": body.len() / Transfer::SIZE, "rejected": []})
             }
-            ["headers", height, _] => json!({"headers": [tip(height)?.block.header()]}),
+            ["headers", height, _] => {
+                let page =
+                    Headers::page(tip(height)?.block.height(), value("down_to=")?.parse().ok()?);
+                let headers = page.rev().map(|it| Some(tip(&it.to_string())?.block.header()));
+                json!({"headers": headers.collect::<Option<Vec<_>>>()?})
+            }
             ["blocks", height, ..] if tip(height)?.block.height() < self.oldest => {
                 json!(ApiError::new(ErrorCode::Gone, "it was dropped"))
             }

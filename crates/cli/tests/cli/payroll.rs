@@ -200,8 +200,9 @@ fn a_lost_payment_is_signed_anew_without_the_blocks_of_its_records_later_payment
     let height: u64 = rival.rsplit(' ').next().unwrap().parse().unwrap();
     let transfer = office.key.unique_transfer(office.genesis.chain_id(), payee(0), 5, 0);
     let loss = json!({"paid": false, "height": height});
-    let lost =
+    let mut lost =
         json!({"transfer": transfer, "unused_at": 0, "lost": loss, "knows_successors": true});
+    lost["block"] = office.shell.json("other")["payment"]["block"].clone();
     office.shell.ok(&pay(KEY, "run"));
     office.shell.ok(&send(""));
 

@@ -148,22 +148,31 @@ fn an_abandoned_payment_is_not_called_final_once_the_block_in_its_place_is_dropp
     wallet.chain().abandon_above(1);
     pay_from_a_copy(&wallet, 11);
     wallet.chain().oldest = 3;
-    wallet
-        .shell
-        .fails(&send("--once invoice"), "no node confirms that the chain still has block 2");
+    let (printed, said) = wallet.failure(&send("--once invoice"));
+    assert!(!printed.contains("final") && said.contains("may or may not be paid"), "{said}");
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11]);
 }
 
 #[test]
 fn a_key_goes_on_paying_after_its_last_payments_were_abandoned() {
-    for last in ["", "--no-wait"] {
+    // Without the flag it first waits for the chain to reach the height that its record has seen.
+    let accept = "--accept-abandoned";
+    for (last, flag, height) in
+        [("", "", 4), ("--no-wait", "", 3), ("", accept, 2), ("--no-wait", accept, 2)]
+    {
         let wallet = Wallet::new();
         wallet.shell.ok(&send(""));
         wallet.shell.ok(&send(last));
         wallet.chain().step();
         wallet.chain().abandon_above(1);
-        let printed = wallet.shell.ok(&send("--no-wait"));
+        let printed = wallet.shell.ok(&send(&format!("--no-wait {flag}")));
         let ticket = printed.rsplit(' ').next().unwrap();
-        assert!(wallet.shell.ok(&format!("send --key my.key --resume {ticket}")).ends_with("at 2"));
+        assert!(
+            wallet
+                .shell
+                .ok(&format!("send --key my.key --resume {ticket}"))
+                .ends_with(&format!("at {height}"))
+        );
         assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
     }
 }
@@ -203,7 +212,9 @@ fn a_successor_skips_no_nonce_for_a_payment_that_was_abandoned() {
 
 #[test]
 fn a_payment_that_was_signed_at_an_abandoned_height_is_settled() {
-    for is_sent_by_a_stranger in [false, true] {
+    for (is_sent_by_a_stranger, flag, height) in
+        [(false, "", 7), (false, "--accept-abandoned", 2), (true, "", 2)]
+    {
         let wallet = with_payroll(&[1, 2]);
         (0..5).for_each(|_| wallet.chain().step());
         let transfers = save_payroll(&wallet, "");
@@ -212,7 +223,8 @@ fn a_payment_that_was_signed_at_an_abandoned_height_is_settled() {
             wallet.chain().include(&transfers);
             (0..9).for_each(|_| wallet.chain().step());
         }
-        assert_eq!(wallet.shell.ok(PAYROLL).matches(",paid,2,").count(), 2);
+        let results = wallet.shell.ok(&format!("{PAYROLL} {flag}"));
+        assert_eq!(results.matches(&format!(",paid,{height},")).count(), 2, "{results}");
     }
 }
 

@@ -1,0 +1,88 @@
+//! `kestrel send` takes a saved block for abandoned, or for standing, only on proof.
+
+use kestrel_ledger::Address;
+use serde_json::json;
+
+use crate::payers_chain::Wallet;
+
+const FRIEND: Address = Address([7; 32]);
+
+fn send(flags: &str) -> String {
+    format!("send --key my.key --to {FRIEND} --amount 10 {flags}")
+}
+
+/// Block 2 is replaced by one in which a copy of the key pays 11, and the chain goes on.
+fn replace_the_payment(wallet: &Wallet) {
+    let rival = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 11, 0);
+    let mut chain = wallet.chain();
+    chain.abandon_above(1);
+    chain.include(&[rival]);
+    chain.step();
+}
+
+#[test]
+fn a_final_block_that_is_hidden_is_not_taken_for_abandoned() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let (paid, reveal) = (wallet.shell.read("invoice"), wallet.chain().hide_above(1));
+    for flags in ["--no-wait", "--once invoice"] {
+        wallet.shell.fails(&send(flags), "chain ends below block 2");
+    }
+    assert_eq!(wallet.shell.read("invoice"), paid);
+    reveal(&mut wallet.chain());
+    assert!(wallet.shell.ok(&send("")).contains("nonce    1"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10, 10]);
+}
+
+#[test]
+fn an_abandoned_payment_is_not_called_final_by_a_node_that_lacks_that_height() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    replace_the_payment(&wallet);
+    wallet.chain().refuses =
+        Box::new(|path| path.contains("/headers/") || path.contains("/blocks/2"));
+    wallet.shell.fails(&send("--once invoice"), "may or may not be paid");
+    wallet.refuse(None);
+    wallet.shell.ok(&send("--once invoice"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+#[test]
+fn a_node_that_still_has_the_abandoned_block_does_not_vouch_for_it() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let header = wallet.chain().answer("/v1/headers/2?down_to=2", &[]);
+    replace_the_payment(&wallet);
+    let old =
+        wallet.another_node(move |path, _| header.clone().filter(|_| path.contains("/headers/2")));
+    wallet.shell.ok(&send(&format!("--once invoice --api {}", old.url)));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+#[test]
+fn an_unreported_payment_is_not_called_paid_once_its_block_is_abandoned() {
+    let wallet = Wallet::new();
+    let transfer = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 10, 0);
+    let payment = json!({"transfer": transfer, "unused_at": 1});
+    wallet.shell.write("record", json!({"payment": payment, "stage": "signed"}).to_string());
+    let own = send("--record record");
+    wallet.shell.fails(&own.replace(" 10 ", " 12 "), "nothing new was sent");
+    replace_the_payment(&wallet);
+    wallet.shell.fails(&own, "the chain has abandoned the block");
+    wallet.shell.ok(&own);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+/// A known issue: such a file has no digest to compare a header with.
+#[test]
+#[should_panic(expected = "final at 2")]
+fn an_earlier_releases_payment_is_not_called_final_once_the_block_in_its_place_is_dropped() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let mut invoice = wallet.shell.json("invoice");
+    invoice.as_object_mut().unwrap().remove("block");
+    wallet.shell.write("invoice", invoice.to_string());
+    replace_the_payment(&wallet);
+    wallet.chain().oldest = 3;
+    wallet.failure(&send("--once invoice"));
+}
