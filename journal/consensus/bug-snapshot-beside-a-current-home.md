@@ -12,4 +12,6 @@ so that an operator can still lift the mark. Comparing the numbers of the two fo
 
 **Cost.** Two listings and a renaming a block, with no sync. A snapshot from the last view or two still passes.
 
+**Later.** That note was [lost by a start on an empty disk](bug-empty-start-dropped-the-note.md), and a count of votes has replaced it.
+
 **Test.** `old_votes_whose_stamps_hold_count_as_restored` fails without the fix.

@@ -46,7 +46,7 @@ No node can tell that case from the fork. Two remedies were weighed, and neither
 ## What is not noticed
 
 - An image or a snapshot of the whole file system, an old disk that is mounted again, and data from before this release's first start on it. All are noticed if [the home's note](bug-old-data-moved-back.md) is newer.
-- Without birth times, [a backup of a running node](bug-copy-of-a-running-node.md) that is copied over its data with no start in between.
+- Without birth times, [a backup of a running node](bug-copy-of-a-running-node.md) that is copied over its data with no start in between, if the newer files are deleted and the home has no newer note.
 
 The first version also missed [hard links](bug-backup-of-hard-links.md), and [a stamp that it could not examine](bug-failed-stat-hid-a-copy.md).
 

@@ -9,13 +9,15 @@ use std::{
 use kestrel_ledger::{BLOCK_TIME, MAX_VALIDATORS};
 use kestrel_net::Sockets;
 
-use crate::params::REST_SHARE;
+use crate::{params::REST_SHARE, vote_store::VoteCount};
 
 /// How to run consensus.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// A folder of its own, for its votes.
     pub directory: PathBuf,
+    /// Where its votes are counted, so that an old copy of that folder can be noticed.
+    pub count: Option<VoteCount>,
     /// Where other validators connect.
     pub listen: SocketAddr,
     /// Shared with the node's other connections.
@@ -41,6 +43,7 @@ impl Config {
     pub fn new(directory: PathBuf, listen: SocketAddr) -> Self {
         Self {
             directory,
+            count: None,
             listen,
             sockets: Sockets::default(),
             block_time: BLOCK_TIME,

@@ -8,6 +8,7 @@
 //! What cannot be read is missing for now. If that may be a vote in an open view, the validator counts as
 //! blank, and leaves the log as it is until it signs again. Until then a later reading can undo the loss.
 
+mod count;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod log;
@@ -32,8 +33,14 @@ use kestrel_disk::{Disk, Folder, stamp};
 use kestrel_work::blocking;
 use parking_lot::Mutex;
 
-use self::log::{Log, side_by_side};
-pub use self::marks::{MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored, marked_rounds};
+use self::{
+    count::Counter,
+    log::{Log, side_by_side},
+};
+pub use self::{
+    count::VoteCount,
+    marks::{MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored},
+};
 pub(crate) use self::{marks::Marks, pages::PAGE};
 use crate::{error::Error, params::READ_AGAIN_AFTER};
 
@@ -60,6 +67,7 @@ pub(crate) struct VoteStore {
     unsaved: Mutex<Views>,
     /// `None` until this process has begun its own.
     log: Mutex<Option<Log>>,
+    counter: Option<Mutex<Counter>>,
 }
 
 impl VoteStore {
@@ -87,7 +95,13 @@ impl VoteStore {
             views: views.into(),
             unsaved,
             log,
+            counter: None,
         })
+    }
+
+    /// Has each vote [counted](count).
+    pub fn counted(self, count: Option<VoteCount>) -> io::Result<Self> {
+        Ok(Self { counter: count.map(Counter::start).transpose()?.map(Mutex::new), ..self })
     }
 
     /// Decides whether the disk counts as blank. No vote up to the round `decided` is needed any more,
@@ -141,13 +155,20 @@ impl VoteStore {
             return Ok(());
         }
         let this = self.clone();
-        blocking(move || this.save(round)).await.map_err(Error::Disk)
+        blocking(move || this.count(|| this.save(round))).await.map_err(Error::Disk)
     }
 
-    /// [`Marks::raise`], off the async threads.
-    pub async fn mark(&self, round: Round) -> Result<(), Error> {
-        let marks = self.marks.clone();
-        blocking(move || marks.raise(round)).await.map_err(Error::Disk)
+    /// [`Marks::raise`] for a vote that the engine does not journal, off the async threads.
+    pub async fn mark(self: &Arc<Self>, round: Round) -> Result<(), Error> {
+        let this = self.clone();
+        blocking(move || this.count(|| this.marks.raise(round))).await.map_err(Error::Disk)
+    }
+
+    fn count(&self, save: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        match &self.counter {
+            Some(counter) => counter.lock().count(save),
+            None => save(),
+        }
     }
 
     /// They leave the disk when the next log begins.

@@ -105,10 +105,7 @@ fn old_votes_whose_stamps_hold_count_as_restored() {
         [("rm -r data/consensus && mv votes data/consensus", true), ("true", false)]
     {
         in_homes(&shell, [3], script);
-        let node = shell.start_node("net/node3", "");
-        shell.await_status("net/node3", |_| true);
-        assert!(node.stop(Signal::TERM).success());
-        assert_eq!(shell.read("net/node3.log").contains("copied or restored"), is_restored);
+        assert_eq!(start_says_restored(&shell), is_restored);
     }
 }
 
@@ -166,21 +163,28 @@ fn new_homes_may_be_copied_and_data_without_stamps_goes_on() {
     run_for_a_while(&shell);
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
+/// A move keeps all that a snapshot does. Two are kept, since a start stamps the one that it finds.
 #[test]
-#[should_panic(expected = "the home has forgotten its votes")]
-fn a_start_on_an_empty_disk_keeps_what_would_show_an_old_snapshot() {
-    let shell = Shell::with_testnet("");
-    let nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
-    let has_note = || {
-        let mut files =
-            std::fs::read_dir(shell.path("net/node0/trust")).into_iter().flatten().flatten();
-        files.any(|it| it.file_name().to_string_lossy().starts_with("origin-voted-"))
-    };
-    crate::shell::eventually(has_note);
-    drop(nodes);
-    std::fs::remove_dir_all(shell.path("net/node0/data")).unwrap();
-    let _alone = shell.start_node("net/node0", "");
-    shell.await_status("net/node0", |it| it["chain_id"].is_string());
-    assert!(has_note(), "the home has forgotten its votes");
+fn old_votes_are_noticed_after_a_start_on_an_empty_disk_and_after_other_old_ones() {
+    let shell = Shell::with_testnet("--copy-state");
+    for name in ["first", "second", "newest"] {
+        run_for_a_while(&shell);
+        in_homes(&shell, [3], &format!("mv data/consensus {name}"));
+    }
+    for (script, is_restored) in [
+        ("true", false),
+        ("rm -r data/consensus && mv first data/consensus", true),
+        ("rm -r data/consensus && mv second data/consensus", true),
+        ("rm data/consensus/marks/626c616e6b data/chain/blank", false),
+    ] {
+        in_homes(&shell, [3], script);
+        assert_eq!(start_says_restored(&shell), is_restored, "{script}");
+    }
+}
+
+fn start_says_restored(shell: &Shell) -> bool {
+    let node = shell.start_node("net/node3", "");
+    shell.await_status("net/node3", |_| true);
+    assert!(node.stop(Signal::TERM).success());
+    shell.read("net/node3.log").contains("copied or restored")
 }

@@ -44,8 +44,8 @@ pub fn mark_last_vote(directory: &Path, last: Option<&Certificate>) -> io::Resul
     create_in(directory, &[&hex::encode(last.map_or(Round::zero(), round).encode())])
 }
 
-/// The epoch and view of each mark there, ascending. The last may be on its way to the disk, unless it is alone.
-pub fn marked_rounds(directory: &Path) -> io::Result<Vec<(u64, u64)>> {
+/// Whether any round is marked there. If not, the disk is blank.
+pub(super) fn has_a_round(directory: &Path) -> io::Result<bool> {
     let names = match Folder::unlocked(&directory.join(MARKS_FOLDER)).and_then(|it| it.list()) {
         Err(error)
             if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
@@ -54,8 +54,7 @@ pub fn marked_rounds(directory: &Path) -> io::Result<Vec<(u64, u64)>> {
         }
         names => names?,
     };
-    let rounds = std::collections::BTreeSet::from_iter(names.iter().filter_map(|it| round_of(it)));
-    Ok(rounds.iter().map(|it| (it.epoch().get(), it.view().get())).collect())
+    Ok(names.iter().any(|it| round_of(it).is_some()))
 }
 
 fn create_in(directory: &Path, names: &[&str]) -> io::Result<()> {

@@ -32,7 +32,7 @@ const IN_CHAIN: &[&str] = &[
     r"disputed-v1|checkpoint\.new|[0-9]{10,}\.new",
 ];
 const IN_CONSENSUS: &[&str] = &[
-    r"votes\.[0-9]+\.([ab](-draft)?|to-[0-9]+)|marks|\.hold",
+    r"votes\.[0-9]+\.([ab](-draft)?|to-[0-9]+)|voted-[0-9]+|marks|\.hold",
     r"(copy-of-)?votes-[0-9]+|damage-reported(\.blocks|\.votes)?",
     "recent-[-a-z0-9]+-(key|value|metadata)",
 ];

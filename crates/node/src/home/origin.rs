@@ -9,7 +9,7 @@
 //!
 //! - Each vote [renews](kestrel_disk::stamp::renew) one more stamp.
 //! - A stamp that lives on as a hard link is spoilt when it is replaced.
-//! - The home notes the newest N in `trust/`, and [its last vote](super::last_vote).
+//! - The home notes the newest N in `trust/`, and [how many votes it has signed](VoteCount).
 //!
 //! A home has no stamp before its first start, so it can be copied to its machine. An image of a whole
 //! disk keeps birth times. There the operator says that it is restored, with the file `data/restored`.
@@ -24,6 +24,7 @@ use std::{
 };
 
 use kestrel_chain::durable;
+use kestrel_consensus::VoteCount;
 use kestrel_disk::stamp::{Linked, birth, is_current, is_outdated, is_spoilt, renew, retire};
 
 use super::{
@@ -72,7 +73,7 @@ impl Home {
         // The state of genesis alone would make a founder of it.
         let has_data = chain.try_exists()? || self.state_dir().try_exists()?;
         let was_swapped = has_data && number(&stamps(&chain)?) < self.newest_stamp()?;
-        let is_old = was_swapped || self.last_vote().is_missing()?;
+        let is_old = was_swapped || self.vote_count().is_short()?;
         Ok(is_old || is_copy(&chain)? || is_copy(&self.consensus_dir())? || is_declared)
     }
 
@@ -80,7 +81,7 @@ impl Home {
         // A state that got its name after the stamp would pass for a copy, and hold up the next start.
         let _ = fs::create_dir(self.state_dir());
         let _ = data::name_state(&self.path, self.genesis.chain_id());
-        let _ = self.last_vote().forget_missing();
+        let _ = self.vote_count().level();
         let own = stamps(&self.chain_dir()).map(|it| number(&it));
         let number = self.newest_stamp().into_iter().chain(own).max().unwrap_or(0) + 1;
         // A node must be able to start on a full disk. The old stamp then stays.
@@ -92,6 +93,11 @@ impl Home {
         if !is_current(&votes) {
             let _ = renew(&votes).map(|old| old.map(Linked::spoil));
         }
+    }
+
+    pub(crate) fn vote_count(&self) -> VoteCount {
+        let between = [format!("{STAMP}voted-"), format!(".{}", self.genesis.chain_id())];
+        VoteCount::new(self.consensus_dir(), self.path.join(TRUST_DIR), between)
     }
 
     /// A job that notes in `trust/` which stamp the data has, so that older data is known as such wherever it
