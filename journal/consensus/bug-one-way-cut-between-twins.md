@@ -31,5 +31,4 @@ One whose answers take over 3 s from all but f peers stops signing meanwhile. Pe
 
 **Tests.** `a_validator_that_hears_and_is_not_heard_stops_signing_before_its_twin_begins` fails without the fix. `a_primary_that_counted_on_arriving_bytes_signed_against_its_standby` keeps the old rule in the model.
 
-**Still open.** A second independent tester (a model) got conflicting votes in four runs of four, by restarting a peer just as a partition moved it from the standby to the primary.
-A restarted peer makes only a promoted process wait. No fix has been tried. `a_peer_that_has_restarted_answers_no_old_twin_of_a_holder_that_it_has_forgotten` is its expected failure.
+**Later.** [That case](bug-twin-passed-for-a-restart.md) was closed. So was one in which [a peer restarts](bug-restarted-peer-forgot-its-lease.md).

@@ -113,6 +113,7 @@ Two more errors showed only on real processes, and both took a standby for the v
 ## What is left
 
 Twins count as one faulty validator, so none of these forks the chain within the assumptions. The model shows the first two.
+Later fixes closed [most of the first](bug-liars-gave-leases-to-both-twins.md), [the second](bug-twin-passed-for-a-restart.md) and [the third](bug-restarted-peer-forgot-its-lease.md).
 
 - **Liars** can keep a connection to each twin, or hide an earlier one.
 - **A reset that only the peers see,** just as a second process starts. Other cuts are covered by [leases](bug-one-way-cut-between-twins.md), which have replaced the third part of the rule.

@@ -83,7 +83,5 @@ These are older. A later pass explains none of them.
 All were read, and not run.
 
 - `clear` in `cli/send/earlier.rs` can repeat "is paid in block N" of an earlier payment whose block was abandoned.
-- The pings of `441817a2` have random nonces, so after a reconnection a newer peer may take them for another process's. That could lengthen a halt in a half-upgraded network.
-- The note of the last vote also goes after a snapshot is noticed, so a second snapshot of the votes alone may pass. An empty start writes the mark of round 0, which a fix must count as no vote.
 - The chain drops old blocks when it opens, before it knows which proofs to keep. A restart just past a file's boundary may lose some.
 - A zeroed megabyte at a multiple of 32 MiB hides the rest of a large file.

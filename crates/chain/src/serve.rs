@@ -155,7 +155,7 @@ impl Server {
     fn head_now(&self, request: HeadRequest, slot: Slot, with_blocks: bool) -> HeadReply {
         let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
         let blank = shared.attestation().blank;
-        let decided_from = shared.undecided.decided_from(crate::clock::now());
+        let decided_from = shared.undecided.decided_from(kestrel_work::clock::now());
         let tip = shared.tip.borrow().clone();
         let mut reply = HeadReply {
             slot,

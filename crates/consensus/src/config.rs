@@ -29,6 +29,8 @@ pub struct Config {
     pub started: Instant,
     /// Whether this process has been a standby. It then waits until its twin's leases have run out.
     pub takes_over: bool,
+    /// The [seat](crate::seat()) of this process. It waits for the leases of one with another.
+    pub seat: u32,
     /// In a set of up to this size everyone sends to everyone, which is two hops quicker. In a
     /// larger one a few validators collect the votes. All validators must agree on it.
     pub direct_up_to: usize,
@@ -49,6 +51,7 @@ impl Config {
             block_time: BLOCK_TIME,
             started: Instant::now(),
             takes_over: false,
+            seat: crate::seat::seat("/".as_ref(), listen),
             direct_up_to: 20,
             rest_share: REST_SHARE,
             most_validators: MAX_VALIDATORS,

@@ -111,7 +111,7 @@ impl Standby {
         let (mut retreat, mut stuck_from) =
             (self.stance().min(Stance::Aside), since + STUCK_STARTING_AFTER);
         let (mut rests_until, mut tips, mut last_block) = (since, chain.tip(), since);
-        let (mut lacks_votes, mut is_marked) = (self.is_standby(), false);
+        let (mut lacks_votes, mut is_marked, mut has_met_twin) = (self.is_standby(), false, false);
         loop {
             if lacks_votes && !is_marked {
                 self.mark_votes_as_lacking().await;
@@ -167,6 +167,8 @@ impl Standby {
                 _ => {}
             }
             consensus.get().inspect(|consensus| consensus.stand_aside(self.is_idle()));
+            has_met_twin |= !twins.is_empty();
+            consensus.get().filter(|_| has_met_twin).inspect(|it| it.expect_twin());
             if self.is_idle() {
                 chain.another_process_votes();
             }

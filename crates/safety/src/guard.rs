@@ -11,7 +11,7 @@ use commonware_consensus::types::{Epoch, Round, View};
 use crate::{
     fence::{Claim, Fence, Permission},
     history::{History, Moment},
-    tenure::{Connection, Tenure},
+    tenure::{Connection, Sharing, Tenure},
 };
 
 /// Rounds for which executed blocks are remembered. Votes in older ones are refused.
@@ -46,8 +46,8 @@ pub struct Answer {
     pub question: Question,
     /// On which [`Connection`].
     pub connection: u64,
-    /// Whether it may have had another connection with this key since the moment asked about.
-    pub was_shared: bool,
+    /// Whether it may have been with another process that has this key.
+    pub sharing: Sharing,
     /// What it had signed by that moment.
     pub claim: Claim,
 }
@@ -127,6 +127,11 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
         self.tenure.is_held()
     }
 
+    /// See [`Tenure::expect_twin`].
+    pub fn expect_twin(&mut self) {
+        self.tenure.expect_twin();
+    }
+
     /// The newest question.
     pub fn question(&self) -> Question {
         self.question
@@ -160,7 +165,7 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
     pub fn hear(&mut self, validator: K, answer: Answer, voters: &[K], now: Moment) {
         self.notice_pause(now);
         if answer.question == self.question {
-            self.tenure.hear(validator.clone(), answer.connection, answer.was_shared, voters);
+            self.tenure.hear(validator.clone(), answer.connection, answer.sharing, voters);
             self.fence.hear(validator, answer.claim);
         }
     }

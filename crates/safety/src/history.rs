@@ -13,15 +13,15 @@ use commonware_consensus::types::Round;
 /// Rounds whose times are remembered. An older question gets the newest round that was forgotten.
 const KEPT: usize = 256;
 
-/// A moment on both clocks: the monotonic one stands still while the machine is suspended, and
+/// A moment on both clocks: the monotonic one may miss a pause of the machine, and
 /// the wall clock can be set.
 #[derive(Clone, Copy, Debug)]
 pub struct Moment(Instant, SystemTime);
 
 impl Moment {
-    /// Reads both clocks.
-    pub fn now() -> Self {
-        Self(Instant::now(), SystemTime::now())
+    /// The present, given the reading of a monotonic clock that counts suspensions.
+    pub fn at(now: Instant) -> Self {
+        Self(now, SystemTime::now())
     }
 
     /// The monotonic clock's reading.
@@ -89,7 +89,7 @@ mod tests {
 
     #[test]
     fn answers_for_the_moment_asked_about_and_never_too_low() {
-        let (start, mut history) = (Moment::now(), History::new(round(0)));
+        let (start, mut history) = (Moment::at(Instant::now()), History::new(round(0)));
         for view in 1..=1000 {
             history.record(round(view), after(start, view, view));
         }

@@ -34,14 +34,14 @@
 //! | The heights of this process's `finalize` votes | `consensus/voting/outbox.rs` | told to `chain/undecided.rs` before each is sent |
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/inquirer.rs` | sent by that validator over the mesh, to this process |
-//! | A [`Connection`] | `consensus/transport/links.rs`, `consensus/signing/leases.rs` | that peer's only one with this key, and ended or overdue before the peer answers another process |
+//! | A [`Connection`] | `consensus/transport/links.rs`, `consensus/signing/leases.rs` | that peer's only one with this key, and ended or overdue before the peer answers another process, unless it says that it [may owe a lease](Sharing::MayGoOn) |
 //! | This disk's highest round | `consensus/vote_store/marks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/vote_store/marks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
 //! | That a validator is a newcomer | `chain/blank.rs`, `consensus/signing/guard.rs` | so only if its disk is older than its set, or its key is new |
 //! | The mark of damage | `consensus/vote_store.rs` | on disk before any damaged vote is given up |
 //! | [`Evidence`] | `consensus/signing/evidence.rs` | made only from a synced block and a root that was hashed here |
 //! | The vote key | `consensus/signing/scheme.rs` | used only after [`Guard::permit`] |
-//! | Spans of time | the monotonic clock | within 5% of other nodes' |
+//! | Spans of time | the clock since boot | within 5% of other nodes' |
 //! | The engine | commonware's `simplex` | entering a view only on a certificate for the one before, and never contradicting its own journal |
 //!
 //! It also assumes a bound on faults, which `docs/promises.md`
@@ -59,7 +59,7 @@ pub use freshness::{Freshness, LEASE, VOTE_GRACE};
 pub use guard::{Answer, Evidence, Guard, PAUSE, Question, ROUNDS_KEPT, Refusal, Vote};
 pub use history::Moment;
 pub use tally::{Attestation, Tally};
-pub use tenure::{Connection, Tenure};
+pub use tenure::{Connection, Sharing, Tenure};
 
 /// How many of so many members may lie.
 fn faults(members: usize) -> usize {

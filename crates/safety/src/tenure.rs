@@ -8,6 +8,9 @@
 //! A quorum leaves only f others. So two processes never have tenure at once, and whatever another has
 //! signed lies behind the fence. If peers have had another connection since the fence's moment, the process
 //! *begins again*: it forgets all claims, and asks about the present.
+//!
+//! Liars may give leases to both. A key that runs twice counts among the f, which leaves f - 1 of those. So a
+//! process that knows of a twin needs as many more leases.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +25,17 @@ pub struct Connection {
     pub id: u64,
     /// Whether the peer has answered no question for so long that it may be answering another process.
     pub is_overdue: bool,
+}
+
+/// What a peer says of other processes with this key, since the moment that it was asked about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// It has been with none.
+    Never,
+    /// It may have been, and owes them nothing any more.
+    Over,
+    /// It has restarted, and a lease that it gave before may still run.
+    MayGoOn,
 }
 
 /// What is known of the peer on one connection.
@@ -42,6 +56,7 @@ pub struct Tenure<K> {
     me: K,
     peers: BTreeMap<K, (u64, Peer)>,
     is_held: bool,
+    has_twin: bool,
     /// The last round that it was in with tenure. The certificate before it lies behind the fence of any
     /// successor, which so signs no `finalize` there.
     last_round: Option<Round>,
@@ -50,12 +65,17 @@ pub struct Tenure<K> {
 impl<K: Ord + Clone> Tenure<K> {
     /// That of a process which has just started.
     pub fn new(me: K) -> Self {
-        Self { me, peers: BTreeMap::new(), is_held: false, last_round: None }
+        Self { me, peers: BTreeMap::new(), is_held: false, has_twin: false, last_round: None }
     }
 
     /// Whether this process may sign what its fence admits.
     pub fn is_held(&self) -> bool {
         self.is_held
+    }
+
+    /// Records that another process has had this key. It may still run, unheard.
+    pub fn expect_twin(&mut self) {
+        self.has_twin = true;
     }
 
     /// What may be signed in `round`. Without tenure, a process may still time out the view in which it lost it.
@@ -91,7 +111,8 @@ impl<K: Ord + Clone> Tenure<K> {
         let is_live = |voter: &&K| {
             open.get(voter).is_some_and(|(it, peer)| !it.is_overdue && *peer == Peer::Ours)
         };
-        let enough = (faults(voters.len()) + 1).min(voters.len() - 1);
+        let liars = if self.has_twin { faults(voters.len()).saturating_sub(1) } else { 0 };
+        let enough = (faults(voters.len()) + 1).min(voters.len() - 1) + liars;
         // Tenure in a set that has been replaced shows nothing.
         let is_kept = self.is_held
             && fence.believes(round.epoch())
@@ -106,10 +127,11 @@ impl<K: Ord + Clone> Tenure<K> {
 
     /// Takes an answer on the connection `id`, which says whether the peer may have been with another process.
     /// The question must have been put since the last pause, and since the process last began again.
-    pub fn hear(&mut self, key: K, id: u64, was_shared: bool, voters: &[K]) {
+    pub fn hear(&mut self, key: K, id: u64, sharing: Sharing, voters: &[K]) {
         let was_ours = matches!(self.on(&key, id), Some(Peer::Ours | Peer::OursIfOpen));
-        let is_ours = self.is_held || was_ours || !was_shared;
-        self.peers.insert(key, (id, if is_ours { Peer::Ours } else { Peer::Shared }));
+        let is_ours = self.is_held || was_ours || sharing == Sharing::Never;
+        let otherwise = if sharing == Sharing::Over { Peer::Shared } else { Peer::Unasked };
+        self.peers.insert(key, (id, if is_ours { Peer::Ours } else { otherwise }));
         self.is_held = self.is_held || self.has_quorum(voters, &[Peer::Ours]);
     }
 
@@ -174,7 +196,8 @@ mod tests {
     }
 
     fn hear(tenure: &mut Tenure<usize>, peers: Range<usize>, was_shared: bool) -> bool {
-        peers.for_each(|peer| tenure.hear(peer, 0, was_shared, VOTERS));
+        let sharing = if was_shared { Sharing::Over } else { Sharing::Never };
+        peers.for_each(|peer| tenure.hear(peer, 0, sharing, VOTERS));
         tenure.is_held()
     }
 
@@ -187,6 +210,41 @@ mod tests {
         assert!(!review(tenure, 4..7, 4..5), "that peer may have hung up");
         assert!(!review(tenure, 3..7, 0..0) && !hear(tenure, 3..7, true));
         assert!(tenure.should_begin_again(VOTERS));
+    }
+
+    #[test]
+    fn a_peer_that_may_owe_a_lease_helps_to_keep_tenure_and_not_to_gain_it() {
+        let tenure = &mut Tenure::new(0);
+        hear(tenure, 1..4, false);
+        tenure.hear(4, 0, Sharing::MayGoOn, VOTERS);
+        assert!(!tenure.is_held() && !tenure.should_begin_again(VOTERS) && tenure.lacks_answer(&4));
+        assert!(hear(tenure, 5..6, false));
+        tenure.hear(4, 0, Sharing::MayGoOn, VOTERS);
+        assert!(review(tenure, 3..6, 0..0));
+    }
+
+    /// Whether the honest peers can be so divided that both have tenure, if `liars` stay with both.
+    fn both_have_tenure(liars: usize, knows_of_twin: bool) -> bool {
+        (1..=7 - liars).any(|first_liar| {
+            let (primary, twin) = (&mut Tenure::new(0), &mut Tenure::new(0));
+            if knows_of_twin {
+                primary.expect_twin();
+            }
+            assert!(hear(primary, 1..7, false));
+            review(primary, 1..first_liar + liars, 0..0) && hear(twin, first_liar..7, false)
+        })
+    }
+
+    #[test]
+    fn fewer_than_f_liars_cannot_give_tenure_to_a_primary_and_its_standby() {
+        assert!(!both_have_tenure(1, true));
+    }
+
+    /// Expected to fail: see `docs/known-issues.md`.
+    #[test]
+    #[should_panic(expected = "both have tenure")]
+    fn a_liar_cannot_give_tenure_to_two_processes_that_have_never_heard_of_each_other() {
+        assert!(!both_have_tenure(1, false), "both have tenure");
     }
 
     #[test]
@@ -203,7 +261,9 @@ mod tests {
         for do_liars_answer in [false, true] {
             let tenure = &mut Tenure::new(0);
             let lie = |tenure: &mut Tenure<usize>, id| {
-                (5..7).filter(|_| do_liars_answer).for_each(|it| tenure.hear(it, id, true, VOTERS));
+                (5..7)
+                    .filter(|_| do_liars_answer)
+                    .for_each(|it| tenure.hear(it, id, Sharing::Over, VOTERS));
             };
             review(tenure, 1..7, 0..0);
             assert!(!hear(tenure, 1..5, true) && tenure.should_begin_again(VOTERS));

@@ -1,7 +1,7 @@
 //! A model check of the real tenure and fence, for two processes with one key.
 //!
 //! The key is validator 0 of four. An adversary decides which process each peer is connected to, which answers
-//! arrive and who signs each certificate. It also cuts links one way, and pauses and restarts the processes.
+//! arrive and who signs each certificate. It also cuts links one way, pauses the processes, and restarts them and their peers.
 //! Each signs all that it may, as soon as it may.
 //! `journal/consensus/one-key-twice.md` has the results and the limits.
 #![allow(clippy::unwrap_used)]
@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use commonware_consensus::types::{Epoch, Round, View};
-use kestrel_safety::{Claim, Connection, Fence, Permission, Tenure};
+use kestrel_safety::{Claim, Connection, Fence, Permission, Sharing, Tenure};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const NO_CONFLICT: &str = "no two processes sign against each other";
@@ -32,6 +32,9 @@ struct Setup {
     notices_late: bool,
     /// An old rule: a connection counts while bytes arrive, and a peer that has hung up owes it nothing.
     has_no_leases: bool,
+    restarts_peers: bool,
+    /// An old rule: a peer that has restarted takes itself to owe no lease.
+    forgets_leases: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +50,11 @@ enum Action {
     CutOneWay {
         peer: usize,
     },
-    /// The lease that it had given before that cut runs out.
+    /// The process that it was with notices nothing.
+    RestartPeer {
+        peer: usize,
+    },
+    /// The lease that it had given before that cut or restart runs out.
     Expire {
         peer: usize,
     },
@@ -148,6 +155,8 @@ struct World {
     seats: [Option<usize>; 4],
     /// The process that each has hung up on, while its lease runs.
     owed: [Option<usize>; 4],
+    /// Those that have restarted since, and so cannot tell which process that is.
+    forgot: [bool; 4],
     signed: [u8; 4],
     /// The first view without a certificate.
     view: u8,
@@ -174,7 +183,16 @@ impl World {
                 self.owed[peer] = Some(self.hang_up(peer)?);
                 self.faults += 1;
             }
+            Action::RestartPeer { peer } => {
+                ensure(setup.restarts_peers)?;
+                self.owed[peer] = Some(self.owed[peer].xor(self.hang_up(peer))?);
+                self.forgot[peer] = true;
+                self.faults += 1;
+            }
             Action::Expire { peer } => {
+                if std::mem::take(&mut self.forgot[peer]) {
+                    self.processes.iter_mut().for_each(|process| process.shared[peer] = true);
+                }
                 let process = self.owed[peer].take()?;
                 let this = &mut self.processes[process];
                 this.overdue[peer] = this.open[peer] && self.seats[peer] != Some(process);
@@ -188,12 +206,18 @@ impl World {
             Action::Answer { process, peer } => {
                 let (this, is_honest) = (&mut self.processes[process], setup.liar != Some(peer));
                 ensure(self.seats[peer] == Some(process) && !this.is_paused)?;
-                ensure(self.owed[peer] != Some(1 - process) || setup.has_no_leases)?;
+                let refuses = self.owed[peer] == Some(1 - process) && !self.forgot[peer];
+                ensure(!refuses || setup.has_no_leases)?;
                 let signed = round(this.claims[peer] * u8::from(is_honest));
                 let claim = Claim { signed, ever_signed: Some(signed), timed_out: Round::zero() };
                 this.fence.hear(peer, claim);
                 let was_shared = this.shared[peer] && is_honest && !setup.never_begins_again;
-                this.tenure.hear(peer, 0, was_shared, VOTERS);
+                let sharing = match (self.forgot[peer] && !setup.forgets_leases, was_shared) {
+                    (true, _) => Sharing::MayGoOn,
+                    (false, true) => Sharing::Over,
+                    (false, false) => Sharing::Never,
+                };
+                this.tenure.hear(peer, 0, sharing, VOTERS);
             }
             Action::Pause { process } => {
                 ensure(!std::mem::replace(&mut self.processes[process].is_paused, true))?;
@@ -258,6 +282,7 @@ impl Model for Setup {
             earlier: Vec::new(),
             seats,
             owed: seats,
+            forgot: [false; 4],
             signed: [0; 4],
             view: 1,
             faults: 0,
@@ -276,7 +301,12 @@ impl Model for Setup {
         use Action::*;
         actions.extend(VOTERS.iter().map(|&absent| Certify { absent }));
         for peer in PEERS {
-            actions.extend([HangUp { peer }, CutOneWay { peer }, Expire { peer }]);
+            actions.extend([
+                HangUp { peer },
+                CutOneWay { peer },
+                RestartPeer { peer },
+                Expire { peer },
+            ]);
         }
         for process in 0..2 {
             actions.extend([Pause { process }, Resume { process }, Restart { process }]);
@@ -349,7 +379,14 @@ fn a_primary_that_counted_on_arriving_bytes_signed_against_its_standby() {
     assert!(Setup { has_no_leases: true, ..with_faults(2) }.search().contains(NO_CONFLICT));
 }
 
-/// Both are limits that `SECURITY.md` states.
+#[test]
+fn peers_that_restart_let_twins_conflict_only_if_they_take_themselves_to_owe_no_lease() {
+    let setup = Setup { restarts_peers: true, last_view: 3, ..with_faults(2) };
+    assert!(Setup { forgets_leases: true, ..setup }.search().contains(NO_CONFLICT));
+    assert_eq!(Setup { last_view: 4, ..setup }.search(), [TAKES_OVER].into());
+}
+
+/// Leases rule out the first. The second makes two faulty validators of four.
 #[test]
 fn twins_can_conflict_if_a_lost_connection_goes_unnoticed_or_one_validator_of_four_lies() {
     assert!(Setup { notices_late: true, ..with_faults(2) }.search().contains(NO_CONFLICT));

@@ -11,6 +11,7 @@
 //! also takes turns from the [`Background`].
 
 mod background;
+pub mod clock;
 mod meter;
 mod params;
 mod room;

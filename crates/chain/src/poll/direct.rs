@@ -68,7 +68,7 @@ pub(super) async fn ask_members(
 }
 
 fn own_answer(shared: &Shared, signer: usize, nonce: Nonce) -> Answer {
-    let decided_from = shared.undecided.decided_from(crate::clock::now());
+    let decided_from = shared.undecided.decided_from(kestrel_work::clock::now());
     let (attestation, chain) = (shared.attestation(), shared.genesis.chain_id());
     let to_sign = nonce_to_sign(nonce, attestation.height, decided_from);
     let signature = attestation_signature(attestation, &shared.key, chain, &to_sign);

@@ -8,13 +8,11 @@
 use std::{path::PathBuf, time::Duration};
 
 use kestrel_ledger::{Checkpoint, Expired, Genesis, MAX_AHEAD_MS, Trust, unix_ms};
+use kestrel_work::clock::{now, sleep_until};
 use tokio::time::{Instant, timeout};
 
 use super::{own_checkpoint, save_own_checkpoint};
-use crate::{
-    clock::{now, sleep_until},
-    shared::Shared,
-};
+use crate::shared::Shared;
 
 /// The checkpoint is renewed ten times a period, and at least this often.
 const RENEW_EVERY: Duration = Duration::from_mins(1);

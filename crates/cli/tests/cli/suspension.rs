@@ -1,6 +1,6 @@
 //! A machine that wakes from suspension before its link does.
 
-use std::fs::File;
+use std::{fs::File, thread, time::Duration};
 
 use rustix::process::Signal;
 
@@ -39,4 +39,22 @@ fn a_node_that_has_slept_through_the_trusting_period_ends() {
     let (shell, node) = wake_after(2 * 86_400, "--trusting-period 1d");
     assert_eq!(node.wait().code(), Some(1));
     assert!(shell.read("net/node4.log").contains("the chain's trusting period is"));
+}
+
+/// Its peers renew them at once, so it is suspended again and again until a status shows the gap.
+#[test]
+fn a_validator_that_wakes_counts_on_none_of_its_leases() {
+    let mut shell = Shell::with_testnet("");
+    let _others = start_validators(&shell);
+    let _node = start_with(&mut shell, include_str!("suspension.c"), "net/node3", "");
+    shell.await_status("net/node3", |it| it["voting"] == true);
+    let slept = File::create(shell.path("slept")).unwrap();
+    thread::scope(|scope| {
+        let watch = scope.spawn(|| shell.await_status("net/node3", |it| it["voting"] == false));
+        for times in (1..).take_while(|_| !watch.is_finished()) {
+            slept.set_len(6 * times).unwrap();
+            thread::sleep(Duration::from_millis(20));
+        }
+    });
+    shell.await_status("net/node3", |it| it["voting"] == true);
 }

@@ -9,6 +9,7 @@ use commonware_consensus::{
 use commonware_cryptography::{Digest, ed25519::PublicKey};
 use kestrel_ledger::{Epochs, Genesis, MeshKey, Tip, ValidatorSet};
 use kestrel_safety::{Connection, Moment, Permission, Refusal, Vote};
+use kestrel_work::clock;
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
@@ -24,10 +25,12 @@ pub(crate) struct Guard {
     blank_mark: Mutex<Option<Arc<Marks>>>,
     /// Why it could not be removed. Nothing is signed after that.
     failure: SetOnce<io::Error>,
+    is_founder: SetOnce<bool>,
 }
 
 impl Guard {
     /// `on_disk` is a round above which this disk holds no vote. `blank_mark` is given if it is blank.
+    /// `started` is on the [`clock`] of leases.
     pub fn new(
         me: PublicKey,
         on_disk: Round,
@@ -36,7 +39,13 @@ impl Guard {
     ) -> Self {
         let rule =
             watch::Sender::new(Rule::new(me.clone(), on_disk, blank_mark.is_some(), started));
-        Self { me: (&me).into(), rule, blank_mark: blank_mark.into(), failure: SetOnce::new() }
+        Self {
+            me: (&me).into(),
+            rule,
+            blank_mark: blank_mark.into(),
+            failure: SetOnce::new(),
+            is_founder: SetOnce::new(),
+        }
     }
 
     /// Decides on one signature, and takes it as made unless it is refused.
@@ -53,7 +62,9 @@ impl Guard {
             Subject::Nullify { round } => (round, Vote::Nullify),
         };
         let mut outcome = Err(Refusal::Fenced);
-        self.update(|rule| outcome = rule.permit(round, vote, voters.as_ref(), Moment::now()));
+        self.update(|rule| {
+            outcome = rule.permit(round, vote, voters.as_ref(), Moment::at(clock::now()))
+        });
         let outcome = outcome.and_then(|()| self.end_blankness());
         outcome.inspect_err(|refusal| tracing::debug!(%round, ?refusal, "a vote was not signed"))
     }
@@ -79,8 +90,19 @@ impl Guard {
     }
 
     /// Takes the connections that are open now.
-    pub(super) fn review(&self, open: Vec<(PublicKey, Connection)>, round: Round, voters: &Voters) {
-        self.rule.send_if_modified(|rule| rule.review(open, round, voters.as_ref(), Moment::now()));
+    pub(super) fn review(
+        &self,
+        open: Vec<(PublicKey, Connection)>,
+        has_twin: bool,
+        round: Round,
+        voters: &Voters,
+    ) {
+        self.rule.send_if_modified(|rule| {
+            if has_twin {
+                rule.expect_twin();
+            }
+            rule.review(open, round, voters.as_ref(), Moment::at(clock::now()))
+        });
     }
 
     /// Nothing is signed while the votes are held.
@@ -100,6 +122,12 @@ impl Guard {
         let epoch = Epoch::new(epochs.of(tip.map_or(0, Tip::height) + 1));
         let was_in_office = tip.is_some_and(|tip| tip.set.index_of(&self.me).is_some());
         self.update(|rule| rule.fence.catch_up(epoch, !has_lost_votes && !was_in_office));
+        let _ = self.is_founder.set(tip.is_none());
+    }
+
+    /// Whether the node has caught up, and the chain had no block then.
+    pub(super) fn is_founder(&self) -> bool {
+        self.is_founder.get() == Some(&true)
     }
 
     /// Waits until no earlier process can have signed a `finalize` above the tip.
@@ -135,7 +163,7 @@ impl Guard {
 
     /// Records that the tip has entered `epoch`.
     pub fn begin_epoch(&self, epoch: Epoch) {
-        self.update(|rule| rule.begin_epoch(epoch, Moment::now()));
+        self.update(|rule| rule.begin_epoch(epoch, Moment::at(clock::now())));
     }
 
     pub fn permission(&self, round: Round, voters: &Voters) -> Permission {

@@ -9,7 +9,7 @@
 use std::{
     collections::{HashMap, HashSet},
     convert::Infallible,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -18,13 +18,14 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::IoBuf;
-use kestrel_safety::{Answer, Claim, Moment, Question};
+use kestrel_safety::{Answer, Claim, Moment, Question, Sharing};
+use kestrel_work::clock;
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::{
     guard::Guard,
-    leases::{Grants, Nonce, renewal, term},
+    leases::{Grants, Nonce, draw_process, renewal, term},
 };
 use crate::{
     error::Error,
@@ -106,14 +107,15 @@ pub(crate) struct Ping {
 }
 
 impl Ping {
-    pub fn new(outlet: Outlet, started: Instant) -> Self {
-        Self { outlet, process: rand::random(), started, answered: Mutex::default() }
+    pub fn new(outlet: Outlet, seat: u32, started: Instant) -> Self {
+        Self { outlet, process: draw_process(seat), started, answered: Mutex::default() }
     }
 
     /// Returns after `time`, with the peers that have answered.
     pub async fn answers_within(&self, time: Duration) -> HashSet<PublicKey> {
         let (process, age_ms) = (self.process, millis_since(self.started));
-        let nonce = Nonce { process, takes_over: false, question: PING, age_ms }.encode();
+        let nonce =
+            Nonce { process, takes_over: false, question: PING, age_ms, may_owe: false }.encode();
         *self.answered.lock() = (nonce, HashSet::new());
         self.outlet.clone().send(
             Recipients::All,
@@ -131,6 +133,7 @@ impl Ping {
 }
 
 pub(crate) struct Inquirer {
+    /// On the [`clock`] of leases, as are all times here.
     pub started: Instant,
     pub guard: Arc<Guard>,
     pub votes: Arc<VoteStore>,
@@ -162,12 +165,12 @@ impl Inquirer {
         let take = |peer: PublicKey, bytes| match Message::decode(bytes) {
             Some(Message::Ask { nonce, age_ms, ago_ms }) => {
                 self.record_age(&peer, age_ms);
-                let (ago, now) = (Duration::from_millis(ago_ms), Instant::now());
-                let (asker, loss) = (Nonce::decode(nonce), self.links.last_loss(&peer));
-                // A release without leases draws all of its nonce.
-                let takes_over = asker.takes_over && asker.age_ms == age_ms;
-                let asker = Nonce { takes_over, age_ms, ..asker };
-                if !grants.grant((peer.clone(), asker), loss, self.members(), now) {
+                let (ago, now) = (Duration::from_millis(ago_ms), clock::now());
+                let (loss, members) = (self.links.last_loss(&peer), self.members());
+                grants.is_founder = self.guard.is_founder();
+                let may_owe = grants.may_owe(Duration::ZERO, members, now);
+                let (asker, nonce) = Nonce::of_asker(nonce, age_ms, may_owe);
+                if !grants.grant((peer.clone(), asker), loss, members, now) {
                     return;
                 }
                 let reply = Reply {
@@ -176,9 +179,10 @@ impl Inquirer {
                     claim: self
                         .guard
                         .read()
-                        .claim(ago.mul_f64(1.0 - CLOCK_RATE_MARGIN), Moment::now()),
+                        .claim(ago.mul_f64(1.0 - CLOCK_RATE_MARGIN), Moment::at(clock::now())),
                     was_shared: loss.is_some_and(|it| now - it.at < ago)
-                        || grants.was_shared_within(&peer, ago, now),
+                        || grants.was_shared_within(&peer, ago, now)
+                        || grants.may_owe(ago, members, now),
                     is_complete: !self.status.is_filling(),
                 };
                 outlet.send(Recipients::One(peer), Message::Answer(reply).encode(), true);
@@ -203,7 +207,7 @@ impl Inquirer {
 
     /// False if the answer has been under way for so long that it shows nothing.
     fn renew(&self, peer: &PublicKey, ours: Nonce) -> bool {
-        let now = Instant::now();
+        let now = clock::now();
         let asked = now.min(self.started + Duration::from_millis(ours.age_ms));
         let until = asked + term(self.members());
         self.leases.lock().insert(peer.clone(), until);
@@ -214,17 +218,23 @@ impl Inquirer {
         let complete = &self.status.peers_complete;
         complete.send_if_modified(|peers| reply.is_complete && peers.insert((&peer).into()));
         self.record_age(&peer, reply.age_ms);
-        // A peer does not know whom it was connected to before its start. If that counted from the first,
-        // validators that join together would all have to ask twice.
+        // A release without leases does not say that it has forgotten whom it was with before its start. If that
+        // counted from the first, validators that join together would all have to ask twice.
         let is_younger = reply.age_ms < millis_since(question.about);
-        let was_shared = reply.was_shared || (is_younger && self.started.elapsed() > JOINING);
+        let was_shared = reply.was_shared || (is_younger && clock::now() - self.started > JOINING);
+        let sharing = match (Nonce::decode(reply.nonce).may_owe, was_shared) {
+            (true, _) => Sharing::MayGoOn,
+            (false, true) => Sharing::Over,
+            (false, false) => Sharing::Never,
+        };
         if let Some(((roster, round), connection)) =
             self.progress.current().zip(self.links.id_of(&peer))
             && self.wants_answer(&peer, round)
         {
-            let answer = Answer { question, connection, was_shared, claim: reply.claim };
-            self.guard
-                .update(|rule| rule.hear(peer, answer, roster.voters().as_ref(), Moment::now()));
+            let answer = Answer { question, connection, sharing, claim: reply.claim };
+            self.guard.update(|rule| {
+                rule.hear(peer, answer, roster.voters().as_ref(), Moment::at(clock::now()))
+            });
         }
     }
 
@@ -236,11 +246,12 @@ impl Inquirer {
     async fn review_connections(&self) -> Infallible {
         loop {
             if let Some((roster, round)) = self.progress.current() {
-                let (mut open, now) = (self.links.connections(), Instant::now());
+                let (mut open, now) = (self.links.connections(), clock::now());
                 for (peer, connection) in &mut open {
                     connection.is_overdue |= self.leases.lock().get(peer) <= Some(&now);
                 }
-                self.guard.review(open, round, roster.voters());
+                let has_twin = self.takes_over || self.status.has_twin.load(Relaxed);
+                self.guard.review(open, has_twin, round, roster.voters());
             }
             sleep(TICK).await;
         }
@@ -273,14 +284,14 @@ impl Inquirer {
 
     async fn ask(&self, process: u64, mut outlet: Outlet) -> Result<Infallible, Error> {
         let mut asked: HashMap<PublicKey, (Question, Instant)> = HashMap::new();
-        let (mut next_spread, mut takes_over) = (Instant::now(), self.takes_over);
+        let (mut next_spread, mut takes_over) = (clock::now(), self.takes_over);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
             let connected = self.routes.connected.borrow().clone();
             let Some((roster, round)) = self.progress.current() else { continue };
-            let (now, question) = (Instant::now(), self.guard.read().question());
+            let (now, question) = (clock::now(), self.guard.read().question());
             asked
                 .retain(|_, (what, at)| *what == question && now - *at < renewal(roster.set.len()));
             takes_over &= !self.guard.read().has_tenure();
@@ -295,7 +306,8 @@ impl Inquirer {
             if !peers.is_empty() {
                 asked.extend(peers.iter().map(|peer| (peer.clone(), (question, now))));
                 let [age_ms, ago_ms] = [self.started, question.about].map(millis_since);
-                let nonce = Nonce { process, takes_over, question: number_of(question), age_ms };
+                let question = number_of(question);
+                let nonce = Nonce { process, takes_over, question, age_ms, may_owe: false };
                 let ask = Message::Ask { nonce: nonce.encode(), age_ms, ago_ms };
                 outlet.send(Recipients::Some(peers), ask.encode(), true);
             }
@@ -320,5 +332,5 @@ fn number_of(question: Question) -> u16 {
 }
 
 fn millis_since(moment: Instant) -> u64 {
-    moment.elapsed().as_millis() as u64
+    (clock::now() - moment).as_millis() as u64
 }

@@ -4,8 +4,11 @@
 //! answer is a lease that runs from the moment of *asking*. Until it is over, the peer answers no other
 //! process with that key, even if it has hung up.
 //!
-//! A restart must not wait for that. So a lease is taken as given back if its holder's machine has closed the
-//! connection, and nothing suggests that the next process ran beside it.
+//! A restart must not wait for that. So a lease is taken as given back if the next process has its holder's
+//! [seat](crate::seat()), and nothing suggests that it ran beside it.
+//!
+//! A process cannot know which leases were given before its start. It answers all the same, and says so until
+//! those are over. All times are on the [clock](kestrel_work::clock) that counts a suspension.
 
 use std::{
     collections::BTreeMap,
@@ -37,6 +40,7 @@ fn promise(members: usize) -> Duration {
 /// What a question says of itself, in the 128 bits that every release echoes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Nonce {
+    /// Its seat and a random number, or [`UNNAMED`].
     pub process: u64,
     /// Whether it has been a standby or has stood aside, and has not had tenure since.
     pub takes_over: bool,
@@ -44,22 +48,45 @@ pub(super) struct Nonce {
     pub question: u16,
     /// The age of the process when it asked.
     pub age_ms: u64,
+    /// Set only in an echo: the answerer [may owe](Grants::may_owe) another process a lease.
+    pub may_owe: bool,
+}
+
+/// Any process of a release without leases, which draws all of each nonce.
+const UNNAMED: u64 = 0;
+
+pub(super) fn draw_process(seat: u32) -> u64 {
+    u64::from(seat) << 32 | u64::from(rand::random::<u32>().max(1))
+}
+
+fn have_other_seats(one: u64, other: u64) -> bool {
+    one != UNNAMED && other != UNNAMED && one >> 32 != other >> 32
 }
 
 impl Nonce {
-    const AGE_BITS: u32 = 47;
+    const AGE_BITS: u32 = 46;
 
     pub fn encode(self) -> u128 {
-        let low = (u64::from(self.question) << 1 | u64::from(self.takes_over)) << Self::AGE_BITS;
+        let flags = u64::from(self.takes_over) << 1 | u64::from(self.may_owe);
+        let low = (u64::from(self.question) << 2 | flags) << Self::AGE_BITS;
         u128::from(self.process) << 64 | u128::from(low | self.age_ms)
     }
 
     pub fn decode(bits: u128) -> Self {
         Self {
             process: (bits >> 64) as u64,
-            takes_over: bits >> Self::AGE_BITS & 1 == 1,
-            question: (bits >> (Self::AGE_BITS + 1)) as u16,
+            may_owe: bits >> Self::AGE_BITS & 1 == 1,
+            takes_over: bits >> (Self::AGE_BITS + 1) & 1 == 1,
+            question: (bits >> (Self::AGE_BITS + 2)) as u16,
             age_ms: bits as u64 % (1 << Self::AGE_BITS),
+        }
+    }
+
+    /// The sender of a question with these `bits` and this age, and what to echo to it.
+    pub fn of_asker(bits: u128, age_ms: u64, may_owe: bool) -> (Self, u128) {
+        match Self::decode(bits) {
+            asker if asker.age_ms == age_ms => (asker, Self { may_owe, ..asker }.encode()),
+            drawn => (Self { process: UNNAMED, takes_over: false, age_ms, ..drawn }, bits),
         }
     }
 }
@@ -68,6 +95,8 @@ impl Nonce {
 pub(super) struct Grants<K> {
     /// An earlier process may have given any lease until then.
     started: Instant,
+    /// Whether this process has caught up with a chain that has no block. Founders need not wait for each other.
+    pub is_founder: bool,
     keys: BTreeMap<K, Grant>,
 }
 
@@ -80,7 +109,12 @@ struct Grant {
 
 impl<K: Ord> Grants<K> {
     pub fn new(started: Instant) -> Self {
-        Self { started, keys: BTreeMap::new() }
+        Self { started, is_founder: false, keys: BTreeMap::new() }
+    }
+
+    /// Whether a lease that an earlier process gave may have run in the last `time`.
+    pub fn may_owe(&self, time: Duration, members: usize, now: Instant) -> bool {
+        !self.is_founder && now - self.started < promise(members).saturating_add(time)
     }
 
     /// Whether the question may be answered now. `loss` is how the last connection with that key ended.
@@ -96,8 +130,9 @@ impl<K: Ord> Grants<K> {
             self.keys.entry(key).or_insert(Grant { process: None, until, shared_until: None });
         let ran_beside =
             |loss: Loss| now - loss.at + PEER_TIMEOUT < Duration::from_millis(asker.age_ms);
-        let may_be_twin =
-            asker.takes_over || loss.is_some_and(|it| it.was_silent || ran_beside(it));
+        let may_be_twin = asker.takes_over
+            || grant.process.is_some_and(|holder| have_other_seats(holder, asker.process))
+            || loss.is_some_and(|it| it.was_silent || ran_beside(it));
         if grant.process != Some(asker.process) && may_be_twin {
             if now < grant.until {
                 return false;
@@ -120,7 +155,8 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
-    const HOLDER: Nonce = Nonce { process: 1, takes_over: false, question: 0, age_ms: 90_000 };
+    const HOLDER: Nonce =
+        Nonce { process: 1, takes_over: false, question: 0, age_ms: 90_000, may_owe: false };
 
     #[test]
     fn only_its_holder_and_a_restart_are_answered_while_a_lease_runs() {
@@ -129,6 +165,7 @@ mod tests {
             (HOLDER, true, true),
             (other, false, true),
             (other, true, false),
+            (Nonce { process: draw_process(9), ..other }, false, false),
             (Nonce { takes_over: true, ..other }, false, false),
             (Nonce { age_ms: 60_000, ..other }, false, false),
         ] {
@@ -155,13 +192,26 @@ mod tests {
         assert!(grants.grant((8, HOLDER), None, 4, started));
     }
 
-    /// Expected to fail: see `docs/known-issues.md`.
     #[test]
-    #[should_panic(expected = "both have a lease")]
-    fn a_peer_that_has_restarted_answers_no_old_twin_of_a_holder_that_it_has_forgotten() {
-        let now = Instant::now();
-        assert!(Grants::new(now).grant((7, HOLDER), None, 4, now + 60 * SECOND));
-        let (restarted, twin) = (now + 61 * SECOND, Nonce { process: 2, ..HOLDER });
-        assert!(!Grants::new(restarted).grant((7, twin), None, 4, restarted), "both have a lease");
+    fn a_peer_that_has_restarted_says_so_while_a_holder_that_it_has_forgotten_may_sign() {
+        let started = Instant::now();
+        let echo = |now| {
+            let may_owe = Grants::<u8>::new(started).may_owe(Duration::ZERO, 4, now);
+            Nonce::decode(Nonce::of_asker(HOLDER.encode(), HOLDER.age_ms, may_owe).1)
+        };
+        let last_signature = started + term(4) + PAUSE;
+        assert_eq!(echo(last_signature), Nonce { may_owe: true, ..HOLDER });
+        assert_eq!(echo(last_signature + SECOND), HOLDER);
+    }
+
+    #[test]
+    fn a_release_without_leases_gets_each_of_its_nonces_back_unchanged() {
+        let started = Instant::now();
+        let (mut grants, now) = (Grants::new(started), started + 60 * SECOND);
+        for bits in [u128::MAX / 3, u128::MAX / 5] {
+            let (asker, echo) = Nonce::of_asker(bits, 90_000, true);
+            let loss = Loss { at: now, was_silent: true };
+            assert!(echo == bits && grants.grant((7, asker), Some(loss), 4, now));
+        }
     }
 }

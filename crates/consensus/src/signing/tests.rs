@@ -20,7 +20,7 @@ use kestrel_ledger::{
     engine::{Commitment, Proposal},
     testing::{Committee, node_key},
 };
-use kestrel_safety::{Answer, Claim, Moment, ROUNDS_KEPT};
+use kestrel_safety::{Answer, Claim, Moment, ROUNDS_KEPT, Sharing};
 use kestrel_trie::Hash;
 
 use super::{evidence::Executed, guard::Guard, scheme::Guarded};
@@ -69,9 +69,11 @@ impl Bench {
     fn hear_from_all(&self, claim: Claim) {
         let (question, voters) =
             (self.guard.read().question(), self.scheme.participants().as_ref());
-        let answer = Answer { question, connection: 0, was_shared: false, claim };
+        let answer = Answer { question, connection: 0, sharing: Sharing::Never, claim };
         for peer in (1..4).map(|index| node_key(index).mesh().public_key()) {
-            self.guard.update(|rule| rule.hear(peer, answer, voters, Moment::now()));
+            self.guard.update(|rule| {
+                rule.hear(peer, answer, voters, Moment::at(kestrel_work::clock::now()))
+            });
         }
     }
 
@@ -129,7 +131,8 @@ fn a_nullify_that_the_engine_would_not_journal_waits_for_a_mark() {
     assert!(!bench.nullifies(8) && bench.guard.read().is_stuck(round(8)));
     bench.guard.update(|rule| rule.marked(round(8)));
     assert!(bench.nullifies(8));
-    let Claim { signed, timed_out, .. } = bench.guard.read().claim(Duration::ZERO, Moment::now());
+    let Claim { signed, timed_out, .. } =
+        bench.guard.read().claim(Duration::ZERO, Moment::at(kestrel_work::clock::now()));
     assert_eq!([signed, timed_out], [round(8); 2]);
 }
 
@@ -137,7 +140,10 @@ fn a_nullify_that_the_engine_would_not_journal_waits_for_a_mark() {
 fn a_validator_that_missed_an_epochs_last_views_does_not_vouch_for_that_epoch() {
     let bench = Bench::new();
     bench.guard.begin_epoch(Epoch::new(1));
-    assert!(bench.guard.read().claim(Duration::ZERO, Moment::now()).signed > round(u64::MAX));
+    assert!(
+        bench.guard.read().claim(Duration::ZERO, Moment::at(kestrel_work::clock::now())).signed
+            > round(u64::MAX)
+    );
 }
 
 #[test]
@@ -155,10 +161,16 @@ fn one_block_is_not_notarized_on_two_parents() {
 fn a_timeout_behind_the_fence_is_not_vouched_for_after_recovering() {
     let bench = Bench::new().fenced_at(7);
     assert!(!bench.nullifies(5));
-    assert_eq!(bench.guard.read().claim(Duration::ZERO, Moment::now()).timed_out, round(5));
+    assert_eq!(
+        bench.guard.read().claim(Duration::ZERO, Moment::at(kestrel_work::clock::now())).timed_out,
+        round(5)
+    );
     bench.execute(9, 0);
     assert_eq!(bench.signs(9, 0), [true; 2]);
-    assert_eq!(bench.guard.read().claim(Duration::ZERO, Moment::now()).timed_out, Round::zero());
+    assert_eq!(
+        bench.guard.read().claim(Duration::ZERO, Moment::at(kestrel_work::clock::now())).timed_out,
+        Round::zero()
+    );
 }
 
 #[test]
@@ -199,7 +211,7 @@ fn the_guard_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck(
 #[test]
 fn after_a_pause_nothing_is_signed_until_new_questions_are_answered() {
     let bench = Bench::new();
-    bench.guard.review(Vec::new(), round(1), bench.scheme.participants());
+    bench.guard.review(Vec::new(), false, round(1), bench.scheme.participants());
     let bench = bench.fenced_at(0);
     let before = bench.guard.read().question();
     bench.execute(5, 0);
@@ -213,7 +225,7 @@ fn after_a_pause_nothing_is_signed_until_new_questions_are_answered() {
 fn without_its_connections_it_only_times_out_the_view_that_it_was_in() {
     let bench = Bench::new().fenced_at(0);
     bench.execute(5, 0);
-    bench.guard.review(Vec::new(), round(5), bench.scheme.participants());
+    bench.guard.review(Vec::new(), false, round(5), bench.scheme.participants());
     assert_eq!(bench.signs(5, 0), [false; 2]);
     assert_eq!([5, 6].map(|view| bench.nullifies(view)), [true, false]);
 }

@@ -58,6 +58,7 @@ pub(crate) struct Links {
 /// The end of a connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Loss {
+    /// On the [clock](kestrel_work::clock) of leases.
     pub at: Instant,
     /// Whether this node hung up, which the process at the other end may not know.
     pub was_silent: bool,
@@ -303,7 +304,7 @@ impl<R: Receiver> Receiver for Line<R> {
 impl<R> Drop for Line<R> {
     fn drop(&mut self) {
         if self.link.as_ref().is_some_and(|link| link.keepalive.lock().has_spoken) {
-            let loss = Loss { at: Instant::now(), was_silent: self.was_silent };
+            let loss = Loss { at: kestrel_work::clock::now(), was_silent: self.was_silent };
             self.links.lost.lock().insert(self.peer.clone(), loss);
         }
         self.links.open.send_if_modified(|open| {

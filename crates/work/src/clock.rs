@@ -16,13 +16,14 @@ const SINCE_BOOT: ClockId = ClockId::CLOCK_MONOTONIC;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// It can be compared only with other readings of this clock.
-pub(crate) fn now() -> Instant {
+pub fn now() -> Instant {
     static FIRST: LazyLock<(Instant, Duration)> = LazyLock::new(|| (Instant::now(), since_boot()));
     let (first, then) = *FIRST;
     first + since_boot().saturating_sub(then)
 }
 
-pub(crate) async fn sleep_until(deadline: Instant) {
+/// Waits until [`now`] has reached `deadline`.
+pub async fn sleep_until(deadline: Instant) {
     while now() < deadline {
         tokio::time::sleep(LOOK_EVERY.min(deadline - now())).await;
     }
