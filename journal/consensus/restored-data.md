@@ -46,9 +46,8 @@ No node can tell that case from the fork. Two remedies were weighed, and neither
 ## What is not noticed
 
 - An image or a snapshot of the whole file system, an old disk that is mounted again, and data from before this release's first start on it. All are noticed if [the home's note](bug-old-data-moved-back.md) is newer.
-- Without birth times, [a backup of a running node](bug-copy-of-a-running-node.md) that is copied over its data with no start in between, if the newer files are deleted and the home has no newer note.
+- Without birth times [or generations](bug-stamps-without-birth-times.md), [a backup of a running node](bug-copy-of-a-running-node.md) that is copied over its data with no start in between, if the newer files are deleted and the home has no newer note.
 
 The first version also missed [hard links](bug-backup-of-hard-links.md), and [a stamp that it could not examine](bug-failed-stat-hid-a-copy.md).
 
 The lab's `restore` leaves the stamps out, so that the fault scenarios still test disks whose age nobody knows. The tests of this rule are in `crates/cli/tests/cli/restored.rs`.
-No test has run on a file system without birth times.

@@ -14,7 +14,7 @@ were spared only because the engine calls `syncfs` when consensus starts.
 
 **The fix.** The node calls `syncfs` before it opens anything, once for each of those file systems. So it does not matter which
 tool made the copy. If the call fails, the node warns and goes on. The kernel reports a failed write only once, so a second start
-would succeed and have saved nothing more. What the disk failed to write is damage like any other.
+would succeed and have saved nothing more. What the disk failed to write is damage like any other. [That was wrong](bug-failed-sync-of-a-copy.md).
 
 **The cost.** A start waits for all that any program has yet to write on that file system, as a validator's did already. A blank
 node without a checkpoint waits for nothing. No format changes.

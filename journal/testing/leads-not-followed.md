@@ -20,8 +20,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 | A backup whose highest block is rotten may allow no plain restore | Read | Flip a byte in that block, and restore |
 | `set_lost_folders_aside` renames a link, and not what it leads to | Read | Damage the listing of a linked folder, and see on which disk the new one is |
-| A damaged `chain/undecided` is read as no mark | Read | Damage it on a stopped validator, and start that cut off |
-| A failed `syncfs` at a start [is only a warning](../recovery/bug-copy-never-synced.md) | Read | Fail it after a copy, and cut the power |
 
 ## Seen, and not explained
 

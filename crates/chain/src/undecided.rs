@@ -16,7 +16,7 @@
 //! restarted vote, for otherwise the block might never be decided.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -24,6 +24,7 @@ use std::{
 };
 
 use commonware_cryptography::{Hasher, Sha256};
+use kestrel_ledger::Epochs;
 use kestrel_safety::VOTE_GRACE;
 use parking_lot::Mutex;
 
@@ -44,11 +45,19 @@ pub(crate) struct Undecided {
 }
 
 impl Undecided {
-    /// A mark that is cut short was never followed by a vote.
-    pub(crate) fn open(dir: &Path) -> io::Result<Self> {
+    /// A block is kept before any vote for it. So a damaged mark is taken to name the highest of the `voted`
+    /// heights that ends an epoch.
+    pub(crate) fn open(
+        dir: &Path,
+        epochs: Epochs,
+        voted: impl FnOnce() -> io::Result<BTreeSet<u64>>,
+    ) -> io::Result<Self> {
         let height = match durable::read(&dir.join(MARK)) {
             Err(error) if error.kind() == ErrorKind::NotFound => 0,
-            bytes => decode(&bytes?).unwrap_or(0),
+            bytes => match decode(&bytes?) {
+                Some(height) => height,
+                None => voted()?.into_iter().rfind(|it| epochs.is_last(*it)).unwrap_or(0),
+            },
         };
         Ok(Self {
             dir: Mutex::new(dir.into()),
@@ -119,13 +128,30 @@ fn decode(bytes: &[u8]) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_ledger::testing::Committee;
+
     use super::*;
+
+    fn open(dir: &Path, voted: &[u64]) -> Undecided {
+        let epochs = Committee::new(4, 10, kestrel_trie::Hash([0; 32])).genesis().epochs();
+        let undecided = Undecided::open(dir, epochs, || Ok(voted.iter().copied().collect()));
+        undecided.inspect(Undecided::past_earlier_votes).unwrap()
+    }
+
+    #[test]
+    fn a_voter_of_its_sets_last_block_stays_undecided_though_the_mark_is_damaged() {
+        let dir = tempfile::tempdir().unwrap();
+        for damage in [&[][..], &[0; 16], &[7; 16]] {
+            std::fs::write(dir.path().join(MARK), damage).unwrap();
+            assert_eq!(open(dir.path(), &[9, 18, 19]).decided_from(Instant::now()), 19);
+            assert_eq!(open(dir.path(), &[21]).decided_from(Instant::now()), 0);
+        }
+    }
 
     #[test]
     fn each_vote_has_a_grace_of_its_own_which_no_later_vote_renews() {
         let dir = tempfile::tempdir().unwrap();
-        let (undecided, start) = (Undecided::open(dir.path()).unwrap(), Instant::now());
-        undecided.past_earlier_votes();
+        let (undecided, start) = (open(dir.path(), &[]), Instant::now());
         let after = |halves: u32| start + VOTE_GRACE * halves / 2;
         for (height, halves, decided_from) in
             [(5, 0, 0), (6, 1, 0), (7, 2, 5), (7, 3, 6), (4, 4, 7), (8, 9, 7)]

@@ -12,7 +12,7 @@ use std::{
 
 /// The stamp that [`renew`] makes. Its name never changes, so that no copy of a busy folder misses it.
 const RUNNING: &str = "origin-running";
-/// Its length is from 1 to this, as its birth time says. It is a prime, since clocks tick in round numbers.
+/// Its length is from 1 to this, as its birth time or its generation says. It is a prime, since clocks tick in round numbers.
 const LENGTHS: u64 = 4093;
 /// The length of a stamp that was retired while it had another name.
 const SPOILT: u64 = LENGTHS + 1;
@@ -44,6 +44,29 @@ pub fn birth(file: &Metadata) -> Option<Duration> {
     file.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|time| !time.is_zero())
 }
 
+/// What tells a file from all that have had its inode before, if its file system says. `chown` keeps it.
+pub fn generation(path: &Path) -> io::Result<Option<u64>> {
+    let file = File::open(path)?;
+    let inode = file.metadata()?.ino();
+    Ok(version(&file).filter(|it| *it != 0).map(|it| it ^ inode.rotate_left(32)))
+}
+
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library wraps FS_IOC_GETVERSION")]
+fn version(file: &File) -> Option<u64> {
+    use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
+    const GET_VERSION: Opcode = opcode::read::<std::ffi::c_long>(b'v', 1);
+    let mut version = 0_u64;
+    // SAFETY: for this request the kernel writes at most one `long`, and keeps no pointer.
+    unsafe { ioctl(file, Updater::<GET_VERSION, u64>::new(&mut version)) }.ok()?;
+    Some(version)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn version(_: &File) -> Option<u64> {
+    None
+}
+
 /// Has `remove` take a `stamp` out of its `folder`.
 pub fn retire(
     folder: &Path,
@@ -56,7 +79,7 @@ pub fn retire(
     Ok(linked.map(|file| Linked { file, folder: folder.into() }))
 }
 
-/// Puts every earlier copy of `folder` out of date. It syncs nothing, and does nothing without birth times.
+/// Puts every earlier copy of `folder` out of date. It syncs nothing, and needs birth times or generations.
 ///
 /// If no stamp can be made, the old one goes all the same.
 pub fn renew(folder: &Path) -> io::Result<Option<Linked>> {
@@ -64,7 +87,7 @@ pub fn renew(folder: &Path) -> io::Result<Option<Linked>> {
     let replace = || {
         let _ = fs::remove_file(&draft);
         let file = File::create_new(&draft)?;
-        file.set_len(length_of(&file.metadata()?).unwrap_or(0))?;
+        file.set_len(length_of(&draft, &file.metadata()?)?.unwrap_or(0))?;
         fs::rename(&draft, &stamp)
     };
     retire(folder, &stamp, || replace().or_else(|_| fs::remove_file(&stamp)))
@@ -73,9 +96,10 @@ pub fn renew(folder: &Path) -> io::Result<Option<Linked>> {
 /// Whether `folder` has another stamp than the last [`renew`] left. An empty one, as a power cut can leave it,
 /// shows nothing.
 pub fn is_outdated(folder: &Path) -> io::Result<bool> {
-    match fs::metadata(folder.join(RUNNING)) {
+    let path = folder.join(RUNNING);
+    match fs::metadata(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        stamp => stamp.map(|it| it.len() != 0 && Some(it.len()) != length_of(&it)),
+        stamp => stamp.and_then(|it| Ok(it.len() != 0 && Some(it.len()) != length_of(&path, &it)?)),
     }
 }
 
@@ -84,6 +108,10 @@ pub fn is_current(folder: &Path) -> bool {
     folder.join(RUNNING).exists() && matches!(is_outdated(folder), Ok(false))
 }
 
-fn length_of(stamp: &Metadata) -> Option<u64> {
-    birth(stamp).map(|time| 1 + (time.as_nanos() % u128::from(LENGTHS)) as u64)
+fn length_of(path: &Path, stamp: &Metadata) -> io::Result<Option<u64>> {
+    let identity = match birth(stamp) {
+        Some(time) => Some(time.as_nanos()),
+        None => generation(path)?.map(u128::from),
+    };
+    Ok(identity.map(|it| 1 + (it % u128::from(LENGTHS)) as u64))
 }

@@ -84,3 +84,34 @@ fn a_blank_follower_syncs_the_names_of_the_folders_that_it_makes() {
     let synced = synced_by_follower(&mut shell, "fsync");
     assert!(synced.contains("node4/data\n") && synced.contains("node4\n"), "{synced}");
 }
+
+#[test]
+fn a_copy_that_the_disk_failed_to_write_is_written_again_or_ends_the_start() {
+    /// The file `lost` says that the copy has not reached the disk, and `broken` that no write does.
+    const LOST_WRITES: &str = r#"
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        static int is_copy(int file) {
+            char link[64], path[4096] = {0};
+            snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+            return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/state/copied");
+        }
+        int syncfs(int file) { return access("lost", F_OK) ? 0 : (errno = EIO, -1); }
+        int fsync(int file) { return is_copy(file) ? syncfs(file) : 0; }
+        ssize_t pwrite64(int file, const void *bytes, size_t length, off_t place) {
+            if (is_copy(file) && access("broken", F_OK)) unlink("lost");
+            return syscall(SYS_pwrite64, file, bytes, length, place);
+        }"#;
+    let mut shell = Shell::with_testnet("");
+    for file in ["net/node0/data/state/copied", "lost", "broken"] {
+        shell.write(file, "contents");
+    }
+    assert_eq!(start_with(&mut shell, LOST_WRITES, "net/node0", "").wait().code(), Some(1));
+    fs::remove_file(shell.path("broken")).unwrap();
+    let _node = start_with(&mut shell, LOST_WRITES, "net/node0", "");
+    shell.await_status("net/node0", |_| true);
+    assert!(!shell.path("lost").exists());
+}

@@ -105,7 +105,7 @@ fn old_votes_whose_stamps_hold_count_as_restored() {
         [("rm -r data/consensus && mv votes data/consensus", true), ("true", false)]
     {
         in_homes(&shell, [3], script);
-        assert_eq!(start_says_restored(&shell), is_restored);
+        assert_eq!(start_says_restored(&shell, 3), is_restored);
     }
 }
 
@@ -178,13 +178,46 @@ fn old_votes_are_noticed_after_a_start_on_an_empty_disk_and_after_other_old_ones
         ("rm data/consensus/marks/626c616e6b data/chain/blank", false),
     ] {
         in_homes(&shell, [3], script);
-        assert_eq!(start_says_restored(&shell), is_restored, "{script}");
+        assert_eq!(start_says_restored(&shell, 3), is_restored, "{script}");
     }
 }
 
-fn start_says_restored(shell: &Shell) -> bool {
-    let node = shell.start_node("net/node3", "");
-    shell.await_status("net/node3", |_| true);
+fn start_says_restored(shell: &Shell, node: u16) -> bool {
+    let home = format!("net/node{node}");
+    let node = shell.start_node(&home, "");
+    shell.await_status(&home, |_| true);
     assert!(node.stop(Signal::TERM).success());
-    shell.read("net/node3.log").contains("copied or restored")
+    shell.read(&format!("{home}.log")).contains("copied or restored")
+}
+
+#[test]
+fn without_birth_times_a_running_nodes_copy_is_noticed_and_a_change_of_owner_is_no_copy() {
+    const NO_BIRTH_TIMES: &str = r#"
+        #include <linux/stat.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+            int failed = syscall(SYS_statx, folder, path, flags, mask, found);
+            if (!failed) found->stx_mask &= ~STATX_BTIME;
+            return failed;
+        }
+        // Not every file system has generations. The birth time that is hidden above will do as one.
+        int ioctl(int file, unsigned long request, unsigned *answer) {
+            struct statx found;
+            if ((request & 0xffff) != 0x7601) return syscall(SYS_ioctl, file, request, answer);
+            int failed = syscall(SYS_statx, file, "", 0x1000, STATX_BTIME, &found);
+            *answer = found.stx_btime.tv_sec ^ found.stx_btime.tv_nsec;
+            return failed;
+        }"#;
+    let mut shell = Shell::with_testnet("--copy-state");
+    crate::slow_disk::preload(&mut shell, NO_BIRTH_TIMES);
+    let back_up = "until cp -a data/consensus backup; do rm -r backup; done";
+    run_after(&shell, || in_homes(&shell, 2..4, back_up));
+    // As `rsync` does, this leaves the stamps of the start alone.
+    in_homes(&shell, 2..4, "rm backup/origin-1*");
+    in_homes(&shell, 2..4, "rm -r trust data/consensus/vote* && cp -a backup/. data/consensus");
+    // One copy in 4,093 passes by chance.
+    assert_ne!([2, 3].map(|node| start_says_restored(&shell, node)), [false; 2], "the copies");
+    in_homes(&shell, [3], "chown -R $(id -u) . && chmod -R u+w .");
+    assert!(!start_says_restored(&shell, 3), "the change of owner");
 }

@@ -25,7 +25,9 @@ use std::{
 
 use kestrel_chain::durable;
 use kestrel_consensus::VoteCount;
-use kestrel_disk::stamp::{Linked, birth, is_current, is_outdated, is_spoilt, renew, retire};
+use kestrel_disk::stamp::{
+    Linked, birth, generation, is_current, is_outdated, is_spoilt, renew, retire,
+};
 
 use super::{
     Home, HomeError, TRUST_DIR, data,
@@ -149,9 +151,18 @@ fn stamp(folder: &Path, number: u64, spoil: fn(Linked) -> io::Result<()>) -> io:
     }
     let remove =
         |old: PathBuf| retire(folder, &old, || fs::remove_file(&old))?.map_or(Ok(()), spoil);
+    let witness = witness(&file).ok().flatten().filter(|it| File::create(it).is_ok());
+    let is_new = |it: &PathBuf| [Some(&file), Some(&record), witness.as_ref()].contains(&Some(it));
+    let old = stamps(folder)?.into_iter().filter(|it| !is_new(it));
     // One that cannot be removed must not keep the others.
-    let old = stamps(folder)?.into_iter().filter(|old| ![&file, &record].contains(&old));
     Vec::from_iter(old.map(remove)).into_iter().collect()
+}
+
+/// Where a stamp has no birth time, a third file is named after its [`generation`].
+fn witness(stamp: &Path) -> io::Result<Option<PathBuf>> {
+    let file = fs::metadata(stamp)?;
+    let generation = if birth(&file).is_none() { generation(stamp)? } else { None };
+    Ok(generation.map(|it| stamp.with_file_name(format!("{STAMP}inode-{it:x}"))))
 }
 
 /// Whether a stamp in `folder` was not born when it says, or has been replaced elsewhere.
@@ -162,7 +173,9 @@ fn is_copy(folder: &Path) -> io::Result<bool> {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             file => file?,
         };
-        if is_spoilt(&file) || times(&file).iter().all(|time| recorded != time.as_str()) {
+        let is_original = times(&file).iter().any(|time| recorded == time.as_str())
+            || witness(&record.with_extension(""))?.map_or(Ok(false), |it| it.try_exists())?;
+        if is_spoilt(&file) || !is_original {
             return Ok(true);
         }
     }
