@@ -1,11 +1,14 @@
-# A failover cannot end a halt in which another validator has restarted
+# A failover could not end a halt in which another validator had restarted
 
-**Open.** No fix has been tried.
+**A restarted validator waited for the attestation of a promoted standby that nobody could call.** The standby now brings it.
 
 **How it showed.** An independent tester (a model) had one validator of four down, killed a primary, restarted a third and promoted the standby. All three were on the mesh, and no block came.
 
-**Cause.** A restarted validator votes only after a quorum has answered its poll. Polls go to the addresses in the set, so none reaches the standby. Pointing the primary's name at it ends the halt.
+**Cause.** A restarted validator votes only after a quorum has answered its poll. Polls go to the addresses in the set, so none reached the standby.
 
-**What might fix it.** A validator could attest over a connection that it has dialled.
+**Fix.** During a halt, a validator that nobody has polled for 3.5 s [calls the others](../../docs/network.md#the-service-offer). One that waits to vote gives it a nonce, takes its attestation, and asks the rest on the same nonce.
+A second poll of its own keeps this out of the schedule of ordinary ones. Sending attestations over the mesh was rejected unbuilt, since consensus knows nothing of polls.
 
-**Test.** `a_failover_ends_a_halt_in_which_another_validator_has_restarted` is expected to fail.
+**Cost.** In a halt, such a validator calls each other one up to twice a second. The restarted one needs this build. Offers make nobody current, so with a bare quorum queries are refused until the name leads to the standby.
+
+**Test.** `a_failover_ends_a_halt_in_which_another_validator_has_restarted` fails without the fix.

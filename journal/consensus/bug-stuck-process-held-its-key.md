@@ -15,6 +15,6 @@ A second independent tester (a model) saw halts of over 75 s. It now stays aside
 **It also took every halt for its own fault.** A third tester saw a healthy primary hand its key to a twin that nobody could call, after which all nodes refused queries.
 So a process that is on the mesh is not stuck while the chain is halted. `a_halt_does_not_make_a_healthy_primary_give_its_key_away` covers that.
 
-**What is left.** A process that keeps a connection but cannot sign still holds its key, if the chain has halted for lack of its vote.
+**That left** a process whose own missing vote [had halted the chain](bug-cause-of-a-halt-held-its-key.md).
 
 **Test.** `a_process_that_has_lost_the_mesh_gives_way_to_its_twin` waited in vain without the fix.

@@ -54,7 +54,6 @@ These are older. A later pass explains none of them.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.
 - How fast a closed port shows in the margin of 300 validators [was not measured](../operating/bug-margin-could-be-wrong.md).
 - The store logs no warning of write errors that it survives.
-- A primary whose disk hangs during a halt may still keep its twin out.
 - In a half upgraded network, a path that limits the rate of UDP stayed slow.
 - A voted block has one copy on each disk. If every voter loses it and keeps its votes, the chain should wait for ever.
 - `SECURITY.md` reckons with full blocks of 5.8 MB, but the largest limit on blocks makes them 9.4 MB.

@@ -24,6 +24,7 @@ use std::{
     ops::RangeBounds,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -42,7 +43,10 @@ pub use self::{
     marks::{MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored},
 };
 pub(crate) use self::{marks::Marks, pages::PAGE};
-use crate::{error::Error, params::READ_AGAIN_AFTER};
+use crate::{
+    error::Error,
+    params::{READ_AGAIN_AFTER, STALLED_AFTER},
+};
 
 /// The pages of some views.
 type Views = BTreeMap<Round, Bytes>;
@@ -67,7 +71,9 @@ pub(crate) struct VoteStore {
     unsaved: Mutex<Views>,
     /// `None` until this process has begun its own.
     log: Mutex<Option<Log>>,
-    counter: Option<Mutex<Counter>>,
+    /// Held while a vote is saved.
+    counter: Mutex<Option<Counter>>,
+    saving_since: Mutex<Option<Instant>>,
 }
 
 impl VoteStore {
@@ -86,7 +92,7 @@ impl VoteStore {
         let (marks, ()) = side_by_side(|| Marks::open(marks), || disk.sync())?;
         let Found { views, highest, lost_up_to } = read(&*disk, directory, marks.highest())?;
         marks.raise(highest)?;
-        let (unsaved, log) = Default::default();
+        let (unsaved, log, counter, saving_since) = Default::default();
         Ok(Self {
             marks: marks.into(),
             disk,
@@ -95,13 +101,14 @@ impl VoteStore {
             views: views.into(),
             unsaved,
             log,
-            counter: None,
+            counter,
+            saving_since,
         })
     }
 
     /// Has each vote [counted](count).
     pub fn counted(self, count: Option<VoteCount>) -> io::Result<Self> {
-        Ok(Self { counter: count.map(Counter::start).transpose()?.map(Mutex::new), ..self })
+        Ok(Self { counter: count.map(Counter::start).transpose()?.into(), ..self })
     }
 
     /// Decides whether the disk counts as blank. No vote up to the round `decided` is needed any more,
@@ -165,10 +172,19 @@ impl VoteStore {
     }
 
     fn count(&self, save: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        match &self.counter {
-            Some(counter) => counter.lock().count(save),
+        let counter = self.counter.lock();
+        *self.saving_since.lock() = Some(Instant::now());
+        let saved = match &*counter {
+            Some(counter) => counter.count(save),
             None => save(),
-        }
+        };
+        *self.saving_since.lock() = None;
+        saved
+    }
+
+    /// Whether a vote has long been waiting for the disk.
+    pub fn is_stalled(&self) -> bool {
+        self.saving_since.lock().is_some_and(|since| since.elapsed() >= STALLED_AFTER)
     }
 
     /// They leave the disk when the next log begins.

@@ -21,7 +21,7 @@ use kestrel_consensus::Handle;
 use kestrel_net::Network;
 use kestrel_work::blocking;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 use tracing::{error, info, warn};
 
 use self::note::Stance;
@@ -37,6 +37,7 @@ const STUCK_STARTING_AFTER: Duration = Duration::from_secs(20);
 const REST: Duration = Duration::from_secs(3);
 /// With no block for so long, the chain counts as halted.
 const HALTED_AFTER: Duration = Duration::from_secs(4);
+const OFFER_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Standby {
     twins: Twins,
@@ -101,9 +102,22 @@ impl Standby {
     ) -> Infallible {
         tokio::join!(
             self.decide(data, chain, consensus),
+            self.attest_in_halts(chain),
             self.twins.run(network, chain, || rank(self.stance(), self.is_stuck.load(Relaxed)))
         )
         .0
+    }
+
+    /// Polls go to the address that the set has for this key, which may lead to a twin.
+    async fn attest_in_halts(&self, chain: &Chain) {
+        let (mut tips, mut pause) = (chain.tip(), HALTED_AFTER);
+        loop {
+            let is_halted = timeout(pause, tips.changed()).await.is_err();
+            pause = if is_halted { OFFER_EVERY } else { HALTED_AFTER };
+            if is_halted && !self.is_idle() {
+                chain.offer_attestation().await;
+            }
+        }
     }
 
     async fn decide(&self, data: &Path, chain: &Chain, consensus: &OnceLock<Handle>) -> Infallible {
@@ -126,8 +140,12 @@ impl Standby {
             if tips.borrow_and_update().has_changed() {
                 last_block = Instant::now();
             }
-            // A twin would do no better in a halt, and would keep the key though nobody can call it.
+            // Others still pass for signing in the first seconds of a halt.
+            let is_missed =
+                last_block.elapsed() >= STUCK_AFTER && self.participation.others_suffice();
+            // A twin would do no better in another halt, and would keep the key though nobody can call it.
             let waits_for_others = last_block.elapsed() >= HALTED_AFTER
+                && !is_missed
                 && consensus.get().is_some_and(|it| it.connected() > 0);
             if stance < Stance::Starting || waits_for_others {
                 stuck_from = Instant::now() + STUCK_STARTING_AFTER;

@@ -1,9 +1,10 @@
 //! Asks the members of a set for their attestation, one call each.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
+use commonware_cryptography::ed25519::Signature;
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_ledger::ValidatorSet;
+use kestrel_ledger::{MeshKey, ValidatorSet};
 use kestrel_safety::Tally;
 
 use super::{
@@ -17,25 +18,47 @@ use crate::{
     wire::{HeadReply, Nonce, Want},
 };
 
-struct Answer {
-    signed: SignedAttestation,
-    /// Whether its signer is [undecided](crate::undecided).
-    is_provisional: bool,
+#[derive(Clone)]
+pub(super) struct Answer {
+    pub signed: SignedAttestation,
+    /// Whether it makes nobody current, as when its signer is [undecided](crate::undecided).
+    pub is_provisional: bool,
+}
+
+impl Answer {
+    /// That of the member at `index`, if its signature on this height holds.
+    pub fn verify(
+        shared: &Shared,
+        set: &ValidatorSet,
+        index: usize,
+        (height, signature): (u64, Signature),
+        nonce: Nonce,
+    ) -> Option<Self> {
+        let signed_on = |nonce: Nonce, is_provisional| {
+            let (signature, chain) = (signature.clone(), shared.genesis.chain_id());
+            let signed = SignedAttestation::recover(index, height, signature, set, chain, &nonce)?;
+            Some(Self { signed, is_provisional })
+        };
+        signed_on(nonce, false).or_else(|| signed_on(provisional(&nonce), true))
+    }
 }
 
 /// Asks until enough have answered. `None` if too few did, at whatever height. The `tally` is then
-/// no evidence, and has the provisional attestations too, so that it can tell why.
+/// no evidence, and has the provisional attestations too, so that it can tell why. Those who have `brought` an
+/// answer are not asked.
 pub(super) async fn ask_members(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
     nonce: Nonce,
+    brought: &BTreeMap<MeshKey, Answer>,
     tally: &mut Tally,
 ) -> Option<Answers> {
     let me = set.index_of(&shared.key.mesh_key());
     // A third may be down, and to ask for more later takes round trips.
-    let ask = async |index| match Some(index) == me {
-        true => Some(own_answer(shared, index, nonce)),
-        false => ask_member(shared, set, index, nonce).await,
+    let ask = async |index| match brought.get(&set.get(index)?.mesh_key) {
+        _ if Some(index) == me => Some(own_answer(shared, index, nonce)),
+        Some(answer) => Some(answer.clone()),
+        None => ask_member(shared, set, index, nonce).await,
     };
     let mut calls: FuturesUnordered<_> = (0..set.len()).map(ask).collect();
     let (mut attestations, mut with_provisional) = (Vec::new(), tally.clone());
@@ -67,7 +90,7 @@ pub(super) async fn ask_members(
     Some(Answers { levels: Vec::new(), attestations })
 }
 
-fn own_answer(shared: &Shared, signer: usize, nonce: Nonce) -> Answer {
+pub(super) fn own_answer(shared: &Shared, signer: usize, nonce: Nonce) -> Answer {
     let decided_from = shared.undecided.decided_from(kestrel_work::clock::now());
     let (attestation, chain) = (shared.attestation(), shared.genesis.chain_id());
     let to_sign = nonce_to_sign(nonce, attestation.height, decided_from);
@@ -93,10 +116,5 @@ async fn ask_member(
         let reply = HeadReply { records: Vec::new(), ..reply };
         check(shared, &peer, move |shared| shared.take_head(&reply)).await;
     }
-    let signed_on = |nonce: Nonce, is_provisional| {
-        let (signature, chain) = (signature.clone(), shared.genesis.chain_id());
-        let signed = SignedAttestation::recover(index, height, signature, set, chain, &nonce)?;
-        Some(Answer { signed, is_provisional })
-    };
-    signed_on(nonce, false).or_else(|| signed_on(provisional(&nonce), true))
+    Answer::verify(shared, set, index, (height, signature), nonce)
 }

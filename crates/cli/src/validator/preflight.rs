@@ -38,7 +38,14 @@ impl<'a> Survey<'a> {
                 let why = why_absent(member, report, is_in_place, protocol, tip).await?;
                 Some(format!("{} ({why})", member.state_address))
             });
-            let absent = join_all(verdicts).await.into_iter().flatten().collect();
+            let verdicts = join_all(verdicts).await;
+            let signers = reports.iter().zip(&verdicts).filter(|(_, why)| why.is_none());
+            let signers = Vec::from_iter(signers.filter_map(|(report, _)| report.as_ref().ok()));
+            let unlinked = census::poorly_linked(current, &signers);
+            let unlinked = after.iter().filter(|it| unlinked.contains(&it.mesh_key));
+            let unlinked =
+                unlinked.map(|it| format!("{} (lacks a link to another)", it.state_address));
+            let absent = verdicts.into_iter().flatten().chain(unlinked).collect();
             let survey = Self { after, reports, absent };
             if survey.live() >= after.quorum() || began.elapsed() >= SURVEY_TIMEOUT {
                 return Ok(survey);
@@ -166,8 +173,14 @@ mod tests {
         let would_sign = async |height, following| {
             let health = Health { height, complete: true, following, signing: true };
             let build = Build::this().clone();
-            let report =
-                Ok(Report { key: member.mesh_key, build, health, ready: None, is_standby: false });
+            let report = Ok(Report {
+                key: member.mesh_key,
+                build,
+                health,
+                ready: None,
+                is_standby: false,
+                standings: Vec::new(),
+            });
             why_absent(member, &report, true, 2, 500).await.is_none()
         };
         assert!(would_sign(499, true).await);
@@ -187,6 +200,7 @@ mod tests {
                     health,
                     ready: None,
                     is_standby: false,
+                    standings: Vec::new(),
                 })
             });
             let survey = Survey { after: chain.set(), reports: reports.collect(), absent: vec![] };

@@ -17,6 +17,7 @@ use serde_json::Value;
 use crate::{
     load::Load,
     shell::{Running, Shell, eventually},
+    slow_disk::{Gate, start_gated},
 };
 
 const IN_USE: &str = "key is in use by another process";
@@ -212,9 +213,8 @@ fn standbys_that_have_once_signed_do_not_take_the_chain_back() {
     crate::runbook::await_refusal_of_the_last_three(&shell);
 }
 
-/// A known issue: the restarted validator's poll goes to the dead primary's address.
+/// The restarted validator's poll goes to the dead primary's address.
 #[test]
-#[should_panic(expected = "the halt goes on")]
 fn a_failover_ends_a_halt_in_which_another_validator_has_restarted() {
     let mut scene = Scene::new();
     scene.start(4, "--standby");
@@ -223,8 +223,21 @@ fn a_failover_ends_a_halt_in_which_another_validator_has_restarted() {
     scene.restart(1, "");
     scene.shell.write("net/node4/data/promote", "");
     scene.shell.await_status(&home(4), |it| it["connected_validators"] == 2);
-    thread::sleep(std::time::Duration::from_secs(15));
-    assert!(scene.says(1, "voting"), "the halt goes on");
+    scene.await_vote(4);
+    scene.assert_no_conflict();
+}
+
+#[test]
+fn a_process_whose_hung_disk_has_halted_the_chain_gives_way_to_its_twin() {
+    let mut scene = Scene::new();
+    scene.stop(3, Signal::TERM);
+    let _first = start_gated(&mut scene.shell, &home(3), "");
+    scene.shell.await_status(&home(3), |it| it["voting"] == true);
+    scene.start(4, "");
+    eventually(|| scene.says(4, "key_in_use_elsewhere") && scene.says(4, "complete"));
+    let _gate = Gate::on_votes(&scene.shell);
+    scene.stop(2, Signal::KILL);
+    scene.await_vote(4);
 }
 
 /// Polls go to the old primary, so one more failure would leave nobody able to answer.

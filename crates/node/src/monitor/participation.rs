@@ -26,8 +26,11 @@ use rand::seq::SliceRandom;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use self::signers::{Certified, OwnVotes, Signers, Standing};
-use crate::census::PARTICIPATION;
+use self::signers::{Certified, OwnVotes, Signers};
+use crate::census::{
+    PARTICIPATION,
+    standing::{Standing, decode},
+};
 
 const TICK: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_secs(2);
@@ -55,6 +58,8 @@ struct State {
     /// Who is signing, unless it is too early to say, and when that was worked out.
     signers: Option<(Signers, Instant)>,
     source: Source,
+    /// This counts those too of whom only other validators tell.
+    others_suffice: bool,
     /// The validators to which this one has a link of its own on the mesh.
     links: BTreeSet<MeshKey>,
     reports: VecDeque<Report>,
@@ -147,7 +152,14 @@ impl Participation {
     /// Whether this node itself is signing.
     pub fn is_signing(&self, chain: &Chain) -> bool {
         let tip_height = chain.tip().borrow().as_ref().map_or(0, Tip::height);
-        self.0.lock().own_votes.is_signing(tip_height)
+        let members = chain.validators().len();
+        let own = &self.0.lock().own_votes;
+        own.is_signing(tip_height) && !own.is_unable(members)
+    }
+
+    /// Whether so many others are signing that this validator would complete a quorum.
+    pub fn others_suffice(&self) -> bool {
+        self.0.lock().others_suffice
     }
 
     /// How many more validators may fail, and the indices of those that are missing.
@@ -235,6 +247,7 @@ impl Participation {
             let state = &mut *self.0.lock();
             state.reports.retain(|report| now - report.at < REPORT_LASTS);
             state.calls.retain(|key, _| set.index_of(key).is_some());
+            state.own_votes.is_stalled = consensus.is_some_and(Handle::stalled);
             let links = consensus.and_then(Handle::peers_signing).unwrap_or_default();
             state.links = links.into_iter().map(|(key, _)| key).chain([own]).collect();
             let reports = state.reports_on(&set);
@@ -242,6 +255,7 @@ impl Participation {
             let hearsay = Signers::new(&set, &reports, &certified, now);
             // Only others can tell whether this node can be called.
             let closed = own_index.is_some_and(|index| hearsay.standings[index].closed);
+            let heard = hearsay.standings.clone();
             let mut signers;
             (state.source, signers) =
                 match own_index.and_then(|_| state.own_report(&set, consensus?)) {
@@ -249,6 +263,9 @@ impl Participation {
                     None if reports.is_empty() => (Source::Certificates, hearsay),
                     None => (Source::Reports, hearsay),
                 };
+            let signs = |it: &usize| heard[*it].signing || signers.standings[*it].signing;
+            let others = (0..set.len()).filter(|it| Some(*it) != own_index).filter(signs).count();
+            state.others_suffice = others + 1 >= set.quorum();
             // For the rest it goes by itself. Just after a restart, others speak of the process before.
             if let Some(index) = own_index {
                 let complete = consensus.is_some_and(|it| !it.filling());
@@ -337,11 +354,6 @@ impl Participation {
 /// So many that the liars are a minority, if the set is not too large for that.
 fn reports_wanted(set: &ValidatorSet) -> usize {
     MOST_REPORTS.min(2 * set.faults() + 1)
-}
-
-fn decode(set: &ValidatorSet, standings: &[u8]) -> Option<Vec<Standing>> {
-    let bytes = standings.strip_prefix(&set.digest().0).filter(|it| it.len() == set.len())?;
-    Some(bytes.iter().copied().map(Standing::from_byte).collect())
 }
 
 fn describe_missing(signers: &Signers) -> Vec<MissingValidator> {

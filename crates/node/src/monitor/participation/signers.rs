@@ -7,33 +7,12 @@ use std::{
 
 use kestrel_ledger::{MeshKey, Tip, ValidatorSet};
 
+use crate::census::standing::{Standing, poorly_linked};
+
 /// A validator has stopped signing once it has let so many blocks or proposals in a row go by.
 const MISSES: u64 = 8;
 /// For how long a place in a certificate outweighs what anyone says.
 const PROOF_LASTS: Duration = Duration::from_secs(3);
-
-/// What is known of a validator.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
-    /// On the mesh, where a link works whichever side has dialled.
-    pub connected: bool,
-    pub signing: bool,
-    pub complete: bool,
-    /// Calls to its state port fail, so it answers no poll and supplies no state.
-    pub closed: bool,
-}
-
-impl Standing {
-    pub fn to_byte(self) -> u8 {
-        let flags = [self.connected, self.signing, self.complete, self.closed];
-        (0..).zip(flags).map(|(bit, flag)| u8::from(flag) << bit).sum()
-    }
-
-    pub fn from_byte(byte: u8) -> Self {
-        let [connected, signing, complete, closed] = [1, 2, 4, 8].map(|bit| byte & bit != 0);
-        Self { connected, signing, complete, closed }
-    }
-}
 
 /// This node's own votes. It counts blocks and not seconds, so that a halt of the chain does not
 /// make those look absent who are waiting for the others.
@@ -46,6 +25,10 @@ pub struct OwnVotes {
     approved: u64,
     /// The height of the tip at the latest vote to end a view.
     timed_out_at: Option<u64>,
+    /// The views that it has timed out since it last found a proposal valid.
+    timeouts_since: u64,
+    /// Whether its disk holds up a vote.
+    pub is_stalled: bool,
 }
 
 impl OwnVotes {
@@ -54,15 +37,23 @@ impl OwnVotes {
     }
 
     pub fn approved(&mut self) {
-        self.approved += 1;
+        (self.approved, self.timeouts_since) = (self.approved + 1, 0);
     }
 
     pub fn voted(&mut self, height: u64) {
         (self.height, self.proposals_since) = (self.height.max(Some(height)), 0);
+        self.timeouts_since = 0;
     }
 
     pub fn timed_out(&mut self, tip_height: u64) {
         self.timed_out_at = Some(tip_height);
+        self.timeouts_since += 1;
+    }
+
+    /// Whether it has shown that it cannot vote for a block, even if none has come. That is so once each of the
+    /// `members` has had a turn, itself too.
+    pub fn is_unable(&self, members: usize) -> bool {
+        self.is_stalled || self.timeouts_since > members as u64 + MISSES
     }
 
     pub fn is_signing(&self, tip_height: u64) -> bool {
@@ -141,27 +132,14 @@ impl Signers {
     }
 
     /// How many signers must be left out so that all others but `own` have links to one another, as far as
-    /// `reports` tell. Each has its author's index. A liar that denies all its links costs only itself.
+    /// `reports` tell.
     pub fn poorly_linked(
         &self,
         own: &MeshKey,
         reports: impl Iterator<Item = (usize, Vec<Standing>)>,
     ) -> u64 {
         let absent = HashSet::<_>::from_iter(self.missing().chain(self.set.index_of(own)));
-        let broken = reports.flat_map(|(from, report)| {
-            (0..report.len()).filter(move |to| !report[*to].connected).map(move |to| [from, to])
-        });
-        let mut broken =
-            Vec::from_iter(broken.filter(|it| !it.iter().any(|end| absent.contains(end))));
-        let mut left_out = 0;
-        while !broken.is_empty() {
-            let mut ends = vec![0; self.set.len()];
-            broken.iter().flatten().for_each(|end| ends[*end] += 1);
-            let worst = (0..ends.len()).max_by_key(|index| ends[*index]).unwrap_or_default();
-            broken.retain(|link| !link.contains(&worst));
-            left_out += 1;
-        }
-        left_out
+        poorly_linked(reports, |index| !absent.contains(&index)).len() as u64
     }
 
     /// How many more may fail before the chain halts. Negative if it has.

@@ -1,0 +1,61 @@
+//! Validators that are up, and yet cannot be counted on.
+
+use crate::{runbook::await_margin, shell::Shell, slow_disk::start_with};
+
+fn home(node: u16) -> String {
+    format!("net/node{node}")
+}
+
+fn five_validators() -> Shell {
+    let shell = Shell::new();
+    let flags = format!("--copy-state --epoch-blocks 5 --base-port {}", shell.base_port);
+    shell.ok(&format!("testnet net --validators 5 --accounts 300 {flags}"));
+    shell
+}
+
+/// No proposal shows it, since no leader can mark the block that would end the set.
+#[test]
+fn validators_that_can_sign_only_timeouts_are_left_out_of_the_margin() {
+    let shell = five_validators();
+    let _nodes = [0, 1, 2, 3, 4].map(|node| shell.start_node(&home(node), ""));
+    await_margin(&shell, 0..5, 1);
+    for node in 0..5 {
+        std::fs::create_dir(shell.path(&home(node)).join("data/chain/undecided")).unwrap();
+    }
+    let _removal = shell.start(&removal(&shell), "removal.log");
+    shell.await_status(&home(0), |it| it["block_age_ms"].as_u64() > Some(10_000));
+    await_margin(&shell, [0], -4);
+}
+
+/// The command that removes node 3.
+fn removal(shell: &Shell) -> String {
+    let node: serde_json::Value =
+        serde_json::from_str(&shell.ok("validator candidate --home net/node3")).unwrap();
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    format!("validator remove {} --home net/node0 {keys}", node["mesh_key"].as_str().unwrap())
+}
+
+#[test]
+fn a_removal_is_refused_if_it_would_leave_a_quorum_with_a_broken_link() {
+    const CANNOT_DIAL: &str = r#"
+        #include <arpa/inet.h>
+        #include <errno.h>
+        #include <stdlib.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int connect(int socket, const struct sockaddr *to, socklen_t length) {
+            if (ntohs(((struct sockaddr_in *)to)->sin_port) == atoi(getenv("PORT")))
+                return errno = ECONNREFUSED, -1;
+            return syscall(SYS_connect, socket, to, length);
+        }"#;
+    let mut shell = five_validators();
+    let [_asked, _leaving, fifth] = [0, 3, 4].map(|node| shell.start_node(&home(node), ""));
+    let _apart = [(1, 2), (2, 1)].map(|(node, other)| {
+        shell.variables.push(("PORT", (shell.base_port + 3 * other + 1).to_string()));
+        start_with(&mut shell, CANNOT_DIAL, &home(node), "")
+    });
+    await_margin(&shell, [0, 3, 4], 1);
+    shell.await_status(&home(1), |it| it["other_copies"].is_u64());
+    drop(fifth);
+    shell.fails(&removal(&shell), "lacks a link to another");
+}
