@@ -14,7 +14,7 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | An earlier `kestrel send` that rewrites a key's record probably drops `earlier`, and the tickets with it | Read | Kill a payment of this build, pay with `441817a2`, and resume by the ticket |
 | A peer on `441817a2` that has header 1 is taken to have all headers | Read, in `chain/src/history/claim/earlier.rs` | Damage later headers on such peers, and ask for `safe-to-wipe` |
 | If the hole is the root, one cell that is lost everywhere may keep all other accounts from being rebuilt | Read | Destroy every state, and give the nodes a backup that lacks one cell |
-| A validator's disk may pass for a good one if it is that of a twin that stood aside, or of a retired validator under another key | Other old disks did | Restart a quorum so, cut off from the rest |
+| A validator's disk may pass for a good one if it is that of a twin that stood aside | Other old disks did | Restart a quorum so, cut off from the rest |
 | Founders whose genesis files differ only in `block_limit` have one chain id | Read | Found a chain so, and fill its blocks |
 | Drafts across an epoch's end or a switch [gave one way to a wrong vote](../runs/attacking-the-faster-node.md). A `Transition` still does not name its tariff | Read | Switch the protocol under load, with both fees and late slices |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |

@@ -139,8 +139,9 @@ impl Args {
 
         for &index in &chosen {
             let config = layout.config(index, &population);
-            Home::create(&home_of(index), &config, &genesis, &node_secret(&population, index))?;
-            Home::mark_newcomer(&home_of(index))?;
+            let secret = node_secret(&population, index);
+            Home::create(&home_of(index), &config, &genesis, &secret)?;
+            Home::mark_newcomer(&home_of(index), &secret)?;
         }
         // The store is built once. The first home takes it, after the others have copied it.
         if let Some((&first, others)) = full.split_first() {

@@ -221,3 +221,24 @@ fn without_birth_times_a_running_nodes_copy_is_noticed_and_a_change_of_owner_is_
     in_homes(&shell, [3], "chown -R $(id -u) . && chmod -R u+w .");
     assert!(!start_says_restored(&shell, 3), "the change of owner");
 }
+
+#[test]
+fn a_disk_vouches_for_no_votes_of_another_key() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    in_homes(&shell, [3], "cp ../node2/node.key .");
+    assert!(start_says_restored(&shell, 3));
+    assert!(shell.path("net/node3/data/consensus/marks/626c616e6b").exists());
+    assert!(!start_says_restored(&shell, 3));
+}
+
+#[test]
+fn founders_keys_that_are_copied_into_new_homes_do_not_begin_the_chain_again() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    for node in 1..4 {
+        shell.ok(&format!("init --home new{node} --genesis net/genesis.json"));
+        in_homes(&shell, [node], &format!("rm -r data trust && mv ../../new{node}/data ."));
+    }
+    start_three_that_wait(&shell);
+}

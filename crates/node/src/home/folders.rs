@@ -79,3 +79,12 @@ fn set_aside(folder: &Path) -> Result<(), HomeError> {
     tracing::error!(kept = %aside.display(), "set a folder aside that cannot be read; check the disk");
     Ok(())
 }
+
+/// A folder that does not exist has no files.
+pub(super) fn list_if_there(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match list(folder) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+        files => files,
+    }
+}

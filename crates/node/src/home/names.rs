@@ -12,7 +12,7 @@ use regex::bytes::Regex;
 use super::folders::list;
 
 const IN_ANY: &[&str] = &[
-    r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?)",
+    r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?|inode-[0-9a-f]+)|key-[0-9a-f]{64}(\.votes)?",
     "restoring|(device-check|probe)-[0-9a-f]{16}",
 ];
 

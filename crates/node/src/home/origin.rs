@@ -31,7 +31,8 @@ use kestrel_disk::stamp::{
 
 use super::{
     Home, HomeError, TRUST_DIR, data,
-    folders::{TRIES, TRY_AGAIN, list},
+    folders::{TRIES, TRY_AGAIN, list, list_if_there},
+    owner,
 };
 
 const STAMP: &str = "origin-";
@@ -44,8 +45,8 @@ impl Home {
         let (chain, votes) = (self.chain_dir(), self.consensus_dir());
         if self.may_be_restored()? {
             tracing::warn!(
-                "this data was copied or restored, so a validator counts as having lost its disk \
-                 until it has voted again"
+                "this data was copied or restored, or was another key's, so a validator counts as \
+                 having lost its disk until it has voted again"
             );
             kestrel_chain::mark_restored(&chain).map_err(HomeError::io(&chain))?;
             kestrel_consensus::mark_restored(&votes).map_err(HomeError::io(&votes))?;
@@ -76,7 +77,9 @@ impl Home {
         let has_data = chain.try_exists()? || self.state_dir().try_exists()?;
         let was_swapped = has_data && number(&stamps(&chain)?) < self.newest_stamp()?;
         let is_old = was_swapped || self.vote_count().is_short()?;
-        Ok(is_old || is_copy(&chain)? || is_copy(&self.consensus_dir())? || is_declared)
+        let key = self.key.mesh_key();
+        let is_foreign = |it: &Path| io::Result::Ok(is_copy(it)? || owner::is_anothers(it, &key)?);
+        Ok(is_old || is_foreign(&chain)? || is_foreign(&self.consensus_dir())? || is_declared)
     }
 
     pub(super) fn stamp_anew(&self) {
@@ -94,6 +97,9 @@ impl Home {
         let _ = stamp(&votes, number, |old| thread::Builder::new().spawn(|| old.spoil()).map(drop));
         if !is_current(&votes) {
             let _ = renew(&votes).map(|old| old.map(Linked::spoil));
+        }
+        for folder in [self.chain_dir(), votes] {
+            let _ = owner::name(&folder, &self.key.mesh_key());
         }
     }
 
@@ -208,14 +214,8 @@ fn number_of(stamp: &Path) -> Option<u64> {
     stamp.file_stem()?.to_str()?.strip_prefix(STAMP)?.parse().ok()
 }
 
-/// None only if there is no such folder.
-pub(super) fn stamps(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    match list(folder) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-            Ok(Vec::new())
-        }
-        files => Ok(files?.into_iter().filter(|file| is_stamp(file)).collect()),
-    }
+fn stamps(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(list_if_there(folder)?.into_iter().filter(|file| is_stamp(file)).collect())
 }
 
 /// Whether `file` is one by which a node notices that its data was copied.
