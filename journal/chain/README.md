@@ -27,6 +27,7 @@
 - [A set's last block was archived before its handover](bug-block-archived-before-its-handover.md). A few seconds of failed syncs at a change of the set, and then a restart, halted the chain for good with no disk lost.
 - [A handover dated a century ahead made a checkpoint that never expired](bug-checkpoint-dated-ahead.md). Every timestamp is bounded where it enters `Trust`, and a checkpoint that is dated far ahead is refused.
 - [A command with `--home` believed founders that the home knew to be retired](bug-command-believed-retired-founders.md). Commands choose their trust by the same function as the node, and read its saved handovers too.
+- [A damaged `undecided` was read as no mark](bug-damaged-mark-of-an-undecided-block.md). A validator whose file `chain/undecided` had rotted forgot that it had voted for its set's last block.
 - [One failed write left a follower with a hole that it did not report](bug-failed-write-of-a-block.md). A block whose write had failed counted as held while it was in memory, and then left the memory unnoticed.
 - [On a full disk, `history_blocks` no longer freed room](bug-full-disk-kept-old-blocks.md). The fix for missed blocks moved the deletion of old blocks behind the store's first write, which ends a start on a full disk.
 - [A hidden final block made old answers pass for current ones](bug-hidden-finality.md). A validator vouches for its tip only if no block above it can be final on its own vote, whether this process cast that vote or an earlier one.

@@ -33,14 +33,17 @@
 - [A crash at the first block made every validator count as blank](bug-blank-after-a-crash-at-the-first-block.md). No disk was lost, and the chain halted for good.
 - [Validators that had lost only their handovers counted as blank](bug-blank-after-lost-handovers.md). They had all their blocks and votes, and the chain halted for good.
 - [Newcomers that crashed just after their first vote were blank again](bug-blank-after-the-first-vote.md). If they had made their set's first block, that set never voted again.
+- [A process that had halted the chain kept its twin out](bug-cause-of-a-halt-held-its-key.md). A process on the mesh took every halt for the fault of others.
 - [A checkpoint above all blocks that were left kept a chain halted](bug-checkpoint-above-all-blocks.md). Validators whose checkpoint named a set of which no node had a block stayed blank, though their disks were sound.
 - [A new checkpoint made a sound disk count as blank](bug-checkpoint-made-a-disk-blank.md). A validator whose blocks all lay below the set of its checkpoint marked its disk as blank.
+- [A key that was copied into a new home passed for a newcomer](bug-copied-key-passed-for-a-newcomer.md). The mark of a newcomer vouched for whichever key the home had at its first start.
 - [A running validator's copy, put back in place, forked the chain](bug-copy-of-a-running-node.md). A backup of a running node had the same stamp as its data, so copying it back changed nothing that a start looks at.
+- [One validator's disk vouched for another's votes](bug-disk-of-another-key.md). Nothing in `data/` said whose votes it had, so a retired validator's home passed for a good disk of any key.
 - [One start on an empty disk hid an old snapshot](bug-empty-start-dropped-the-note.md). A start deleted the home's note of its last vote if its disk lacked that vote.
 - [A power cut just after an epoch was marked halted the chain](bug-epoch-marked-early.md). A validator marks an epoch, and starts its engine, only once the last block of the epoch before is synced in its archive.
 - [A failed `stat` hid that data was copied](bug-failed-stat-hid-a-copy.md). An error counted as "no stamp", and the same start then replaced the evidence.
 - [A failed sync of the votes ended the node with a crash](bug-failed-sync-aborts.md). An error of the disk under `data/consensus` gave a panic, a backtrace and signal 6.
-- [A failover cannot end a halt in which another validator has restarted](bug-failover-cannot-end-a-halt.md). Open.
+- [A failover could not end a halt in which another validator had restarted](bug-failover-cannot-end-a-halt.md). A restarted validator waited for the attestation of a promoted standby that nobody could call.
 - [A standby that had once signed passed for a good disk](bug-former-primary-passed-for-a-good-disk.md). Its votes ended at the last failover, and it vouched for them as the key's newest.
 - [A full disk was reported as an unreadable store of blocks](bug-full-disk-under-another-name.md). A validator that started on a full disk could end with `consensus cannot read its store of blocks`.
 - [A file that had grown aborted every start](bug-grown-file-aborts-every-start.md). Several files were read into as much memory as their size said.
@@ -49,7 +52,9 @@
 - [A liar that showed a final header and kept its block halted the chain](bug-header-without-its-block.md). When a node has verified a final header and its block has not come within a second, it gives the certificate to the engine, which fetches the block from its voters.
 - [A leap outlives its epoch's keys](bug-leap-outlives-its-scheme.md). The store of recent blocks is given one leap at a time, and the validators' keys for that leap are kept until the store has checked it.
 - [A leap to a tip that was only in memory](bug-leap-to-a-tip-in-memory.md). Consensus skips ahead to a tip from peers, which we call a leap, only once the archive has synced that tip.
+- [Leases did not count a suspension](bug-leases-slept-with-the-machine.md). A primary whose machine woke from a suspension still counted on leases that its peers had long let go.
 - [Liars could add tens of thousands of views to a halt](bug-liars-add-views.md). In a model, 99 liars that took turns to wake the others made 58,144 views in a day.
+- [A liar could give tenure to two processes](bug-liars-gave-leases-to-both-twins.md). Tenure lasted on f + 1 leases and began with a quorum, so the two groups needed only one validator in common.
 - [Views without finality used up files, disk and memory](bug-long-halt-exhausts-files.md). In a long halt, validators rest at every eighth view for up to five minutes, or longer after eight hours, until one of them connects or can vote again.
 - [A chain that had been halted for ten minutes did not start again](bug-long-halt-never-ends.md). A validator asks each peer for at most 16 old certificates a second, and does not pass them on.
 - [Lost votes were excused by a tip that was only in memory](bug-lost-votes-excused-by-a-tip-in-memory.md). A start overlooks the loss of a final view's votes only once the archive has synced the tip that shows that view to be final.
@@ -57,14 +62,17 @@
 - [Old data passed once its successor was deleted](bug-old-data-moved-back.md). Data that was moved back, or copied before its first start, had nothing to be compared with.
 - [A file of old blocks that could not be deleted ended every start](bug-old-file-that-cannot-be-deleted.md). With `history_blocks`, the failure to delete an old file was reported as the failure to write a new block.
 - [A cut in one direction let two processes sign with one key](bug-one-way-cut-between-twins.md). A process kept tenure while bytes arrived, though its peers no longer heard it and had gone to its twin.
+- [A peer that restarted gave a second lease](bug-restarted-peer-forgot-its-lease.md). A validator forgot its leases at a restart, and at once helped another process with that key to tenure.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
 - [After three failovers at once, nothing said why the chain stood](bug-silent-halt-after-failovers.md). The halt was right, but the warning by which the runbook finds its recipe never came.
 - [A validator was slow to return to a long halt](bug-slow-return-to-a-halt.md). It fetched each missed view's certificate in a message of its own, at 16 a second from each peer.
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.
 - [Old votes passed beside a current home](bug-snapshot-beside-a-current-home.md). The note in `trust/` had only the number of a start, and was held only against the blocks.
 - [A snapshot from just before a crash passed for the current disk](bug-snapshot-of-the-last-view.md). The home's note followed the votes by a block or two, named only a round, and was never synced.
+- [Without birth times, `chown` passed for a copy, and a copy for the original](bug-stamps-without-birth-times.md). The time of an inode's last change stood in for its birth, and the stamp of each vote did nothing.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.
+- [A second process passed for a restart](bug-twin-passed-for-a-restart.md). A young process was answered at once if the last connection with its key had been reset.
 - [A log of votes that had lost its end passed for whole](bug-vote-log-lost-its-end.md). Zeros at the end of the log look like a write that a power cut prevented, so sent votes were forgotten in silence.
 - [A validator whose vote log was gone did not count as blank](bug-vote-log-that-is-gone.md). With a mark of a vote above the tip and no log, a start now counts those votes as lost, as it did for a log of junk.
 - [A voted block was read only once](bug-voted-block-read-once.md). If no validator could read a notarized block at its start, the chain stayed halted after the disks had recovered.

@@ -7,7 +7,7 @@ A review of the code added that a snapshot which was noticed took the note with 
 
 **Cause.** The note had to go so that an operator could lift a blank mark, and so that `--abandon-above` could go back to lower rounds. But "this lack is known" is a fact about one disk, and it was kept in the home.
 
-**Fix.** Votes are counted, in one name beside them and in one in `trust/`. A disk with a lower count is marked as blank, and then given the note's count. So it passes once its mark is lifted, and no other disk gains by that.
+**Fix.** Votes are counted, in one name beside them and in one in `trust/`. A disk with a lower count is marked as blank, and then given a count above the note's. So it passes once its mark is lifted, and no other disk gains by that.
 A count goes on rising when an abandonment takes the rounds back. A start that signs nothing leaves the note alone, so the true folder of votes still passes after a start without its mount.
 
 Keeping the note at empty starts alone was rejected unbuilt. It leaves the second snapshot, and needs an exception for the mark of round 0.

@@ -6,13 +6,14 @@
 
 **Cause.** The node renamed the note when its tip changed. A round does not tell a disk with the `notarize` from one with the `finalize` too.
 
-**Fix.** Each vote [is counted](bug-empty-start-dropped-the-note.md) on its disk, in a name that is synced side by side with the log. Then the note is renamed, and only then does the vote leave. A thread syncs the note at once.
-Two counts in one folder show that files were copied over it, which needs neither a note nor birth times.
+**Fix.** The note has [a count](bug-empty-start-dropped-the-note.md), and the log's generation and length. It is renamed once a vote is durable, and only then does the vote leave. If the home is on another file system, a thread syncs the note at once.
+
+Our first version counted every vote in a name of its own, and synced both folders each time. The simulator then counted 13 syncs a block on each validator, where its test allows ten. The log's length is durable already.
 
 The vote does not wait for the note's sync. A view would then take five syncs in a row, where it takes three. Syncing the note side by side with the log was rejected too: a power cut could leave it ahead on every validator, and halt the chain.
 
-**Cost.** Two renamings and two syncs of folders for each vote, none of them in a row with another sync. A home whose disk hangs now holds votes up, even if `data/` is elsewhere.
+**Cost.** One renaming for each vote, and up to one sync that nothing waits for. A home whose disk hangs now holds votes up, even if `data/` is elsewhere.
 
-**What is left.** A snapshot that lacks only the very last votes passes if it was taken while the last was being written, or if the power failed before their note was synced.
+**What is left.** A snapshot that lacks only the very last vote passes if the power failed before its note was synced.
 
 **Test.** `a_snapshot_that_lacks_one_vote_is_short_whatever_was_started_meanwhile`. It tests the new count, so it cannot run on the earlier code.

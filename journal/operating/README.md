@@ -54,10 +54,12 @@
 - [The Kubernetes recipe assumed what Kubernetes does not do](bug-kubernetes-recipe.md). An update could halt the chain, a disk's replacement kept the old disk, and a halt cut clients off.
 - [One lost height cost a copy every block below it](bug-lost-height-cost-all-below.md). If a block and its header were both damaged, `db restore --force` and `db backup` left out all lower blocks.
 - [`quorum_margin` could be wrong in three ways](bug-margin-could-be-wrong.md). It was slow to miss a closed port among 300, believed two liars on a follower, and could leave out a sound validator in a halt.
+- [The margin counted validators that could sign only timeouts](bug-margin-counted-timeouts.md). While no block was proposed, a validator passed for signing however many views went by.
 - [A whole state from long ago counted as a copy](bug-old-state-counted-as-a-copy.md). `validator remove` and `replace` counted every validator that said `complete`, at whatever height.
 - [`validator list --ask` called an old state complete](bug-old-state-listed-as-complete.md). If the node that it asks is out of touch, the command now compares each state with the highest that any validator reports, and says that no data should be deleted on its word.
 - [The operator's files in a node's folders were moved or deleted](bug-operators-files-taken.md). `db set-aside` and `db reset` took an operator's loose files along, so the recipes then deleted them.
 - [A panic when consensus found no file left](bug-panic-with-no-file-left.md). A node that cannot open the files that consensus needs to start now exits with 1, and says which limit to raise.
+- [`validator remove` passed beside a broken link](bug-removal-beside-a-broken-link.md). With two validators unable to reach each other, the command could remove one that their quorum needed.
 - [The recipes that renamed `data/` could delete the live data](bug-renaming-data-deleted-it.md). With a mount point or a link in `data/`, "Replace a disk" and "Restore a backup" ended by deleting the files that the node used.
 - [A reset on a full disk, and a snapshot in the wrong folder](bug-reset-on-a-full-disk.md). `kestrel db reset` now writes no file unless the format changes, and no other `db` command makes `data/state`.
 - [A restore took unreadable handovers for none](bug-restore-dropped-the-handovers.md). If a backup's two files of handovers could not be read, `db restore` succeeded without them, and the chain never went on.

@@ -28,6 +28,7 @@
 - [Blocks that were about to be dropped counted as copies](bug-doomed-blocks-were-copies.md). On a young chain `safe-to-wipe` passed on the only keeper, and its first blocks were lost.
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
+- [A failed sync of a copy was only a warning](bug-failed-sync-of-a-copy.md). If the disk had failed to write a copied state, the node warned and then called it held.
 - [A backup's certificate was served unchecked](bug-false-certificate-from-a-backup.md). A node passed on whatever certificate a folder in `backups` had beside a true header.
 - [Two liars made the only keeper safe to wipe](bug-false-claims-of-blocks.md). `safe-to-wipe` believed any two claims to hold a block, whatever f was.
 - [A false piece hid the true ones](bug-false-piece-hid-true-ones.md). A folder in `backups` with a newer piece of another chain, or of an abandoned fork, kept a sound backup from bringing the state back.

@@ -162,20 +162,24 @@ impl VoteStore {
             return Ok(());
         }
         let this = self.clone();
-        blocking(move || this.count(|| this.save(round))).await.map_err(Error::Disk)
+        blocking(move || this.count(true, || this.save(round))).await.map_err(Error::Disk)
     }
 
     /// [`Marks::raise`] for a vote that the engine does not journal, off the async threads.
     pub async fn mark(self: &Arc<Self>, round: Round) -> Result<(), Error> {
         let this = self.clone();
-        blocking(move || this.count(|| this.marks.raise(round))).await.map_err(Error::Disk)
+        blocking(move || this.count(false, || this.marks.raise(round))).await.map_err(Error::Disk)
     }
 
-    fn count(&self, save: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let counter = self.counter.lock();
+    fn count(&self, is_logged: bool, save: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let mut counter = self.counter.lock();
         *self.saving_since.lock() = Some(Instant::now());
-        let saved = match &*counter {
-            Some(counter) => counter.count(save),
+        let saved = match &mut *counter {
+            Some(counter) => {
+                let has_room = self.log.lock().as_ref().is_some_and(|log| !log.is_long());
+                let reach = |()| self.log.lock().as_ref().map_or(0, Log::reach);
+                counter.count(is_logged && has_room, || save().map(reach))
+            }
             None => save(),
         };
         *self.saving_since.lock() = None;

@@ -41,13 +41,15 @@ impl<'a> Survey<'a> {
             let verdicts = join_all(verdicts).await;
             let signers = reports.iter().zip(&verdicts).filter(|(_, why)| why.is_none());
             let signers = Vec::from_iter(signers.filter_map(|(report, _)| report.as_ref().ok()));
+            // A validator tells of no links in its first seconds.
+            let is_known = signers.iter().all(|it| !it.health.signing || !it.standings.is_empty());
             let unlinked = census::poorly_linked(current, &signers);
             let unlinked = after.iter().filter(|it| unlinked.contains(&it.mesh_key));
             let unlinked =
                 unlinked.map(|it| format!("{} (lacks a link to another)", it.state_address));
             let absent = verdicts.into_iter().flatten().chain(unlinked).collect();
             let survey = Self { after, reports, absent };
-            if survey.live() >= after.quorum() || began.elapsed() >= SURVEY_TIMEOUT {
+            if (is_known && survey.live() >= after.quorum()) || began.elapsed() >= SURVEY_TIMEOUT {
                 return Ok(survey);
             }
             tokio::time::sleep(Duration::from_secs(1)).await;

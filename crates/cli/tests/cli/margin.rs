@@ -55,7 +55,7 @@ fn a_removal_is_refused_if_it_would_leave_a_quorum_with_a_broken_link() {
         start_with(&mut shell, CANNOT_DIAL, &home(node), "")
     });
     await_margin(&shell, [0, 3, 4], 1);
-    shell.await_status(&home(1), |it| it["other_copies"].is_u64());
+    shell.await_status(&home(1), |it| it["other_copies"] == 3);
     drop(fifth);
     shell.fails(&removal(&shell), "lacks a link to another");
 }

@@ -1,12 +1,16 @@
-//! Counts a home's votes in two names: `voted-N` beside the votes, and a *note* outside their disk.
+//! How far a home's votes go: on their disk, and in a *note* outside it.
 //!
 //! A snapshot of that disk, or an old one that shows again, is sound in every byte. Only the note can tell that it
 //! lacks votes. So the note rises before each vote leaves, and never falls. A disk that knows that it lacks
-//! votes is given the note's number, and a later one that is put in its place is still held against the note.
+//! votes is lifted above the note, and a later one that is put in its place is still held against the note.
+//!
+//! The name `voted-N` counts the first vote of each process, and each that does not lengthen the log. The note has N
+//! and the log's [`Reach`], so most votes need no sync but the log's.
 
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::mpsc::{SyncSender, sync_channel},
     thread,
@@ -14,7 +18,13 @@ use std::{
 
 use kestrel_disk::{Disk, Folder};
 
-use super::{log::side_by_side, marks::has_a_round};
+use super::{
+    log::{self, Reach, side_by_side},
+    marks::has_a_round,
+};
+
+/// The low bits of a note, which have the log's reach.
+const REACH_BITS: u32 = Reach::BITS;
 
 /// The two places where votes are counted.
 #[derive(Clone, Debug)]
@@ -33,21 +43,26 @@ impl VoteCount {
     /// Whether the disk has been used and lacks later votes, or has had older files copied over it.
     pub fn is_short(&self) -> io::Result<bool> {
         let counts = self.disk.all()?;
-        let is_behind = counts.first() < self.noted()?.as_ref();
-        Ok(counts.len() > 1 || (is_behind && has_a_round(&self.disk.folder)?))
+        let count = counts.first().copied().unwrap_or(0);
+        let is_behind = match self.noted()? {
+            Some(noted) if has_a_round(&self.disk.folder)? => {
+                // The store itself notices a log that is gone.
+                place(count, log::furthest(&self.disk.folder)?.unwrap_or(Reach::MAX)) < noted
+            }
+            _ => false,
+        };
+        Ok(is_behind || counts.len() > 1)
     }
 
-    /// Lets the disk pass from now on. If it [is short](Self::is_short), it must be blank by now.
+    /// Lets the disk pass until the next vote, whatever log it has. If the disk
+    /// [is short](Self::is_short), it must be blank by now.
     pub fn level(&self) -> io::Result<()> {
-        self.highest()?.map_or(Ok(()), |highest| self.disk.set(highest))
-    }
-
-    fn highest(&self) -> io::Result<Option<u64>> {
-        Ok(self.disk.all()?.pop().max(self.noted()?))
+        let above_note = self.noted()?.map(|noted| (noted >> REACH_BITS) + 1);
+        self.disk.all()?.pop().max(above_note).map_or(Ok(()), |count| self.disk.set(count))
     }
 
     /// The node has noted nothing in a folder that it may not list.
-    fn noted(&self) -> io::Result<Option<u64>> {
+    fn noted(&self) -> io::Result<Option<u128>> {
         match self.note.all() {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(None),
             notes => Ok(notes?.pop()),
@@ -55,35 +70,58 @@ impl VoteCount {
     }
 }
 
+fn place(count: u128, reach: Reach) -> u128 {
+    count << REACH_BITS | u128::from(reach)
+}
+
 /// Counts the votes of one run of the engine.
 pub(super) struct Counter {
-    count: VoteCount,
+    places: VoteCount,
+    /// `None` unless this run has made it durable.
+    count: Option<u128>,
     sync_note: SyncSender<()>,
 }
 
 impl Counter {
-    pub fn start(count: VoteCount) -> io::Result<Self> {
-        let ((sync_note, wanted), note) = (sync_channel(1), count.note.clone());
-        let sync = move || wanted.iter().for_each(|()| drop(note.sync()));
-        thread::Builder::new().name("vote-note".into()).spawn(sync)?;
-        Ok(Self { count, sync_note })
+    /// Call it before a new log is begun.
+    pub fn start(places: VoteCount) -> io::Result<Self> {
+        let _ = places.level();
+        let ((sync_note, wanted), VoteCount { disk, note }) = (sync_channel(1), places.clone());
+        // A snapshot of one file system has the note too, so there it is not worth a sync.
+        let device = |it: &Number| fs::metadata(&it.folder).map(|it| it.dev()).ok();
+        thread::Builder::new().name("vote-note".into()).spawn(move || {
+            let apart = wanted.iter().filter(|()| device(&note) != device(&disk));
+            apart.for_each(|()| drop(note.sync()));
+        })?;
+        Ok(Self { places, count: None, sync_note })
     }
 
-    /// Counts the vote that `save` makes durable. A home may be read-only, so only `save` can fail it.
-    pub fn count(&self, save: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let VoteCount { disk, note } = &self.count;
-        let count_on_disk = || {
-            let highest = disk.all()?.pop().max(self.count.noted().unwrap_or(None));
-            let next = highest.unwrap_or(0).saturating_add(1);
-            disk.set(next).and_then(|()| disk.sync()).map(|()| next)
+    /// Notes the vote that `save` makes durable, which returns the log's reach, and `lengthens` it or not.
+    /// A home may be read-only, so only `save` can fail this.
+    pub fn count(
+        &mut self,
+        lengthens: bool,
+        save: impl FnOnce() -> io::Result<Reach>,
+    ) -> io::Result<()> {
+        let (reach, count) = match self.count.take().filter(|_| lengthens) {
+            Some(count) => (save()?, Ok(count)),
+            None => side_by_side(save, || Ok(self.raise()))?,
         };
+        self.count = count.as_ref().ok().copied();
         // No power cut may leave the note ahead of the disk.
-        let ((), counted) = side_by_side(save, || Ok(count_on_disk()))?;
-        match counted.and_then(|next| note.set(next)) {
+        match count.and_then(|count| self.places.note.set(place(count, reach))) {
             Ok(()) => _ = self.sync_note.try_send(()),
             Err(error) => tracing::debug!(%error, "cannot note a vote in the home"),
         }
         Ok(())
+    }
+
+    /// Above any other disk that has been [levelled](VoteCount::level) since the last vote.
+    fn raise(&self) -> io::Result<u128> {
+        let noted = self.places.noted()?.unwrap_or(0) >> REACH_BITS;
+        let count = self.places.disk.all()?.pop().unwrap_or(0).max(noted + 1).saturating_add(1);
+        self.places.disk.set(count)?;
+        self.places.disk.sync().map(|()| count)
     }
 }
 
@@ -96,7 +134,7 @@ struct Number {
 
 impl Number {
     /// Ascending.
-    fn all(&self) -> io::Result<Vec<u64>> {
+    fn all(&self) -> io::Result<Vec<u128>> {
         let names = match Folder::unlocked(&self.folder).and_then(|it| it.list()) {
             Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 vec![]
@@ -111,9 +149,9 @@ impl Number {
     }
 
     /// By a renaming, so that no crash leaves two numbers or none.
-    fn set(&self, number: u64) -> io::Result<()> {
+    fn set(&self, number: u128) -> io::Result<()> {
         let [start, end] = &self.between;
-        let path = |number: u64| self.folder.join(format!("{start}{number}{end}"));
+        let path = |number: u128| self.folder.join(format!("{start}{number}{end}"));
         let mut old = self.all()?;
         match old.pop() {
             Some(highest) if highest == number => {}
@@ -154,7 +192,7 @@ mod tests {
             assert!(status.unwrap().success(), "{script}");
         }
 
-        /// Starts, and signs so many votes in one view. Returns whether the disk was short.
+        /// Starts, and signs so many votes in one view, with a snapshot before the last of several. Returns whether the disk was short.
         async fn start(&self, votes: usize) -> bool {
             let (count, round) = (&self.1, Round::new(Epoch::zero(), View::new(7)));
             let was_short = count.is_short().unwrap();
@@ -162,8 +200,11 @@ mod tests {
             let store = VoteStore::open(&count.disk.folder).unwrap();
             let store = Arc::new(store.counted(Some(count.clone())).unwrap());
             store.settle(None, async {}).await.unwrap();
-            for _ in 0..votes {
-                store.mark(round).await.unwrap();
+            for vote in 0..votes {
+                store.put(round, vec![vote as u8; 100].into()).await.unwrap();
+                if vote + 2 == votes {
+                    self.run("cp -a votes snapshot");
+                }
             }
             was_short
         }
@@ -174,8 +215,7 @@ mod tests {
         const PUT_BACK: &str = "rm -r votes && cp -a snapshot votes";
         let home = Home::new();
         for (script, votes, is_short) in [
-            ("true", 1, false),
-            ("cp -a votes snapshot", 1, false),
+            ("true", 3, false),
             ("mv votes current", 0, false),
             (PUT_BACK, 0, true),
             ("true", 0, false),
@@ -185,6 +225,10 @@ mod tests {
             ("rm -r votes && mv current votes", 0, true),
             ("rm -r trust && cp -a snapshot/. votes", 0, true),
             ("true", 0, false),
+            ("rm -r snapshot", 300, false),
+            ("true", 0, false),
+            ("true", 0, false),
+            (PUT_BACK, 0, true),
         ] {
             home.run(script);
             assert_eq!(home.start(votes).await, is_short, "{script}");

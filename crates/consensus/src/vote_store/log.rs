@@ -13,11 +13,11 @@
 //! | 4 | The length of its record |
 //! | 500 | Its part of that record, and then zeros |
 
-use std::{io, sync::Arc, thread};
+use std::{fs, io, path::Path, sync::Arc, thread};
 
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
-use kestrel_disk::{Disk, File};
+use kestrel_disk::{Disk, File, Folder};
 
 const SECTOR: usize = 512;
 const SECTORS_A_PAGE: usize = 8;
@@ -64,6 +64,10 @@ impl Log {
         let (before, log) = (self.end(), self.write(record)?);
         disk.rename(&before, &log.end()).or_else(|_| disk.create(&log.end()).map(drop))?;
         Ok(log)
+    }
+
+    pub fn reach(&self) -> Reach {
+        reach(self.generation, self.length)
     }
 
     fn end(&self) -> String {
@@ -125,6 +129,26 @@ pub(super) fn read(disk: &dyn Disk) -> io::Result<Option<Vec<Option<Bytes>>>> {
         names.iter().filter_map(|it| durable(parse(it)?)).any(|it| it > (generation, end));
     records.extend((is_short || goes_on || !copies.iter().any(ends_here)).then_some(None));
     Ok(Some(records))
+}
+
+/// A log's generation and its length, as one number that rises with each record.
+pub(super) type Reach = u64;
+
+fn reach(generation: u64, length: usize) -> Reach {
+    generation << 32 | length.min(u32::MAX as usize) as u64
+}
+
+/// That of the newest log in `folder`. No contents are read, so damage does not lower it.
+pub(super) fn furthest(folder: &Path) -> io::Result<Option<Reach>> {
+    let reach_of = |name: &String| {
+        let (generation, rest) = parse(name)?;
+        let length = match rest.strip_prefix(END) {
+            Some(durable) => durable.parse().ok()?,
+            None => fs::metadata(folder.join(name)).ok()?.len() as usize / SECTOR,
+        };
+        Some(reach(generation, length))
+    };
+    Ok(Folder::unlocked(folder)?.list()?.iter().filter_map(reach_of).max())
 }
 
 /// Does two things that each wait for the disk.
