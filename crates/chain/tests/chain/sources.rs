@@ -128,7 +128,9 @@ async fn after_a_lie_the_validators_are_asked_before_the_other_followers() {
     for index in 0..4 {
         validators.push(world.start_full(index).await);
     }
-    let liars = [1, 2, 3, 4, 5].map(|index| world.start(FOLLOWER + index, Options::default()));
+    // They offer every block, or they would be asked last for that reason alone.
+    let liars =
+        futures::future::join_all((1..=5).map(|index| world.start_full(FOLLOWER + index))).await;
     let asked = Arc::new(std::sync::Mutex::new(BTreeSet::new()));
     for (index, liar) in liars.iter().enumerate() {
         let asked = asked.clone();
@@ -138,7 +140,7 @@ async fn after_a_lie_the_validators_are_asked_before_the_other_followers() {
             std::future::ready(Bytes::from_static(if is_old { JUNK } else { b"" }))
         });
     }
-    let joiner = world.start(FOLLOWER, via(&liars.each_ref()));
+    let joiner = world.start(FOLLOWER, via(&Vec::from_iter(&liars)));
     joiner.add(&world.tips[10..]).await;
     connects_to(&joiner, 9).await;
     joiner.chain.allow_backfill(true);

@@ -4,13 +4,14 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::ErrorKind,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use kestrel_client::Settlement;
 use kestrel_ledger::ChainId;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -177,11 +178,14 @@ impl Record {
         for (name, lock) in [(key, file.map(File::open)), (&name, of_record)] {
             let cannot_lock = || format!("cannot lock {}", name.display());
             let Some(lock) = lock.transpose().with_context(cannot_lock)? else { continue };
-            if let Err(TryLockError::WouldBlock) = lock.try_lock() {
-                eprintln!("Waiting for another payment with this key.");
+            // NFS locks only a file that is open for writing. A key that cannot be is left to the record's lock.
+            match locked(lock) {
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::BADF) && name == key => {
+                    let writable = File::options().append(true).open(key).ok();
+                    locks.extend(writable.map(locked).transpose().with_context(cannot_lock)?);
+                }
+                lock => locks.push(lock.with_context(cannot_lock)?),
             }
-            lock.lock().with_context(cannot_lock)?;
-            locks.push(lock);
         }
         Ok(Self { entries: read(&path)?, path, _locks: locks })
     }
@@ -252,6 +256,13 @@ impl Record {
         self.entries = entries;
         Ok(())
     }
+}
+
+fn locked(file: File) -> io::Result<File> {
+    if let Err(TryLockError::WouldBlock) = file.try_lock() {
+        eprintln!("Waiting for another payment with this key.");
+    }
+    file.lock().map(|()| file)
 }
 
 fn read(path: &Path) -> Result<Vec<Entry>> {

@@ -349,6 +349,21 @@ fn a_payment_whose_first_save_fails_after_the_file_has_changed_is_sent_by_no_com
     assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_key_pays_where_only_a_file_that_is_open_for_writing_can_be_locked() {
+    use std::os::unix::fs::PermissionsExt;
+    const AS_ON_NFS: &str = "#include <errno.h>\n#include <fcntl.h>\n
+        int flock(int fd, int how) { errno = EBADF; return -((fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDONLY); }";
+    let mut wallet = Wallet::new();
+    crate::slow_disk::preload(&mut wallet.shell, AS_ON_NFS);
+    for mode in [0o600, 0o400] {
+        fs::set_permissions(wallet.shell.path("my.key"), fs::Permissions::from_mode(mode)).unwrap();
+        wallet.shell.ok(&send(""));
+    }
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10, 10]);
+}
+
 #[test]
 fn rows_in_kept_blocks_are_paid_though_the_first_rows_blocks_are_dropped() {
     let wallet = with_payroll(&[1; 20]);
