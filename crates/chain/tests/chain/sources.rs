@@ -129,8 +129,10 @@ async fn after_a_lie_the_validators_are_asked_before_the_other_followers() {
         validators.push(world.start_full(index).await);
     }
     // They offer every block, or they would be asked last for that reason alone.
-    let liars =
-        futures::future::join_all((1..=5).map(|index| world.start_full(FOLLOWER + index))).await;
+    let mut liars = Vec::new();
+    for index in 1..=5 {
+        liars.push(world.start_full(FOLLOWER + index).await);
+    }
     let asked = Arc::new(std::sync::Mutex::new(BTreeSet::new()));
     for (index, liar) in liars.iter().enumerate() {
         let asked = asked.clone();

@@ -77,7 +77,8 @@ fn assert_serves(shell: &Shell, top: u64) {
 fn the_test_for_a_safe_history_waits_for_the_gap_of_a_node_that_was_away() {
     let mut shell = Shell::with_testnet("--followers 1");
     let (mut validators, mut machine) = network(&mut shell, 3);
-    let top = shell.get(0, "/v1/status").1["height"].as_u64().unwrap_or(3) + 8;
+    // Peers give the newest twelve blocks whatever their history.
+    let top = shell.get(0, "/v1/status").1["height"].as_u64().unwrap_or(3) + 24;
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(top));
 
     validators.hide_history_from(|| {
