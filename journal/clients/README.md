@@ -43,6 +43,7 @@
 - [`send` took a hidden final block for an abandoned one](bug-hidden-block-taken-for-abandoned.md). A poll that ends below a payment's block does not prove that the chain has abandoned it, so `send` now waits for the chain to reach that height.
 - [A stranger's junk kept saved payments from being settled](bug-junk-kept-saved-payments-open.md). The clients looked for a payment's block only once a node had taken the transfer, even if its nonce was long used.
 - [A key file was taken for a list of addresses](bug-key-file-as-addresses.md). `kestrel watch --addresses-file` now refuses a key file, and no error advises correcting one.
+- [`send` could not lock a key on NFS](bug-key-on-nfs-could-not-be-locked.md). If a key's lock is refused because the file is only open for reading, `send` opens it for appending and locks that.
 - [Behind a balancer, a change of the set made honest nodes look like liars](bug-lagging-node-behind-a-balancer.md). The answer came from one node, and an empty list of handovers from another that was cut off.
 - [One large block stopped `kestrel watch` on a slow link](bug-large-block-on-a-slow-link.md). Every attempt to download a block had 10 s, and began from nothing.
 - [A very long `timeoutMs` ended every call at once](bug-long-timeout-ended-at-once.md). Timers overflow at 2^31 ms.
