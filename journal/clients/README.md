@@ -18,6 +18,7 @@
 ## Bugs
 
 - [`send --once` called a payment final whose block was abandoned](bug-abandoned-payment-called-final.md). After `db restore --abandon-above`, a payer's file still spoke for a block that the chain had taken back.
+- [The lower rows of an abandoned payroll were called paid](bug-abandoned-rows-were-called-paid.md). Once a payroll's newest block is shown to be abandoned, a lower one stands only if it is proven to.
 - [An abandoned change of the set locked a key, and its payment was called paid](bug-abandoned-set-locked-a-key.md). The command failed on the saved validator set before it looked at the saved block, and its error said `was paid`.
 - [The error for an abandoned set gave advice that did not work](bug-advice-for-an-abandoned-set.md). `send` said to pass a later `--checkpoint`, which gave the same error.
 - [An error advised `--resume` with the previous command's payment](bug-advice-named-the-earlier-payment.md). A payment that was never signed could be reported as final.

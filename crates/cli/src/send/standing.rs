@@ -44,24 +44,29 @@ impl Payer<'_> {
         let (next, mut has_reopened) = (sender.account.unwrap_or_default().nonce, false);
         while let Some(height) = newest(saved) {
             let digest = saved.block.filter(|it| it.0 == height).map(|it| it.1);
-            let mut rows =
-                Vec::from_iter(saved.rows_mut().filter(|it| height_of(it) == Some(height)));
+            let mut rows = Vec::from_iter(saved.rows().filter(|it| height_of(it) == Some(height)));
             if height <= sender.height && rows.iter().all(|it| it.transfer.nonce < next) {
                 let stands = match digest {
                     Some(digest) => self.has_block(&sender, (height, digest)).await,
-                    // An earlier release saved no digest, so only the block itself can tell.
+                    // Only the newest block has its digest saved, and by an earlier release none has.
                     None => match self.client.block(height).await {
-                        Err(error) if is_beyond_proof(&error) => Ok(true),
+                        Err(error) if is_beyond_proof(&error) => Ok(!has_reopened),
                         Err(error) => Err(error.into()),
                         Ok(block) if !settles(&block, &mut rows) => Ok(false),
-                        Ok(block) => self.has_block(&sender, (height, block.digest())).await,
+                        Ok(block) => {
+                            let stands = self.has_block(&sender, (height, block.digest())).await;
+                            saved.block = matches!(stands, Ok(true))
+                                .then(|| (height, block.digest()))
+                                .or(saved.block);
+                            stands
+                        }
                     },
                 };
                 if stands.context(Disputed::Block(height))? {
                     break;
                 }
             }
-            rows.into_iter().for_each(Row::reopen);
+            saved.rows_mut().filter(|it| height_of(it) == Some(height)).for_each(Row::reopen);
             (saved.block, has_reopened) = (None, true);
         }
         if has_reopened {
@@ -103,7 +108,7 @@ impl Payer<'_> {
 }
 
 /// Whether `block` gives these rows the outcomes that they have.
-fn settles(block: &Block, rows: &mut [&mut Row]) -> bool {
+fn settles(block: &Block, rows: &mut [&Row]) -> bool {
     rows.sort_by_key(|it| it.transfer.nonce);
     let mut transfers = block.transfers().iter();
     rows.iter().all(|row| {

@@ -73,6 +73,19 @@ fn an_unreported_payment_is_not_called_paid_once_its_block_is_abandoned() {
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
 }
 
+#[test]
+fn no_row_below_an_abandoned_block_is_called_paid_without_proof() {
+    let wallet = Wallet::new();
+    wallet.shell.write("pay.csv", format!("address,amount\n{FRIEND},1\n{FRIEND},2\n"));
+    wallet.chain().limit = 1;
+    wallet.shell.ok("send --key my.key --csv pay.csv --once run");
+    replace_the_payment(&wallet);
+    wallet.chain().oldest = 3;
+    let (printed, _) = wallet.failure("send --key my.key --csv pay.csv --once run");
+    assert_eq!([",open,", ",paid,"].map(|it| printed.matches(it).count()), [1, 1]);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 2]);
+}
+
 /// A known issue: such a file has no digest to compare a header with.
 #[test]
 #[should_panic(expected = "final at 2")]
