@@ -87,6 +87,7 @@ int rename(const char *from, const char *to) {
     struct stat64 about;
     const char *bad = getenv("BAD_FOLDER");
     if (bad && !stat64(from, &about) && S_ISDIR(about.st_mode) && strtoull(bad, NULL, 10) == about.st_ino) {
+        if (getenv("MOUNT_POINT")) return errno = EBUSY, -1;
         size_t parent = strrchr(from, '/') - from + 1;
         if (strncmp(from, to, parent) || strchr(to + parent, '/')) return errno = EIO, -1;
     }

@@ -70,6 +70,38 @@ fn a_folder_that_cannot_be_listed_is_set_aside_and_ends_no_start() {
     assert!(!data.join("consensus.damaged3").exists(), "sound votes were given up");
 }
 
+#[test]
+fn a_lost_folder_is_renewed_where_its_link_leads_and_a_lost_data_folder_is_an_empty_disk() {
+    let mut shell = Shell::with_testnet("");
+    let link = shell.path(HOME).join("data/state");
+    fs::rename(&link, shell.path("fast")).unwrap();
+    std::os::unix::fs::symlink(shell.path("fast"), &link).unwrap();
+    let start = |node| shell.start_node(&format!("net/node{node}"), "");
+    let (mut node, _peers) = (start(0), [1, 2, 3].map(start));
+    await_duty(&shell, &mut node);
+    for folder in ["fast", "net/node0/data"] {
+        node.stop(Signal::KILL);
+        let inode = fs::metadata(shell.path(folder)).unwrap().ino();
+        shell.variables.push(("BAD_FOLDER", inode.to_string()));
+        node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
+        await_duty(&shell, &mut node);
+        assert!(shell.path(&format!("{folder}.damaged1")).exists(), "{folder} was not kept");
+        assert_eq!(link.is_symlink(), folder == "fast");
+    }
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the damage ended the start")]
+fn a_lost_folder_that_cannot_be_renamed_ends_no_start() {
+    let mut shell = Shell::with_testnet("");
+    let inode = fs::metadata(shell.path(HOME).join("data/state")).unwrap().ino();
+    shell.variables.extend([("BAD_FOLDER", inode.to_string()), ("MOUNT_POINT", "yes".into())]);
+    let mut node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
+    let _peers = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    await_duty(&shell, &mut node);
+}
+
 /// The chain's genesis has expired and its set has changed, so the node needs all that it has saved.
 fn damage_every_kind(damage: Damage) {
     let mut shell =

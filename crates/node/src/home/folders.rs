@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
@@ -12,13 +13,25 @@ use std::time::Duration;
 use kestrel_chain::durable;
 use kestrel_consensus::{MARKS_FOLDER, mark_damaged};
 
-use super::{Home, HomeError};
+use super::{DATA_DIR, Home, HomeError, KEY_FILE};
 
 /// A folder is lost only if so many tries in a row fail, this far apart.
 pub(super) const TRIES: usize = 20;
 pub(super) const TRY_AGAIN: Duration = Duration::from_millis(25);
 
 impl Home {
+    /// [`Self::open`] for a node, which begins with an empty disk if `data/` itself is lost.
+    pub fn open_to_run(path: &Path) -> Result<Self, HomeError> {
+        let (data, key_file) = (path.join(DATA_DIR), path.join(KEY_FILE));
+        // The lock in a lost folder is out of reach, so a running node also holds the home itself.
+        let running = fs::File::open(path).ok();
+        let is_alone = running.as_ref().is_some_and(|it| it.try_lock().is_ok());
+        if is_alone && key_file.exists() && is_lost(&data) {
+            set_aside(&data)?;
+        }
+        Ok(Self { _running: running, ..Self::open(path)? })
+    }
+
     /// Call it before anything under `data/` is opened.
     pub(crate) fn set_lost_folders_aside(&self) -> Result<(), HomeError> {
         let (chain, consensus) = (self.chain_dir(), self.consensus_dir());
@@ -65,17 +78,24 @@ fn is_lost(folder: &Path) -> bool {
         }
         fails
     };
-    let disk_works = |parent: &Path| list(parent).is_ok() && durable::check_device(parent).is_ok();
-    (0..TRIES).all(fails) && folder.parent().is_some_and(disk_works) && fails(TRIES)
+    (0..TRIES).all(fails) && disk_works(folder).is_some() && fails(TRIES)
 }
 
-/// It stays in the same parent, since ext4 must read a folder to move it to another.
+/// The root of a disk has no folder around it in which that could be tried.
+fn disk_works(folder: &Path) -> Option<()> {
+    let folder = fs::canonicalize(folder).or_else(|_| std::path::absolute(folder)).ok()?;
+    let (parent, device) = (folder.parent()?, |it: &Path| it.metadata().map(|it| it.dev()));
+    let is_elsewhere = device(&folder).is_ok_and(|it| Some(it) != device(parent).ok());
+    (!is_elsewhere && !folder.is_symlink()).then_some(())?;
+    list(parent).and_then(|_| durable::check_device(parent)).ok()
+}
+
 fn set_aside(folder: &Path) -> Result<(), HomeError> {
-    let mut names = (1..).map(|number| folder.with_extension(format!("damaged{number}")));
-    let aside = names.find(|name| !name.exists()).expect("the names never end");
-    fs::rename(folder, &aside)
-        .and_then(|()| folder.parent().map_or(Ok(()), durable::sync_folder))
-        .map_err(HomeError::io(folder))?;
+    let aside = match folder.is_symlink() {
+        true => renew_target(folder),
+        false => rename_aside(folder).and_then(|aside| sync_parent(folder).map(|()| aside)),
+    };
+    let aside = aside.map_err(HomeError::io(folder))?;
     tracing::error!(kept = %aside.display(), "set a folder aside that cannot be read; check the disk");
     Ok(())
 }
@@ -87,4 +107,31 @@ pub(super) fn list_if_there(folder: &Path) -> io::Result<Vec<PathBuf>> {
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
         files => files,
     }
+}
+
+/// The `link` stays, so that the new folder is on the same disk. Another leads to the old one.
+fn renew_target(link: &Path) -> io::Result<PathBuf> {
+    let (target, sign) = (fs::canonicalize(link)?, unused_name(link));
+    // First, since it tells of lost votes.
+    symlink(unused_name(&target), &sign)?;
+    sync_parent(link)?;
+    let aside = rename_aside(&target).inspect_err(|_| drop(fs::remove_file(sign)))?;
+    fs::create_dir(&target).and_then(|()| sync_parent(&target)).map(|()| aside)
+}
+
+/// It stays in the same parent, since ext4 must read a folder to move it to another.
+fn rename_aside(folder: &Path) -> io::Result<PathBuf> {
+    let aside = unused_name(folder);
+    let rename = |_| fs::rename(folder, &aside).inspect_err(|_| thread::sleep(TRY_AGAIN));
+    (1..TRIES).map(rename).find(Result::is_ok).unwrap_or_else(|| rename(TRIES))?;
+    Ok(aside)
+}
+
+fn unused_name(folder: &Path) -> PathBuf {
+    let mut names = (1..).map(|number| folder.with_added_extension(format!("damaged{number}")));
+    names.find(|name| name.symlink_metadata().is_err()).expect("the names never end")
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), durable::sync_folder)
 }
