@@ -10,6 +10,6 @@ Sectors that cannot be read are now copied as zeros, so the check counts their c
 **Fix.** After an error the file is copied again by sectors, where reads and writes fail apart. A file or folder of the node that cannot be opened is missing too, and a warning names it.
 Each retry writes to a new numbered folder, since the zeros would otherwise stay. It costs nothing on a sound disk.
 
-**What remains.** A piece counts only with both copies of its seal, so a first backup of a stopped node still fails on a bad sector there. It says so.
+A bad sector in a seal [needed another fix](bug-bad-seal-gave-no-first-backup.md).
 
 **Test.** `a_bad_sector_in_the_nodes_state_costs_only_what_the_folder_lacks_and_only_while_it_lasts`.

@@ -22,6 +22,7 @@ use crate::cores::Cores;
 use crate::files::SealName;
 use crate::keys::{Keys, below, share, without};
 use crate::piece::{Piece, pieces_in};
+use crate::seal::pages;
 
 /// About half a gigabyte.
 const PIECES_A_STEP: usize = 32;
@@ -147,6 +148,8 @@ impl Backup {
         }
         let disk: Arc<dyn Disk> = Arc::new(Folder::unlocked(&to)?);
         for name in pieces.iter().map(|it| it.name()) {
+            let seal = disk.open_to_write(&name.to_string());
+            unless_gone(seal.and_then(|file| pages::mend(name, &*file)))?;
             let piece = Piece::new(disk.clone(), name);
             self.held.push(Held { folder: self.own, piece, sound: None });
             self.tried.insert(name);

@@ -17,10 +17,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use kestrel_chain::durable::sync_folder;
+use anyhow::{Context, Result, anyhow, ensure};
+use kestrel_chain::{BlockFolder, durable::sync_folder, own_checkpoint};
 use kestrel_ledger::{Checkpoint, Genesis};
-use kestrel_node::home::{GENESIS_FILE, read_json, write_json};
+use kestrel_node::home::{BACKED_UP_BLOCKS, GENESIS_FILE, read_json, write_json};
 use kestrel_store::Disk;
 
 const FORMAT_FILE: &str = "backup-v1";
@@ -48,7 +48,7 @@ impl Folder {
         lock.try_lock()
             .ok()
             .context("another backup is writing to it: wait for that, or stop it")?;
-        if !path.join(GENESIS_FILE).try_exists()? {
+        if !path.join(GENESIS_FILE).try_exists()? || !has_sound_genesis(path, genesis)? {
             let draft = path.join("genesis.new");
             File::create(path.join(READERS_FILE))?;
             write_json(&draft, genesis)?;
@@ -56,7 +56,7 @@ impl Folder {
             fs::rename(draft, path.join(GENESIS_FILE))?;
             sync_folder(path).and_then(|()| sync_folder(&path.join("..")))?;
         }
-        Self::of_chain(path, genesis, lock)
+        Self::new(path, genesis, lock)
     }
 
     /// A backup may go on writing to it.
@@ -65,14 +65,16 @@ impl Folder {
             names(path)?.iter().any(|it| it == FORMAT_FILE),
             "it has no backup that this release knows: name a folder that `kestrel db backup` has written"
         );
-        let lock = File::open(path.join(READERS_FILE))?;
-        lock.lock_shared()?;
-        Self::of_chain(path, genesis, lock)
+        let lock = match File::open(path.join(READERS_FILE)) {
+            Ok(lock) => lock.lock_shared().map(|()| lock)?,
+            // Without the lock a restore can fail, but not go wrong.
+            Err(_) => File::open(path)?,
+        };
+        has_sound_genesis(path, genesis)?;
+        Self::new(path, genesis, lock)
     }
 
-    fn of_chain(path: &Path, genesis: &Genesis, lock: File) -> Result<Self> {
-        let found = *read_json::<Genesis>(&path.join(GENESIS_FILE))?.chain_id();
-        ensure!(found == *genesis.chain_id(), "it has the backup of another chain, {found}");
+    fn new(path: &Path, genesis: &Genesis, lock: File) -> Result<Self> {
         Ok(Self { path: std::path::absolute(path)?, genesis: genesis.clone(), lock })
     }
 
@@ -126,6 +128,23 @@ impl Folder {
         let lock = File::create(self.path.join(READERS_FILE))?;
         Ok(lock.try_lock().is_ok().then_some(lock))
     }
+}
+
+/// Fails unless the folder's genesis file or its blocks show that it is this chain's.
+fn has_sound_genesis(path: &Path, genesis: &Genesis) -> Result<bool> {
+    let file = path.join(GENESIS_FILE);
+    let objection = match read_json::<Genesis>(&file) {
+        Ok(found) if found.chain_id() == genesis.chain_id() => return Ok(true),
+        Ok(found) => anyhow!("it has the backup of another chain, {}", found.chain_id()),
+        Err(error) => error.into(),
+    };
+    let is_this_chains = match BlockFolder::open(&path.join(BACKED_UP_BLOCKS))?.header(1) {
+        Some(first) => first.parent == genesis.block().digest(),
+        None => own_checkpoint(&[path.into()], genesis).is_some(),
+    };
+    ensure!(is_this_chains, objection);
+    eprintln!("warning: {} is damaged, so the home's is used; check the disk", file.display());
+    Ok(false)
 }
 
 fn names(path: &Path) -> Result<Vec<String>> {

@@ -42,7 +42,7 @@ pub struct Args {
     abandon_above: Option<u64>,
     // It gets the state out of a backup whose history has rotted. It is off because another copy may have
     // those blocks. Turn it on if none has. See journal/operating/backups.md.
-    /// Leave out damaged blocks and handovers that the state does not need
+    /// Leave out damaged blocks and handovers that the state does not need, and damaged blocks at the end
     #[arg(long)]
     force: bool,
 }
@@ -73,7 +73,10 @@ impl Args {
     fn restore(&self, home: &Home) -> Result<(u64, String)> {
         let folder = Folder::to_read(&self.folder, &home.genesis)?;
         let newest = folder.height()?.context("no backup to it has finished: run one again")?;
-        let top = self.abandon_above.unwrap_or(newest);
+        let top = match self.abandon_above {
+            Some(top) => top,
+            None => self.readable_top(&folder.path, newest)?,
+        };
         ensure!(top <= newest, "it ends at height {newest}: give --abandon-above no more");
         let is_abandoned = |it: &Checkpoint| !is_reached(it, top, &home.genesis);
         ensure!(
@@ -83,6 +86,21 @@ impl Args {
         let restoring = home.begin_restore()?;
         let filled = self.fill(home, &restoring, &folder.path, top);
         Ok((top, filled.inspect_err(|_| drop(restoring.cancel()))?))
+    }
+
+    /// The height to restore, which `--force` lets be below a `newest` block that is damaged.
+    fn readable_top(&self, from: &Path, newest: u64) -> Result<u64> {
+        let blocks = BlockFolder::open(&from.join(BACKED_UP_BLOCKS))?;
+        let top = (1..=newest).rfind(|it| blocks.certificate(*it).is_some()).unwrap_or(0);
+        if top < newest {
+            if let Err(error @ CopyError::Protocol(_)) = blocks.ensure_end_at(newest) {
+                bail!(error);
+            }
+            let damage = CopyError::NoTop(newest);
+            ensure!(self.force, "{damage}: use another copy, or --force to restore height {top}");
+            eprintln!("warning: {damage}, so the restore ends at height {top}");
+        }
+        Ok(top)
     }
 
     fn fill(&self, home: &Home, restoring: &Restoring, from: &Path, top: u64) -> Result<String> {

@@ -5,6 +5,7 @@ mod disaster;
 mod faults;
 #[cfg(target_os = "linux")]
 mod restores;
+mod small_damage;
 
 use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, path::PathBuf};
 

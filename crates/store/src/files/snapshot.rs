@@ -20,11 +20,9 @@ pub fn snapshot(from: &Path, to: &Path) -> Result<()> {
         if old.is_dir() {
             continue;
         }
-        match fs::hard_link(&old, &new) {
-            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
-                fs::copy(old, new)?;
-            }
-            linked => linked?,
+        if fs::hard_link(&old, &new).is_err() {
+            // Unlike `fs::copy`, this sets no permissions, which such a file system may refuse too.
+            io::copy(&mut fs::File::open(old)?, &mut fs::File::create_new(new)?)?;
         }
         copy.open(&name)?.sync()?;
     }

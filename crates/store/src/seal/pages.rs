@@ -3,8 +3,10 @@
 //! The two halves of the file are the same, and each page is taken from whichever has it. So a seal is
 //! lost only if both copies of one page are.
 
+use std::io;
+
 use bytes::BufMut;
-use kestrel_disk::File;
+use kestrel_disk::{File, SECTOR_BYTES};
 use twox_hash::XxHash3_64;
 
 use crate::files::SealName;
@@ -54,9 +56,36 @@ pub(crate) fn has_both_copies(file: &dyn File) -> bool {
     file.is_read(0, &mut bytes) && bytes[..bytes.len() / 2] == bytes[bytes.len() / 2..]
 }
 
+/// Makes the halves of a copied `file` the same, by writing each sound page over an unsound twin.
+pub(crate) fn mend(name: SealName, file: &dyn File) -> io::Result<()> {
+    let half = file.size()? / 2;
+    for (number, offset) in (0..half).step_by(PAGE_BYTES).enumerate() {
+        let places = [offset, half + offset];
+        let twins = places.map(|place| {
+            let mut page = vec![0; PAGE_BYTES.min((half - offset) as usize)];
+            file.read_what_is_left(place, &mut page);
+            page
+        });
+        let sound = twins.iter().find(|page| is_sound(name, page, number));
+        // Either the content is lost, or this is beyond any padding.
+        if sound.is_none() && (number == 0 || half > SECTOR_BYTES as u64) {
+            break;
+        }
+        let zeros = twins.iter().find(|page| page.iter().all(|byte| *byte == 0));
+        if let Some(page) = sound.or(zeros).filter(|_| twins[0] != twins[1]) {
+            places.into_iter().try_for_each(|place| file.write(place, page))?;
+        }
+    }
+    Ok(())
+}
+
+fn is_sound(name: SealName, page: &[u8], number: usize) -> bool {
+    page.split_at_checked(BODY_BYTES).is_some_and(|(body, sum)| checksum(name, number, body) == sum)
+}
+
 fn body(name: SealName, copy: &[u8], number: usize) -> Option<&[u8]> {
-    let (body, sum) = copy[number * PAGE_BYTES..][..PAGE_BYTES].split_at(BODY_BYTES);
-    (checksum(name, number, body) == sum).then_some(body)
+    let page = &copy[number * PAGE_BYTES..][..PAGE_BYTES];
+    is_sound(name, page, number).then(|| &page[..BODY_BYTES])
 }
 
 /// A page of another seal or another place does not pass.

@@ -34,7 +34,7 @@ pub fn halted_chain() -> (Shell, u64, u64) {
 }
 
 /// Takes these heights out of a file of the archive. Returns what puts them back.
-fn hide(shell: &Shell, file: &str, heights: RangeInclusive<u64>) -> impl Fn() + use<> {
+pub fn hide(shell: &Shell, file: &str, heights: RangeInclusive<u64>) -> impl Fn() + use<> {
     let file = fs::File::options().read(true).write(true).open(shell.path(file)).unwrap();
     let (offset, mut slots) = (16 * heights.start(), vec![0; 16 * heights.count()]);
     file.read_exact_at(&mut slots, offset).unwrap();
@@ -48,7 +48,7 @@ pub fn files_of_kind(shell: &Shell, folder: &str, extension: &str) -> Vec<PathBu
 }
 
 /// For later commands, until there is a file `recovered`.
-fn spoil_first_sectors(shell: &mut Shell, files: &[PathBuf]) {
+pub fn spoil_first_sectors(shell: &mut Shell, files: &[PathBuf]) {
     let sectors = files.iter().map(|it| format!("{}:0", it.metadata().unwrap().ino()));
     shell.variables.push(("BAD_SECTORS", Vec::from_iter(sectors).join(" ")));
     preload(shell, include_str!("../bad_sectors.c"));
