@@ -27,6 +27,7 @@
 - [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
 - [Blocks that were about to be dropped counted as copies](bug-doomed-blocks-were-copies.md). On a young chain `safe-to-wipe` passed on the only keeper, and its first blocks were lost.
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
+- [The headers of a peer on `441817a2` were guessed](bug-earlier-peers-headers-were-guessed.md). `safe-to-wipe` took such a peer to have every header if it gave the first.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
 - [A failed sync of a copy was only a warning](bug-failed-sync-of-a-copy.md). If the disk had failed to write a copied state, the node warned and then called it held.
 - [A backup's certificate was served unchecked](bug-false-certificate-from-a-backup.md). A node passed on whatever certificate a folder in `backups` had beside a true header.
@@ -48,6 +49,7 @@
 - [Peers counted a state that its holder did not call complete](bug-peers-counted-an-incomplete-state.md). A validator told the mesh that it was complete while its own status said otherwise.
 - [Pieces beyond the working set were not put together](bug-pieces-beyond-the-working-set.md). If the last copies lay on more than eight followers, the state did not come back.
 - [A wiped follower was ready before it had met the other followers](bug-ready-before-meeting-the-keepers.md). For about a second after its start, a keeper with no old block passed `/health/ready`.
+- [`/health/ready` counted unread rot as a copy](bug-ready-counted-unread-rot.md). A replaced validator was ready on the word of peers whose states had rotted unnoticed, so the next wipe could take the last sound copy.
 - [Readiness overlooked keepers outside the working set](bug-ready-overlooked-the-keepers.md). Replacing three keepers in turn by `/health/ready` erased the old blocks everywhere, with no fault.
 - [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
 - [A roll kept a wrong guess about who paid the account fee](bug-roll-kept-a-wrong-fee-guess.md). A sound backup could fail to restore, because an answer about the fee outlived the range of blocks that it was made for.

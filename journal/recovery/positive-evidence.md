@@ -55,5 +55,4 @@ The states had 5,000 accounts, so this says nothing of the time to read a large 
 ## What remains
 
 - A liar can show blocks and delete them afterwards. With at most f keepers all may be such liars, so no gate can exclude that.
-- `/health/ready` does not have disks read back.
 - The gates reserve nothing, so two operators can pass them at once.

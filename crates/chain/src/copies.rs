@@ -1,11 +1,12 @@
 //! What the tasks that count and claim copies share.
 
 mod reading;
+pub(crate) mod reliance;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::reading::Readings;
+use self::{reading::Readings, reliance::Reliance};
 use crate::{
     offers::{Offers, Set},
     params::{CLAIM_LASTS, WORD_LASTS},
@@ -21,6 +22,7 @@ pub(crate) struct Copies {
     /// What the operator has given up.
     pub(crate) declared_lost: Mutex<Set>,
     pub(crate) wipe: Mutex<Option<Wipe>>,
+    pub(crate) reliance: Mutex<Reliance>,
 }
 
 /// Somebody is waiting to wipe this node.
@@ -35,6 +37,11 @@ impl Copies {
     /// Since when an operator has been waiting to wipe this node, if one is.
     pub(crate) fn wipe_since(&self) -> Option<Instant> {
         self.wipe.lock().filter(|it| it.asked.elapsed() < CLAIM_LASTS).map(|it| it.since)
+    }
+
+    /// Whether somebody waits for the other validators to read their disks.
+    pub(crate) fn awaits_readings(&self) -> bool {
+        self.wipe_since().is_some() || self.reliance.lock().wanted().is_some()
     }
 
     /// `None` if the node has not said lately.

@@ -12,7 +12,10 @@ use tokio::time::Instant;
 use crate::{
     Chain,
     archive::set_of,
-    copies::Wipe,
+    copies::{
+        Wipe,
+        reliance::{Reliance, Request},
+    },
     history::{
         kept, lacking,
         own::{own_blocks, own_headers, rule, wanted_blocks, wanted_headers},
@@ -113,6 +116,34 @@ impl Chain {
         })
     }
 
+    /// Whether this node lacks anything that fewer than f + 2 other validators have read from their disks
+    /// since the first call. They are asked to do so for as long as this is called.
+    pub fn relies_on_unread_copies(&self, has_state: bool) -> bool {
+        let (shared, rule) = (&self.shared, rule(&self.shared));
+        let (blocks, headers) = (wanted_blocks(shared), wanted_headers(shared));
+        let mut reliance = shared.copies.reliance.lock();
+        let since = match *reliance {
+            Reliance::Unasked => rule.now,
+            Reliance::Awaited { since, .. } => since,
+            Reliance::Over => return false,
+        };
+        let offers = shared.copies.offers.lock();
+        let count = offers.count(Rule { read_since: Some(since), ..rule });
+        let parts = Request {
+            state: !has_state && count.state_copies() < rule.faults + 2,
+            archive: blocks
+                .is_none_or(|it| !without(it, &count.plenty(|it| &it.blocks)).is_empty())
+                || !without(headers, &count.plenty(|it| &it.headers)).is_empty(),
+        };
+        let relies = parts.state || parts.archive;
+        *reliance = if relies {
+            Reliance::Awaited { since, asked: rule.now, parts }
+        } else {
+            Reliance::Over
+        };
+        relies
+    }
+
     /// Counts only disks that were read back within the time that the operator has `waited`. The peers
     /// are asked to do that for as long as this is called every few seconds. `None` until this node has
     /// counted its own blocks.
@@ -129,7 +160,7 @@ impl Chain {
         is_listed.then(|| AfterWipe {
             state_copies: count.state_copies(),
             scarce_blocks: size(&without(blocks, &count.spare_blocks())),
-            scarce_headers: size(&without(headers, &count.beyond_liars(|it| &it.headers))),
+            scarce_headers: size(&without(headers, &count.spare_headers())),
         })
     }
 }

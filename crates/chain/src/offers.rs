@@ -88,6 +88,8 @@ pub(crate) struct Offers {
     pub(crate) by_peer: HashMap<Peer, Offer>,
     /// The blocks that each has sent to prove its claim.
     pub(crate) shown: HashMap<(Peer, MeshKey), Set>,
+    /// The same for headers, which only earlier releases must send.
+    pub(crate) shown_headers: HashMap<MeshKey, Set>,
     /// The tip when the peers were last asked by a node that was current. Any other may not have found them.
     pub(crate) known_to: Option<u64>,
 }
@@ -120,7 +122,7 @@ impl Offers {
     pub(crate) fn count(&self, rule: Rule) -> Count<'_> {
         let claims = self.by_peer.iter().filter_map(|(peer, it)| Some((peer, it.claim.as_ref()?)));
         let claims = claims.filter(|(_, it)| rule.now - it.at < CLAIM_LASTS).collect();
-        Count { claims, shown: &self.shown, rule }
+        Count { claims, shown: &self.shown, shown_headers: &self.shown_headers, rule }
     }
 }
 
@@ -128,6 +130,7 @@ impl Offers {
 pub(crate) struct Count<'a> {
     pub(crate) claims: Vec<(&'a Peer, &'a Claim)>,
     shown: &'a HashMap<(Peer, MeshKey), Set>,
+    shown_headers: &'a HashMap<MeshKey, Set>,
     rule: Rule,
 }
 
@@ -157,7 +160,9 @@ impl Count<'_> {
     /// What stays [beyond liars](Self::beyond_liars) when one more disk goes, so that this node is ready
     /// without it. It can fetch the rest, so it need not guess what an earlier release keeps.
     pub(crate) fn plenty(&self, part: fn(&Claim) -> &Set) -> Set {
-        let claims = self.of_validators().filter(|it| it.archive_read != ReadBack::Unable);
+        let claims = self
+            .of_validators()
+            .filter(|it| self.counts(it) && it.archive_read != ReadBack::Unable);
         in_at_least(COPIES.max(self.rule.faults + 1) + 1, claims.map(part))
     }
 
@@ -181,6 +186,37 @@ impl Count<'_> {
     /// The blocks whose copy on this node can go.
     pub(crate) fn spare_blocks(&self) -> Set {
         &in_at_least(COPIES, self.shown().values()) | &self.beyond_liars(|it| &it.blocks)
+    }
+
+    /// The headers whose copy on this node can go.
+    pub(crate) fn spare_headers(&self) -> Set {
+        let claims = self.of_validators().filter(|it| self.counts(it));
+        let known = Vec::from_iter(claims.map(|it| self.known_headers(it)));
+        in_at_least(COPIES.max(self.rule.faults + 1), known.iter())
+    }
+
+    /// An earlier release cannot say which headers it has, so its claim is only a guess.
+    fn known_headers(&self, claim: &Claim) -> Set {
+        let shown = self.shown_headers.get(&claim.key).cloned().unwrap_or_default();
+        match claim.archive_read {
+            ReadBack::Unable => &claim.headers & &shown,
+            _ => claim.headers.clone(),
+        }
+    }
+
+    /// Who should show which of this node's `own` headers next.
+    pub(crate) fn next_to_show_headers(
+        &self,
+        own: Set,
+        tried: &[Peer],
+    ) -> Option<(Peer, MeshKey, Set)> {
+        let scarce = without(own, &self.spare_headers());
+        let mut claims =
+            self.claims.iter().filter(|(peer, it)| it.is_validator && !tried.contains(peer));
+        claims.find_map(|(peer, it)| {
+            let unknown = without(&scarce & &it.headers, &self.known_headers(it));
+            (!unknown.is_empty()).then(|| ((*peer).clone(), it.key, unknown))
+        })
     }
 
     /// What each node has shown, and still claims.

@@ -87,6 +87,12 @@ impl Args {
                 Ok(status) if matches!(self.condition, Some(Condition::SafeToWipe)) => {
                     check_copies(client, &status, began).await?
                 }
+                Ok(status)
+                    if matches!(self.condition, Some(Condition::Voting))
+                        && may_rely_on_others(&status) =>
+                {
+                    check_readings(client).await
+                }
                 verdict => verdict.map(drop),
             };
             if let Err(reason) = verdict {
@@ -131,4 +137,13 @@ async fn check_copies(client: &Client, status: &Status, began: Instant) -> Resul
         }
         Err(error) => Err(format!("{:#}", explain(client, error))),
     })
+}
+
+/// Only the node knows whether its peers have read what it lacks.
+async fn check_readings(client: &Client) -> Verdict {
+    client.ready().await.map_err(|error| format!("{:#}", explain(client, error)))
+}
+
+fn may_rely_on_others(status: &Status) -> bool {
+    !status.fill_off && (!status.complete || status.history_blocks_left != Some(0))
 }

@@ -19,6 +19,14 @@ pub fn ready(status: &Status) -> Verdict {
     lacks_nothing_scarce(status).map_err(|why| format!("{cause}{why}"))
 }
 
+/// The rest of [`ready`], which no status shows. Only a validator's wipe takes a copy that others count, and
+/// only one that fills will ever make up for it.
+pub(crate) fn copies_are_read(status: &Status, relies_on_unread: impl FnOnce() -> bool) -> Verdict {
+    let is_exempt = status.role != Role::Validator || status.standby || status.fill_off;
+    let unread = "other validators have yet to read what it lacks back from their disks";
+    require(is_exempt || !relies_on_unread(), unread)
+}
+
 fn lacks_nothing_scarce(status: &Status) -> Verdict {
     if !status.complete {
         // Of so many, f + 1 are left once the next machine has lost its copy.

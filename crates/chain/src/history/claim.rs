@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::own::handovers_from;
 use crate::{
     archive::{Heights, Shelf},
+    copies::reliance::Request,
     framing::{Malformed, Reader, Writer},
     offers::{Claim, ReadBack, Set, without},
     params::{RECENT, SHORT_GAP, SURVEY_PERIOD},
@@ -24,13 +25,6 @@ const MAX_RANGES: usize = 1024;
 /// The request is a [`Request`], and the reply a [`Kept`].
 pub(crate) const KEPT: ServiceId =
     ServiceId::new("kept").max_request(2).max_reply(2 * 20 * MAX_RANGES + 128).cost_us(50);
-
-/// What the caller wants read back from the disk.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Request {
-    pub(crate) state: bool,
-    pub(crate) archive: bool,
-}
 
 /// A node's word on its own disk.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{claim, held::held, kept, lacking, own};
 use crate::{
+    copies::reliance::Request,
     offers::{Count, Offer, Offers, Set, without},
     params::{
         BACKFILL_RETRY, FAR_FOLLOWERS, SEARCH_AGAIN, SEARCHED_AT_ONCE, SURVEY_PERIOD, SURVEY_TRIES,
@@ -31,7 +32,7 @@ async fn refresh(shared: &Shared) {
     let is_awaited = || {
         let lacking = lacking(shared, &kept(shared));
         lacking.is_some_and(|lacking| !shared.copies.offers.lock().knows_of(&lacking))
-            || shared.copies.wipe_since().is_some()
+            || shared.copies.awaits_readings()
     };
     let mut tries = 0;
     loop {
@@ -125,7 +126,7 @@ impl Needs {
 fn whom_to_ask(shared: &Shared) -> HashSet<Peer> {
     let near = shared.peers().into_iter().filter(|info| info.connected || info.validator);
     let mut peers = HashSet::from_iter(near.map(|info| info.peer));
-    if shared.copies.wipe_since().is_some() {
+    if shared.copies.awaits_readings() {
         let lineage = shared.lineage();
         let others = lineage.latest().iter().filter(|it| it.mesh_key != shared.key.mesh_key());
         peers.extend(others.filter_map(address));
@@ -162,12 +163,15 @@ pub(super) async fn ask_all(shared: &Shared) -> Offers {
 async fn ask_fully(shared: &Shared, peer: &Peer) {
     let (offers, since) = (&shared.copies.offers, shared.copies.wipe_since());
     let last = offers.lock().by_peer.get(peer).and_then(|offer| offer.claim.clone());
+    let (relied_on, since_asked) = shared.copies.reliance.lock().wanted().unzip();
+    let relied_on = relied_on.unwrap_or_default();
+    let since = |is_relied_on: bool| since.max(since_asked.filter(|_| is_relied_on));
     let wanted = last.map_or_else(Default::default, |it| {
         let may_count =
             it.is_validator || offers.lock().shown.contains_key(&(peer.clone(), it.key));
-        claim::Request {
-            state: it.is_validator && it.has_state && it.state_read.is_due(since),
-            archive: may_count && it.archive_read.is_due(since),
+        Request {
+            state: it.is_validator && it.has_state && it.state_read.is_due(since(relied_on.state)),
+            archive: may_count && it.archive_read.is_due(since(relied_on.archive)),
         }
     });
     let ((), claim) =

@@ -101,3 +101,21 @@ fn a_wipe_counts_only_recent_claims_of_disks_that_were_read_during_the_wait() {
     assert_eq!(counts(rule.now + second, rule.now), (0, 0));
     assert_eq!(counts(rule.now, Instant::now() + CLAIM_LASTS), (0, 0));
 }
+
+#[test]
+fn the_headers_of_an_earlier_release_count_only_as_far_as_it_has_sent_them() {
+    let earlier = |key| Claim {
+        archive_read: ReadBack::Unable,
+        headers: set_of(1..=40),
+        ..claim(key, [39..=40])
+    };
+    let (mut offers, mut tried) = (offers((0..3).map(earlier)), Vec::new());
+    assert!(offers.count(rule()).spare_headers().is_empty());
+    while let Some((peer, key, asked)) =
+        offers.count(rule()).next_to_show_headers(set_of(1..=40), &tried)
+    {
+        offers.shown_headers.insert(key, without(asked, &set_of(7..=9)));
+        tried.push(peer);
+    }
+    assert_eq!(Vec::from_iter(offers.count(rule()).spare_headers()), [1..=6, 10..=40]);
+}

@@ -154,8 +154,10 @@ pub(super) async fn live() -> &'static str {
     (status = 503, description = "Why not", body = ApiError),
 ))]
 pub(super) async fn ready(State(api): State<Api>) -> Reply<&'static str> {
-    api.node()?;
-    health::ready(&api.status()).map(|()| "ready\n").map_err(Refusal::not_yet)
+    let (chain, status) = (&api.node()?.chain, api.status());
+    let is_read =
+        |()| health::copies_are_read(&status, || chain.relies_on_unread_copies(status.complete));
+    health::ready(&status).and_then(is_read).map(|()| "ready\n").map_err(Refusal::not_yet)
 }
 
 /// Whether the node holds a sealed copy of the whole state, the blocks above it, and its history.

@@ -41,7 +41,7 @@ impl State {
                 Ok(next) if next != first => from = next,
                 Ok(_) => {
                     let is_sound = is_sealed() && self.durability().durable;
-                    info!(is_sound, "read the state back, as a peer asked before its wipe");
+                    info!(is_sound, "read the state back, as a peer asked");
                     return is_sound;
                 }
                 Err(error) => {
