@@ -25,10 +25,13 @@
 - [One use of `acceptExpired` made a retired set trusted for another period](bug-accepting-once-lasted-a-period.md). The waiver is kept apart from the date, and is never saved.
 - [A bad sector in the archive was never repaired, and could end every start](bug-bad-sector-in-the-archive.md). Only a wrong checksum made a block count as missing, but a failing disk returns an error and no wrong bytes.
 - [A set's last block was archived before its handover](bug-block-archived-before-its-handover.md). A few seconds of failed syncs at a change of the set, and then a restart, halted the chain for good with no disk lost.
+- [Blocks dropped at the opening: no bug](bug-blocks-dropped-at-the-opening.md). A review of the code suspected that a restart deletes blocks that proofs still need.
+- [A checkpoint was believed without a checksum](bug-checkpoint-believed-without-a-checksum.md). If a node's own checkpoint was damaged in both of its files, the one without a checksum was believed.
 - [A handover dated a century ahead made a checkpoint that never expired](bug-checkpoint-dated-ahead.md). Every timestamp is bounded where it enters `Trust`, and a checkpoint that is dated far ahead is refused.
 - [A command with `--home` believed founders that the home knew to be retired](bug-command-believed-retired-founders.md). Commands choose their trust by the same function as the node, and read its saved handovers too.
 - [A damaged `undecided` was read as no mark](bug-damaged-mark-of-an-undecided-block.md). A validator whose file `chain/undecided` had rotted forgot that it had voted for its set's last block.
 - [One failed write left a follower with a hole that it did not report](bug-failed-write-of-a-block.md). A block whose write had failed counted as held while it was in memory, and then left the memory unnoticed.
+- [A file of another fork overruled the headers](bug-file-of-a-fork-overruled-the-headers.md). A node whose newest file of blocks came from an abandoned fork served those blocks until a peer exposed them.
 - [On a full disk, `history_blocks` no longer freed room](bug-full-disk-kept-old-blocks.md). The fix for missed blocks moved the deletion of old blocks behind the store's first write, which ends a start on a full disk.
 - [A hidden final block made old answers pass for current ones](bug-hidden-finality.md). A validator vouches for its tip only if no block above it can be final on its own vote, whether this process cast that vote or an earlier one.
 - [A stranger served history without its certificates](bug-history-without-certificates.md). A peer could pass on the true old blocks and leave out their certificates.
@@ -43,6 +46,7 @@
 - [A slow fetch of the past handovers started again from nothing](bug-past-handovers-start-again.md). A node that starts from a checkpoint threw away the earlier handovers that it had verified, every 30 s and whenever a call failed.
 - [`history_blocks` deleted blocks that a power cut made the state need again](bug-pruned-before-the-state-was-synced.md). A node kept the blocks above its state as written, and not as synced.
 - [A change that was final was reported as refused](bug-refused-change-was-final.md). The command took `invalid_change` as proof that no node had the change.
+- [A refused mark let the next start serve a forgery](bug-refused-mark-of-a-violation.md). If the disk refused the mark of a safety violation, the node exited, and whatever restarted it had it serve the false blocks again.
 - [`history_blocks` never deleted a replaced file of blocks](bug-replaced-files-never-pruned.md). A file of 1,024 blocks that had a bad sector stayed on the disk for ever, however short the history was.
 - [A reply that ended in junk made unwritten blocks count as held](bug-reply-that-ends-in-junk.md). The good blocks of a reply were kept in memory before its last record was checked.
 - [An old balance passed for recent on the poll of a retired set](bug-retired-sets-poll.md). Validators that were cut off at their set's last block still attested that nothing came after it.

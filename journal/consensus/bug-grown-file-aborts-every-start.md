@@ -9,6 +9,6 @@ Either file of votes aborted the start, and so did the state's log.
 
 **Fix.** `File::written_size` looks at a megabyte every 32 MiB, and ends the file where that is all zeros. A fixed cap was rejected, since a long halt makes a log of votes of any size.
 
-**Cost.** None below 32 MiB. A file that has gained gigabytes of other bytes is still read whole.
+**Cost.** None below 32 MiB. A file that has gained gigabytes of other bytes was still read whole, so [another rule has replaced this one](../state/bug-zeros-hid-the-rest-of-a-file.md).
 
 **Test.** `files_that_have_grown_by_a_terabyte_end_no_start_and_cost_no_vote` fails without the fix.

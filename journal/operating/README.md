@@ -22,9 +22,11 @@
 - [A backup went on in an empty mount point](bug-backup-into-an-empty-mount-point.md). When its disk was unmounted, `db backup --follow` made the folder again, and raised `height-N` over no state.
 - [A backup vouched for a block that its restore refused](bug-backup-kept-a-false-certificate.md). `db backup` said `every block` of a folder with a false certificate, and never mended it.
 - [A node ran inside its backup](bug-backup-named-by-a-link.md). If `BACKUP` or `SNAPSHOT` was a symbolic link, such as `latest`, the runbook's `cp` copied the link.
+- [A backup needed two files that hold none of its data](bug-backup-needed-its-small-files.md). Without its empty file `readers`, or with one bad byte in its `genesis.json`, a sound backup did not restore.
 - [A backup counted its retries in blocks, so a halt stopped it for good](bug-backup-retried-by-blocks.md). `db backup --follow` could hold every block of a halted chain, and yet restore only an old height.
 - [A backup counted as a copy when it was gone, or of another chain](bug-backup-that-counted-as-a-copy.md). A folder in `backups` is now offered to peers only while it is there, and only below the first block that differs from the node's proven headers.
 - [A backup took blocks that it could not read for the end of the chain](bug-backup-took-unread-blocks-for-none.md). With one bad sector in the node's newest file of blocks, `db backup` copied nothing and exited with 0.
+- [A bad sector in a seal gave no first backup](bug-bad-seal-gave-no-first-backup.md). A stopped node with one unreadable sector in a seal could not be backed up, although the seal's other half was sound.
 - [One bad sector in the node's state ended a backup](bug-bad-sector-ended-a-backup.md). A read error in a piece ended `db backup`, although the folder's own pieces would have done.
 - [A log that nobody read froze a validator](bug-blocked-log.md). One thread writes the log from a queue of 4 MiB, which drops and counts what does not fit.
 - [Calling off a switch printed a false height](bug-called-off-switch-had-a-height.md). `kestrel validator switch` said "in effect from epoch 5000" of a change that called a switch off.
@@ -52,6 +54,8 @@
 - [`join` made a home that never found the chain](bug-join-made-a-home-without-peers.md). `join` follows the handovers from its digest, and saves the addresses that the set has gained as peers.
 - [An error showed the first digits of a key](bug-key-digits-in-an-error.md). A file that begins with 64 hex digits is now refused before it is parsed as JSON.
 - [The Kubernetes recipe assumed what Kubernetes does not do](bug-kubernetes-recipe.md). An update could halt the chain, a disk's replacement kept the old disk, and a halt cut clients off.
+- [A `data/` that could not be listed ended every start](bug-lost-data-folder-ended-every-start.md). The node now sets `data/` itself aside like any other lost folder, and joins with an empty disk.
+- [A lost folder took the node off its disk](bug-lost-folder-left-its-disk.md). If `data/state` was a link to a folder that could not be listed, the node renamed the link, and filled the disk of its home.
 - [One lost height cost a copy every block below it](bug-lost-height-cost-all-below.md). If a block and its header were both damaged, `db restore --force` and `db backup` left out all lower blocks.
 - [`quorum_margin` could be wrong in three ways](bug-margin-could-be-wrong.md). It was slow to miss a closed port among 300, believed two liars on a follower, and could leave out a sound validator in a halt.
 - [The margin counted validators that could sign only timeouts](bug-margin-counted-timeouts.md). While no block was proposed, a validator passed for signing however many views went by.
@@ -59,6 +63,7 @@
 - [`validator list --ask` called an old state complete](bug-old-state-listed-as-complete.md). If the node that it asks is out of touch, the command now compares each state with the highest that any validator reports, and says that no data should be deleted on its word.
 - [The operator's files in a node's folders were moved or deleted](bug-operators-files-taken.md). `db set-aside` and `db reset` took an operator's loose files along, so the recipes then deleted them.
 - [A panic when consensus found no file left](bug-panic-with-no-file-left.md). A node that cannot open the files that consensus needs to start now exits with 1, and says which limit to raise.
+- [Quotas gave no warning](bug-quotas-gave-no-warning.md). Under a quota of its user or group, a node ran out of room with no warning, and its downloads were not rationed.
 - [`validator remove` passed beside a broken link](bug-removal-beside-a-broken-link.md). With two validators unable to reach each other, the command could remove one that their quorum needed.
 - [The recipes that renamed `data/` could delete the live data](bug-renaming-data-deleted-it.md). With a mount point or a link in `data/`, "Replace a disk" and "Restore a backup" ended by deleting the files that the node used.
 - [A reset on a full disk, and a snapshot in the wrong folder](bug-reset-on-a-full-disk.md). `kestrel db reset` now writes no file unless the format changes, and no other `db` command makes `data/state`.
@@ -67,19 +72,23 @@
 - [The runbook let a machine go that had the only copy of a handover](bug-retired-with-the-only-handover.md). The runbook now keeps a leaving machine until the new set has built on the old set's last block.
 - [A backup vouched for blocks that had rotted](bug-rot-in-old-backups.md). `db backup` said `every block` from the files' tables alone, and never mended a block below its oldest piece.
 - [A key's rotation moved the validator's mesh address](bug-rotation-moved-the-mesh-address.md). `kestrel validator replace` now refuses to give a node a new key together with another mesh address, where nothing listens.
+- [A rotten last block ended every restore](bug-rotten-last-block-ended-a-restore.md). If a backup's highest block was damaged, only `--abandon-above`, which forks the chain, could name a lower height.
 - [`safe-to-stop` passed beside a broken link](bug-safe-to-stop-beside-a-broken-link.md). With two of four validators unable to reach each other, the gate let a third stop, and the chain halted.
 - [`safe-to-stop` ignored a change of the set that was final](bug-safe-to-stop-ignored-a-change.md). The gate passed on a follower that the chain would need a few blocks later.
 - [After a rollback and a second upgrade, a node called its own state expired](bug-second-upgrade-expired.md). The node preferred a copy of its checkpoint that the earlier build does not renew.
 - [`db set-aside` took a backup along](bug-set-aside-took-a-backup.md). If `data/chain` was the root of a disk that also held a backup, "Replace a disk" deleted that backup.
+- [A passing shortage of descriptors ended a validator](bug-shortage-of-descriptors.md). If the machine had no descriptor left for a few seconds, a validator exited, and until then its mesh's listener spun.
 - [SIGHUP ended a node for good](bug-sighup-ended-a-node.md). It died without a line, and systemd takes that for a clean end.
 - [A signature that could not be written destroyed the earlier ones](bug-sign-emptied-its-file.md). `kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.
 - [A snapshot that could not catch up counted as a copy](bug-snapshot-counted-as-a-copy.md). A validator whose state is over 30 blocks old no longer counts in `complete_validators`.
+- [A snapshot needed hard links](bug-snapshot-needed-hard-links.md). `db snapshot` failed on a file system without hard links.
 - [`validator checkpoint --stale` could print an old time without a word](bug-stale-checkpoint-not-dated.md). If no node answered for an account within 2 s, the checkpoint kept the time that the command had started from, or took that of the set's first block.
 - [Under load, a stalled fill raised no alert](bug-stalled-fill-raised-no-alert.md). `KestrelFillStalled` needed a share of the state that did not change at all for ten minutes.
 - [`validator add` counted a standby as a signer](bug-standby-counted-as-a-signer.md). Adding a node that ran with `--standby` halted a chain that had one validator down.
 - [A starting validator was called a follower](bug-starting-validator-called-follower.md). `kestrel status` said `role follower` of a node that did not know the set yet.
 - [A founder could not have its state on a disk of its own](bug-state-on-its-own-disk.md). If `data/state` was a link or a mount point, `init --accounts-file` failed after loading all accounts.
 - [A status mixed the height before a jump with the fill after it](bug-status-of-two-heights.md). For the moment in which a jump was being written, the status gave the old height with a `fill` of 0.
+- [A stop for the node's own error could hang](bug-stop-for-an-error-hung.md). A node that stopped for an error waited for its disk without limit, so nothing restarted it.
 - [A node that restarted itself could miss a request to stop](bug-stop-lost-in-a-restart.md). A SIGTERM or Ctrl-C was forgotten if it came just before the process replaced itself.
 - [A stop could hang for good](bug-stop-that-never-ends.md). It waited for a hung sync without limit.
 - [The test of a swallowed change failed when a node was held up](bug-swallowed-change-test-race.md). Tests wait while a node refuses `/v1/validators`, and this test passes `--force`.

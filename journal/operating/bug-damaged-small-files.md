@@ -22,8 +22,8 @@ disks report a bad sector, ended the start for these files and others.
 - No error advises removing data. Those about another chain or format say to move the folder aside, and to keep it.
 
 **The cost.** Two more syncs a minute, and one more small file. A validator whose mark or engine files are lost counts as
-one that has lost them by any other damage. If both copies of the checkpoint are damaged, the one without a checksum is
-believed.
+one that has lost them by any other damage. If both copies of the checkpoint are damaged, the one without a checksum
+[was believed](../chain/bug-checkpoint-believed-without-a-checksum.md).
 
 **The tests.** `rot::` in `crates/cli` runs a validator on a chain whose genesis has expired and whose set has changed. It
 walks `data/`, and damages the first, the middle and the last byte of one file of each kind, by a flipped bit and by

@@ -27,6 +27,7 @@
 - [A node answered from the state of another chain](bug-foreign-state.md). A node that was given another chain's snapshot served its balances as final.
 - [An idle validator's memory crept up, and we found no leak](bug-idle-heap.md). The audit of `59d6e77` saw an idle validator's resident memory rise by about 1 KB a block.
 - [Memory had no bound while the store opened](bug-memory-while-opening.md). A store that is opening keeps what it is given in memory, and nothing counted that.
+- [Zeros hid the rest of a file, and other junk was read whole](bug-zeros-hid-the-rest-of-a-file.md). A zeroed megabyte at a multiple of 32 MiB passed for the end of a log, and a file that had gained gigabytes of other bytes was read into memory.
 
 ## Replaced
 

@@ -10,16 +10,12 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | Lead | Basis | To try |
 |---|---|---|
-| A file of blocks from an abandoned fork gave four wrong replies, before the node stopped with a safety violation | Seen once | Put such a file in place of a node's own, and ask for its blocks |
 | An earlier `kestrel send` that rewrites a key's record probably drops `earlier`, and the tickets with it | Read | Kill a payment of this build, pay with `441817a2`, and resume by the ticket |
-| A peer on `441817a2` that has header 1 is taken to have all headers | Read, in `chain/src/history/claim/earlier.rs` | Damage later headers on such peers, and ask for `safe-to-wipe` |
 | If the hole is the root, one cell that is lost everywhere may keep all other accounts from being rebuilt | Read | Destroy every state, and give the nodes a backup that lacks one cell |
 | A validator's disk may pass for a good one if it is that of a twin that stood aside | Other old disks did | Restart a quorum so, cut off from the rest |
 | Founders whose genesis files differ only in `block_limit` have one chain id | Read | Found a chain so, and fill its blocks |
 | Drafts across an epoch's end or a switch [gave one way to a wrong vote](../runs/attacking-the-faster-node.md). A `Transition` still does not name its tariff | Read | Switch the protocol under load, with both fees and late slices |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
-| A backup whose highest block is rotten may allow no plain restore | Read | Flip a byte in that block, and restore |
-| `set_lost_folders_aside` renames a link, and not what it leads to | Read | Damage the listing of a linked folder, and see on which disk the new one is |
 
 ## Seen, and not explained
 
@@ -30,7 +26,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | With the exchange guide's renewed checkpoint, `kestrel transfer ID` failed 26 times on blocks that were seconds old, with "older than the checkpoint". TypeScript's `accounts` failed so 8 times at a named height | One tester's record, before the fixes of trust |
 | With two validators' clocks skewed, TypeScript's `onFault` blamed honest nodes 8,223 times with `old` | The same tester, before the fixes of the clients |
 | A snapshot from an abandoned fork ends the node, with an error that blames the build | Not followed up |
-| A backup without its empty file `readers` did not restore, and the error named no file. One bad byte in its `genesis.json` stopped both restore and backup | Before the fixes of backups |
 | With a log of the state removed, `db verify` fails with "0 cells and 0 files are damaged" | Not followed up |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
 | With the seeds 101 and 102 of the drawn disaster, a paused node vanished with no line in its log | Both within seconds of the end of the shell that had started them. Each passed twice later |
@@ -80,5 +75,3 @@ These are older. A later pass explains none of them.
 All were read, and not run.
 
 - `clear` in `cli/send/earlier.rs` can repeat "is paid in block N" of an earlier payment whose block was abandoned.
-- The chain drops old blocks when it opens, before it knows which proofs to keep. A restart just past a file's boundary may lose some.
-- A zeroed megabyte at a multiple of 32 MiB hides the rest of a large file.

@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use kestrel_ledger::{Digest, Header};
+use bytes::Bytes;
+use kestrel_ledger::{Digest, Header, Wire};
 use rangemap::RangeInclusiveSet;
 
 use crate::{
@@ -85,6 +86,19 @@ impl Shared {
         }
         let inserted = self.links.lock().insert(header, is_certified);
         inserted.map_err(|conflict| self.halt(conflict))
+    }
+
+    /// Stops the node if its newest header up to the `tip` and its block there are two blocks of one set. One
+    /// of the files is then from another fork, and the tip must not overrule the headers.
+    pub(crate) fn ensure_files_agree(&self, tip: u64) -> Result<(), Conflict> {
+        let conflict = || {
+            let header =
+                |bytes: Bytes| Header::from_bytes(&bytes).ok().filter(|it| it.height <= tip);
+            let filed = self.archive.headers.newest(header)?;
+            let own = Record::header_in(&self.archive.blocks.get(filed.height).found()?)?;
+            Conflict::between(&filed, &own).filter(|_| filed.set == own.set)
+        };
+        conflict().map_or(Ok(()), |it| Err(self.halt(it)))
     }
 
     /// Stops the node if it holds another block at `height` than the true one, which has this `digest`.

@@ -11,14 +11,17 @@ use std::{
 };
 
 pub use device::{check_device, is_lost};
-use kestrel_disk::Folder;
+use kestrel_disk::{Folder, with_a_descriptor};
+
+/// Only damage makes a small file longer.
+pub(crate) const SMALL_BYTES: u64 = 16 << 20;
 
 /// The contents of a small file whose reader can tell damage. One that opens but cannot be read, as
 /// over a bad sector, comes back empty, and so counts as damaged like any other.
 pub fn read(file: &Path) -> io::Result<Vec<u8>> {
     let read = || -> io::Result<_> {
         let mut contents = Vec::new();
-        Ok(File::open(file)?.read_to_end(&mut contents).map(|_| contents))
+        Ok(File::open(file)?.take(SMALL_BYTES).read_to_end(&mut contents).map(|_| contents))
     };
     if let Ok(contents) = read()? {
         return Ok(contents);
@@ -32,7 +35,7 @@ pub fn read(file: &Path) -> io::Result<Vec<u8>> {
 
 /// Makes the creations, renamings and removals of files in `folder` durable.
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    with_a_descriptor(|| File::open(folder))?.sync_all()
 }
 
 /// [`crate::folders::replace`] in a real folder.

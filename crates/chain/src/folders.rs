@@ -106,7 +106,8 @@ pub(crate) fn replace(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Resul
     disk.sync()
 }
 
-pub(crate) fn contents(file: Arc<dyn File>) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; file.written_size()? as usize];
+/// As far as [`File::size_to_read`] says.
+pub(crate) fn contents(file: Arc<dyn File>, sound_end: fn(&[u8]) -> usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.size_to_read(&sound_end)? as usize];
     file.read(0, &mut bytes)?.then_some(bytes).ok_or(ErrorKind::UnexpectedEof.into())
 }

@@ -36,16 +36,17 @@ impl Mark {
         Ok((Self { disk, is_set: Mutex::new(found.is_some()) }, found))
     }
 
-    /// Blocks on the disk, unless the mark is there already.
-    pub(crate) fn set(&self, conflict: Conflict) {
+    /// Blocks on the disk, unless the mark is there already. False if the disk refuses it.
+    pub(crate) fn set(&self, conflict: Conflict) -> bool {
         let mut is_set = self.is_set.lock();
         if *is_set {
-            return;
+            return true;
         }
         match self.disk.create(&name(conflict)).and_then(|_| self.disk.sync()) {
             Ok(()) => *is_set = true,
             Err(error) => tracing::error!(%error, "cannot mark the violation; do not start again"),
         }
+        *is_set
     }
 }
 
@@ -65,6 +66,18 @@ mod tests {
     use kestrel_ledger::Digest;
 
     use super::*;
+
+    /// Expected to fail: see `docs/known-issues.md`.
+    #[test]
+    #[should_panic(expected = "it is forgotten")]
+    fn a_mark_that_the_disk_never_took_stops_the_next_start() {
+        let disk = Arc::new(kestrel_disk::MemoryDisk::new());
+        let (mark, _) = Mark::open(disk.clone()).unwrap();
+        disk.fail_after(Some(0));
+        mark.set(Conflict { height: 14, held: Digest([1; 32]), other: None });
+        disk.fail_after(None);
+        assert!(Mark::open(disk).unwrap().1.is_some(), "it is forgotten");
+    }
 
     #[test]
     fn a_mark_has_this_name_and_gives_its_conflict_back() {

@@ -10,8 +10,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 use self::rescue::WINDOW;
 use crate::aligned::Aligned;
@@ -57,7 +59,7 @@ impl Folder {
     }
 
     fn locked(path: &Path, lock: fn(&fs::File) -> Result<(), TryLockError>) -> io::Result<Self> {
-        let handle = fs::File::open(path)?;
+        let handle = with_a_descriptor(|| fs::File::open(path))?;
         match lock(&handle) {
             Ok(()) => Ok(Self { path: path.to_owned(), is_in_memory: is_tmpfs(&handle), handle }),
             Err(TryLockError::WouldBlock) => {
@@ -76,6 +78,19 @@ impl Folder {
     }
 }
 
+/// Waits up to half a minute while the process or the system has no descriptor left.
+pub fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let is_shortage =
+        |error: &_| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
+    for _ in 0..600 {
+        match open() {
+            Err(error) if is_shortage(&error) => std::thread::sleep(Duration::from_millis(50)),
+            opened => return opened,
+        }
+    }
+    open()
+}
+
 fn is_tmpfs(folder: &fs::File) -> bool {
     const TMPFS_MAGIC: u32 = 0x0102_1994;
     rustix::fs::fstatfs(folder).is_ok_and(|about| about.f_type as u32 == TMPFS_MAGIC)
@@ -90,21 +105,23 @@ impl Drop for Folder {
 
 impl Disk for Folder {
     fn list(&self) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(&self.path)?;
+        let entries = with_a_descriptor(|| fs::read_dir(&self.path))?;
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(self.file(fs::File::open(self.path.join(name))?)))
+        Ok(Arc::new(self.file(with_a_descriptor(|| fs::File::open(self.path.join(name)))?)))
     }
 
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = fs::File::options().read(true).write(true).open(self.path.join(name))?;
+        let file = with_a_descriptor(|| {
+            fs::File::options().read(true).write(true).open(self.path.join(name))
+        })?;
         Ok(Arc::new(self.file(file)))
     }
 
     fn open_on_device(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = self.file(fs::File::open(self.path.join(name))?);
+        let file = self.file(with_a_descriptor(|| fs::File::open(self.path.join(name)))?);
         // A direct read first writes any of its bytes that are only in the cache.
         if !self.is_in_memory && !file.make_direct() {
             file.sync()?;
@@ -115,7 +132,7 @@ impl Disk for Folder {
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.remove(name)?;
-        Ok(Arc::new(self.file(fs::File::create_new(self.path.join(name))?)))
+        Ok(Arc::new(self.file(with_a_descriptor(|| fs::File::create_new(self.path.join(name)))?)))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -38,16 +38,20 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// In bytes.
     fn size(&self) -> io::Result<u64>;
-    /// The same up to any long stretch of zeros. Damage can add terabytes of those, so ask this of a
-    /// file that is read whole.
-    fn written_size(&self) -> io::Result<u64> {
-        const STEP: usize = 32 << 20;
-        let is_unwritten = |offset: &u64| {
-            let mut bytes = vec![0; 1 << 20];
-            self.is_read(*offset, &mut bytes) && bytes.iter().all(|byte| *byte == 0)
-        };
-        let size = self.size()?;
-        Ok((STEP as u64..size).step_by(STEP).find(is_unwritten).unwrap_or(size))
+    /// How much to read of a file that is read whole, since damage can add terabytes. It looks at ever longer
+    /// starts of the file, until the second half of one has nothing sound. `sound_end` says where the last
+    /// sound bytes in such a start end.
+    fn size_to_read(&self, sound_end: &dyn Fn(&[u8]) -> usize) -> io::Result<u64> {
+        let (size, mut length) = (self.size()?, 32 << 20);
+        while length < size {
+            let mut bytes = vec![0; length as usize];
+            self.read_what_is_left(0, &mut bytes);
+            if sound_end(&bytes) <= bytes.len() / 2 {
+                break;
+            }
+            length *= 2;
+        }
+        Ok(size.min(length))
     }
     /// Fills `buffer`. False if the file ends first.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool>;

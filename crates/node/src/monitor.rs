@@ -4,5 +4,6 @@
 pub mod disk;
 pub mod host;
 pub mod participation;
+mod quota;
 pub mod stall;
 pub mod supply;

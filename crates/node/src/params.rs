@@ -34,3 +34,6 @@ const _: () = assert!(2 * USUAL_WAIT.as_millis() < VOTE_DEADLINE.as_millis());
 
 /// How long the lookup of a transfer waits for the headers above its block. Clients wait twice as long.
 pub(crate) const LINK_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A node that stops for an error of its own waits so long for its disk.
+pub const STOP_AFTER_AN_ERROR: Duration = Duration::from_secs(25);

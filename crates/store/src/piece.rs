@@ -156,8 +156,8 @@ impl Piece {
     /// Reads all of it from the device, by the names of its files, and hashes it up to the root.
     pub(crate) fn check(&self) -> Finding {
         let open = |name: &str| self.0.disk.open_on_device(name);
-        let is_whole = pages::has_both_copies(&*or_unopened(open(&self.0.name.to_string())));
-        let Some(mut table) = self.read_table(&open).filter(|_| is_whole) else {
+        let is_whole = || pages::has_both_copies(&*or_unopened(open(&self.0.name.to_string())));
+        let Some(mut table) = self.read_table(&open).filter(|_| is_whole()) else {
             return Finding::default();
         };
         let cells = Cells::new(0);

@@ -3,12 +3,14 @@
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use kestrel_disk::{Disk, File, Folder};
 use kestrel_ledger::{Handover, Wire};
 
 use super::Archive;
-use crate::{durable, folders, framing};
+use crate::{folders, framing};
 
 /// The names carry the format's version.
 pub(super) const COPIES: [&str; 2] = ["handovers-v1", "handovers-copy-v1"];
@@ -50,7 +52,7 @@ impl Archive {
 
     /// `None` for a copy that is damaged.
     pub(super) fn copies_of_handovers(&self) -> [Option<Vec<Handover>>; 2] {
-        COPIES.map(|name| match self.drive.disk.open_on_device(name).and_then(folders::contents) {
+        COPIES.map(|name| match self.drive.disk.open_on_device(name).and_then(contents) {
             Err(error) if error.kind() == ErrorKind::NotFound => Some(Vec::new()),
             bytes => decode(&self.drive.or_missing(bytes)?.into()),
         })
@@ -59,8 +61,17 @@ impl Archive {
 
 /// The handovers of the archive in `dir`, which may be in use. None if no copy can be read.
 pub fn saved_handovers(dir: &Path) -> Vec<Handover> {
-    let read = |name| decode(&durable::read(&dir.join(name)).ok()?.into());
+    let read = |name| decode(&contents(Folder::unlocked(dir).ok()?.open(name).ok()?).ok()?.into());
     COPIES.into_iter().find_map(read).unwrap_or_default()
+}
+
+fn contents(file: Arc<dyn File>) -> io::Result<Vec<u8>> {
+    folders::contents(file, |start| {
+        // The checksum and the count come first.
+        let mut items = framing::Reader::new(Bytes::copy_from_slice(&start[8..]));
+        let next_end = || items.value::<Handover>().ok().map(|_| start.len() - items.0.len());
+        std::iter::from_fn(next_end).last().unwrap_or(0)
+    })
 }
 
 fn decode(bytes: &Bytes) -> Option<Vec<Handover>> {

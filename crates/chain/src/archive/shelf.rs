@@ -242,7 +242,7 @@ impl Shelf {
 
     /// The first thing that `take` makes of an intact record, from the highest down. Damaged ones on the
     /// way become gaps.
-    pub(super) fn newest<T>(&self, take: impl Fn(Bytes) -> Option<T>) -> Option<T> {
+    pub(crate) fn newest<T>(&self, take: impl Fn(Bytes) -> Option<T>) -> Option<T> {
         self.numbers().into_iter().rev().find_map(|number| {
             self.list(number);
             let _no_writer = self.writer.lock();

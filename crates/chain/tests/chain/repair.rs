@@ -376,7 +376,8 @@ async fn start_while_no_read_works(has_checkpoint: bool) {
             world.start(FOLLOWER, Options { folders: folders.clone(), ..Options::default() });
         node.chain.holds_genesis().await;
         node.add(&world.tips).await;
-        let files = ["checkpoint-copy", "checkpoint.json"].map(|it| node.dir.path().join(it));
+        let files = ["checkpoint-copy", "checkpoint.json", "checkpoint-copy2"]
+            .map(|it| node.dir.path().join(it));
         eventually(async || files[1].exists()).await;
         if !has_checkpoint {
             files.iter().for_each(|file| std::fs::remove_file(file).unwrap());

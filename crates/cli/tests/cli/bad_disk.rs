@@ -1,12 +1,12 @@
 //! A node whose disk fails repairs its data, stops, or says that it has fallen behind.
 
-use rustix::io::Errno;
+use rustix::{io::Errno, process::Signal};
 use serde_json::Value;
 
 use crate::{
     load::Load,
     shell::{Running, Shell, eventually},
-    slow_disk::{Gate, start_gated},
+    slow_disk::{Gate, start_gated, start_with},
 };
 
 const HOME: &str = "net/node0";
@@ -82,4 +82,64 @@ fn a_node_whose_writes_hang_says_that_it_does_not_follow_the_chain() {
     assert!(code == 503 && refusal.to_string().contains("has not followed"), "{refusal}");
     drop(gate);
     shell.await_status(HOME, |status| is_on_duty(status) && status["behind_ms"].is_null());
+}
+
+/// A library by which so many MiB are left of a quota of 1,000.
+pub fn quota_with_room(mebibytes: u32) -> String {
+    format!(
+        "#include <sys/quota.h>
+        int quotactl(int command, const char *device, int id, char *out) {{
+            struct dqblk quota = {{.dqb_bhardlimit = 1000 << 10, .dqb_valid = QIF_ALL}};
+            quota.dqb_curspace = (1000 - {mebibytes}) << 20;
+            return *(struct dqblk *)out = quota, 0;
+        }}"
+    )
+}
+
+#[test]
+fn a_node_warns_before_its_quota_is_used_up() {
+    let mut shell = Shell::with_testnet("");
+    let _node = start_with(&mut shell, &quota_with_room(50), HOME, "");
+    eventually(|| shell.read("net/node0.log").contains("or the node stops free_mb=52 "));
+}
+
+#[test]
+fn a_node_whose_disk_refuses_the_mark_of_a_violation_ends_only_once_it_has_made_it() {
+    const REFUSE: &str = r#"
+        #include <errno.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int open64(const char *path, int flags, int mode) {
+            if (strstr(path, "safety-violation") && access("recovered", F_OK)) return errno = EROFS, -1;
+            return syscall(SYS_openat, -100, path, flags, mode);
+        }"#;
+    let mut shell = Shell::with_testnet("--followers 1");
+    let start =
+        |shell: &Shell| [0, 1, 2, 3].map(|it| shell.start_node(&format!("net/node{it}"), ""));
+    let validators = start(&shell);
+    let mut follower = start_with(&mut shell, REFUSE, "net/node4", "");
+    shell.await_status(HOME, |it| it["durable"] == true && it["height"].as_u64() > Some(0));
+    shell.ok("db backup --home net/node0 kept");
+    let top = kestrel_chain::BlockFolder::open(&shell.path("kept/blocks")).unwrap().height();
+    shell.await_status("net/node4", |it| it["height"].as_u64() > Some(top));
+    // It would give them the abandoned block back.
+    follower.signal(Signal::STOP);
+    drop(validators);
+    for node in 0..4 {
+        std::fs::remove_dir_all(shell.path(&format!("net/node{node}/data"))).unwrap();
+        shell.ok(&format!("db restore --home net/node{node} kept --abandon-above {top}"));
+    }
+    let _validators = start(&shell);
+    let theirs = kestrel_chain::BlockFolder::open(&shell.path("net/node4/data/chain")).unwrap();
+    shell.await_status(HOME, |it| it["height"].as_u64() > Some(theirs.height() + 3));
+    follower.signal(Signal::CONT);
+    let refusals = || shell.read("net/node4.log").matches("cannot mark the violation").count();
+    eventually(|| refusals() >= 5 || !follower.is_running());
+    assert!(follower.is_running(), "its next start would serve the other history");
+    assert!(std::net::TcpStream::connect(("127.0.0.1", shell.base_port + 12)).is_err());
+    shell.write("recovered", "");
+    assert_eq!(follower.wait().code(), Some(3));
+    assert_eq!(shell.start_node("net/node4", "").wait().code(), Some(3));
+    assert!(shell.read("net/node4.log").contains("stays down"));
 }

@@ -59,3 +59,52 @@ fn idle_connections_to_every_port_do_not_end_a_validator() {
     assert_eq!(shell.get(0, "/v1/status").0, 200);
     assert!(!shell.read("net/node0.log").contains("Too many open files"));
 }
+
+/// While `shortage` exists, no file opens and no connection is accepted. Too many tries at that make `spun`.
+const SHORTAGE: &str = r#"
+    #include <errno.h>
+    #include <sys/stat.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int open64(const char *path, int flags, int mode) {
+        return access("shortage", F_OK) ? syscall(SYS_openat, -100, path, flags, mode) : (errno = ENFILE, -1);
+    }
+    int accept4(int socket, void *address, void *length, int flags) {
+        static int tries;
+        if (access("shortage", F_OK)) return syscall(SYS_accept4, socket, address, length, flags);
+        if (++tries == 10000) mkdir("spun", 0700);
+        return errno = ENFILE, -1;
+    }"#;
+
+#[test]
+fn a_passing_shortage_of_descriptors_neither_ends_a_validator_nor_makes_it_spin() {
+    outlasts(SHORTAGE);
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the node has ended")]
+fn a_validator_outlasts_a_disk_that_refuses_new_files() {
+    outlasts(&SHORTAGE.replace("ENFILE", "EIO"));
+}
+
+fn outlasts(fault: &str) {
+    let mut shell = Shell::with_testnet("--epoch-blocks 4");
+    let [_one, _two, three] =
+        [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let mut node = start_with(&mut shell, fault, "net/node0", "");
+    shell.await_status("net/node0", |it| it["voting"] == true && it["quorum_margin"] == 1);
+    let height = || shell.get(1, "/v1/status").1["height"].as_u64().unwrap_or(0);
+    let mut await_blocks = || {
+        let goal = height() + 6;
+        eventually(|| height() >= goal || !node.is_running());
+        assert!(node.is_running(), "the node has ended");
+        assert!(!shell.path("spun").exists());
+    };
+    shell.write("shortage", "");
+    let _caller = std::net::TcpStream::connect(("127.0.0.1", shell.base_port + 1)).unwrap();
+    await_blocks();
+    std::fs::remove_file(shell.path("shortage")).unwrap();
+    drop(three);
+    await_blocks();
+}

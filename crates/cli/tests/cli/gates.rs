@@ -133,17 +133,35 @@ fn the_only_sound_state_is_wiped_only_after_the_others_have_found_and_mended_the
     let mut fleet = Fleet::new(4, 0, "--accounts 400000 --copy-state");
     fleet.start(0..4);
     (0..4).for_each(|node| fleet.wait(node, "--for durable --height 1"));
-    for node in 1..4 {
-        let files = fs::read_dir(fleet.shell.path(&format!("{}/data/state", home(node)))).unwrap();
-        let files = files.map(|file| file.unwrap().path());
-        let runs = files.filter(|path| path.extension().is_some_and(|it| it == "run"));
-        let (size, path) = runs.map(|path| (path.metadata().unwrap().len(), path)).max().unwrap();
-        let file = fs::File::options().write(true).open(path).unwrap();
-        file.write_all_at(&[0; 8192], size / 3).unwrap();
-    }
+    (1..4).for_each(|node| rot(&fleet, node));
     fleet.wait(0, "--for safe-to-wipe");
     fleet.wipe(0);
     (0..4).for_each(|node| fleet.wait(node, "--for complete"));
+}
+
+fn rot(fleet: &Fleet, node: u16) {
+    let files = fs::read_dir(fleet.shell.path(&format!("{}/data/state", home(node)))).unwrap();
+    let files = files.map(|file| file.unwrap().path());
+    let runs = files.filter(|path| path.extension().is_some_and(|it| it == "run"));
+    let (size, path) = runs.map(|path| (path.metadata().unwrap().len(), path)).max().unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[0; 8192], size / 3).unwrap();
+}
+
+#[test]
+fn a_replaced_validator_is_ready_only_after_the_others_have_found_and_mended_their_rot() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 400000 --copy-state");
+    fleet.start(0..4);
+    (0..4).for_each(|node| fleet.wait(node, "--for durable --height 1"));
+    (1..3).for_each(|node| rot(&fleet, node));
+    // Its fill waits, and so meets no rot.
+    crate::slow_disk::preload(&mut fleet.shell, &crate::bad_disk::quota_with_room(4));
+    fleet.wipe(0);
+    fleet.shell.variables.clear();
+    fleet.await_ready(0);
+    assert_eq!(fleet.status(0)["complete"], false);
+    fleet.wipe(3);
+    fleet.wait(3, "--for complete");
 }
 
 /// No node that is up has a block, so nothing names the root of the state.

@@ -106,3 +106,16 @@ fn a_stop_gives_up_on_a_sync_that_hangs_for_good() {
     assert_eq!(follower.stop(Signal::TERM).code(), Some(1));
     assert!(shell.read("net/node4.log").contains("the stop has not ended"));
 }
+
+#[test]
+fn a_stop_for_the_nodes_own_error_gives_up_on_a_sync_that_hangs() {
+    let mut shell = Shell::with_testnet("");
+    let node = start_with(&mut shell, include_str!("hung_sync.c"), &home(0), "");
+    let others = [1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status(&home(0), |it| it["durable"] == true && it["height"].as_u64() > Some(1));
+    shell.write("full", "");
+    eventually(|| shell.read("net/node0.log").contains("stopping"));
+    drop(others);
+    assert_eq!(node.wait().code(), Some(1));
+    assert!(shell.read("net/node0.log").lines().last().unwrap().contains("is full"));
+}

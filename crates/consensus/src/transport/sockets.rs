@@ -107,7 +107,11 @@ impl runtime::Listener for Listener {
     type Stream = Stream;
 
     async fn accept(&mut self) -> Result<(SocketAddr, Sink, Stream), Error> {
-        let (socket, from) = self.0.accept().await.or(Err(Error::Closed))?;
+        let Ok((socket, from)) = self.0.accept().await else {
+            // Most likely no descriptor is left, and the caller tries again at once.
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            return Err(Error::Closed);
+        };
         let ((mut sink, mut stream, upgrade), asked) = (split(&self.1, socket), Asked::default());
         stream.1 = Some(FirstRead::Listen(asked.clone()));
         sink.1 = Some(FirstWrite::Offer(asked, upgrade));

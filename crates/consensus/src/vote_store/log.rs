@@ -200,7 +200,11 @@ fn read_copy(disk: &dyn Disk, generation: u64, copy: &str) -> io::Result<Vec<Sec
     let name = name(generation, copy);
     let warn = || tracing::warn!(name, "a copy of the votes is damaged; check the disk");
     let file = disk.open_on_device(&name).inspect_err(|_| warn())?;
-    let mut bytes = vec![0; file.written_size()? as usize];
+    let sound_end = |bytes: &[u8]| {
+        let is_sound = |(index, it)| Sector::decode(generation, index, it).sound().is_some();
+        bytes.chunks_exact(SECTOR).enumerate().rposition(is_sound).map_or(0, |it| (it + 1) * SECTOR)
+    };
+    let mut bytes = vec![0; file.size_to_read(&sound_end)? as usize];
     let is_all_read = file.is_read(0, &mut bytes);
     let sectors =
         Vec::from_iter(bytes.chunks_exact_mut(SECTOR).enumerate().map(|(index, bytes)| {

@@ -119,7 +119,8 @@ struct ViewFile {
 impl ViewFile {
     fn read(path: &Path, header: usize, round: Round) -> Self {
         let mut bytes = Vec::new();
-        let read = fs::File::open(path).and_then(|mut file| file.read_to_end(&mut bytes));
+        let read =
+            fs::File::open(path).and_then(|file| file.take(32 << 20).read_to_end(&mut bytes));
         let is_missing = read.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
         let (bytes, is_readable) = ((!is_missing).then_some(bytes), is_missing || read.is_ok());
         let (mut state, mut pages, mut contents) = parse(bytes.as_deref(), header);

@@ -213,6 +213,11 @@ fn slices(segment: &[u8]) -> impl Iterator<Item = (Slice, Range<usize>)> {
     std::iter::from_fn(next).flatten()
 }
 
+/// Where the last intact slice ends.
+pub(super) fn sound_end(segment: &[u8]) -> usize {
+    slices(segment).last().map_or(0, |(_, body)| body.end)
+}
+
 /// As much of a frame as was found in a segment.
 pub(crate) struct Found {
     pub header: Header,

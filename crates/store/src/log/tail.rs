@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use super::frame::Header;
+use super::frame::{Header, sound_end};
 use super::{Log, Segment};
 use crate::error::Result;
 use crate::files::{Files, Name, or_unopened};
@@ -35,8 +35,9 @@ impl Log {
             match name {
                 Name::Segment(first) => {
                     log.segments.back_mut().into_iter().for_each(|last| last.end = first);
-                    let bytes =
-                        or_unopened(files.disk.open(&name.to_string())).written_size().unwrap_or(0);
+                    let bytes = or_unopened(files.disk.open(&name.to_string()))
+                        .size_to_read(&sound_end)
+                        .unwrap_or(0);
                     log.segments.push_back(Segment { first, end: u64::MAX, bytes });
                 }
                 // A merge syncs the log before it names its run.

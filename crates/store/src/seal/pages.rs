@@ -52,8 +52,16 @@ pub(super) fn read(name: SealName, file: &dyn File, length: usize) -> Option<Vec
 
 /// Whether the halves are the same. If so, and the content can be read, both copies are sound.
 pub(crate) fn has_both_copies(file: &dyn File) -> bool {
-    let mut bytes = vec![0; file.written_size().unwrap_or(0) as usize];
-    file.is_read(0, &mut bytes) && bytes[..bytes.len() / 2] == bytes[bytes.len() / 2..]
+    const STEP: usize = 1 << 20;
+    let Ok(size) = file.size() else { return false };
+    let is_twice = |offset| {
+        let [mut first, mut second] =
+            [(); 2].map(|()| vec![0; STEP.min((size / 2 - offset) as usize)]);
+        file.is_read(offset, &mut first)
+            && file.is_read(size / 2 + offset, &mut second)
+            && first == second
+    };
+    size % 2 == 0 && (0..size / 2).step_by(STEP).all(is_twice)
 }
 
 /// Makes the halves of a copied `file` the same, by writing each sound page over an unsound twin.

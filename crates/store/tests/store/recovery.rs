@@ -279,3 +279,28 @@ fn once_a_cell_has_the_right_checksum_and_the_wrong_hash_nothing_is_sent_unhashe
     assert!(head.subtree(Position::ROOT, ALL).unwrap().unwrap().root().is_stub());
     assert_eq!(head.export(NodeId::root(head.root()), usize::MAX).unwrap(), None);
 }
+
+/// Zeros at a multiple of 32 MiB once passed for the end of a file, and any other junk for a part of it.
+#[test]
+fn a_segment_is_read_past_zeros_and_not_far_into_junk() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    store.load(genesis(100)).unwrap();
+    let mut frames = Vec::new();
+    for _ in 0..3 {
+        commit(&store, 1);
+        let segment = fs::read(files(folder.path(), "log").pop().unwrap()).unwrap();
+        frames.push(segment[frames.iter().map(Vec::len).sum()..].to_vec());
+    }
+    store.flush().unwrap();
+    drop(store);
+    let mut bytes = Vec::new();
+    for (frame, (end, padding)) in frames.iter().zip([(30, 0), (34, 0), (140, 0x5a)]) {
+        bytes.extend(frame);
+        bytes.resize(end << 20, padding);
+    }
+    fs::write(files(folder.path(), "log").pop().unwrap(), bytes).unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    assert_eq!(store.head().unwrap().height(), 3);
+    assert!(store.is_complete() && store.stats().disk_bytes < 130 << 20);
+}

@@ -1,0 +1,14 @@
+# A passing shortage of descriptors ended a validator
+
+**If the machine had no descriptor left for a few seconds, a validator exited, and until then its mesh's listener spun.** Opening a file now waits up to 30 s for one, and the listener pauses after an error.
+
+**How it showed.** Reviews of the code found both, and the test below showed both.
+
+**Cause.** The error passed for that of a failing disk. The engine accepts again at once after any error.
+
+**Cost.** A read or a write can take that long during a shortage.
+
+**What stays.** A node still ends after a longer shortage, or [one just as consensus starts](bug-panic-with-no-file-left.md). If its own limit is the cause, only that frees any.
+It also ends if the disk refuses its votes. Writing them again was rejected, since a sync that has failed says nothing of what the disk has, and a start finds that out. The expected failure is `a_validator_outlasts_a_disk_that_refuses_new_files`.
+
+**Test.** `a_passing_shortage_of_descriptors_neither_ends_a_validator_nor_makes_it_spin`.
