@@ -60,6 +60,7 @@
 - [One node's refusal ended `transfer` and a list of accounts](bug-one-no-behind-a-balancer.md). Only requests for blocks were repeated in case another node is behind the URL.
 - [In TypeScript, one old payment left later paid ones open](bug-one-old-payment-left-the-rest-open.md). `sendAll` gave the first error to every payment whose nonce was used, without looking for any.
 - [One reader took all that a node allows for queries](bug-one-reader-took-all-queries.md). Five limits on queries went to whoever came first.
+- [`send --resume ID` gave one receipt to two callers](bug-one-receipt-for-two-callers.md). After two kills, a caller whose payment was never sent got the receipt of an equal one.
 - [Commands with one record and two copies of a key did not take turns](bug-one-record-two-locks.md). The record was locked only for a key that came through a pipe.
 - [A payment that was signed at an abandoned height locked its key](bug-open-payment-at-an-abandoned-height.md). An open payment kept a height of the abandoned history, so the search for it began above its block.
 - [Ordinary files of addresses were refused](bug-ordinary-tables-were-refused.md). Lists and tables go through one reader, which tells them apart by their content.

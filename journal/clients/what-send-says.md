@@ -30,7 +30,9 @@ a block on demand, since hundreds of pairs of steps would take too long at a blo
 
 ## What stays open
 
-- **Resuming by id.** The model found this in the new code. One caller is killed just after it has printed, and an equal one just after `final at`. The first one's
-  `--resume ID` gets the second one's receipt. The record is then the same as after one caller's two tries, for which that answer is right and which programs
-  rely on, so no rule serves both. The ticket tells them apart. The expected failure is `two_equal_payments_that_are_resumed_by_id_are_each_made_once`.
-- A plain command that is run again after it has succeeded pays again, and two copies of a key with two records can both succeed with `--no-wait`. Neither can know of the other.
+- **Resuming by id.** The model found that an id could get an equal payment's receipt. [That is fixed](bug-one-receipt-for-two-callers.md).
+- **A plain command that is run again after it has printed `final at` can pay again.** Whatever it writes last, a kill between that and its exit leaves the files of a success,
+  and after a success an equal command must pay. Only a name from the caller tells the two apart, which is `--once`.
+  The expected failure is `a_plain_command_that_is_run_again_after_any_kill_pays_once`. It also checks that no kill before that line pays twice.
+- **Two copies of a key with two records can both succeed with `--no-wait`.** They share no file and may ask two nodes, so only a block decides between them, and the flag means
+  not to wait for one. The expected failure is `copies_of_a_key_that_do_not_wait_pay_as_often_as_they_succeed`.

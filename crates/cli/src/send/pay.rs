@@ -35,6 +35,9 @@ impl Payer<'_> {
             let twin = self.record.paid_twin(saved).filter(|_| name != saved.ticket());
             bail!(Verdict::overtaken(twin.and_then(|it| it.saved.first.outcome())));
         }
+        if own.may_be_reported && name != saved.ticket() && self.record.has_waiting_twin(saved) {
+            bail!(Verdict::needs_ticket());
+        }
         self.take_up(own).await?;
         self.begin(own)?;
         let outcome = self.finish(own, 0).await?;
@@ -148,10 +151,14 @@ impl Payer<'_> {
             if shown != saved.first.transfer {
                 self.show(saved)?;
             }
+            if saved.file.is_none() && self.record.has_waiting_twin(saved) {
+                own.may_be_reported = true;
+                self.record.save(own)?;
+            }
             // Said first, since the record forgets a payment that was reported.
             self.say(&format!("final at {}\n", outcome.height))?;
         }
-        if saved.file.is_none() {
+        if own.saved.file.is_none() {
             own.heard = if outcome.paid { Heard::Owner } else { Heard::Others };
         }
         own.stage = Stage::Settled(outcome);

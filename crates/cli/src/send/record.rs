@@ -65,13 +65,15 @@ pub struct Entry {
     pub heard: Heard,
     /// Whether its command is known to have printed its ticket.
     pub is_shown: bool,
+    /// Whether a command has begun to call it final, while another payment had the same id.
+    pub may_be_reported: bool,
 }
 
 impl Entry {
     pub fn new(saved: Saved) -> Self {
         let stage = if saved.file.is_some() { Stage::Named } else { Stage::Unsent };
         let heard = if saved.file.is_some() { Heard::Owner } else { Heard::Nobody };
-        Self { saved, stage, heard, is_shown: false }
+        Self { saved, stage, heard, is_shown: false, may_be_reported: false }
     }
 
     /// A height by which its nonces were used, once no command need send it.
@@ -101,6 +103,8 @@ struct Stored {
     heard: Heard,
     #[serde(default)]
     is_shown: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    may_be_reported: bool,
     /// Earlier releases kept the validator set here, and the height of [`Stage::Unproven`].
     #[serde(skip_serializing)]
     notes: Option<Saved>,
@@ -109,7 +113,9 @@ struct Stored {
 }
 
 impl From<Stored> for Entry {
-    fn from(Stored { payment, stage, once, heard, is_shown, notes, unproven }: Stored) -> Self {
+    fn from(stored: Stored) -> Self {
+        let Stored { payment, stage, once, heard, is_shown, may_be_reported, notes, unproven } =
+            stored;
         let mut saved = files::with_notes(payment, notes);
         if let (Stage::Settled(outcome), None) = (stage, saved.first.outcome()) {
             saved.first.settle(outcome);
@@ -120,17 +126,23 @@ impl From<Stored> for Entry {
             Some(file) => fs::exists(&file).unwrap_or(true).then(|| file.into()),
             None => matches!(stage, Stage::Named).then(PathBuf::new),
         };
-        Self { saved, stage: unproven.map_or(stage, Stage::Unproven), heard, is_shown }
+        Self {
+            saved,
+            stage: unproven.map_or(stage, Stage::Unproven),
+            heard,
+            is_shown,
+            may_be_reported,
+        }
     }
 }
 
 impl From<Entry> for Stored {
-    fn from(Entry { saved: payment, stage, heard, is_shown }: Entry) -> Self {
+    fn from(Entry { saved: payment, stage, heard, is_shown, may_be_reported }: Entry) -> Self {
         let once = payment.file.as_ref().and_then(|it| it.to_str()).filter(|it| !it.is_empty());
         let has_lost_file = stage == Stage::Named && payment.file.is_none();
         let stage = if has_lost_file { Stage::Signed } else { stage };
         let once = once.map(Into::into);
-        Self { payment, stage, once, heard, is_shown, notes: None, unproven: None }
+        Self { payment, stage, once, heard, is_shown, may_be_reported, notes: None, unproven: None }
     }
 }
 
@@ -202,6 +214,12 @@ impl Record {
     /// Another payment with this one's id, which is paid in its place.
     pub fn paid_twin(&self, saved: &Saved) -> Option<&Entry> {
         self.entries.iter().find(|it| it.is_twin(saved) && it.saved.first.is_paid())
+    }
+
+    /// Whether the caller of another payment may yet ask by this one's id.
+    pub fn has_waiting_twin(&self, saved: &Saved) -> bool {
+        let waits = |it: &Entry| it.saved.file.is_none() && it.heard != Heard::Owner;
+        self.entries.iter().any(|it| it.is_twin(saved) && waits(it))
     }
 
     /// False only if the file can be read, and would have no command send these payments unasked.

@@ -129,6 +129,13 @@ impl Verdict {
         })
     }
 
+    /// Of an id that two payments share, if the one receipt may have been given already.
+    pub fn needs_ticket() -> Self {
+        let words = "pass the ticket, since two payments have this id: one was never sent, and the \
+                     other's command ended just as it was calling that one final";
+        Self(words.into())
+    }
+
     /// Of a file that may hold a successor, and does not say of what.
     pub fn abandoned(saved: &Saved) -> Self {
         Self(format!(

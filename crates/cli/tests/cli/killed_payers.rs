@@ -11,7 +11,7 @@ use crate::{payers_chain::Wallet, shell::Shell, slow_disk::preload};
 enum Style {
     /// It resumes by the ticket.
     Plain,
-    /// It resumes by the id, as programs did before there were tickets.
+    /// It resumes by the id, as programs did before there were tickets, unless it is told that this cannot do.
     ById,
     NoWait,
     Once,
@@ -22,6 +22,7 @@ struct Caller {
     line: String,
     /// What it would pass to `--resume`.
     name: Option<String>,
+    ticket: Option<String>,
     is_paid: bool,
 }
 
@@ -33,7 +34,7 @@ impl Caller {
             Style::Plain | Style::ById => String::new(),
         };
         let line = format!("send --key my.key --record record --to {to} --amount {amount} {flags}");
-        Self { style, line, name: None, is_paid: false }
+        Self { style, line, name: None, ticket: None, is_paid: false }
     }
 
     /// Runs the command that the manual gives for what it has seen so far.
@@ -58,6 +59,11 @@ impl Caller {
         let is_lost =
             ["error: not paid", "error: two payments"].iter().any(|it| said.starts_with(it));
         self.name = self.name.take().or(name).filter(|_| !is_lost);
+        if resume.is_none() {
+            self.ticket = field("ticket");
+        } else if said.starts_with("error: pass the ticket") {
+            self.name.clone_from(&self.ticket);
+        }
         output
     }
 }
@@ -114,9 +120,7 @@ fn two_equal_payments_are_each_made_once() {
     check(Style::Plain, Style::Plain, [3, 3]);
 }
 
-/// A known issue (`docs/known-issues.md`): the two callers ask the same question, of different payments.
 #[test]
-#[should_panic(expected = "paid [3] after kills at [3, 9]")]
 fn two_equal_payments_that_are_resumed_by_id_are_each_made_once() {
     check(Style::ById, Style::ById, [3, 3]);
 }
@@ -134,4 +138,36 @@ fn a_payment_that_is_not_waited_for_and_then_an_equal_one_with_a_file_are_each_m
 #[test]
 fn two_equal_payments_with_files_are_each_made_once() {
     check(Style::Once, Style::Once, [3, 3]);
+}
+
+/// A known issue (`docs/known-issues.md`): its last step leaves the same files as its success.
+#[test]
+#[should_panic(expected = "paid [3, 3] after it had printed `final at`")]
+fn a_plain_command_that_is_run_again_after_any_kill_pays_once() {
+    let mut wallet = Wallet::new();
+    preload(&mut wallet.shell, include_str!("killed_payers.c"));
+    for (step, to) in (1000..).map(|it| account_key(it).address()).enumerate() {
+        let mut caller = Caller::new(Style::Plain, to, 3, "");
+        if caller.go_on(&wallet.shell, Some(step)).status.success() {
+            break;
+        }
+        wallet.shell.output(&caller.line);
+        let (paid, when) =
+            (wallet.chain().paid_to(to), if caller.is_paid { "after" } else { "before" });
+        assert!(paid == [3], "paid {paid:?} {when} it had printed `final at`");
+    }
+}
+
+/// A known issue (`docs/known-issues.md`): only a block can tell which of them has the nonce.
+#[test]
+#[should_panic(expected = "2 succeeded, and 1 paid")]
+fn copies_of_a_key_that_do_not_wait_pay_as_often_as_they_succeed() {
+    let (wallet, to) = (Wallet::new(), Address([7; 32]));
+    fs::copy(wallet.shell.path("my.key"), wallet.shell.path("copy.key")).unwrap();
+    let send =
+        |key| wallet.shell.output(&format!("send --key {key} --to {to} --amount 3 --no-wait"));
+    let succeeded =
+        ["my.key", "copy.key"].map(send).iter().filter(|it| it.status.success()).count();
+    let paid = wallet.chain().paid_to(to).len();
+    assert!(succeeded == paid, "{succeeded} succeeded, and {paid} paid");
 }
