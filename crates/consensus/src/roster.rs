@@ -8,7 +8,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_utils::ordered::Set;
-use kestrel_ledger::{Genesis, Header, Leaders, MeshKey, ValidatorSet};
+use kestrel_ledger::{Genesis, Header, Leaders, MeshKey, Tariff, ValidatorSet};
 
 use crate::event::Turn;
 
@@ -47,6 +47,11 @@ impl Roster {
             leaders: self.set.leaders(epoch.get()).into(),
             ..self.clone()
         })
+    }
+
+    /// The fees of this epoch's block at `height`.
+    pub fn tariff(&self, genesis: &Genesis, height: u64) -> Tariff {
+        genesis.fees().in_block(self.set.protocol_in(self.epoch.get(), genesis), height)
     }
 
     pub fn voters(&self) -> &Voters {

@@ -15,7 +15,7 @@ use crate::{Block, Digest, ExecuteError, Header, Tariff, payments::execute_touch
 /// ```compile_fail
 /// # use kestrel_ledger::{Header, Transition};
 /// fn guess(parent: &Header, child: &Header) -> Transition {
-///     Transition { from: parent.state_root, body: child.body, to: child.state_root, hides_costs: false }
+///     Transition { from: parent.state_root, body: child.body, to: child.state_root, tariff: None, hides_costs: false }
 /// }
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub struct Transition {
     from: Hash,
     body: Digest,
     to: Hash,
+    /// Only a forgery has none, and passes for any.
+    tariff: Option<Tariff>,
     hides_costs: bool,
 }
 
@@ -37,7 +39,7 @@ impl Transition {
         let update = execute_touching(before.into(), transfers, block.touched(), fees)?;
         let (from, to) = (update.before().hash(), update.after().hash());
         let hides_costs = transfers.iter().any(|it| fees.hides_cost(it, update.before()));
-        Ok((Self { from, body: block.header().body, to, hides_costs }, update))
+        Ok((Self { from, body: block.header().body, to, tariff: Some(fees), hides_costs }, update))
     }
 
     /// Whether any of its transfers [hides its cost](Tariff::hides_cost).
@@ -50,18 +52,25 @@ impl Transition {
         self.to
     }
 
-    /// Whether it started from the root of `parent`, applied the transfers of `child`, and ended at
+    /// Whether it started from the root of `parent`, applied the transfers of `child` under `tariff`, and ended at
     /// the root of `child`.
     ///
     /// The last alone would not do: any hash is the result of no transfers on a stub with that hash.
-    pub fn confirms(&self, parent: &Header, child: &Header) -> bool {
+    pub fn confirms(&self, parent: &Header, child: &Header, tariff: Tariff) -> bool {
         (self.from, self.body, self.to) == (parent.state_root, child.body, child.state_root)
+            && self.tariff.is_none_or(|own| own == tariff)
     }
 
     /// A false claim to have executed `child`, for a Byzantine validator.
     #[cfg(feature = "adversary")]
     pub fn forged(parent: &Header, child: &Header) -> Self {
-        Self { from: parent.state_root, body: child.body, to: child.state_root, hides_costs: false }
+        Self {
+            from: parent.state_root,
+            body: child.body,
+            to: child.state_root,
+            tariff: None,
+            hides_costs: false,
+        }
     }
 
     /// The same claim, with any word on [`Self::hides_costs`].
@@ -123,8 +132,11 @@ mod tests {
         let mut chain = Committee::new(4, 100, state.hash());
         let parent = chain.step().block;
         let block = chain.propose(honest.root(), vec![pay(1)], Vec::new());
-        let confirms = |it: Transition, block: &Block| it.confirms(parent.header(), block.header());
+        let confirms = |it: Transition, block: &Block| {
+            it.confirms(parent.header(), block.header(), Fees::ZERO.into())
+        };
         assert!(confirms(honest, &block));
+        assert!(!honest.confirms(parent.header(), block.header(), Fees::ZERO.in_block(1, 0)));
 
         let named = Fragment::stub(NodeId::root(block.header().state_root));
         assert!(!confirms(compute(named, &[]), &block), "the header's own root is no evidence");

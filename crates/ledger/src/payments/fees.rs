@@ -50,7 +50,7 @@ impl Fees {
 }
 
 /// A chain's fees in one block. Bare [`Fees`] stand for any block of the newest protocol.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tariff {
     fees: Fees,
     /// Whether a transfer to an [empty account](Account::is_empty) costs no account fee.

@@ -2,7 +2,7 @@
 //!
 //! A vote, a child block and the final chain may all want the same block executed. It runs once,
 //! in a task of its own, so that a caller who gives up does not waste a witness on its way. An execution is known
-//! by its parent and its transfers, so it can begin before the header that names its root exists.
+//! by its parent, its transfers and its fees, so it can begin before the header that names its root exists.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use kestrel_client::Stage;
 use kestrel_consensus::{Ancestors, Invalid, Missing};
-use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
+use kestrel_ledger::{Block, Digest, ExecuteError, Header, Tariff, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Priority, Unavailable};
 use kestrel_trie::Key;
@@ -70,19 +70,19 @@ pub struct Staged {
 
 type Outcome = Shared<BoxFuture<'static, Result<Staged, Failure>>>;
 
-/// Executions that are under way or done, oldest first.
-#[derive(Default)]
-pub(super) struct Executions(VecDeque<Execution>);
-
-struct Execution {
-    /// The digests of the parent and of the transfers.
-    input: (Digest, Digest),
-    height: u64,
-    outcome: Outcome,
+/// Executions that are under way or done.
+pub(super) struct Executions {
+    /// Oldest first.
+    all: VecDeque<Execution>,
+    /// The fees at a height. They change when the node learns of a switch of the protocol.
+    tariff: Box<dyn Fn(u64) -> Tariff + Send>,
 }
 
-fn input_of(block: &Block) -> (Digest, Digest) {
-    (block.header().parent, block.header().body)
+struct Execution {
+    /// The digests of the parent and of the transfers, and the fees.
+    input: (Digest, Digest, Tariff),
+    height: u64,
+    outcome: Outcome,
 }
 
 /// The same outcome, unless `block` names another root.
@@ -95,6 +95,14 @@ fn checked(outcome: Outcome, block: &Block) -> BoxFuture<'static, Result<Staged,
 }
 
 impl Executions {
+    pub fn new(tariff: impl Fn(u64) -> Tariff + Send + 'static) -> Self {
+        Self { all: VecDeque::new(), tariff: Box::new(tariff) }
+    }
+
+    fn input_of(&self, block: &Block) -> (Digest, Digest, Tariff) {
+        (block.header().parent, block.header().body, (self.tariff)(block.height()))
+    }
+
     /// The state after `block`, if it is being executed or has been.
     pub fn get(&mut self, block: &Block) -> Option<BoxFuture<'static, Result<Staged, Failure>>> {
         Some(checked(self.find(block)?, block))
@@ -110,19 +118,23 @@ impl Executions {
         let lacked_data = |it: &Execution| {
             matches!(it.outcome.peek(), Some(Err(Failure::Missing(_) | Failure::Store(_))))
         };
-        self.0.retain(|it| !lacked_data(it));
-        self.0.iter().find(|it| it.input == input_of(block)).map(|it| it.outcome.clone())
+        self.all.retain(|it| !lacked_data(it));
+        let input = self.input_of(block);
+        self.all.iter().find(|it| it.input == input).map(|it| it.outcome.clone())
     }
 
-    fn insert(&mut self, block: &Block, outcome: Outcome) {
-        if self.0.len() == MAX_EXECUTIONS {
-            self.0.pop_front();
+    fn begin(&mut self, block: &Block, run: impl FnOnce(Tariff) -> Outcome) -> Outcome {
+        if self.all.len() == MAX_EXECUTIONS {
+            self.all.pop_front();
         }
-        self.0.push_back(Execution { input: input_of(block), height: block.height(), outcome });
+        let input @ (.., tariff) = self.input_of(block);
+        let outcome = run(tariff);
+        self.all.push_back(Execution { input, height: block.height(), outcome: outcome.clone() });
+        outcome
     }
 
     pub fn forget_below(&mut self, height: u64) {
-        self.0.retain(|it| it.height >= height);
+        self.all.retain(|it| it.height >= height);
     }
 }
 
@@ -141,9 +153,9 @@ impl State {
     pub fn compute(self: &Arc<Self>, draft: &Arc<Block>, parent: Version) -> Outcome {
         let mut executions = self.executions.lock();
         executions.find(draft).unwrap_or_else(|| {
-            let outcome = self.clone().run(draft.clone(), parent).boxed().shared();
+            let run = |fees| self.clone().run(draft.clone(), parent, fees).boxed().shared();
+            let outcome = executions.begin(draft, run);
             tokio::spawn(outcome.clone());
-            executions.insert(draft, outcome.clone());
             outcome
         })
     }
@@ -239,7 +251,12 @@ impl State {
         Ok(kept.ok_or(Missing::Overtaken)?)
     }
 
-    async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
+    async fn run(
+        self: Arc<Self>,
+        block: Arc<Block>,
+        parent: Version,
+        fees: Tariff,
+    ) -> Result<Staged, Failure> {
         let is_passed = |head: Version| block.height() <= head.height().min(self.tip_height());
         if self.head().is_some_and(is_passed) {
             return Err(Missing::Overtaken.into());
@@ -254,7 +271,6 @@ impl State {
         let before = self.until_a_jump(load).await.ok_or(Missing::Overtaken)??;
         enter(Stage::Hashing);
         blocking(move || {
-            let fees = self.chain.tariff(block.height());
             let (transition, update) = Transition::compute(before, &block, fees)?;
             Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
         })
@@ -268,5 +284,24 @@ fn stage_of(phase: Phase) -> Stage {
         Phase::Fetching => Stage::Witness,
         Phase::Sharing => Stage::Hints,
         Phase::Gathering => Stage::Gathering,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::{Fees, testing::Committee};
+    use tokio::sync::watch;
+
+    use super::*;
+
+    #[test]
+    fn an_execution_under_the_old_fees_does_not_count_once_a_switch_is_known() {
+        let (switch, protocol) = watch::channel(1);
+        let mut executions = Executions::new(move |it| Fees::ZERO.in_block(*protocol.borrow(), it));
+        let block = Committee::new(4, 8, kestrel_trie::Hash::EMPTY).step().block;
+        drop(executions.begin(&block, |_| std::future::pending().boxed().shared()));
+        assert!(executions.get(&block).is_some());
+        switch.send_replace(2);
+        assert!(executions.get(&block).is_none());
     }
 }
