@@ -25,6 +25,7 @@ pub mod config;
 mod duty;
 mod error;
 mod first_vote;
+mod founding;
 mod governance;
 pub mod health;
 #[cfg(feature = "hollow")]

@@ -96,3 +96,23 @@ fn a_founders_standby_advertises_the_port_on_which_it_listens() {
     let advertised = format!("advertise = \"v0.test:{}\"", shell.base_port + 2);
     assert!(shell.read("twin/config.toml").contains(&advertised));
 }
+
+#[test]
+fn a_founder_with_another_limit_or_protocol_is_named_and_ends_once_a_quorum_differs() {
+    let shell = Shell::with_testnet("");
+    let start_with = |setting: &str, value: u32| {
+        let mut genesis = shell.json("net/genesis.json");
+        genesis[setting] = value.into();
+        shell.write("net/node3/genesis.json", genesis.to_string());
+        shell.start_node(&home(3), "")
+    };
+    let (_first, mut odd) = (shell.start_node(&home(0), ""), start_with("block_limit", 999));
+    eventually(|| shell.read("net/node0.log").contains("protocol 2 and block_limit 999"));
+    eventually(|| shell.read("net/node3.log").contains("protocol 2 and block_limit 32000"));
+    assert!(odd.is_running(), "one validator has ended another");
+    odd.stop(Signal::TERM);
+
+    let _others = [1, 2].map(|node| shell.start_node(&home(node), ""));
+    assert_eq!(start_with("protocol", 1).wait().code(), Some(1));
+    assert!(shell.read("net/node3.log").contains("genesis.json has protocol 1 and block_limit"));
+}
