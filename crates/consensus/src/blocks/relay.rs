@@ -105,7 +105,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     ) -> Error {
         let receive = async {
             while let Ok((peer, bytes)) = inlet.recv().await {
-                if self.receive(&peer, bytes).is_err() && self.coming.lock().is_none() {
+                if self.convicts(&peer, bytes) {
                     tracing::warn!(%peer, "a validator sent an invalid piece");
                     blocker.block(peer);
                 }
@@ -194,6 +194,14 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             number += 1;
         }
         self.strategy.spawn(Block::MAX_SIZE, move |_| join(stream.slices())).await
+    }
+
+    /// Takes a message, and returns whether it shows its sender to be faulty.
+    fn convicts(&self, peer: &PublicKey, bytes: IoBuf) -> bool {
+        // Its sender may know that the next epoch has another set.
+        let unsure = self.coming.lock().as_ref().map(|it| it.epoch);
+        let is_excused = Message::round(&bytes).is_some_and(|it| Some(it.epoch()) == unsure);
+        self.receive(peer, bytes).is_err() && !is_excused
     }
 
     fn receive(&self, peer: &PublicKey, bytes: IoBuf) -> Result<(), Invalid> {

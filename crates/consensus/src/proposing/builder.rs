@@ -6,6 +6,7 @@
 //! a turn that comes out otherwise is dropped: it was neither stored nor voted for.
 
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
@@ -31,9 +32,12 @@ use crate::{
 pub(crate) struct Builder {
     reviews: Arc<Reviews>,
     early: Arc<Mutex<Early>>,
-    /// Held by the draft that is being built.
-    outgoing: Arc<tokio::sync::Mutex<Option<Outgoing>>>,
+    /// A draft for the next epoch may be built beside that of the present turn.
+    turns: Arc<Mutex<BTreeMap<Round, Turn>>>,
 }
+
+/// Held by the draft that is being built.
+type Turn = Arc<tokio::sync::Mutex<Option<Outgoing>>>;
 
 struct Early {
     /// The latest turn that the engine has opened. It is too late to begin early for it.
@@ -54,7 +58,7 @@ pub(crate) struct Draft {
 impl Builder {
     pub fn new(reviews: Arc<Reviews>) -> Self {
         let early = Early { opened: Round::zero(), followed: Round::zero(), work: None };
-        Self { reviews, early: Arc::new(Mutex::new(early)), outgoing: Arc::default() }
+        Self { reviews, early: Arc::new(Mutex::new(early)), turns: Arc::default() }
     }
 
     /// Begins on a child of the block under `review`, if this node is the next to lead that is neither
@@ -85,10 +89,18 @@ impl Builder {
 
     /// The block for a turn that has opened. It is ready, and all of it is sent, by about the time that it is due.
     pub async fn finish(&self, roster: &Roster, context: Context, parent: Coded) -> Option<Draft> {
+        let turn = self.turn(context.round);
         let draft = self.draft(roster, context, parent).await?;
-        let outgoing = self.outgoing.lock().await.take()?;
+        let outgoing = turn.lock().await.take()?;
         outgoing.close(draft.block.inner()).await;
         Some(draft)
+    }
+
+    fn turn(&self, round: Round) -> Turn {
+        let now = self.reviews.progress.current().map_or(round, |(_, now)| now.min(round));
+        let mut turns = self.turns.lock();
+        turns.retain(|round, _| *round >= now);
+        turns.entry(round).or_default().clone()
     }
 
     async fn draft(&self, roster: &Roster, context: Context, parent: Coded) -> Option<Draft> {
@@ -110,7 +122,8 @@ impl Builder {
     async fn build(self, roster: Roster, context: Context, parent: Coded) -> Option<Draft> {
         let Reviews { host, blocks, schedule, timing, .. } = &*self.reviews;
         tracing::debug!(target: "turn", "began");
-        let mut outgoing = self.outgoing.lock().await;
+        let turn = self.turn(context.round);
+        let mut outgoing = turn.lock().await;
         let stream = blocks.relay.open(&roster, context.round);
         outgoing.take_if(|it| !Arc::ptr_eq(&it.stream, &stream));
         let outgoing = outgoing.get_or_insert(Outgoing::new(blocks.relay.clone(), stream));

@@ -64,6 +64,32 @@ async fn an_epochs_first_block_is_read_before_the_epoch_begins() {
     assert!(network.height() < last);
 }
 
+/// The slices of the first leader's block come just after its view has timed out. The second is then building
+/// a rival, and begins the next epoch on the late block. Nobody else proposes.
+#[tokio::test]
+async fn a_leader_that_begins_the_next_epoch_during_its_turn_still_ends_that_turn() {
+    let mut network = Network::new(7, 0, 2);
+    network.direct_up_to = 20;
+    let set = network.genesis().validators().clone();
+    let leader = |epoch, view| {
+        (0..7).find(|it| node_key(*it).mesh_key() == set.leader(epoch, view).mesh_key).unwrap()
+    };
+    let (late, second) = (leader(0, 1), leader(0, 2));
+    assert_eq!(second, leader(1, 1));
+    network.corrupt(late, &Plan::fixed(0, vec![Behaviour::LateBlock], 1.0));
+    network.behaviour(second).waits_for_a_rival.store(true, SeqCst);
+    for node in 0..7 {
+        let proposes = node == late || node == second;
+        network.behaviour(node).passes.store(!proposes, SeqCst);
+        // That delays the slices by 3.3 of the others' block times, and keeps their review open.
+        network.block_time = UNHURRIED.mul_f64(if proposes { 2.2 } else { 1.0 });
+        network.start([node]);
+    }
+    let has_it =
+        |node| network.behaviour(node).voted.lock().iter().any(|it| is_by(it.header(), second));
+    network.until("its block", |_| (0..7).any(|node| node != second && has_it(node))).await;
+}
+
 #[tokio::test]
 async fn a_large_block_reaches_every_validator_through_relays_of_which_a_third_are_bad() {
     let mut network = Network::new(10, 0, 1000);

@@ -118,6 +118,21 @@ async fn a_view_gets_one_slice_for_each_number_and_the_bytes_of_one_block() {
 }
 
 #[tokio::test]
+async fn at_an_epochs_end_only_pieces_of_the_next_epoch_are_excused() {
+    let bench = Bench::among(SIZE);
+    let next =
+        Roster::new(bench.roster.epoch.next(), bench.roster.set.clone(), &node_key(0).mesh_key());
+    bench.relay.expect(&next).unwrap();
+    let real = bench.pieces(2, 0, &bench.transfers(1)).remove(0);
+    let convicts = |epoch| {
+        let forged =
+            Piece { label: Label { round: round(epoch, 1), ..real.label }, ..real.clone() };
+        bench.relay.convicts(bench.leader(2), Message::Piece(forged.into(), None).encode())
+    };
+    assert_eq!([0, 1].map(convicts), [true, false]);
+}
+
+#[tokio::test]
 async fn a_slice_counts_only_as_its_leader_signed_it() {
     let bench = Bench::among(SIZE);
     let (slice, other) = (bench.transfers(1), bench.pieces(2, 0, &bench.transfers(1)).remove(0));
