@@ -16,7 +16,7 @@ use futures::future::join_all;
 use kestrel_store::{Reads, Version};
 use kestrel_trie::{Fragment, Hole, Key, NodeId};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::command::{Command, Delivery};
 use crate::local::Needs;
@@ -187,7 +187,7 @@ impl Load {
     /// way to most other work, and on a busy core take several times as long.
     ///
     /// Returns the paths if the store had them all. Otherwise it never ends, since those loads are
-    /// already asking peers for the rest.
+    /// already asking peers for the rest. If peers are slow, the cells that were skipped are read too.
     async fn take_over(&self, groups: Vec<Arc<KeyGroup>>) -> Vec<Arc<Fragment>> {
         if self.priority == Priority::Witness && !groups.is_empty() && !self.doubts_disk() {
             let reading = Reading::new(groups.into(), self.priority, false);
@@ -196,8 +196,25 @@ impl Load {
             if let Some(paths) = reading.groups.iter().map(|group| group.whole()).collect() {
                 return paths;
             }
+            sleep(PEERS_PATIENCE).await;
+            if let Some(paths) = self.read_skipped(&reading.groups).await {
+                return paths;
+            }
         }
         std::future::pending().await
+    }
+
+    /// The paths of `groups`, with no cell skipped. It gives up at the first that needs a peer after all.
+    async fn read_skipped(&self, groups: &[Arc<KeyGroup>]) -> Option<Vec<Arc<Fragment>>> {
+        let mut paths = Vec::from_iter(groups.iter().filter_map(|group| group.whole()));
+        for group in groups.iter().filter(|group| group.whole().is_none()) {
+            let again = Reading::new(self.groups(&group.keys), self.priority, false);
+            again.finish(&self.shared.reader).await.ok()?;
+            for group in again.groups.iter() {
+                paths.push(group.whole()?);
+            }
+        }
+        Some(paths)
     }
 
     /// [`Self::begin`] for sorted keys.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use kestrel_store::MemoryDisk;
+use kestrel_store::{MemoryDisk, Store};
 use kestrel_sync::{Config, Priority, Server, Spoil};
-use kestrel_trie::{Key, Leaf, Lookup, Position, Update, Value};
+use kestrel_trie::{Fragment, Key, Leaf, Lookup, Position, Update, Value};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
@@ -138,8 +138,8 @@ fn what_was_read_for_a_peer_is_not_read_again_for_the_block() {
     });
 }
 
-#[test]
-fn sparse_cells_are_read_ahead_only_if_no_peer_answers() {
+/// A state with deep cells, and some keys that are far apart in it.
+fn deep_state() -> (Store, Vec<Key>, Fragment) {
     let leaf = |number: u32| {
         let mut key = Key::of(&number.to_le_bytes());
         key.0[..3].fill(0);
@@ -150,6 +150,32 @@ fn sparse_cells_are_read_ahead_only_if_no_peer_answers() {
     let keys = Vec::from_iter(leaves.iter().step_by(350).map(|leaf| leaf.key));
     let full = chain::open(MemoryDisk::new(), 4);
     let least = full.load(leaves).unwrap().prove(&keys).unwrap();
+    (full, keys, least)
+}
+
+#[test]
+fn a_block_reads_sparse_cells_itself_while_the_load_ahead_waits_for_a_stalled_peer() {
+    let (full, keys, least) = deep_state();
+    simulate(async {
+        let world = World::new(1, Chain::new(1, 1, 8, 0.0));
+        world.serve(&full, 60 * SECOND, server_config());
+        let joiner = world.join(config(1, false));
+        let head = joiner.store.jump(0, least.hash()).unwrap();
+        joiner.store.import(&[&least]).unwrap();
+        let deadline = Instant::now() + 2 * SECOND;
+        let vote = async {
+            sleep(millis(100)).await;
+            timeout(SECOND, joiner.syncer.load(&head, &keys, Priority::Witness, deadline)).await
+        };
+        let (_, proof) =
+            tokio::join!(joiner.syncer.read_ahead(&head, keys.clone(), deadline), vote);
+        assert_eq!(*proof.expect("the vote is late").unwrap(), least);
+    });
+}
+
+#[test]
+fn sparse_cells_are_read_ahead_only_if_no_peer_answers() {
+    let (full, keys, least) = deep_state();
     for has_peer in [true, false] {
         simulate(async {
             let world = World::new(1, Chain::new(1, 1, 8, 0.0));
