@@ -151,6 +151,10 @@ fn lookup(end: Node<'_>, key: &Key) -> Lookup {
     match end.view() {
         View::Leaf(leaf) if leaf.key == *key => Lookup::Present(leaf.value),
         View::Leaf(_) | View::Empty => Lookup::Absent,
+        View::Stub if end.is_whole() => match end.leaves().binary_search_by_key(key, |it| it.key) {
+            Ok(place) => Lookup::Present(end.leaves()[place].value),
+            Err(_) => Lookup::Absent,
+        },
         View::Stub | View::Branch(..) => Lookup::Missing,
     }
 }

@@ -1,6 +1,6 @@
 //! Bundles are made from a stranger's fringe, before its hash is known to be right.
 
-use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, Lookup, NodeId, Position, Value};
+use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Value};
 use proptest::{collection::btree_set, prelude::*};
 
 /// Many share all but their last bits.
@@ -16,6 +16,7 @@ proptest! {
     #[test]
     fn bundles_hide_branches_and_change_nothing_else(
         keys in btree_set(key(), 0..20),
+        others in btree_set(key(), 0..20),
         holes in btree_set((key(), prop_oneof![0..7usize, 253..=256usize]), 0..5),
         bundled_below in any::<u8>(),
     ) {
@@ -32,7 +33,11 @@ proptest! {
         let outside = |it: &Fragment| (it.id(), it.leaves().to_vec(), it.stubs());
         prop_assert_eq!(bundled.as_ref().map(outside), plain.as_ref().map(outside));
         for (bundled, plain) in bundled.iter().zip(&plain) {
-            prop_assert!(keys.iter().all(|key| [plain.get(key), Lookup::Missing].contains(&bundled.get(key))));
+            let asked = Vec::from_iter(keys.union(&others).copied());
+            let answers = |it: &Fragment| {
+                (Vec::from_iter(asked.iter().map(|key| it.get(key))), it.get_many(&asked), it.holes(&asked))
+            };
+            prop_assert_eq!(answers(bundled), answers(plain));
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A store keeps only the leaves of its small subtrees, so making their nodes is wasted: it takes half as
 //! long as hashing them. A *bundle* is such a subtree as one node. It is whole and has its leaves, but
-//! shows as a stub, so a lookup in it finds nothing.
+//! shows as a stub. A lookup in it searches those leaves.
 
 use super::Forest;
 use crate::node::{Slot, Slots};
