@@ -9,6 +9,7 @@ mod delivery;
 mod mending;
 pub(crate) mod parity;
 mod secret;
+mod silence;
 mod window;
 
 use std::{
@@ -39,6 +40,7 @@ use self::{
     delivery::Delivery,
     mending::{Mending, Paths},
     secret::Secret,
+    silence::Silence,
     window::{Window, Windows},
 };
 use crate::params::RECEIVE_BUFFER;
@@ -62,6 +64,7 @@ static THREAD: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
 /// A node's UDP sockets, which close with it.
 pub(crate) struct Quic {
     pub delivery: Delivery,
+    pub silence: Silence,
     secret: Secret,
     tickets: Tickets,
     paths: Arc<Paths>,
@@ -76,6 +79,7 @@ impl Default for Quic {
         let (delivery, tickets, paths, identity, listening, dialling) = Default::default();
         Self {
             delivery,
+            silence: Silence::default(),
             secret: Secret(rand::random()),
             tickets,
             paths,
@@ -122,7 +126,8 @@ impl Quic {
     /// Goes on trying for as long as it is polled, ever more seldom.
     pub async fn redeem(&self, remote: SocketAddr, ticket: &[u8]) -> Result<Connection, Error> {
         let config = read_ticket(ticket)?;
-        Ok(self.next_dialler(remote)?.connect_with(config, remote, NAME)?.await?)
+        let handshake = self.next_dialler(remote)?.connect_with(config, remote, NAME)?;
+        Ok(self.silence.watch(remote, handshake).await?)
     }
 
     /// Has parity sent with what is written to `connection` now, if its path loses packets.

@@ -69,6 +69,12 @@ async fn a_connection_works_on_tcp_if_udp_gets_no_answer() {
     pass(&mut server, &mut client, 1_000_000).await;
     pass(&mut client, &mut server, 1_000_000).await;
     assert_eq!([server.0.read, client.0.read], [1_000_000; 2]);
+    let warning = async {
+        while quic[1].silence.warned.lock().is_none() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_mins(1), warning).await.expect("nobody is told");
 }
 
 #[tokio::test]
