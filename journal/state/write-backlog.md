@@ -62,3 +62,5 @@ a payment, and shows it in its answers. It stops after 16 blocks and says why, a
 A disk that cannot keep up with the writes takes the node off duty after 16 blocks. The node could instead drop the
 backlog, and go on with state from its peers alone. But it would then hold less and less of the state, without saying so
 in time.
+
+That has not been built. `a_node_whose_state_cannot_be_written_for_long_stays_on_duty` shows the gap, and is expected to fail.

@@ -30,6 +30,20 @@ async fn assert_serves(node: &Node, world: &World, heights: RangeInclusive<u64>)
     }
 }
 
+/// A known issue. On this one thread, the walk over the headers has not begun when the block is asked for.
+#[tokio::test]
+#[should_panic(expected = "the block is refused after a start")]
+async fn a_retired_sets_block_that_was_proven_is_served_at_once_after_a_start() {
+    let mut world = World::new();
+    world.hand_over(&[], 1);
+    world.grow(300);
+    let node = world.start_full(FOLLOWER).await;
+    assert_serves(&node, &world, 1..=1).await;
+    let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), ..Options::default() });
+    node.chain.close();
+    assert!(node.chain.block(1).await.is_ok(), "the block is refused after a start");
+}
+
 /// One validator keeps the history, and no other is up.
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_blocks_of_a_retired_set_do_not_keep_the_older_ones_from_a_joiner() {
