@@ -5,6 +5,7 @@
 
 mod blobs;
 pub(crate) mod clock;
+mod connecting;
 #[cfg(test)]
 mod tests;
 
@@ -28,8 +29,8 @@ use rand::{TryCryptoRng, TryRng};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use self::blobs::Partitions;
 pub(crate) use self::blobs::journal_partition;
+use self::{blobs::Partitions, connecting::Connecting};
 use crate::{
     error::{Error, Part},
     vote_store::VoteStore,
@@ -53,6 +54,7 @@ struct Shared {
     votes: Arc<VoteStore>,
     partitions: Mutex<Partitions>,
     stopper: Mutex<Stopper>,
+    connecting: Connecting,
     failures: mpsc::UnboundedSender<Error>,
 }
 
@@ -64,9 +66,9 @@ pub(crate) fn run<T>(
 ) -> Result<T, Error> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(WORKERS).thread_stack_size(STACK_BYTES).enable_all();
-    let ((failures, mut failure), (partitions, stopper)) =
+    let ((failures, mut failure), (partitions, stopper, connecting)) =
         (mpsc::unbounded_channel(), Default::default());
-    let shared = Arc::new(Shared { votes, partitions, stopper, failures });
+    let shared = Arc::new(Shared { votes, partitions, stopper, connecting, failures });
     let context = Context {
         sockets,
         shared,
@@ -85,6 +87,10 @@ pub(crate) fn run<T>(
 }
 
 impl Context {
+    pub fn connecting(&self) -> &Connecting {
+        &self.shared.connecting
+    }
+
     pub fn votes(&self) -> &Arc<VoteStore> {
         &self.shared.votes
     }

@@ -24,6 +24,7 @@ use super::{
     backlog::{Backlog, Backlogs},
     flows::Metered,
     links::{Call, Line, Links},
+    members::Members,
 };
 use crate::runtime::Context;
 
@@ -48,6 +49,7 @@ pub(super) struct Gate<U> {
     inner: U,
     wall_clock: Arc<Context>,
     links: Arc<Links>,
+    members: Members,
     handshakes: ConcurrencyLimiter<Handshake, Guard>,
     begun: Arc<AtomicU64>,
     backlogs: Arc<Backlogs>,
@@ -70,13 +72,23 @@ impl<U> Gate<U> {
         inner: U,
         context: &Context,
         links: Arc<Links>,
+        members: Members,
         room: usize,
         backlogs: Arc<Backlogs>,
         message_cost: Duration,
     ) -> Self {
         let handshakes = Handshake::limiter(room);
         let wall_clock = Arc::new(context.on_wall_clock());
-        Self { inner, wall_clock, links, handshakes, begun: Arc::default(), backlogs, message_cost }
+        Self {
+            inner,
+            wall_clock,
+            links,
+            members,
+            handshakes,
+            begun: Arc::default(),
+            backlogs,
+            message_cost,
+        }
     }
 }
 
@@ -136,6 +148,10 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         let (links, flow) = (&self.links, self.links.downlink.flow());
         let stream = Metered(stream, flow.clone());
         let bouncer = |peer| async {
+            let address = self.members.address_of(&peer);
+            if let Some(dial) = address.and_then(|it| self.wall_clock.connecting().to(&it)) {
+                links.outwait(&peer, dial.cancelled()).await;
+            }
             links.give_way(&peer).await;
             links.make_way(&peer).await;
             bouncer(peer).await

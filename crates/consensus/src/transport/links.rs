@@ -183,6 +183,14 @@ impl Links {
         inlet.serve(take).await
     }
 
+    /// The transport refuses a peer that it is dialing, and a dial to a port that drops calls lasts until its
+    /// timeout. So that peer's call is held until the dial has `ended`, and no other is begun meanwhile.
+    pub async fn outwait(&self, peer: &PublicKey, ended: impl Future) {
+        self.returned.lock().insert(peer.clone(), Instant::now() + PEER_TIMEOUT + SLOW_TICK);
+        let _ = timeout(PEER_TIMEOUT, ended).await;
+        sleep(RELEASE).await;
+    }
+
     /// When two call each other, each transport would refuse the other. So the higher key holds the
     /// incoming call until its own has been refused.
     ///

@@ -93,6 +93,10 @@ impl Members {
         state.changed.notify_one();
     }
 
+    pub(super) fn address_of(&self, peer: &PublicKey) -> Option<Ingress> {
+        self.0.lock().addresses.get(peer).map(Address::ingress)
+    }
+
     /// Tells the transport whom to accept and whom to dial, and publishes who is connected.
     pub(super) async fn keep_connected(
         self,

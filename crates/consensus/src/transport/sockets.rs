@@ -88,6 +88,7 @@ impl runtime::Network for Context {
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
+        let _dial = self.connecting().begin(address);
         let socket = timeout(self.sockets.allow(PEER_TIMEOUT), self.sockets.connect(address)).await;
         let socket = socket.or(Err(Error::Timeout))?.or(Err(Error::ConnectionFailed))?;
         let (mut sink, mut stream, upgrade) = split(&self.sockets, socket);
@@ -98,7 +99,9 @@ impl runtime::Network for Context {
 
 impl runtime::Resolver for Context {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        Ok(self.sockets.resolve(host).await)
+        let ips = self.sockets.resolve(host).await;
+        self.connecting().names.lock().insert(host.into(), ips.clone());
+        Ok(ips)
     }
 }
 

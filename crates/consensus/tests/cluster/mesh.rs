@@ -6,15 +6,19 @@ use std::{
 };
 
 use commonware_codec::Encode;
-use commonware_cryptography::{ChaCha20Poly1305, Signer};
+use commonware_cryptography::{ChaCha20Poly1305, Signer, ed25519::PublicKey};
 use commonware_runtime::{Clock, Network as _, Runner as _, Supervisor, tokio::Runner};
 use commonware_stream::{
-    Upgrader,
+    Sender, Upgrader,
     cups::{self, Cups},
     sake::{self, Sake},
 };
 use kestrel_ledger::testing::node_key;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    task::spawn_blocking,
+    time::sleep,
+};
 
 use crate::{
     network::{BLOCK_TIME, Network},
@@ -34,6 +38,42 @@ async fn a_validator_that_cannot_be_dialed_connects_to_all_who_start_later() {
     network.all_vote([4]).await;
 }
 
+fn second_node() -> impl Upgrader<PublicKey = PublicKey> {
+    let skew = Duration::from_mins(1);
+    let signer = node_key(1).mesh().clone();
+    let sake =
+        Sake { signer, synchrony_bound: skew, max_handshake_age: skew, version: sake::Version::V1 };
+    Cups::<_, ChaCha20Poly1305>::new(sake, cups::Version::V1)
+}
+
+#[tokio::test]
+async fn a_validator_whose_port_drops_calls_is_not_refused_while_it_is_being_dialed() {
+    let mut network = Network::new(4, 0, 100);
+    // A port whose queue is full drops every further attempt, as a firewall would.
+    let port = TcpSocket::new_v4().unwrap();
+    port.bind(network.address(1)).unwrap();
+    let _full = (port.listen(0).unwrap(), TcpStream::connect(network.address(1)).await);
+    let namespace = [&network.genesis().mesh_namespace()[..], b"_STREAM"].concat();
+    let address = network.address(0);
+    network.start([0]);
+    let call = move || {
+        Runner::default().start(|context| async move {
+            let mut outcomes = Vec::new();
+            while outcomes.len() < 24 {
+                context.sleep(Duration::from_millis(700)).await;
+                let Ok((sink, stream)) = context.dial(address).await else { continue };
+                let (clock, peer) = (context.child("handshake"), node_key(0).mesh().public_key());
+                let dialing = second_node().dial(clock, &namespace, 1024, peer, stream, sink);
+                outcomes.push(dialing.await.is_ok());
+            }
+            outcomes.into_iter().filter(|is_accepted| !is_accepted).count()
+        })
+    };
+    let refused = spawn_blocking(call).await.unwrap();
+    // A call can still fall between the transport's decision to dial and the dial.
+    assert!(refused <= 3, "{refused} of 24 calls were refused");
+}
+
 #[tokio::test]
 async fn a_validator_that_floods_is_read_no_faster_for_connecting_again() {
     const LENGTH: usize = 50;
@@ -41,11 +81,7 @@ async fn a_validator_that_floods_is_read_no_faster_for_connecting_again() {
     let (began, address) = (Instant::now(), network.address(0));
     let namespace = [&network.genesis().mesh_namespace()[..], b"_STREAM"].concat();
     network.start([0]);
-    let skew = Duration::from_mins(1);
-    let signer = node_key(1).mesh().clone();
-    let sake =
-        Sake { signer, synchrony_bound: skew, max_handshake_age: skew, version: sake::Version::V1 };
-    let upgrader = Cups::<_, ChaCha20Poly1305>::new(sake, cups::Version::V1);
+    let upgrader = second_node();
     // Data on the channel of votes, for a later epoch.
     let vote = (0u8, 0u8, vec![9u8; LENGTH]).encode();
 
