@@ -44,12 +44,16 @@
 - [A failed `stat` hid that data was copied](bug-failed-stat-hid-a-copy.md). An error counted as "no stamp", and the same start then replaced the evidence.
 - [A failed sync of the votes ended the node with a crash](bug-failed-sync-aborts.md). An error of the disk under `data/consensus` gave a panic, a backtrace and signal 6.
 - [A failover could not end a halt in which another validator had restarted](bug-failover-cannot-end-a-halt.md). A restarted validator waited for the attestation of a promoted standby that nobody could call.
+- [When two thirds restart together, the others lead for a minute](bug-few-lead-after-a-restart.md). If f of the f + 1 validators that did not restart are faulty, there may be no block for that minute.
 - [A standby that had once signed passed for a good disk](bug-former-primary-passed-for-a-good-disk.md). Its votes ended at the last failover, and it vouched for them as the key's newest.
 - [A full disk was reported as an unreadable store of blocks](bug-full-disk-under-another-name.md). A validator that started on a full disk could end with `consensus cannot read its store of blocks`.
 - [A file that had grown aborted every start](bug-grown-file-aborts-every-start.md). Several files were read into as much memory as their size said.
 - [A long halt outlasted the liar, the slow disk or the crashes that had caused it](bug-halt-outlasts-a-liar-or-a-disk.md). A resting chain could wait five minutes, or a hundredth of a longer halt, after any of these causes had ended.
 - [A halt went on for minutes after the congestion that caused it](bug-halt-outlasts-congestion.md). In a long halt each validator pings the others.
 - [A liar that showed a final header and kept its block halted the chain](bug-header-without-its-block.md). When a node has verified a final header and its block has not come within a second, it gives the certificate to the engine, which fetches the block from its voters.
+- [During a halt at an epoch's end, nobody was blocked for invalid pieces](bug-invalid-pieces-excused.md). From the first sight of an epoch's last block, every invalid piece was excused.
+- [A lagging leader could stream transfers that no longer applied](bug-lagging-leader-streamed-stale-transfers.md). A leader that could not get one of the blocks above its head drafted as if that block did not exist.
+- [At an epoch's end, a leader could close the next epoch's stream](bug-leader-closed-the-wrong-stream.md). A leader sent its block's header in the wrong turn, so nobody could vote for it.
 - [A leap outlives its epoch's keys](bug-leap-outlives-its-scheme.md). The store of recent blocks is given one leap at a time, and the validators' keys for that leap are kept until the store has checked it.
 - [A leap to a tip that was only in memory](bug-leap-to-a-tip-in-memory.md). Consensus skips ahead to a tip from peers, which we call a leap, only once the archive has synced that tip.
 - [Leases did not count a suspension](bug-leases-slept-with-the-machine.md). A primary whose machine woke from a suspension still counted on leases that its peers had long let go.
@@ -72,6 +76,7 @@
 - [Without birth times, `chown` passed for a copy, and a copy for the original](bug-stamps-without-birth-times.md). The time of an inode's last change stood in for its birth, and the stamp of each vote did nothing.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.
+- [The evidence for a vote did not name its fees](bug-transition-without-its-tariff.md). An execution under one protocol's fees could pass for one under another's.
 - [A second process passed for a restart](bug-twin-passed-for-a-restart.md). A young process was answered at once if the last connection with its key had been reset.
 - [A log of votes that had lost its end passed for whole](bug-vote-log-lost-its-end.md). Zeros at the end of the log look like a write that a power cut prevented, so sent votes were forgotten in silence.
 - [A validator whose vote log was gone did not count as blank](bug-vote-log-that-is-gone.md). With a mark of a vote above the tip and no log, a start now counts those votes as lost, as it did for a log of junk.

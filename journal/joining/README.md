@@ -42,6 +42,7 @@
 - [Without a quorum, a joiner never became complete](bug-no-completion-without-a-quorum.md). A node now jumps to the state that its one peer serves, whether or not a quorum is in reach.
 - [Offers that brought nothing kept the sweep from a part of the state](bug-offers-starved-the-sweep.md). While the fill has had no supply for 3 s, a scan of the sweep now drops the queued offers first.
 - [One stranger could stop the fill of every follower](bug-one-stranger-stops-the-fill.md). What validators give a crowd of followers is shared among origins.
+- [A joiner's vote waited for peers, for paths that were on its own disk](bug-vote-waited-for-its-own-paths.md). With stalled peers, a vote waited up to 2 s for paths in sparse cells.
 
 ## Replaced
 

@@ -23,6 +23,7 @@
 
 ## Bugs
 
+- [Nothing said that UDP was blocked](bug-blocked-udp-went-unsaid.md). Validators stayed on TCP, which all but stops where packets are lost, and their operators were not told.
 - [Clients of the API took the places that followers need for their polls](bug-clients-took-followers-places.md). How it showed.
 - [A validator behind NAT counted in the margin](bug-closed-state-port.md). Validators call each other's state ports in turn.
 - [One stranger could make a validator dial it until it crashed](bug-dialling-without-end.md). A node greets at most four learned addresses a second, in equal parts by who named them.
@@ -36,6 +37,7 @@
 - [The mesh never found a path that drops large packets](bug-mesh-never-found-a-narrow-path.md). The mesh now reports its stalled connections too, from either end.
 - [A name stuck to the machine that it had left](bug-name-stuck-to-the-wrong-node.md). A connection looks its name up again every 15 s, and ends if the address is gone or the wrong node answers.
 - [Where UDP passed a handshake but not a block, the chain all but stopped](bug-no-way-back-from-bad-udp.md). A QUIC connection that does not deliver is ended, and if its replacement fails too, that path is left to TCP for a while.
+- [A validator whose port dropped calls was slow to get its links](bug-port-that-drops-calls.md). Its last link came after a median of 15.2 s, and at most 31.2 s.
 - [A standby fetched nothing from its primary](bug-standby-never-called-its-primary.md). A node greets its own advertised address if that is a validator's, and uses it if another process answers.
 - [One faulty validator could take every other validator's disk](bug-validator-took-the-disks.md). Validators are now charged for the disk's time too, beyond a short wait that is free, and so are searches by hash and short subtrees.
 - [One address could shut all others out of a port](bug-work-that-could-not-wait.md). At the state port every call passes the rate limit on its own, also in a connection's first bytes.

@@ -44,6 +44,7 @@
 - [A folder that could not be listed ended every start](bug-folder-that-cannot-be-listed.md). One damaged byte in the list of names of `data/chain`, `data/state` or `data/consensus` ended every start.
 - [An upgraded follower kept the old format's number](bug-follower-kept-the-old-format.md). So `385e602` still ran on data that it misreads.
 - [Two founders could share an address](bug-founders-shared-an-address.md). `kestrel genesis` now refuses two candidates that name the same host and port.
+- [Founders with another limit or protocol were never told](bug-founders-with-other-settings.md). Genesis files that differed only in `block_limit` or `protocol` had one chain id, and nothing said why their validators did not meet.
 - [`kestrel validator` used only one of its nodes](bug-governing-through-one-node.md). Changes, `list` and `checkpoint` went through whichever node answered first.
 - [Half a restore passed for a whole state](bug-half-a-restore-called-sound.md). A killed restore could leave a sealed state without half of its accounts, which `db verify` called sound and `db snapshot` copied.
 - [After half a restore, a command deleted another disk](bug-half-restore-deleted-another-disk.md). If an old disk was mounted after a restore had been cut short, `db set-aside` deleted its state and blocks.

@@ -13,8 +13,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | An earlier `kestrel send` that rewrites a key's record probably drops `earlier`, and the tickets with it | Read | Kill a payment of this build, pay with `441817a2`, and resume by the ticket |
 | If the hole is the root, one cell that is lost everywhere may keep all other accounts from being rebuilt | Read | Destroy every state, and give the nodes a backup that lacks one cell |
 | A validator's disk may pass for a good one if it is that of a twin that stood aside | Other old disks did | Restart a quorum so, cut off from the rest |
-| Founders whose genesis files differ only in `block_limit` have one chain id | Read | Found a chain so, and fill its blocks |
-| Drafts across an epoch's end or a switch [gave one way to a wrong vote](../runs/attacking-the-faster-node.md). A `Transition` still does not name its tariff | Read | Switch the protocol under load, with both fees and late slices |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
 ## Seen, and not explained
@@ -66,7 +64,7 @@ These are older. A later pass explains none of them.
 ## Causes that a review expects to breed more bugs
 
 - **The rules of a block are derived in several places:** its protocol from the lineage, the roster or a checkpoint, and the account fee in the ledger, the mempool and the roll. A `Switch` remembers one step, so a third protocol will make some of those wrong.
-- **Work done ahead shares one slot with the real work:** `Builder::outgoing`, `Relay::coming` and the mempool's round. Each was safe while "ahead" meant the next view of the same epoch.
+- **Work done ahead shares one slot with the real work:** `Relay::coming` and the mempool's round. Each was safe while "ahead" meant the next view of the same epoch.
 - **Constants hide whole paths from small runs:** `SPARSE_CELL_DEPTH`, `MANY_TRANSFERS` and `RECENT_BLOCKS`.
 - **Tests check overflow and `debug_assert`, and a release does neither.**
 
