@@ -242,3 +242,43 @@ fn founders_keys_that_are_copied_into_new_homes_do_not_begin_the_chain_again() {
     }
     start_three_that_wait(&shell);
 }
+
+/// Expected to fail: see `docs/known-issues.md`. A home that was away is also what an image of it would be.
+#[test]
+#[should_panic(expected = "they go on from their backups")]
+fn primaries_that_were_away_while_their_keys_signed_do_not_take_the_chain_back() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    for nodes in [1..2, 2..4] {
+        in_homes(&shell, nodes, "mkdir away && mv data trust away");
+        run_for_a_while(&shell);
+    }
+    in_homes(&shell, 1..4, "rm -r data trust && mv away/* .");
+    start_three_that_wait(&shell);
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "they go on from their backups")]
+fn whole_homes_from_before_the_first_start_do_not_begin_the_chain_again() {
+    let shell = Shell::with_testnet("--copy-state");
+    in_homes(&shell, 1..4, "cp -a data new");
+    run_for_a_while(&shell);
+    in_homes(&shell, 1..4, "rm -r data trust && mv new data");
+    start_three_that_wait(&shell);
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the copies halt the chain")]
+fn validators_that_are_all_copied_at_one_stop_go_on() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    in_homes(&shell, 0..4, "cp -a data new && rm -r data && mv new data");
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node3", |status| {
+        let waits = shell.read("net/node3.log").contains("too many validators have empty disks");
+        assert!(!waits, "the copies halt the chain");
+        status["voting"] == true
+    });
+}
