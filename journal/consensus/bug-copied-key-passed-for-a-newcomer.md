@@ -7,6 +7,7 @@
 **Cause.** `init` marks a home whose key it has just made, with an empty file that named no key.
 
 **Fix.** It writes [the name of the key](bug-disk-of-another-key.md) before the mark, so a start with another key is blank, as after `init --key`.
+At first a restore that failed deleted that name and left the mark. `bad_input_changes_nothing_and_a_second_backup_repairs_the_first` caught that.
 
 **Cost.** Founders must give their keys to `init`. A home that an earlier release has made, and that has never run, names no key.
 

@@ -43,7 +43,10 @@ fn put_votes_away(folder: &Path, away: &Path) -> io::Result<()> {
 }
 
 fn others(folder: &Path, own: &MeshKey) -> io::Result<Vec<PathBuf>> {
-    let key = |it: &Path| it.file_name()?.to_str()?.strip_prefix(OWNER)?.parse::<MeshKey>().ok();
     let files = list_if_there(folder)?.into_iter();
-    Ok(files.filter(|file| key(file).is_some_and(|it| it != *own)).collect())
+    Ok(files.filter(|file| named_key(file).is_some_and(|it| it != *own)).collect())
+}
+
+pub(super) fn named_key(file: &Path) -> Option<MeshKey> {
+    file.file_name()?.to_str()?.strip_prefix(OWNER)?.parse().ok()
 }

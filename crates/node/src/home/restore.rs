@@ -13,6 +13,7 @@ use super::{
     Home, HomeError, RESTORED_FILE, create_durably, data_folders,
     folders::{list, present},
     names::own_entries,
+    owner::named_key,
 };
 
 /// The folder in a backup that is an archive of blocks.
@@ -79,7 +80,10 @@ impl Home {
     pub(super) fn clear_data(&self) -> io::Result<()> {
         for folder in present(data_folders(&self.data).skip(1))? {
             let mut files = files_in(&folder)?;
-            files.retain(|file| !file.ends_with(NEWCOMER_FILE));
+            // The mark of a newcomer stays, and so must the name of its key.
+            if files.iter().any(|file| file.ends_with(NEWCOMER_FILE)) {
+                files.retain(|file| !file.ends_with(NEWCOMER_FILE) && named_key(file).is_none());
+            }
             files.sort_by_key(|file| file.ends_with(RESTORING_FILE));
             files.iter().try_for_each(fs::remove_file)?;
             sync_folder(&folder)?;
