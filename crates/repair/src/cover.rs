@@ -1,6 +1,6 @@
 //! The newest copy that has been seen of each key below a position. No I/O.
 
-use kestrel_trie::{Fragment, Key, Leaf, Node, Position, View};
+use kestrel_trie::{Fragment, Hash, Key, Leaf, Node, Position, View};
 
 /// All the leaves that were below a position at some height.
 pub(crate) struct Patch<'a> {
@@ -16,8 +16,12 @@ pub(crate) struct Cover {
 }
 
 enum Part {
-    Unknown,
-    Known { height: u64, leaves: Vec<Leaf> },
+    /// With the newest height at which its hash was seen, and that hash.
+    Unknown(Option<(u64, Hash)>),
+    Known {
+        height: u64,
+        leaves: Vec<Leaf>,
+    },
     Split(Box<[Part; 2]>),
 }
 
@@ -28,7 +32,7 @@ pub(crate) fn overlap(one: Position, other: Position) -> Option<Position> {
 
 impl Cover {
     pub fn new(position: Position) -> Self {
-        Self { position, top: Part::Unknown }
+        Self { position, top: Part::Unknown(None) }
     }
 
     /// Takes each whole subtree of `fragment`, which is true of `height`, unless as new a copy is here.
@@ -47,6 +51,23 @@ impl Cover {
         let mut count = 0;
         self.top.each_known(&mut |leaves| count += leaves.len());
         count
+    }
+
+    /// Its two halves, if it has a copy of all but a few subtrees.
+    pub fn halves(self, most_gaps: usize) -> Result<[Self; 2], Self> {
+        let (at, has_few_gaps) = (self.position.children(), self.top.gaps() <= most_gaps);
+        match self.top {
+            Part::Split(halves) if has_few_gaps => {
+                let [left, right] = *halves;
+                Ok([Self { position: at.0, top: left }, Self { position: at.1, top: right }])
+            }
+            _ => Err(self),
+        }
+    }
+
+    /// If it has no copy at all: a height, and the hash that its position had then.
+    pub fn old_hash(&self) -> Option<(u64, Hash)> {
+        if let Part::Unknown(seen) = self.top { seen } else { None }
     }
 
     /// How many levels further down subtrees have fewer than `most` leaves, to judge by the densest one here.
@@ -92,7 +113,14 @@ impl Part {
             return true;
         }
         let nodes = match node.view() {
-            View::Stub => return false,
+            View::Stub => {
+                if let Self::Unknown(seen) = self
+                    && seen.is_none_or(|(seen, _)| seen < height)
+                {
+                    *seen = Some((height, node.hash()));
+                }
+                return false;
+            }
             View::Branch(left, right) => (left, right),
             View::Empty | View::Leaf(_) => (node, node),
         };
@@ -103,7 +131,7 @@ impl Part {
     fn split(&mut self, position: Position) -> &mut [Self; 2] {
         let halves = match self {
             Self::Split(halves) => return halves,
-            Self::Unknown => [Self::Unknown, Self::Unknown],
+            Self::Unknown(_) => [Self::Unknown(None), Self::Unknown(None)],
             Self::Known { height, leaves } => <[_; 2]>::from(position.split(leaves))
                 .map(|leaves| Self::Known { height: *height, leaves: leaves.to_vec() }),
         };
@@ -111,9 +139,17 @@ impl Part {
         self.split(position)
     }
 
+    fn gaps(&self) -> usize {
+        match self {
+            Self::Unknown(_) => 1,
+            Self::Known { .. } => 0,
+            Self::Split(halves) => halves.iter().map(Self::gaps).sum(),
+        }
+    }
+
     fn each_known(&self, visit: &mut impl FnMut(&[Leaf])) {
         match self {
-            Self::Unknown => {}
+            Self::Unknown(_) => {}
             Self::Known { leaves, .. } => visit(leaves),
             Self::Split(halves) => halves.iter().for_each(|half| half.each_known(visit)),
         }
@@ -127,7 +163,7 @@ impl Part {
     ) -> Result<(), Position> {
         let Some(position) = overlap(at, within) else { return Ok(()) };
         match self {
-            Self::Unknown => return Err(position),
+            Self::Unknown(_) => return Err(position),
             Self::Known { height, leaves } => {
                 patches.push(Patch { position, height: *height, leaves: position.select(leaves) });
             }

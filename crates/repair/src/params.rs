@@ -121,3 +121,6 @@ pub const SEAL_TIME: Duration = Duration::from_secs(1);
 /// A node seals at its upgrade, so few blocks of the earlier build lie above a piece. A roll tries so many
 /// heights at which those may end, each for a few sweeps, and the next roll goes on from there.
 pub(crate) const UPGRADE_GUESSES: usize = 4;
+
+/// A chunk is rebuilt around so many subtrees of which nobody has a copy.
+pub(crate) const MOST_LOST_CELLS: usize = 64;

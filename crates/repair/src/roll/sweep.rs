@@ -16,7 +16,7 @@ use super::top::Top;
 use crate::cover::Cover;
 use crate::effects::scan::{Scan, Unread};
 use crate::effects::sum::Effect;
-use crate::params::{LEAF_BYTES, MOST_REPORTED, RECENT_BLOCKS, WIDTH};
+use crate::params::{LEAF_BYTES, MOST_LOST_CELLS, MOST_REPORTED, RECENT_BLOCKS, WIDTH};
 use crate::report::Missing;
 use crate::shared::Shared;
 
@@ -130,6 +130,10 @@ impl<'a, 'b> Sweep<'a, 'b> {
             }
             Err(Unfit::TooManyEffects) => Box::pin(self.divide(position, 1)).await?,
             Err(Unfit::Overtaken) => return Err(Stop::Overtaken),
+            Err(Unfit::Lacks(keys @ Missing::Keys(_))) if self.roll.sink.is_none() => {
+                self.lacks(keys);
+                Box::pin(self.go_around_gaps(cover)).await?;
+            }
             Err(Unfit::Lacks(missing)) => {
                 self.lacks(missing);
                 self.tops.extend(self.around(position).map(|hole| (hole, None)));
@@ -141,6 +145,40 @@ impl<'a, 'b> Sweep<'a, 'b> {
             self.rebuild().await?;
         }
         if room.is_used_up() { Err(Stop::Overtaken) } else { Ok(()) }
+    }
+
+    /// Takes what a `cover` has beside the keys that it lacks. If no block has touched those, their old hash
+    /// stands in for them in the top of their hole.
+    async fn go_around_gaps(&mut self, cover: Cover) -> Result<(), Stop> {
+        let gap = match cover.halves(MOST_LOST_CELLS) {
+            Err(gap) => gap,
+            Ok(halves) => {
+                for half in halves {
+                    let is_given_up =
+                        self.around(half.position).is_some_and(|it| self.is_given_up(it));
+                    if !is_given_up && !self.holes.at(half.position).is_empty() {
+                        self.take(half).await?;
+                    }
+                }
+                return Ok(());
+            }
+        };
+        let (position, Some(hole)) = (gap.position, self.around(gap.position)) else {
+            return Ok(());
+        };
+        if let Some((height, hash)) = gap.old_hash()
+            && let last = self.holes.height
+            && fetch(self.roll.shared, height + 1..=last, &mut self.lost_block).await.is_ok()
+            && let Ok(Some(effects)) = self.scan.effects(position, &[height], last, 1).await
+            && effects.is_empty()
+        {
+            // The parts of a top must come in order.
+            self.rebuild().await?;
+            self.note(hole, Rebuilt::Part(Top::stub(NodeId { position, hash })));
+        } else {
+            self.tops.insert(hole, None);
+        }
+        Ok(())
     }
 
     /// With an account fee, starts to ask anew who paid it if `cover` has the oldest piece so far.

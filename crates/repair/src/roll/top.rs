@@ -46,6 +46,11 @@ impl Top {
         Self { leaves, stubs, corrections }
     }
 
+    /// That of a chunk of which only the hash is known.
+    pub fn stub(chunk: NodeId) -> Self {
+        Self { stubs: vec![chunk], ..Self::default() }
+    }
+
     /// They must come in key order.
     pub fn append(&mut self, next: Self) {
         self.leaves.extend(next.leaves);

@@ -595,3 +595,40 @@ fn pieces_beyond_the_working_set_are_found_and_put_together() {
         assert!(run.world.process(0).unwrap().store.is_complete());
     });
 }
+
+/// Every state is lost, and the only backup lacks a few accounts, which a later block has or has not `touched`.
+fn rebuilds_all_but_a_lost_cell(touched: bool) {
+    simulate(async {
+        let mut run = Run::new(Setup { nodes: 1, ..FOUR }, 0);
+        run.inflict(0, KILL).await;
+        (0..4).for_each(|_| run.grow(10, 0..1));
+        let [old, new] = [0, 4].map(|height| run.world.ledger.lock().state(height));
+        let is_touched = |it: &Position| it.select(old.leaves()) != it.select(new.leaves());
+        let mut cells = old.leaves().iter().skip(900).map(|leaf| Position::of(&leaf.key, 6));
+        let lost = cells.find(|it| is_touched(it) == touched).unwrap();
+        let keys = old.leaves().iter().map(|leaf| leaf.key).filter(|key| !lost.covers(key));
+        let disk = MemoryDisk::new();
+        let store = Store::open_on(disk.clone(), STORE).unwrap();
+        store.jump(0, old.hash()).unwrap();
+        store.import(&[old.prove(Position::ROOT, &Vec::from_iter(keys)).unwrap()]).unwrap();
+        (0..200).for_each(|_| _ = store.maintain().unwrap());
+        run.world.machine(0).backup = Some(disk);
+        run.start(0);
+        run.wait(30 * SECOND).await;
+        let held = run.world.process(0).unwrap().store.check().unwrap().leaves as usize;
+        let others = new.leaves().len() - lost.select(new.leaves()).len();
+        assert_eq!(held, others, "sound accounts were not rebuilt");
+    });
+}
+
+#[test]
+fn a_cell_that_is_lost_everywhere_keeps_no_other_from_being_rebuilt() {
+    rebuilds_all_but_a_lost_cell(false);
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "sound accounts were not rebuilt")]
+fn a_lost_cell_that_has_changed_since_keeps_no_other_from_being_rebuilt() {
+    rebuilds_all_but_a_lost_cell(true);
+}

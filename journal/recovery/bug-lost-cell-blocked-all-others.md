@@ -1,0 +1,15 @@
+# One lost cell kept all other accounts from being rebuilt
+
+**If every state was lost and the only backup lacked a few accounts, a roll stored nothing at all.** It now rebuilds the rest, unless a later block has touched the lost keys.
+
+**How it showed.** A review of the code suspected it. In the simulator, 0 of 1,979 sound accounts came back.
+
+**Cause.** A store takes only what hashes to a node that it knows, and it knew only the root. One gap gave up its whole chunk, and so the top of its hole.
+
+**Fix.** A chunk with up to 64 gaps is divided around them. The pieces show each gap's old hash, which stands in for it if no block since has touched its keys. The root still checks the result.
+
+**Cost.** A roll may now read blocks for a hole that it then gives up. `db restore` still refuses such a backup, so name it under `backups`.
+
+**What stays open.** If a block has touched the lost keys, their present hash is unknown. Every other account's path to the root passes that hash, so none can be verified or proven. Nothing is deleted.
+
+**Tests.** `a_cell_that_is_lost_everywhere_keeps_no_other_from_being_rebuilt` fails without the fix. `a_lost_cell_that_has_changed_since_keeps_no_other_from_being_rebuilt` is an expected failure.
