@@ -65,6 +65,16 @@ impl Chain {
         self.shared.copies.declared_lost.lock().extend(set_of(heights));
     }
 
+    /// Whether all the blocks that it lacks are declared lost, and no peer offers any of them.
+    pub fn lacks_only_lost_blocks(&self) -> bool {
+        let (shared, wanted) = (&self.shared, wanted_blocks(&self.shared));
+        let is_read = shared.archive.blocks.inventory().unchecked(kept(shared)).is_empty();
+        is_read
+            && self.is_current()
+            && wanted.is_some_and(|it| it.is_empty())
+            && self.lacking_history().is_some_and(|all| all.iter().all(|it| it.offers == 0))
+    }
+
     /// Whether this node is set to keep every block.
     pub fn keeps_all_blocks(&self) -> bool {
         self.shared.keep_blocks.is_none()

@@ -1,5 +1,7 @@
 //! The flags that say which node to ask, and which chain to believe.
 
+mod resident;
+
 use std::{
     collections::HashMap,
     env, fs,
@@ -14,6 +16,8 @@ use kestrel_client::{Client, Error, Nodes, Validators, VerifyingClient};
 use kestrel_ledger::{Checkpoint, Genesis, Trust, unix_ms};
 use kestrel_node::{config::Listen, home};
 use parking_lot::Mutex;
+
+pub use self::resident::Resident;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Node and chain")]
@@ -117,14 +121,15 @@ impl Remote {
 
     /// The same, and the node of `$KESTREL_HOME` if only `$KESTREL_API` has put another before it. A recipe
     /// that waits for a node then acts on that home.
-    pub fn nodes_that_may_be_meant(&self) -> Result<Vec<Client>> {
-        let mut clients = vec![self.client()?];
+    pub fn nodes_that_may_be_meant(&self) -> Result<Vec<(Client, Option<Resident>)>> {
+        let mut nodes = vec![(self.client()?, None)];
         let is_of_a_node = |home: &PathBuf| home.join(home::CONFIG_FILE).exists();
         if let Some(home) = self.home().filter(|it| self.api.is_empty() && is_of_a_node(it)) {
-            clients.push(Self::of_home(&home).client()?);
+            let client = Self::of_home(&home).client()?;
+            nodes.retain(|(other, _)| other.url() != client.url());
+            nodes.push((client, Some(Resident::of(&home)?)));
         }
-        clients.dedup_by(|one, other| one.url() == other.url());
-        Ok(clients)
+        Ok(nodes)
     }
 
     /// All of the nodes. With only one, its failure is the command's error and needs no warning.

@@ -9,7 +9,7 @@ use kestrel_node::health::{self, Verdict};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    remote::{Remote, explain},
+    remote::{Remote, Resident, explain},
     setup::parse_seconds,
 };
 
@@ -61,22 +61,27 @@ fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let clients = self.remote.nodes_that_may_be_meant()?;
-        let waits = clients.iter().map(async |client| match self.wait_on(client).await {
-            Err(error) if clients.len() > 1 => Err(error.context(format!(
-                "KESTREL_API and KESTREL_HOME each name a node, and one is {}",
-                client.url()
-            ))),
-            outcome => outcome,
+        let waits = clients.iter().map(async |(client, resident)| {
+            match self.wait_on(client, resident.as_ref()).await {
+                Err(error) if clients.len() > 1 => Err(error.context(format!(
+                    "KESTREL_API and KESTREL_HOME each name a node, and one is {}",
+                    client.url()
+                ))),
+                outcome => outcome,
+            }
         });
         try_join_all(waits).await.map(drop)
     }
 
-    async fn wait_on(&self, client: &Client) -> Result<()> {
+    async fn wait_on(&self, client: &Client, resident: Option<&Resident>) -> Result<()> {
         let (began, mut reported, mut holds_since) = (Instant::now(), Instant::now(), None);
         loop {
             // A wait outlives a restart of the node.
             let overview =
                 client.overview().await.map_err(|it| format!("{:#}", explain(client, it)));
+            let overview = overview.and_then(|it| {
+                resident.map_or(Ok(()), |resident| resident.has_given(&it.status)).map(|()| it)
+            });
             let must_last = match (self.condition, &overview) {
                 (Some(Condition::SafeToStop | Condition::SafeToWipe), Ok(it)) => {
                     NEWS_ARRIVES + NEWS_PER_FAULT * it.status.max_faulty as u32

@@ -84,6 +84,7 @@ pub fn durable(status: &Status) -> Verdict {
 /// It has every block on its own disk, and is set to keep them.
 pub fn keeps_the_history(status: &Status) -> Verdict {
     durable(status)?;
+    require(status.history_blocks_left == Some(0), "it lacks blocks that are declared lost")?;
     require(status.keeps_all_blocks, "it has history_blocks, or runs a release that does not say")
 }
 
@@ -239,6 +240,13 @@ mod tests {
 
     fn allows(status: Status) -> (bool, bool) {
         (safe_to_stop(&status).is_ok(), safe_to_wipe(&status, &CHECKED).is_ok())
+    }
+
+    /// Expected to fail: see `docs/known-issues.md`.
+    #[test]
+    #[should_panic(expected = "not in touch with the chain")]
+    fn a_follower_may_stop_during_a_halt() {
+        safe_to_stop(&Status { role: Role::Follower, ready: false, ..joiner(2) }).unwrap();
     }
 
     #[test]

@@ -119,3 +119,11 @@ fn the_headers_of_an_earlier_release_count_only_as_far_as_it_has_sent_them() {
     }
     assert_eq!(Vec::from_iter(offers.count(rule()).spare_headers()), [1..=6, 10..=40]);
 }
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "it can never be wiped")]
+fn a_validator_whose_old_blocks_three_followers_keep_can_be_wiped() {
+    let spare = spare_once_shown(keepers(&[7, 8, 9]), Rule { is_validator: true, ..rule() });
+    assert_eq!(spare, set_of(1..=40), "it can never be wiped");
+}

@@ -9,7 +9,7 @@ use kestrel_client::Role;
 use kestrel_node::home::{DATA_DIR, PROMOTE_FILE};
 use tokio::time::{sleep, timeout};
 
-use crate::remote::{Remote, explain};
+use crate::remote::{Remote, Resident, explain};
 
 const POLL: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -26,6 +26,7 @@ impl Args {
         let client = Remote::of_home(&self.home).client()?;
         let status = async || client.status().await.map_err(|error| explain(&client, error));
         let (before, request) = (status().await?, self.home.join(DATA_DIR).join(PROMOTE_FILE));
+        Resident::of(&self.home)?.has_given(&before).map_err(anyhow::Error::msg)?;
         ensure!(
             before.role == Role::Validator,
             "this node is still starting, or its key is not in the set: see `kestrel status`"

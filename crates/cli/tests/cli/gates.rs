@@ -58,6 +58,8 @@ fn a_keeper_is_not_ready_without_its_blocks_until_it_finds_them_or_they_are_decl
     fleet.set(5, "lost_blocks", Some(&unfound));
     fleet.start([5]);
     fleet.await_ready(5);
+    fleet.wait(5, "--for durable");
+    fleet.shell.fails("wait --for history --timeout 0s --home net/node5", "gave up");
 
     fleet.set(5, "lost_blocks", None);
     fleet.wipe(5);
@@ -221,4 +223,19 @@ fn a_wait_goes_by_the_node_of_the_home_too_if_the_environment_names_another() {
     fleet.shell.fails("wait --height 1 --timeout 0s", &fleet.shell.api(3));
     fleet.start([3]);
     fleet.shell.ok("wait --height 1 --timeout 2m");
+}
+
+#[test]
+fn a_wait_takes_no_other_node_at_the_address_of_its_home_for_its_own() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300");
+    fleet.start(0..3);
+    fleet.wait(0, "--height 1");
+    fleet.shell.ok("testnet other --validators 4 --accounts 301");
+    for (home, reason) in [("net/node3", "another key"), ("other/node0", "another chain")] {
+        fleet
+            .shell
+            .write(&format!("{home}/config.toml"), fleet.shell.read("net/node0/config.toml"));
+        fleet.shell.fails(&format!("wait --height 1 --timeout 0s --home {home}"), reason);
+        fleet.shell.fails(&format!("validator promote --home {home}"), reason);
+    }
 }

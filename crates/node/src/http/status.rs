@@ -45,7 +45,8 @@ impl Api {
             status.history_bytes_left = missing.map_or(0, |(_, bytes)| bytes);
             status.keeps_all_blocks = node.chain.keeps_all_blocks();
             status.history_copies = history_copies(&node.chain, !status.fill_off);
-            status.durable &= status.history_blocks_left == Some(0);
+            let is_declared = |left| left == 0 || node.chain.lacks_only_lost_blocks();
+            status.durable &= status.history_blocks_left.is_some_and(is_declared);
             let estimate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
             let estimate = estimate.filter(|_| !status.complete && !status.fill_off);
             status.fill_rate = estimate.as_ref().map_or(0.0, |it| it.rate);

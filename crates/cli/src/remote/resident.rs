@@ -1,0 +1,36 @@
+//! Tells the node of a home from any other that has its address, which a stopped node leaves free.
+
+use std::path::Path;
+
+use anyhow::Result;
+use kestrel_client::Status;
+use kestrel_ledger::{ChainId, Genesis, MeshKey};
+use kestrel_node::{
+    health::Verdict,
+    home::{GENESIS_FILE, KEY_FILE, Secret, read_json},
+};
+
+pub struct Resident {
+    chain_id: ChainId,
+    /// `None` for a user who may not read it.
+    key: Option<MeshKey>,
+}
+
+impl Resident {
+    pub fn of(home: &Path) -> Result<Self> {
+        let chain_id = *read_json::<Genesis>(&home.join(GENESIS_FILE))?.chain_id();
+        let key = Secret::read(&home.join(KEY_FILE)).ok().map(|it| it.node_key().mesh_key());
+        Ok(Self { chain_id, key })
+    }
+
+    pub fn has_given(&self, status: &Status) -> Verdict {
+        let other = if status.chain_id.is_some_and(|it| it != self.chain_id) {
+            "chain"
+        } else if self.key.zip(status.mesh_key).is_some_and(|(own, its)| own != its) {
+            "key"
+        } else {
+            return Ok(());
+        };
+        Err(format!("the node at this home's API address has another {other}: free that port"))
+    }
+}
