@@ -35,6 +35,7 @@
 - [On a full disk, `history_blocks` no longer freed room](bug-full-disk-kept-old-blocks.md). The fix for missed blocks moved the deletion of old blocks behind the store's first write, which ends a start on a full disk.
 - [A hidden final block made old answers pass for current ones](bug-hidden-finality.md). A validator vouches for its tip only if no block above it can be final on its own vote, whether this process cast that vote or an earlier one.
 - [A stranger served history without its certificates](bug-history-without-certificates.md). A peer could pass on the true old blocks and leave out their certificates.
+- [An incomplete node could not free its full disk](bug-incomplete-node-on-a-full-disk.md). `history_blocks` freed nothing on such a node, so it exited at each start.
 - [After a power cut, the index of transfers came back late](bug-index-after-a-power-cut.md). The files of the index were never synced, so a power cut could take many of them, and making them again took longer than the 5 s that are promised.
 - [On busy cores, a restarted node was slow to find its transfers again](bug-index-on-busy-cores.md). After a start, the first 128 blocks that the index lacks are indexed at the priority of answers.
 - [A height whose state was kept was called `gone`](bug-kept-height-called-gone.md). Its proof needs a certificate, which went with the block when `history_blocks` was below `retain_blocks`.

@@ -39,6 +39,7 @@
 - [A follower counted copies of the state by hearsay](bug-hearsay-of-the-state.md). Two of seven validators could tell a follower that all seven held the state, and its only copy was wiped.
 - [A hung folder in `backups` stalled every client](bug-hung-backup-stalled-clients.md). One request for an old block, while a file server was away, silenced all streams of payments on that node.
 - [Declaring blocks lost gave up their headers too](bug-lost-blocks-gave-up-their-headers.md). With `lost_blocks`, a node was ready without headers that few others had.
+- [One lost cell kept all other accounts from being rebuilt](bug-lost-cell-blocked-all-others.md). If every state was lost and the only backup lacked a few accounts, a roll stored nothing at all.
 - [A lost run hid a machine's sound pieces from its peers](bug-lost-run-hid-sound-pieces.md). A node whose newest piece had lost its cells was too slow to say that it had others, so the state was not rebuilt.
 - [Many gaps hid the blocks below them](bug-many-gaps-hid-older-blocks.md). A new node never copied the sound blocks below the highest 256 ranges of a damaged archive.
 - [Mending from rotten peers fetched too much](bug-mending-from-rotten-peers.md). Changes that rebuild a subtree with the wrong hash are kept as a guess, and a chunk that is too large to repair is divided.
@@ -46,6 +47,7 @@
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
 - [A returning node filled its disk with old blocks](bug-old-blocks-filled-the-disk.md). A node with a short history fetched every block above its old pieces, ran out of room, and never started again.
 - [One host with three addresses made a wiped node ready](bug-one-host-made-a-node-ready.md). A follower counted each address of a peer as a copy, and was ready without blocks that one machine had.
+- [A validator cannot be wiped if only followers share its old blocks](bug-only-followers-keep-a-validators-blocks.md). `safe-to-wipe` then never passes.
 - [Peers counted a state that its holder did not call complete](bug-peers-counted-an-incomplete-state.md). A validator told the mesh that it was complete while its own status said otherwise.
 - [Pieces beyond the working set were not put together](bug-pieces-beyond-the-working-set.md). If the last copies lay on more than eight followers, the state did not come back.
 - [A wiped follower was ready before it had met the other followers](bug-ready-before-meeting-the-keepers.md). For about a second after its start, a keeper with no old block passed `/health/ready`.

@@ -11,7 +11,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | Lead | Basis | To try |
 |---|---|---|
 | An earlier `kestrel send` that rewrites a key's record probably drops `earlier`, and the tickets with it | Read | Kill a payment of this build, pay with `441817a2`, and resume by the ticket |
-| If the hole is the root, one cell that is lost everywhere may keep all other accounts from being rebuilt | Read | Destroy every state, and give the nodes a backup that lacks one cell |
 | A validator's disk may pass for a good one if it is that of a twin that stood aside | Other old disks did | Restart a quorum so, cut off from the rest |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
@@ -27,7 +26,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | With a log of the state removed, `db verify` fails with "0 cells and 0 files are damaged" | Not followed up |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
 | With the seeds 101 and 102 of the drawn disaster, a paused node vanished with no line in its log | Both within seconds of the end of the shell that had started them. Each passed twice later |
-| A node went on writing while its fill waited for room: from 7 to 4 MiB free, on a disk of 200 MiB | The run ended after 45 s |
 | A wiped standby in a half upgraded network took 20 s to become ready | Not followed up |
 
 These are older. A later pass explains none of them.
@@ -42,7 +40,6 @@ These are older. A later pass explains none of them.
 
 ## May cost time
 
-- A follower's `safe-to-stop` may never pass during a halt.
 - `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.
 - How fast a closed port shows in the margin of 300 validators [was not measured](../operating/bug-margin-could-be-wrong.md).
