@@ -8,8 +8,9 @@ use crate::{
     book::Source,
     directory::Directory,
     discovery::{self, GREETING},
+    pass::Shown,
     quic::parity::{Group, Received},
-    wire::{Identity, PASS_HEADER},
+    wire::Identity,
 };
 
 const NETWORK: [u8; 32] = [7; 32];
@@ -37,7 +38,7 @@ pub fn hello(bytes: &[u8]) -> Option<Vec<u8>> {
     });
     let (identity, headers) = (identity(0), HeaderMap::from_iter(headers));
     let (instance, lane) = identity.admit(&headers).ok()?;
-    headers.get(PASS_HEADER).and_then(|pass| identity.passes.read().signer_of(pass));
+    identity.passes.read().check(&mut Shown::default(), &headers);
     Some(hello_from(instance, lane))
 }
 

@@ -57,13 +57,12 @@ impl Network {
         directory.note(|book| book.set_myself(address.clone(), Instant::now()));
         let client =
             Client::new(identity.clone(), counters.clone(), directory.clone(), closed.clone());
-        let sockets = client.sockets.clone();
         let discovery = Discovery {
             directory: directory.clone(),
             client: Arc::new(client),
             own_address: address.to_string().into(),
         };
-        let server = Arc::new(Server::new(identity.clone(), counters.clone(), sockets));
+        let server = Arc::new(Server::new(identity.clone(), counters.clone(), discovery.clone()));
         let network =
             Self { address, identity, discovery, server, counters, closed: closed.clone() };
 

@@ -1,21 +1,42 @@
 //! How a validator shows that it is one, so that strangers cannot take its place in a queue.
 //!
-//! A pass is its key and its signature of the chain and of the address that it is calling, in hex.
-//! It is of no use at any other node. It buys precedence and never trust: whoever can read the
-//! traffic can copy it.
+//! A pass is its key, a stamp, and its signature of the chain, the address that it is calling and the
+//! stamp, in hex. It buys precedence and never trust. Whoever reads the traffic can copy it, so it counts
+//! at one node, on the first connection that shows it there, and for a while.
+//!
+//! Earlier builds know only an *undated* pass, which has no stamp. It is shown only to them, and counts
+//! only for a validator at whose address no later build is known to answer.
 
-use std::collections::HashSet;
+use std::{
+    collections::HashMap,
+    time::{Duration, SystemTime},
+};
 
 use commonware_codec::{DecodeExt, Encode};
 use commonware_cryptography::{
     Signer, Verifier,
     ed25519::{PrivateKey, PublicKey, Signature},
 };
-use http::HeaderValue;
+use http::{HeaderMap, HeaderValue};
+use kestrel_limit::Spent;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::Peer;
+use crate::{
+    Peer,
+    params::{ASK_BUILD_AGAIN, PASS_COST, PASS_LASTS, PASS_RENEWAL, PASS_SKEW},
+};
 
-const NAMESPACE: &[u8] = b"kestrel/pass/v1";
+const PASS_HEADER: &str = "kestrel-dated-pass";
+const UNDATED_HEADER: &str = "kestrel-pass";
+/// On every reply of a build that knows dated passes.
+pub(crate) const TAKES_DATED_HEADER: &str = "kestrel-dated";
+const NAMESPACE: &[u8] = b"kestrel/pass/v2";
+const UNDATED_NAMESPACE: &[u8] = b"kestrel/pass/v1";
+/// A stamp is the seconds since 1970, and then so many random bits.
+const RANDOM_BITS: u32 = 28;
+
+type Key = [u8; 32];
 
 pub(crate) struct Passes {
     network_id: [u8; 32],
@@ -23,47 +44,174 @@ pub(crate) struct Passes {
     name: Peer,
     /// Only while this node is a validator.
     own: Option<PrivateKey>,
-    validators: HashSet<[u8; 32]>,
+    validators: HashMap<Key, (Peer, Mutex<Spent>)>,
+    builds: HashMap<Peer, Mutex<Answering>>,
+}
+
+/// What is known of the build at a validator's address.
+#[derive(Default)]
+struct Answering {
+    takes_dated: Option<bool>,
+    /// When it last answered or was asked.
+    checked: Option<Instant>,
+}
+
+/// What this node shows on a connection that it has dialled.
+#[derive(Default)]
+pub(crate) struct Showing {
+    dated: Option<(HeaderValue, Instant)>,
+    undated: Option<HeaderValue>,
+    takes_dated: Option<bool>,
+}
+
+/// What a caller has shown on its connection.
+#[derive(Default)]
+pub(crate) struct Shown {
+    last: Option<HeaderValue>,
+    /// It is kept until its signer is a validator, which this node may learn later than the signer.
+    unspent: Option<(Key, u64)>,
+    dated: Option<(Key, Instant)>,
+    undated: Option<Key>,
 }
 
 impl Passes {
     pub(crate) fn new(network_id: [u8; 32], name: Peer) -> Self {
-        Self { network_id, name, own: None, validators: HashSet::new() }
+        Self { network_id, name, own: None, validators: HashMap::new(), builds: HashMap::new() }
     }
 
-    pub(crate) fn set_keys(&mut self, own: &PrivateKey, validators: Vec<([u8; 32], Peer)>) {
+    pub(crate) fn set_keys(&mut self, own: &PrivateKey, validators: Vec<(Key, Peer)>) {
         let me = own.public_key();
         let listed = validators.iter().find(|(key, _)| key[..] == me[..]);
         self.own = listed.map(|_| own.clone());
         if let Some((_, name)) = listed {
             self.name = name.clone();
         }
-        self.validators = validators.into_iter().map(|(key, _)| key).collect();
-    }
-
-    pub(crate) fn sign_for(&self, server: &Peer) -> Option<HeaderValue> {
-        let own = self.own.as_ref()?;
-        let pass = (own.public_key(), own.sign(NAMESPACE, &self.statement(server)));
-        hex::encode(pass.encode()).try_into().ok()
-    }
-
-    /// The key that made a pass for this node, whether or not it is a validator's.
-    pub(crate) fn signer_of(&self, pass: &HeaderValue) -> Option<[u8; 32]> {
-        let bytes = bytes::Bytes::from(hex::decode(pass).ok()?);
-        let (key, signature) = <(PublicKey, Signature)>::decode(bytes).ok()?;
-        let holds = key.verify(NAMESPACE, &self.statement(&self.name), &signature);
-        key[..].try_into().ok().filter(|_| holds)
+        let (mut before, mut builds) =
+            (std::mem::take(&mut self.validators), std::mem::take(&mut self.builds));
+        for (key, peer) in validators {
+            self.builds.entry(peer.clone()).or_insert(builds.remove(&peer).unwrap_or_default());
+            let spent = before.remove(&key).map(|(_, spent)| spent).unwrap_or_default();
+            self.validators.insert(key, (peer, spent));
+        }
     }
 
     pub(crate) fn has_own(&self) -> bool {
         self.own.is_some()
     }
 
-    pub(crate) fn is_validator(&self, key: &[u8; 32]) -> bool {
-        self.validators.contains(key)
+    /// Adds a pass for `server` to a request's headers, if this node is a validator.
+    pub(crate) fn show(&self, server: &Peer, showing: &mut Showing, headers: &mut HeaderMap) {
+        let Some(own) = &self.own else { return };
+        let header = |pass: &[u8]| hex::encode(pass).try_into().expect("hex is a valid header");
+        if showing.takes_dated.or_else(|| self.takes_dated(server)) == Some(false) {
+            let sign =
+                || (own.public_key(), own.sign(UNDATED_NAMESPACE, &self.statement(server, &[])));
+            let pass = showing.undated.get_or_insert_with(|| header(&sign().encode()));
+            headers.insert(UNDATED_HEADER, pass.clone());
+            return;
+        }
+        showing.dated.take_if(|(_, signed)| signed.elapsed() >= PASS_RENEWAL);
+        let (pass, _) = showing.dated.get_or_insert_with(|| {
+            let stamp =
+                wall_clock().as_secs() << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
+            let signature = own.sign(NAMESPACE, &self.statement(server, &stamp.to_be_bytes()));
+            (header(&(own.public_key(), stamp, signature).encode()), Instant::now())
+        });
+        headers.insert(PASS_HEADER, pass.clone());
     }
 
-    fn statement(&self, server: &Peer) -> Vec<u8> {
-        [&self.network_id, server.as_str().as_bytes()].concat()
+    /// Learns from a reply's headers which pass `server` takes, and so which it shows.
+    pub(crate) fn on_reply(&self, server: &Peer, showing: &mut Showing, headers: &HeaderMap) {
+        let takes_dated = Some(headers.contains_key(TAKES_DATED_HEADER));
+        showing.takes_dated = takes_dated;
+        if let Some(build) = self.builds.get(server) {
+            *build.lock() = Answering { takes_dated, checked: Some(Instant::now()) };
+        }
+    }
+
+    /// Checks the pass in a request's headers, unless it is the last one again. Returns what that has cost.
+    pub(crate) fn check(&self, shown: &mut Shown, headers: &HeaderMap) -> u32 {
+        let pass = headers.get(PASS_HEADER).or_else(|| headers.get(UNDATED_HEADER));
+        let Some(pass) = pass.filter(|pass| shown.last.as_ref() != Some(pass)) else { return 0 };
+        shown.last = Some(pass.clone());
+        let bytes = bytes::Bytes::from(hex::decode(pass).unwrap_or_default());
+        let holds = |key: &PublicKey, namespace, stamp: &[u8], signature| {
+            key.verify(namespace, &self.statement(&self.name, stamp), &signature)
+        };
+        if let Ok((key, stamp, signature)) = <(PublicKey, u64, Signature)>::decode(bytes.clone())
+            && holds(&key, NAMESPACE, &stamp.to_be_bytes(), signature)
+        {
+            shown.unspent = key[..].try_into().ok().zip(Some(stamp));
+        } else if let Ok((key, signature)) = <(PublicKey, Signature)>::decode(bytes)
+            && holds(&key, UNDATED_NAMESPACE, &[], signature)
+        {
+            shown.undated = key[..].try_into().ok();
+        }
+        PASS_COST
+    }
+
+    /// The validator that a caller counts as now.
+    pub(crate) fn validator(&self, shown: &mut Shown) -> Option<Key> {
+        if let Some((key, stamp)) = shown.unspent
+            && let Some((_, spent)) = self.validators.get(&key)
+        {
+            shown.unspent = None;
+            let age = wall_clock().abs_diff(Duration::from_secs(stamp >> RANDOM_BITS));
+            if age <= PASS_SKEW && spent.lock().spend(stamp) {
+                shown.dated = Some((key, Instant::now()));
+            }
+        }
+        let is_early =
+            |key: &Key| self.address(key).and_then(|it| self.takes_dated(it)) != Some(true);
+        let dated = shown.dated.filter(|(_, at)| at.elapsed() < PASS_LASTS).map(|(key, _)| key);
+        dated.or_else(|| shown.undated.filter(is_early)).filter(|key| self.address(key).is_some())
+    }
+
+    /// An address that should be called now, to see whether this caller's undated pass counts.
+    pub(crate) fn in_doubt(&self, shown: &Shown) -> Option<Peer> {
+        let peer = self.address(&shown.undated?)?;
+        let checked = &mut self.builds.get(peer)?.lock().checked;
+        checked.is_none_or(|at| at.elapsed() >= ASK_BUILD_AGAIN).then(|| {
+            *checked = Some(Instant::now());
+            peer.clone()
+        })
+    }
+
+    fn address(&self, key: &Key) -> Option<&Peer> {
+        self.validators.get(key).map(|(peer, _)| peer)
+    }
+
+    fn takes_dated(&self, peer: &Peer) -> Option<bool> {
+        self.builds.get(peer)?.lock().takes_dated
+    }
+
+    fn statement(&self, server: &Peer, stamp: &[u8]) -> Vec<u8> {
+        [&self.network_id, server.as_str().as_bytes(), stamp].concat()
+    }
+}
+
+fn wall_clock() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_stays_a_validators_only_while_its_pass_is_renewed() {
+        let (own, name) = (PrivateKey::from_seed(0), "node:1".parse::<Peer>().unwrap());
+        let (key, mut passes) =
+            (own.public_key()[..].try_into().unwrap(), Passes::new([1; 32], name.clone()));
+        passes.set_keys(&own, vec![(key, name.clone())]);
+        let (mut showing, mut shown, mut headers) = Default::default();
+        for is_renewed in [true, true, false, true] {
+            if is_renewed {
+                passes.show(&name, &mut showing, &mut headers);
+            }
+            passes.check(&mut shown, &headers);
+            assert_eq!(passes.validator(&mut shown), is_renewed.then_some(key));
+            tokio::time::advance(PASS_LASTS).await;
+        }
     }
 }

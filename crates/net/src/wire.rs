@@ -2,7 +2,7 @@
 //!
 //! The headers repeat on every request, where header compression shrinks each to one byte.
 
-use std::{fmt, sync::OnceLock, time::Instant};
+use std::{fmt, time::Instant};
 
 use bytes::{Bytes, BytesMut};
 use h2::RecvStream;
@@ -19,7 +19,6 @@ pub(crate) const VERSION_HEADER: &str = "kestrel-version";
 const NETWORK_HEADER: &str = "kestrel-network";
 const INSTANCE_HEADER: &str = "kestrel-instance";
 const LANE_HEADER: &str = "kestrel-lane";
-pub(crate) const PASS_HEADER: &str = "kestrel-pass";
 pub(crate) const TICKET_HEADER: &str = "kestrel-ticket";
 
 /// Large enough to be cheap, small enough that a short reply soon passes a long one.
@@ -95,18 +94,6 @@ impl Identity {
             .header(LANE_HEADER, if lane == Lane::Bulk { "bulk" } else { "urgent" })
             .body(())
             .expect("a service's name is a plain word")
-    }
-
-    /// Adds a pass for `server` if this node is a validator. It is signed once, and then `kept`.
-    pub(crate) fn show_pass(
-        &self,
-        request: &mut Request<()>,
-        server: &Peer,
-        kept: &OnceLock<HeaderValue>,
-    ) {
-        if let Some(pass) = kept.get().cloned().or_else(|| self.passes.read().sign_for(server)) {
-            request.headers_mut().insert(PASS_HEADER, kept.get_or_init(|| pass).clone());
-        }
     }
 
     /// Checks a request's headers, and returns the caller's instance and the lane.

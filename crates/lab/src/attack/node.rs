@@ -14,7 +14,7 @@ use anyhow::Result;
 use commonware_codec::Encode;
 use commonware_cryptography::Signer;
 use kestrel_client::{Client, Status};
-use kestrel_ledger::Genesis;
+use kestrel_ledger::{Genesis, NodeKey};
 use kestrel_node::home::{self, KEY_FILE, Secret};
 use tokio::sync::Mutex;
 
@@ -23,8 +23,8 @@ pub struct Node {
     pub api: Client,
     pub mesh: SocketAddr,
     pub state: SocketAddr,
-    /// What a caller shows at the state port, if it is a validator.
-    pub pass: Option<String>,
+    /// The caller's key, if it is a validator.
+    pub caller: Option<NodeKey>,
     /// What to ask the API for.
     pub path: String,
     pub api_port: SocketAddr,
@@ -43,7 +43,7 @@ impl Node {
             api: Client::new(&format!("http://{}", reach(listen.api)))?,
             mesh: reach(listen.mesh),
             state: reach(listen.state),
-            pass: None,
+            caller: None,
             path: String::new(),
             api_port: reach(listen.api),
             served: Arc::default(),
@@ -51,13 +51,20 @@ impl Node {
         })
     }
 
-    /// Makes a pass with the key of the validator whose home is `folder`.
+    /// Takes the key of the validator whose home is `folder`.
     pub fn call_as(&mut self, folder: &Path) -> Result<()> {
-        let key = Secret::read(&folder.join(KEY_FILE))?.node_key();
-        let statement = [&self.genesis.chain_id().0, self.state.to_string().as_bytes()].concat();
-        let pass = (key.mesh().public_key(), key.mesh().sign(b"kestrel/pass/v1", &statement));
-        self.pass = Some(hex::encode(pass.encode()));
+        self.caller = Some(Secret::read(&folder.join(KEY_FILE))?.node_key());
         Ok(())
+    }
+
+    /// What a validator shows on one connection to the state port.
+    pub fn new_pass(&self) -> Option<String> {
+        let (key, now) = (self.caller.as_ref()?.mesh(), std::time::UNIX_EPOCH.elapsed().ok()?);
+        let stamp = now.as_secs() << 28 | rand::random_range(0..1 << 28);
+        let (chain, address) = (self.genesis.chain_id(), self.state.to_string());
+        let statement = [&chain.0, address.as_bytes(), &stamp.to_be_bytes()].concat();
+        let pass = (key.public_key(), stamp, key.sign(b"kestrel/pass/v2", &statement));
+        Some(hex::encode(pass.encode()))
     }
 
     /// Asked for only once a second, so that an attack on another port does not load the API too.

@@ -1,0 +1,29 @@
+//! Lets each signed message count once. No I/O.
+
+use std::collections::BTreeSet;
+
+const REMEMBERED: usize = 1024;
+
+/// The *stamps* that one signer has used. A stamp is a number that rises with the signer's clock.
+#[derive(Debug, Default)]
+pub struct Spent(BTreeSet<u64>);
+
+impl Spent {
+    /// Says whether the stamp was unused. Only the latest are remembered, so any older one counts as used.
+    pub fn spend(&mut self, stamp: u64) -> bool {
+        self.0.insert(stamp) && (self.0.len() <= REMEMBERED || self.0.pop_first() != Some(stamp))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stamps_may_come_out_of_order_but_never_twice_however_many_follow() {
+        let (mut spent, end) = (Spent::default(), 4 * REMEMBERED as u64);
+        assert!((0..end).all(|stamp| spent.spend(stamp ^ 15)));
+        assert!(!(0..end).any(|stamp| spent.spend(stamp)));
+        assert_eq!(spent.0.len(), REMEMBERED);
+    }
+}

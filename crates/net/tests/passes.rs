@@ -1,0 +1,133 @@
+//! Copied passes, and peers of the build before passes had stamps.
+#![allow(clippy::unwrap_used)]
+
+use std::{
+    future::ready,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use commonware_cryptography::{Signer, ed25519::PrivateKey};
+use h2::client::SendRequest;
+use http::{HeaderMap, Request, Response};
+use kestrel_net::{Caller, Config, Lane, Network, Peer, ServiceId};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+const WHO: ServiceId = ServiceId::new("who");
+const CHAIN: [u8; 32] = [1; 32];
+
+type Pass = (&'static str, String);
+
+fn key(seed: u64) -> PrivateKey {
+    PrivateKey::from_seed(seed)
+}
+
+fn start() -> Network {
+    let listen = "127.0.0.1:0".parse().unwrap();
+    let config = Config { network_id: CHAIN, listen, advertise: None, seeds: Vec::new() };
+    let network = Network::bind(config).unwrap();
+    let answer = |caller: Caller| Bytes::from(vec![caller.validator.is_some().into()]);
+    network.register(WHO, move |caller, _, _| ready(answer(caller)));
+    network
+}
+
+/// Makes `node` validator 0, beside validator 1 at the `other` address.
+fn list(node: &Network, other: &Peer) {
+    let entry = |seed, at: &Peer| (key(seed).public_key()[..].try_into().unwrap(), at.clone());
+    node.set_keys(&key(0), vec![entry(0, node.address()), entry(1, other)]);
+}
+
+fn sign(seed: u64, namespace: &[u8], to: &Peer, stamp: &[u8]) -> String {
+    let signature = key(seed).sign(namespace, &[&CHAIN, to.as_str().as_bytes(), stamp].concat());
+    hex::encode([&key(seed).public_key()[..], stamp, &signature[..]].concat())
+}
+
+fn undated(seed: u64, to: &Peer) -> Pass {
+    ("kestrel-pass", sign(seed, b"kestrel/pass/v1", to, &[]))
+}
+
+fn dated(to: &Peer, minutes_ago: u64) -> Pass {
+    let stamp = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60 * minutes_ago) << 28;
+    ("kestrel-dated-pass", sign(1, b"kestrel/pass/v2", to, &stamp.to_be_bytes()))
+}
+
+async fn connect(to: &Network) -> SendRequest<Bytes> {
+    let stream = TcpStream::connect(to.address().as_str()).await.unwrap();
+    let (sender, connection) = h2::client::handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+async fn counts(on: &SendRequest<Bytes>, (header, pass): &Pass) -> bool {
+    let head = Request::post("http://kestrel/who")
+        .header("kestrel-version", "0.2.0 1 2 2")
+        .header("kestrel-network", hex::encode(CHAIN))
+        .header("kestrel-instance", "1")
+        .header("kestrel-lane", "urgent")
+        .header(*header, pass);
+    let mut sender = on.clone().ready().await.unwrap();
+    let reply = sender.send_request(head.body(()).unwrap(), true).unwrap().0.await.unwrap();
+    reply.into_body().data().await.unwrap().unwrap()[..] == [1]
+}
+
+/// A server that answers as the earlier build does, and the headers of the calls to its service `who`.
+async fn earlier_build() -> (Peer, mpsc::UnboundedReceiver<HeaderMap>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, (heard, calls)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
+    let serve = async move |stream| {
+        let mut connection = h2::server::handshake(stream).await.unwrap();
+        while let Some(Ok((request, mut respond))) = connection.accept().await {
+            if request.uri().path() == "/who" {
+                heard.send(request.headers().clone()).unwrap();
+            }
+            respond.send_response(Response::new(()), true).unwrap();
+        }
+    };
+    tokio::spawn(async move { serve(listener.accept().await.unwrap().0).await });
+    (address.into(), calls)
+}
+
+#[tokio::test]
+async fn a_pass_counts_only_on_the_first_connection_that_shows_it_and_only_while_it_is_recent() {
+    let (server, validator) = (start(), start());
+    list(&server, validator.address());
+    let (pass, own) = (dated(server.address(), 50), connect(&server).await);
+    assert!(counts(&own, &pass).await);
+    list(&server, validator.address());
+    let copier = connect(&server).await;
+    assert!(!counts(&copier, &pass).await);
+    assert!(!counts(&copier, &dated(server.address(), 70)).await);
+    // A call with the renewed pass may overtake one with the last.
+    assert!(counts(&own, &dated(server.address(), 0)).await && counts(&own, &pass).await);
+}
+
+#[tokio::test]
+async fn a_pass_that_was_copied_from_the_earlier_build_stops_counting_after_the_upgrade() {
+    let (server, upgraded) = (start(), start());
+    list(&server, upgraded.address());
+    let (copy, copier) = (undated(1, server.address()), connect(&server).await);
+    let stops = async {
+        while counts(&copier, &copy).await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(90), stops).await.expect("the copy still counts");
+    assert!(!counts(&connect(&server).await, &copy).await);
+}
+
+#[tokio::test]
+async fn a_validator_of_the_earlier_build_and_this_one_know_each_other() {
+    let (node, (earlier, mut calls)) = (start(), earlier_build().await);
+    list(&node, &earlier);
+    let (header, pass) = undated(0, &earlier);
+    for expected in [None, Some(&pass[..])] {
+        node.call(&earlier, WHO, Lane::Urgent, Bytes::new()).await.unwrap();
+        let headers = calls.recv().await.unwrap();
+        assert_eq!(headers.get(header).map(|it| it.to_str().unwrap()), expected);
+    }
+    assert!(counts(&connect(&node).await, &undated(1, node.address())).await);
+}
