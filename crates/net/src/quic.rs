@@ -8,7 +8,9 @@
 mod delivery;
 mod mending;
 pub(crate) mod parity;
+pub(crate) mod room;
 mod secret;
+pub(crate) mod senders;
 mod silence;
 mod window;
 
@@ -17,7 +19,7 @@ use std::{
     fmt, io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::{Arc, LazyLock, OnceLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -39,7 +41,9 @@ use tokio::{
 use self::{
     delivery::Delivery,
     mending::{Mending, Paths},
+    room::Room,
     secret::Secret,
+    senders::Ration,
     silence::Silence,
     window::{Window, Windows},
 };
@@ -49,8 +53,6 @@ const TICKET_ID_LEN: usize = 16;
 const NAME: &str = "kestrel";
 /// An untuned host's buffer lasts 3 ms of a gigabit link, so connections are spread over so many sockets.
 const SOCKETS: usize = 8;
-/// What may arrive behind a lost packet.
-const RECEIVE_WINDOW: u32 = 16 << 20;
 
 pub(crate) type Error = Box<dyn std::error::Error + Send + Sync>;
 /// Each unused ticket, with the address that it was given to.
@@ -106,6 +108,7 @@ impl Quic {
         &self,
         local: SocketAddr,
         remote: IpAddr,
+        room: Room,
     ) -> Result<(Vec<u8>, impl Future<Output = Result<Connection, Error>> + use<>), Error> {
         let identity = || self.identity.get_or_init(identity);
         if let Entry::Vacant(entry) = self.listening.lock().entry(local) {
@@ -120,14 +123,28 @@ impl Quic {
         let mut tickets = self.tickets.lock();
         tickets.retain(|_, (_, sender)| !sender.is_closed());
         tickets.insert(id, (remote, sender));
-        Ok(([&id[..], &identity().0].concat(), async { Ok(incoming.await?.await?) }))
+        let mut config = identity().1.clone();
+        config.transport_config(transport(room));
+        let connection = async { Ok(incoming.await?.accept_with(config.into())?.await?) };
+        Ok(([&id[..], &identity().0].concat(), connection))
     }
 
     /// Goes on trying for as long as it is polled, ever more seldom.
-    pub async fn redeem(&self, remote: SocketAddr, ticket: &[u8]) -> Result<Connection, Error> {
-        let config = read_ticket(ticket)?;
+    pub async fn redeem(
+        &self,
+        remote: SocketAddr,
+        ticket: &[u8],
+        room: Room,
+    ) -> Result<Connection, Error> {
+        let mut config = read_ticket(ticket)?;
+        config.transport_config(transport(room));
         let handshake = self.next_dialler(remote)?.connect_with(config, remote, NAME)?;
         Ok(self.silence.watch(remote, handshake).await?)
+    }
+
+    /// For as long as this is held, datagrams from `ip` count apart from those of others.
+    pub fn ration(&self, ip: IpAddr) -> Ration {
+        self.paths.senders.ration(ip, Instant::now())
     }
 
     /// Has parity sent with what is written to `connection` now, if its path loses packets.
@@ -179,7 +196,7 @@ pub(crate) fn read_ticket(ticket: &[u8]) -> Result<ClientConfig, Error> {
     let (id, mut roots) = (ConnectionId::new(id), RootCertStore::empty());
     roots.add(certificate.into())?;
     let mut config = ClientConfig::with_root_certificates(roots.into())?;
-    config.transport_config(transport()).initial_dst_cid_provider(Arc::new(move || id));
+    config.initial_dst_cid_provider(Arc::new(move || id));
     Ok(config)
 }
 
@@ -201,12 +218,12 @@ fn identity() -> (CertificateDer<'static>, ServerConfig) {
     let certificate = made.cert.der().clone();
     let mut config = ServerConfig::with_single_cert(vec![certificate.clone()], key)
         .expect("the key is the certificate's");
-    config.transport_config(transport()).migration(false).max_incoming(1024);
+    config.migration(false).max_incoming(1024);
     (certificate, config)
 }
 
 /// One stream each way, which lasts as long as the TCP connection.
-fn transport() -> Arc<TransportConfig> {
+fn transport(room: Room) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(Windows))
@@ -217,6 +234,6 @@ fn transport() -> Arc<TransportConfig> {
         .max_concurrent_uni_streams(1_u32.into())
         .max_concurrent_bidi_streams(0_u32.into())
         .datagram_receive_buffer_size(None)
-        .stream_receive_window(RECEIVE_WINDOW.into());
+        .stream_receive_window(room.unread.into());
     config.into()
 }

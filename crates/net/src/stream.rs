@@ -14,9 +14,9 @@ use std::{
     io::{self, IoSlice},
     net::SocketAddr,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{FutureExt, future::Fuse};
@@ -35,7 +35,7 @@ use crate::{
     Lane,
     loss::{is_held_back, is_stuck},
     params::SHORT_MESSAGES,
-    quic::{self, Error, Quic},
+    quic::{self, Error, Quic, room::Room, senders::Ration},
     wire::FRAME_SIZE,
 };
 
@@ -51,6 +51,7 @@ pub struct Reader {
     upgrade: Fuse<Receiver<(u64, RecvStream)>>,
     /// It goes on from so many bytes of TCP.
     quic: Option<(u64, RecvStream)>,
+    ration: Arc<OnceLock<Ration>>,
 }
 
 /// The sending half.
@@ -65,6 +66,8 @@ struct Outgoing {
     quic: Arc<Quic>,
     connection: Connection,
     stream: SendStream,
+    room: Room,
+    ration: Ration,
     is_bulk: bool,
     /// After the move, what is still to be written of the count that opens the stream.
     count: Option<Vec<u8>>,
@@ -79,6 +82,9 @@ pub struct Upgrade {
     remote: SocketAddr,
     reader: Sender<(u64, RecvStream)>,
     writer: Sender<Outgoing>,
+    room: Room,
+    /// Set only with a ticket, so that strangers get none.
+    ration: Arc<OnceLock<Ration>>,
     /// Whether this end is to move only if loss holds TCP back.
     is_bulk: bool,
 }
@@ -88,25 +94,31 @@ pub(crate) fn split(tcp: TcpStream, quic: &Arc<Quic>) -> (Reader, Writer, Option
     let ((reader, for_reader), (writer, for_writer)) = (oneshot::channel(), oneshot::channel());
     let is_ordinary = SockRef::from(&tcp).tcp_mss().is_ok_and(|it| it <= LARGEST_ORDINARY_SEGMENT);
     let ends = tcp.local_addr().ok().zip(tcp.peer_addr().ok()).filter(|_| is_ordinary);
+    let ration = Arc::<OnceLock<_>>::default();
     let upgrade = ends.map(|(mut local, mut remote)| {
         local.set_ip(local.ip().to_canonical());
         remote.set_ip(remote.ip().to_canonical());
-        Upgrade { quic: quic.clone(), local, remote, reader, writer, is_bulk: false }
+        let (quic, room, ration) = (quic.clone(), Room::MESH, ration.clone());
+        Upgrade { quic, local, remote, reader, writer, room, ration, is_bulk: false }
     });
     let (reading, writing) = tcp.into_split();
-    let reader = Reader { tcp: reading, read: 0, upgrade: for_reader.fuse(), quic: None };
+    let reader = Reader { tcp: reading, read: 0, upgrade: for_reader.fuse(), quic: None, ration };
     (reader, Writer { tcp: writing, written: 0, upgrade: for_writer.fuse(), quic: None }, upgrade)
 }
 
 impl Upgrade {
     pub(crate) fn for_lane(self, lane: Lane) -> Self {
-        Self { is_bulk: lane == Lane::Bulk, ..self }
+        Self { is_bulk: lane == Lane::Bulk, room: Room::calling(lane), ..self }
+    }
+
+    pub(crate) fn with_room(self, room: Room) -> Self {
+        Self { room, ..self }
     }
 
     /// For the end that accepted the connection. Returns a ticket to send to the other, unless this
     /// machine gives no UDP sockets.
     pub fn offer(self) -> Option<Vec<u8>> {
-        let offered = self.quic.offer(self.local, self.remote.ip());
+        let offered = self.quic.offer(self.local, self.remote.ip(), self.room);
         let (ticket, connection) = offered.inspect_err(|error| stays(self.remote, error)).ok()?;
         self.hand_over(connection);
         Some(ticket)
@@ -114,15 +126,16 @@ impl Upgrade {
 
     /// For the end that dialled.
     pub fn redeem(self, ticket: Vec<u8>) {
-        let (quic, remote) = (self.quic.clone(), self.remote);
-        self.hand_over(async move { quic.redeem(remote, &ticket).await });
+        let (quic, remote, room) = (self.quic.clone(), self.remote, self.room);
+        self.hand_over(async move { quic.redeem(remote, &ticket, room).await });
     }
 
     fn hand_over(
         self,
         connection: impl Future<Output = Result<Connection, Error>> + Send + 'static,
     ) {
-        let Self { quic, remote, mut reader, writer, is_bulk, .. } = self;
+        let Self { quic, remote, mut reader, writer, room, ration, is_bulk, .. } = self;
+        let ration = ration.get_or_init(|| quic.ration(remote.ip())).clone();
         let streams = async move {
             let connection = connection.await?;
             let stream = connection.open_uni().await?;
@@ -132,6 +145,8 @@ impl Upgrade {
                 quic,
                 connection: connection.clone(),
                 stream,
+                room,
+                ration,
                 is_bulk,
                 count: None,
                 _in_use,
@@ -191,14 +206,16 @@ impl AsyncRead for Reader {
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.poll_upgrade(cx);
-        let Self { tcp, read, quic, .. } = &mut *self;
+        let (Self { tcp, read, quic, ration, .. }, before) = (&mut *self, buf.filled().len());
         if let Some((_, stream)) = quic.as_mut().filter(|(from, _)| *read >= *from)
             && let Poll::Ready(result) = AsyncRead::poll_read(Pin::new(stream), cx, buf)
         {
+            if let Some(ration) = ration.get() {
+                ration.earn(buf.filled().len() - before, Instant::now());
+            }
             return Poll::Ready(result);
         }
         // After the move, only the end comes this way.
-        let before = buf.filled().len();
         ready!(Pin::new(tcp).poll_read(cx, buf))?;
         *read += (buf.filled().len() - before) as u64;
         Poll::Ready(Ok(()))
@@ -224,7 +241,16 @@ impl AsyncWrite for Writer {
             SockRef::from(tcp.as_ref()).set_tcp_keepalive(&probes)?;
             *count = Some(written.to_be_bytes().into());
         }
-        let Some(Outgoing { quic, connection, stream, is_bulk, count: Some(count), .. }) = quic
+        let Some(Outgoing {
+            quic,
+            connection,
+            stream,
+            room,
+            ration,
+            is_bulk,
+            count: Some(count),
+            ..
+        }) = quic
         else {
             let length = ready!(Pin::new(tcp).poll_write_vectored(cx, slices))?;
             *written += length as u64;
@@ -234,13 +260,16 @@ impl AsyncWrite for Writer {
             quic.protect(connection);
         }
         // Room for the round trips that make up a loss. The rest stays where it can be cancelled or overtaken.
-        connection.set_send_window(3 * connection.stats().path.cwnd + u64::from(FRAME_SIZE));
+        let wanted = 3 * connection.stats().path.cwnd + u64::from(FRAME_SIZE);
+        connection.set_send_window(wanted.min(room.unacknowledged.into()));
         while !count.is_empty() {
             let length = ready!(Pin::new(&mut *stream).poll_write(cx, count))?;
             count.drain(..length);
         }
         let first = slices.iter().find(|slice| !slice.is_empty()).map_or(&[][..], |slice| slice);
-        AsyncWrite::poll_write(Pin::new(stream), cx, first)
+        let length = ready!(AsyncWrite::poll_write(Pin::new(stream), cx, first))?;
+        ration.earn(length, Instant::now());
+        Poll::Ready(Ok(length))
     }
 
     fn poll_write(

@@ -19,7 +19,10 @@ use quinn::{
     udp::{RecvMeta, Transmit},
 };
 
-use super::parity::{Group, Received, is_parity};
+use super::{
+    parity::{Group, Received, is_parity},
+    senders::Senders,
+};
 
 /// With less, few messages lose a packet, and hardly any loses it twice.
 const LEAST_LOSS: f64 = 0.003;
@@ -36,6 +39,7 @@ const BURST: Duration = Duration::from_millis(300);
 /// What all of a node's sockets share.
 #[derive(Debug, Default)]
 pub(crate) struct Paths {
+    pub senders: Senders,
     lossy: Mutex<HashMap<SocketAddr, (f64, Instant)>>,
     rebuilding: Mutex<LeakyBucket>,
 }
@@ -156,7 +160,11 @@ impl AsyncUdpSocket for Mending {
         }
         let count = ready!(self.sending.socket.poll_recv(cx, buffers, metas))?;
         let now = Instant::now();
-        for (buffer, meta) in buffers.iter().zip(&metas[..count]) {
+        for (buffer, meta) in buffers.iter().zip(&mut metas[..count]) {
+            let datagrams = meta.len.div_ceil(meta.stride.max(1));
+            if !self.sending.paths.senders.admit(meta.addr.ip(), datagrams, now) {
+                meta.len = 0;
+            }
             for datagram in buffer[..meta.len].chunks(meta.stride.max(1)) {
                 receiving.take(datagram, *meta, now, &self.sending.paths);
             }
@@ -182,5 +190,49 @@ impl AsyncUdpSocket for Mending {
 
     fn may_fragment(&self) -> bool {
         self.sending.socket.may_fragment()
+    }
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use std::{future::poll_fn, net::UdpSocket};
+
+    use quinn::{Runtime, TokioRuntime};
+
+    use super::*;
+
+    /// Sends 64 short datagrams at once. Returns how many reach QUIC.
+    async fn passed(from: &dyn AsyncUdpSocket, to: &Mending) -> usize {
+        let (destination, contents) = (to.local_addr().unwrap(), &[0x40; 64 * 30]);
+        let transmit =
+            Transmit { destination, ecn: None, contents, segment_size: Some(30), src_ip: None };
+        while from.try_send(&transmit).is_err() {
+            tokio::task::yield_now().await;
+        }
+        let (mut buffer, mut meta) = ([0; 2048], [RecvMeta::default()]);
+        poll_fn(|cx| to.poll_recv(cx, &mut [IoSliceMut::new(&mut buffer)], &mut meta))
+            .await
+            .unwrap();
+        meta[0].len / 30
+    }
+
+    #[tokio::test]
+    async fn an_address_gets_only_the_datagrams_that_it_earns_and_takes_none_from_another() {
+        let [own, faulty, honest, unknown] = [1, 2, 3, 4].map(|host| {
+            let socket = UdpSocket::bind(SocketAddr::from(([127, 0, 0, host], 0))).unwrap();
+            TokioRuntime.wrap_udp_socket(socket).unwrap()
+        });
+        let (paths, began) = (Arc::<Paths>::default(), Instant::now());
+        let socket = Mending::new(own, paths.clone());
+        let rations = [2, 3].map(|host| paths.senders.ration([127, 0, 0, host].into(), began));
+        let mut flood = 0;
+        for _ in 0..4000 {
+            flood += passed(&*faulty, &socket).await + passed(&*unknown, &socket).await;
+            assert_eq!(passed(&*honest, &socket).await, 64);
+            rations[1].earn(64 * 1000, Instant::now());
+        }
+        let each = 5000.0 * (began.elapsed().as_secs_f64() + 11.0);
+        assert!(flood as f64 <= 2.0 * each, "{flood} in {:?}", began.elapsed());
     }
 }

@@ -99,11 +99,11 @@ async fn a_ticket_lets_nobody_in_from_another_address() {
     let quic = Default::default();
     let [(.., server), (.., client)] = connect(1400, &quic).await;
     let (local, other) = (server.unwrap().local, Ipv4Addr::new(192, 0, 2, 1));
-    let (ticket, connection) = quic[0].offer(local, other.into()).unwrap();
+    let (ticket, connection) = quic[0].offer(local, other.into(), Room::MESH).unwrap();
     let client = client.unwrap();
     tokio::select! {
         accepted = connection => assert!(accepted.is_err()),
-        answer = client.quic.redeem(local, &ticket) => panic!("{answer:?}"),
+        answer = client.quic.redeem(local, &ticket, Room::MESH) => panic!("{answer:?}"),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Copied passes, and peers of the build before passes had stamps.
+//! Who counts as a validator, also beside the build before passes had stamps, and what a faulty one can take.
 #![allow(clippy::unwrap_used)]
 
 use std::{
@@ -12,7 +12,7 @@ use h2::client::SendRequest;
 use http::{HeaderMap, Request, Response};
 use kestrel_net::{Caller, Config, Lane, Network, Peer, ServiceId};
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket},
     sync::mpsc,
     time::{sleep, timeout},
 };
@@ -51,26 +51,34 @@ fn undated(seed: u64, to: &Peer) -> Pass {
 }
 
 fn dated(to: &Peer, minutes_ago: u64) -> Pass {
-    let stamp = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60 * minutes_ago) << 28;
+    let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60 * minutes_ago;
+    let stamp = seconds << 28 | rand::random_range(0..1 << 28);
     ("kestrel-dated-pass", sign(1, b"kestrel/pass/v2", to, &stamp.to_be_bytes()))
 }
 
 async fn connect(to: &Network) -> SendRequest<Bytes> {
-    let stream = TcpStream::connect(to.address().as_str()).await.unwrap();
+    let socket = TcpSocket::new_v4().unwrap();
+    // With loopback's own segments no ticket is given.
+    socket2::SockRef::from(&socket).set_tcp_mss(1400).unwrap();
+    let stream = socket.connect(to.address().as_str().parse().unwrap()).await.unwrap();
     let (sender, connection) = h2::client::handshake(stream).await.unwrap();
     tokio::spawn(connection);
     sender
 }
 
-async fn counts(on: &SendRequest<Bytes>, (header, pass): &Pass) -> bool {
+async fn call(on: &SendRequest<Bytes>, (header, pass): &Pass) -> Option<Response<h2::RecvStream>> {
     let head = Request::post("http://kestrel/who")
         .header("kestrel-version", "0.2.0 1 2 2")
         .header("kestrel-network", hex::encode(CHAIN))
         .header("kestrel-instance", "1")
         .header("kestrel-lane", "urgent")
         .header(*header, pass);
-    let mut sender = on.clone().ready().await.unwrap();
-    let reply = sender.send_request(head.body(()).unwrap(), true).unwrap().0.await.unwrap();
+    let mut sender = on.clone().ready().await.ok()?;
+    sender.send_request(head.body(()).unwrap(), true).ok()?.0.await.ok()
+}
+
+async fn counts(on: &SendRequest<Bytes>, pass: &Pass) -> bool {
+    let Some(reply) = call(on, pass).await else { return false };
     reply.into_body().data().await.unwrap().unwrap()[..] == [1]
 }
 
@@ -130,4 +138,38 @@ async fn a_validator_of_the_earlier_build_and_this_one_know_each_other() {
         assert_eq!(headers.get(header).map(|it| it.to_str().unwrap()), expected);
     }
     assert!(counts(&connect(&node).await, &undated(1, node.address())).await);
+}
+
+/// A connection of validator 1, and the one by QUIC that its ticket makes, if it gets one.
+#[cfg(target_os = "linux")]
+async fn move_to_quic(server: &Network) -> Option<(SendRequest<Bytes>, quinn::Connection)> {
+    let tcp = connect(server).await;
+    let reply = call(&tcp, &dated(server.address(), 0)).await.unwrap();
+    let ticket = hex::decode(reply.headers().get("kestrel-ticket")?).unwrap();
+    let (id, mut roots) =
+        (quinn::ConnectionId::new(&ticket[..16]), quinn::rustls::RootCertStore::empty());
+    roots.add(ticket[16..].into()).unwrap();
+    let mut config = quinn::ClientConfig::with_root_certificates(roots.into()).unwrap();
+    let mut transport = quinn::TransportConfig::default();
+    transport.send_window(u64::MAX);
+    config
+        .transport_config(transport.into())
+        .initial_dst_cid_provider(std::sync::Arc::new(move || id));
+    let endpoint = quinn::Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = server.address().as_str().parse().unwrap();
+    Some((tcp, endpoint.connect_with(config, address, "kestrel").unwrap().await.unwrap()))
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn all_of_a_validators_connections_may_send_only_eighteen_megabytes_that_nobody_has_read() {
+    let server = start();
+    list(&server, start().address());
+    let (mut held, mut room, bytes) = (Vec::new(), 0, vec![0xff; 32 << 20]);
+    while let Some((tcp, quic)) = move_to_quic(&server).await {
+        // It claims to follow more bytes of TCP than will ever come. One write takes all the room.
+        room += quic.open_uni().await.unwrap().write(&bytes).await.unwrap();
+        held.push(tcp);
+    }
+    assert!(held.len() > 10 && room <= 18 << 20, "{room} bytes on {} connections", held.len());
 }
