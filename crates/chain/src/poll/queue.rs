@@ -4,8 +4,10 @@
 //! succeeds answers it. Each validator has a place of its own. Strangers share theirs by origin:
 //! when all are taken, the origin that holds most gives one up. Clients of the API share others in
 //! the same way, so that no flood there keeps a follower from its relay.
+//!
+//! When each place has an origin of its own, further origins stand in line for the places that a poll frees.
 
-use std::net::IpAddr;
+use std::{collections::VecDeque, net::IpAddr};
 
 use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use kestrel_net::Origin;
@@ -13,6 +15,8 @@ use kestrel_net::Origin;
 /// The most callers at the state port that are not validators, and the most at the API.
 pub(super) const MAX_STRANGERS: usize = 256;
 pub(super) const MAX_CLIENTS: usize = 256;
+/// In each line. Two polls a second take no more in the time of a lease.
+const MAX_IN_LINE: usize = 6 * MAX_STRANGERS;
 
 /// Marks the callers that were waiting when a poll began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +28,8 @@ pub(super) struct Queue<T> {
     waiting: Vec<Waiting<T>>,
     strangers: ConcurrencyLimiter<Origin>,
     clients: ConcurrencyLimiter<Origin>,
+    /// Of strangers, and of clients.
+    lines: [VecDeque<(Origin, T)>; 2],
     newest: Ticket,
     /// The newest caller that is part of a poll.
     included: Ticket,
@@ -41,17 +47,25 @@ impl<T> Default for Queue<T> {
     fn default() -> Self {
         let strangers = ConcurrencyLimiter::new(MAX_STRANGERS, Ties::RefuseNewcomer);
         let clients = ConcurrencyLimiter::new(MAX_CLIENTS, Ties::RefuseNewcomer);
-        Self { waiting: Vec::new(), strangers, clients, newest: Ticket(0), included: Ticket(0) }
+        Self {
+            waiting: Vec::new(),
+            strangers,
+            clients,
+            lines: Default::default(),
+            newest: Ticket(0),
+            included: Ticket(0),
+        }
     }
 }
 
 impl<T> Queue<T> {
     /// Adds a caller, and returns the one that has to make way, which may be the same.
     pub(super) fn join(&mut self, origin: Origin, caller: T) -> Option<T> {
+        self.advance_lines();
         let permit = match origin {
             Origin::Validator(_) => None,
             Origin::Stranger(_) => match self.strangers.acquire(origin, 1, ()) {
-                None => return Some(caller),
+                None => return line_up(&mut self.lines[0], &self.strangers, origin, caller),
                 permit => permit,
             },
         };
@@ -60,9 +74,23 @@ impl<T> Queue<T> {
 
     /// The same for a client of the API.
     pub(super) fn join_client(&mut self, client: IpAddr, caller: T) -> Option<T> {
+        self.advance_lines();
         let origin = Origin::stranger(client);
-        let Some(permit) = self.clients.acquire(origin, 1, ()) else { return Some(caller) };
+        let Some(permit) = self.clients.acquire(origin, 1, ()) else {
+            return line_up(&mut self.lines[1], &self.clients, origin, caller);
+        };
         self.seat(origin, Some(permit), caller)
+    }
+
+    fn advance_lines(&mut self) {
+        for (line, places) in [self.strangers.clone(), self.clients.clone()].iter().enumerate() {
+            while let Some(permit) =
+                self.lines[line].front().and_then(|it| places.acquire(it.0, 1, ()))
+                && let Some((origin, caller)) = self.lines[line].pop_front()
+            {
+                self.seat(origin, Some(permit), caller);
+            }
+        }
     }
 
     fn seat(&mut self, origin: Origin, permit: Option<Permit<Origin>>, caller: T) -> Option<T> {
@@ -78,6 +106,7 @@ impl<T> Queue<T> {
     /// Frees the places of those that have hung up.
     pub(super) fn retain(&mut self, is_waiting: impl Fn(&T) -> bool) {
         self.waiting.retain(|it| is_waiting(&it.caller));
+        self.lines.iter_mut().for_each(|line| line.retain(|(_, caller)| is_waiting(caller)));
     }
 
     pub(super) fn has_new_callers(&self) -> bool {
@@ -86,14 +115,35 @@ impl<T> Queue<T> {
 
     /// Begins a poll for all who wait.
     pub(super) fn begin(&mut self) -> (Ticket, impl Iterator<Item = &T>) {
+        self.advance_lines();
         self.included = self.newest;
         (self.newest, self.waiting.iter().map(|it| &it.caller))
     }
 
     /// Removes the callers that are part of the poll with this ticket.
     pub(super) fn finish(&mut self, ticket: Ticket) -> Vec<T> {
-        self.waiting.extract_if(.., |it| it.ticket <= ticket).map(|it| it.caller).collect()
+        let done =
+            self.waiting.extract_if(.., |it| it.ticket <= ticket).map(|it| it.caller).collect();
+        self.advance_lines();
+        done
     }
+}
+
+/// Returns the caller if its origin has a place or is in the line already, or if that is full.
+fn line_up<T>(
+    line: &mut VecDeque<(Origin, T)>,
+    places: &ConcurrencyLimiter<Origin>,
+    origin: Origin,
+    caller: T,
+) -> Option<T> {
+    if line.len() >= MAX_IN_LINE
+        || places.held_by(origin) > 0
+        || line.iter().any(|it| it.0 == origin)
+    {
+        return Some(caller);
+    }
+    line.push_back((origin, caller));
+    None
 }
 
 #[cfg(test)]
@@ -128,9 +178,29 @@ mod tests {
 
         let ticket = queue.begin().0;
         assert_eq!(queue.finish(ticket).len(), MAX_CLIENTS + MAX_STRANGERS);
+        let ticket = queue.begin().0;
+        assert_eq!(queue.finish(ticket), ["client"; 300 - MAX_CLIENTS]);
         assert!((0..=255).all(|host| queue.join(stranger(host), "follower").is_none()));
         assert!((0..MAX_CLIENTS).all(|_| queue.join_client([1; 4].into(), "flood").is_none()));
         assert_eq!(queue.join_client([2; 4].into(), "client"), Some("flood"));
+    }
+
+    #[test]
+    fn a_thousand_addresses_that_always_come_first_only_delay_another() {
+        let mut queue = Queue::default();
+        let call = |queue: &mut Queue<_>, host: u32, name| {
+            queue.join(Origin::Stranger(host.to_be_bytes().into()), name);
+            queue.join_client(host.to_be_bytes().into(), name);
+        };
+        let answered = (0..4).flat_map(|_| {
+            (0..3000).for_each(|it| call(&mut queue, it % 1000, "flood"));
+            call(&mut queue, 1000, "honest");
+            let ticket = queue.begin().0;
+            let answered = queue.finish(ticket);
+            assert_eq!(answered.len(), MAX_STRANGERS + MAX_CLIENTS);
+            answered
+        });
+        assert_eq!(answered.filter(|it| *it == "honest").count(), 2);
     }
 
     #[test]
