@@ -71,6 +71,8 @@ impl Network {
         });
         network.add_peers(config.seeds);
         tokio::spawn(network.server.clone().run(listener, closed.clone()));
+        let follow = network.discovery.client.clone().follow_proxies();
+        tokio::spawn(closed.clone().run_until_cancelled_owned(follow));
         tokio::spawn(closed.run_until_cancelled_owned(network.discovery.clone().run()));
         Ok(network)
     }

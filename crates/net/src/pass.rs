@@ -25,12 +25,11 @@ use tokio::time::Instant;
 use crate::{
     Peer,
     params::{ASK_BUILD_AGAIN, PASS_COST, PASS_LASTS, PASS_RENEWAL, PASS_SKEW},
+    wire::INSTANCE_HEADER,
 };
 
 const PASS_HEADER: &str = "kestrel-dated-pass";
 const UNDATED_HEADER: &str = "kestrel-pass";
-/// On every reply of a build that knows dated passes.
-pub(crate) const TAKES_DATED_HEADER: &str = "kestrel-dated";
 const NAMESPACE: &[u8] = b"kestrel/pass/v2";
 const UNDATED_NAMESPACE: &[u8] = b"kestrel/pass/v1";
 /// A stamp is the seconds since 1970, and then so many random bits.
@@ -122,7 +121,7 @@ impl Passes {
 
     /// Learns from a reply's headers which pass `server` takes, and so which it shows.
     pub(crate) fn on_reply(&self, server: &Peer, showing: &mut Showing, headers: &HeaderMap) {
-        let takes_dated = Some(headers.contains_key(TAKES_DATED_HEADER));
+        let takes_dated = Some(headers.contains_key(INSTANCE_HEADER));
         showing.takes_dated = takes_dated;
         if let Some(build) = self.builds.get(server) {
             *build.lock() = Answering { takes_dated, checked: Some(Instant::now()) };

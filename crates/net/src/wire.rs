@@ -17,7 +17,8 @@ use crate::{
 
 pub(crate) const VERSION_HEADER: &str = "kestrel-version";
 const NETWORK_HEADER: &str = "kestrel-network";
-const INSTANCE_HEADER: &str = "kestrel-instance";
+/// Replies have it too, from the builds that know dated passes.
+pub(crate) const INSTANCE_HEADER: &str = "kestrel-instance";
 const LANE_HEADER: &str = "kestrel-lane";
 pub(crate) const TICKET_HEADER: &str = "kestrel-ticket";
 
@@ -54,7 +55,7 @@ pub(crate) fn error_of(status: StatusCode) -> CallError {
 /// What this process says of itself, and expects of its callers.
 pub(crate) struct Identity {
     network: HeaderValue,
-    instance: u64,
+    pub(crate) instance: u64,
     greeting: RwLock<(Greeting, HeaderValue)>,
     reported: Mutex<Reported>,
     pub(crate) passes: RwLock<Passes>,

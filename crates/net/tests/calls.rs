@@ -213,3 +213,46 @@ async fn a_busy_connection_to_the_wrong_node_is_not_kept() {
     };
     timeout(PATIENCE, reaches).await.unwrap();
 }
+
+#[tokio::test]
+async fn calls_follow_a_validators_proxy_that_keeps_its_old_connections_and_none_is_cut() {
+    const NAME: ServiceId = ServiceId::new("name");
+    let (caller, nodes) = (start(config()), [start(config()), start(config())]);
+    let released = std::sync::Arc::new(tokio::sync::Notify::new());
+    for (node, name) in nodes.iter().zip(["old", "new"]) {
+        let released = released.clone();
+        node.register(NAME, move |_, _, request: Bytes| {
+            let released = released.clone();
+            async move {
+                if request == "slowly" {
+                    released.notified().await;
+                }
+                Bytes::from(name)
+            }
+        });
+    }
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = Peer::from(proxy.local_addr().unwrap());
+    let (move_to, target) = tokio::sync::watch::channel(nodes[0].address().to_string());
+    tokio::spawn(async move {
+        while let Ok((mut from, _)) = proxy.accept().await {
+            let to = target.borrow().clone();
+            let mut to = TcpStream::connect(to).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut from, &mut to).await });
+        }
+    });
+    caller.set_validators([address.clone()]);
+    let ask = async |how: &'static str| {
+        caller.call(&address, NAME, Lane::Urgent, how.into()).await.unwrap()
+    };
+    assert_eq!(ask("").await, "old");
+    move_to.send(nodes[1].address().to_string()).unwrap();
+    let follows = async {
+        while ask("").await == "old" {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        released.notify_one();
+    };
+    let both = timeout(Duration::from_secs(60), async { tokio::join!(ask("slowly"), follows) });
+    assert_eq!(both.await.expect("the calls still go to the old node").0, "old");
+}

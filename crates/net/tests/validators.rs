@@ -50,10 +50,10 @@ fn undated(seed: u64, to: &Peer) -> Pass {
     ("kestrel-pass", sign(seed, b"kestrel/pass/v1", to, &[]))
 }
 
-fn dated(to: &Peer, minutes_ago: u64) -> Pass {
+fn dated(seed: u64, to: &Peer, minutes_ago: u64) -> Pass {
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60 * minutes_ago;
     let stamp = seconds << 28 | rand::random_range(0..1 << 28);
-    ("kestrel-dated-pass", sign(1, b"kestrel/pass/v2", to, &stamp.to_be_bytes()))
+    ("kestrel-dated-pass", sign(seed, b"kestrel/pass/v2", to, &stamp.to_be_bytes()))
 }
 
 async fn connect(to: &Network) -> SendRequest<Bytes> {
@@ -103,14 +103,14 @@ async fn earlier_build() -> (Peer, mpsc::UnboundedReceiver<HeaderMap>) {
 async fn a_pass_counts_only_on_the_first_connection_that_shows_it_and_only_while_it_is_recent() {
     let (server, validator) = (start(), start());
     list(&server, validator.address());
-    let (pass, own) = (dated(server.address(), 50), connect(&server).await);
+    let (pass, own) = (dated(1, server.address(), 50), connect(&server).await);
     assert!(counts(&own, &pass).await);
     list(&server, validator.address());
     let copier = connect(&server).await;
     assert!(!counts(&copier, &pass).await);
-    assert!(!counts(&copier, &dated(server.address(), 70)).await);
+    assert!(!counts(&copier, &dated(1, server.address(), 70)).await);
     // A call with the renewed pass may overtake one with the last.
-    assert!(counts(&own, &dated(server.address(), 0)).await && counts(&own, &pass).await);
+    assert!(counts(&own, &dated(1, server.address(), 0)).await && counts(&own, &pass).await);
 }
 
 #[tokio::test]
@@ -140,11 +140,14 @@ async fn a_validator_of_the_earlier_build_and_this_one_know_each_other() {
     assert!(counts(&connect(&node).await, &undated(1, node.address())).await);
 }
 
-/// A connection of validator 1, and the one by QUIC that its ticket makes, if it gets one.
+/// A validator's connection, and the one by QUIC that its ticket makes, if it gets one.
 #[cfg(target_os = "linux")]
-async fn move_to_quic(server: &Network) -> Option<(SendRequest<Bytes>, quinn::Connection)> {
+async fn move_to_quic(
+    seed: u64,
+    server: &Network,
+) -> Option<(SendRequest<Bytes>, quinn::Connection)> {
     let tcp = connect(server).await;
-    let reply = call(&tcp, &dated(server.address(), 0)).await.unwrap();
+    let reply = call(&tcp, &dated(seed, server.address(), 0)).await.unwrap();
     let ticket = hex::decode(reply.headers().get("kestrel-ticket")?).unwrap();
     let (id, mut roots) =
         (quinn::ConnectionId::new(&ticket[..16]), quinn::rustls::RootCertStore::empty());
@@ -160,16 +163,35 @@ async fn move_to_quic(server: &Network) -> Option<(SendRequest<Bytes>, quinn::Co
     Some((tcp, endpoint.connect_with(config, address, "kestrel").unwrap().await.unwrap()))
 }
 
+/// How many bytes so many validators may send that nobody reads, on all the connections that get a ticket.
+#[cfg(target_os = "linux")]
+async fn unread_from(validators: u64) -> usize {
+    let (server, others) = (start(), start());
+    let entry = |seed| (key(seed).public_key()[..].try_into().unwrap(), others.address().clone());
+    server.set_keys(&key(0), (1..=validators).map(entry).collect());
+    let (mut held, mut room, bytes) = (Vec::new(), 0, Bytes::from(vec![0xff; 32 << 20]));
+    for seed in 1..=validators {
+        while let Some((tcp, quic)) = move_to_quic(seed, &server).await {
+            // It claims to follow more bytes of TCP than will ever come. One write takes all the room.
+            let mut stream = quic.open_uni().await.unwrap();
+            room += stream.write_chunks(&mut [bytes.clone()]).await.unwrap().bytes;
+            held.push(tcp);
+        }
+    }
+    assert_eq!(held.len() as u64, 16 * validators);
+    room
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
-async fn all_of_a_validators_connections_may_send_only_eighteen_megabytes_that_nobody_has_read() {
-    let server = start();
-    list(&server, start().address());
-    let (mut held, mut room, bytes) = (Vec::new(), 0, vec![0xff; 32 << 20]);
-    while let Some((tcp, quic)) = move_to_quic(&server).await {
-        // It claims to follow more bytes of TCP than will ever come. One write takes all the room.
-        room += quic.open_uni().await.unwrap().write(&bytes).await.unwrap();
-        held.push(tcp);
-    }
-    assert!(held.len() > 10 && room <= 18 << 20, "{room} bytes on {} connections", held.len());
+async fn one_validator_may_send_only_eighteen_megabytes_that_nobody_reads() {
+    let unread = unread_from(1).await;
+    assert!(unread <= 18 << 20, "{unread}");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "more than all of the port's buffers")]
+async fn many_validators_together_may_send_only_256_megabytes_that_nobody_reads() {
+    assert!(unread_from(15).await <= 256 << 20, "more than all of the port's buffers");
 }
