@@ -12,7 +12,7 @@ a proxy can move without any change of address.
 
 **Undone.** We also dialled anew when a validator's address answered without its key. A second independent tester (a model) showed that
 an idle standby does that for ever, so every long reply of it was cut, and a follower on a thin link never got its blocks.
-So a proxy that moves to another node of the same chain, and keeps its old connections, still goes unnoticed.
+So a proxy that moves to another node of the same chain, and keeps its old connections, went unnoticed until [a later fix](bug-a-moved-proxy-went-unnoticed.md).
 
 **Cost.** One lookup for each named connection every 15 s. A name whose answers rotate among more addresses than one answer holds is dialled anew more often.
 
