@@ -33,6 +33,7 @@ pub(crate) use self::blobs::journal_partition;
 use self::{blobs::Partitions, connecting::Connecting};
 use crate::{
     error::{Error, Part},
+    transport::callers::Callers,
     vote_store::VoteStore,
 };
 
@@ -55,6 +56,7 @@ struct Shared {
     partitions: Mutex<Partitions>,
     stopper: Mutex<Stopper>,
     connecting: Connecting,
+    callers: Arc<Mutex<Callers>>,
     failures: mpsc::UnboundedSender<Error>,
 }
 
@@ -66,9 +68,9 @@ pub(crate) fn run<T>(
 ) -> Result<T, Error> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(WORKERS).thread_stack_size(STACK_BYTES).enable_all();
-    let ((failures, mut failure), (partitions, stopper, connecting)) =
+    let ((failures, mut failure), (partitions, stopper, connecting, callers)) =
         (mpsc::unbounded_channel(), Default::default());
-    let shared = Arc::new(Shared { votes, partitions, stopper, connecting, failures });
+    let shared = Arc::new(Shared { votes, partitions, stopper, connecting, callers, failures });
     let context = Context {
         sockets,
         shared,
@@ -89,6 +91,10 @@ pub(crate) fn run<T>(
 impl Context {
     pub fn connecting(&self) -> &Connecting {
         &self.shared.connecting
+    }
+
+    pub fn callers(&self) -> &Arc<Mutex<Callers>> {
+        &self.shared.callers
     }
 
     pub fn votes(&self) -> &Arc<VoteStore> {

@@ -6,9 +6,11 @@
 //! draws the few validators that do a job for all, and passes over the `newcomers`.
 //! `flows` shows long messages as they come off the `sockets`, so that `fetching` asks for none twice.
 //! `bundles` packs many requests for certificates into one message.
+//! Handshakes are charged to their `callers`, and copied `greetings` are refused.
 
 mod backlog;
 pub(crate) mod bundles;
+pub(crate) mod callers;
 pub(crate) mod channel;
 pub(crate) mod demux;
 mod dialing;
@@ -17,6 +19,7 @@ pub(crate) mod divert;
 pub(crate) mod fetching;
 pub(crate) mod flows;
 mod gate;
+mod greetings;
 mod keepalive;
 pub(crate) mod links;
 pub(crate) mod members;

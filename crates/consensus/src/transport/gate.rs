@@ -7,7 +7,7 @@
 
 use std::{
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -23,6 +23,7 @@ use tokio::{sync::oneshot, time::sleep};
 use super::{
     backlog::{Backlog, Backlogs},
     flows::Metered,
+    greetings::{Greetings, Guard, Stamped},
     links::{Call, Line, Links},
     members::Members,
 };
@@ -41,9 +42,6 @@ impl Handshake {
     }
 }
 
-/// Dropping it ends a handshake.
-type Guard = oneshot::Sender<()>;
-
 #[derive(Clone)]
 pub(super) struct Gate<U> {
     inner: U,
@@ -52,6 +50,7 @@ pub(super) struct Gate<U> {
     members: Members,
     handshakes: ConcurrencyLimiter<Handshake, Guard>,
     begun: Arc<AtomicU64>,
+    greetings: Arc<Greetings>,
     backlogs: Arc<Backlogs>,
     message_cost: Duration,
 }
@@ -79,13 +78,15 @@ impl<U> Gate<U> {
     ) -> Self {
         let handshakes = Handshake::limiter(room);
         let wall_clock = Arc::new(context.on_wall_clock());
+        let (begun, greetings) = Default::default();
         Self {
             inner,
             wall_clock,
             links,
             members,
             handshakes,
-            begun: Arc::default(),
+            begun,
+            greetings,
             backlogs,
             message_cost,
         }
@@ -97,8 +98,8 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
 
     type PublicKey = PublicKey;
     type Error = Refusal<U::Error>;
-    type Sender<I: Stream, O: Sink> = U::Sender<Metered<I>, Watched<O>>;
-    type Receiver<I: Stream, O: Sink> = Line<Bounded<U::Receiver<Metered<I>, Watched<O>>>>;
+    type Sender<I: Stream, O: Sink> = U::Sender<Stamped<Metered<I>>, Watched<O>>;
+    type Receiver<I: Stream, O: Sink> = Line<Bounded<U::Receiver<Stamped<Metered<I>>, Watched<O>>>>;
 
     fn public_key(&self) -> PublicKey {
         self.inner.public_key()
@@ -115,7 +116,8 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), Self::Error> {
         let call = Call::begin(self.links.clone(), peer.clone());
         let flow = self.links.downlink.flow();
-        let (stream, sink) = (Metered(stream, flow.clone()), Watched { sink, handshake: None });
+        let (stream, sink) =
+            (Stamped(Metered(stream, flow.clone()), None), Watched { sink, caller: None });
         let context = self.wall_clock.child("dial");
         let dialing = self.inner.dial(context, namespace, max_size, peer.clone(), stream, sink);
         let (sender, receiver) = tokio::select! {
@@ -144,10 +146,21 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         let handshake = Handshake { number: self.begun.fetch_add(1, Relaxed), is_signed: false };
         let permit =
             Arc::new(self.handshakes.acquire(handshake, 1, guard).ok_or(Refusal::Crowded)?);
-        let sink = Watched { sink, handshake: Some((handshake, Arc::downgrade(&permit))) };
+        let (guard, replaced) = oneshot::channel();
+        let (name, stamp) = (Arc::<OnceLock<_>>::default(), Arc::<OnceLock<_>>::default());
+        let caller = Caller {
+            handshake,
+            permit: Arc::downgrade(&permit),
+            name: name.clone(),
+            stamp: stamp.clone(),
+            greetings: self.greetings.clone(),
+            guard,
+        };
+        let sink = Watched { sink, caller: Some(caller) };
         let (links, flow) = (&self.links, self.links.downlink.flow());
-        let stream = Metered(stream, flow.clone());
-        let bouncer = |peer| async {
+        let stream = Stamped(Metered(stream, flow.clone()), Some(stamp));
+        let bouncer = |peer: PublicKey| async {
+            let _ = name.set(peer.clone());
             let address = self.members.address_of(&peer);
             if let Some(dial) = address.and_then(|it| self.wall_clock.connecting().to(&it)) {
                 links.outwait(&peer, dial.cancelled()).await;
@@ -162,6 +175,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
             biased;
             done = listening => done.map_err(Refusal::Handshake)?,
             _ = pushed_out => return Err(Refusal::Crowded),
+            _ = replaced => return Err(Refusal::Crowded),
         };
         let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
         Ok((peer.clone(), sender, Line::new(receiver, peer, self.links, flow)))
@@ -172,20 +186,37 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
 /// shows that the signature holds.
 pub(super) struct Watched<O> {
     sink: O,
-    handshake: Option<(Handshake, Weak<Permit<Handshake, Guard>>)>,
+    caller: Option<Caller>,
+}
+
+/// One whose signature has not been checked yet.
+struct Caller {
+    handshake: Handshake,
+    permit: Weak<Permit<Handshake, Guard>>,
+    name: Arc<OnceLock<PublicKey>>,
+    stamp: Arc<OnceLock<u64>>,
+    greetings: Arc<Greetings>,
+    guard: Guard,
+}
+
+impl Caller {
+    /// Gives it a validator's place, unless its greeting is a copy.
+    fn promote(self) -> Option<()> {
+        self.greetings.admit(self.name.get()?, *self.stamp.get()?, self.guard).then_some(())?;
+        self.permit.upgrade()?.reassign(Handshake { is_signed: true, ..self.handshake });
+        Some(())
+    }
 }
 
 impl<O: Sink> Sink for Watched<O> {
-    fn send(
+    async fn send(
         &mut self,
         bytes: impl Into<IoBufs> + Send,
-    ) -> impl Future<Output = Result<(), commonware_runtime::Error>> + Send {
-        if let Some((handshake, permit)) = self.handshake.take()
-            && let Some(permit) = permit.upgrade()
-        {
-            permit.reassign(Handshake { is_signed: true, ..handshake });
+    ) -> Result<(), commonware_runtime::Error> {
+        if let Some(caller) = self.caller.take() {
+            caller.promote().ok_or(commonware_runtime::Error::SendFailed)?;
         }
-        self.sink.send(bytes)
+        self.sink.send(bytes).await
     }
 }
 

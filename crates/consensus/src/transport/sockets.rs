@@ -11,12 +11,14 @@ use std::{
 
 use commonware_runtime::{self as runtime, Error, IoBufs};
 use kestrel_net::{Reader, Sockets, Upgrade, Writer};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
     time::{Instant, timeout},
 };
 
+use super::callers::Callers;
 use crate::{
     params::{BUFFER, PEER_TIMEOUT, UNREAD_TIMEOUT},
     runtime::Context,
@@ -25,7 +27,7 @@ use crate::{
 /// No handshake begins with it.
 const WANTS_TICKET: u8 = 0xff;
 
-pub(crate) struct Listener(TcpListener, Sockets);
+pub(crate) struct Listener(TcpListener, Sockets, Arc<Mutex<Callers>>);
 pub(crate) struct Sink(Writer, Option<FirstWrite>, Spoken);
 pub(crate) struct Stream(BufReader<Reader>, Option<FirstRead>, Path);
 
@@ -58,7 +60,7 @@ type Asked = Arc<OnceLock<()>>;
 
 enum FirstWrite {
     Ask,
-    Offer(Asked, Option<Upgrade>),
+    Offer(Asked, Option<Upgrade>, Arc<Mutex<Callers>>, IpAddr),
 }
 
 enum FirstRead {
@@ -84,10 +86,15 @@ impl runtime::Network for Context {
 
     async fn bind(&self, address: SocketAddr) -> Result<Listener, Error> {
         let listener = kestrel_net::listen(address).and_then(TcpListener::from_std);
-        Ok(Listener(listener.or(Err(Error::BindFailed))?, self.sockets.clone()))
+        Ok(Listener(
+            listener.or(Err(Error::BindFailed))?,
+            self.sockets.clone(),
+            self.callers().clone(),
+        ))
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
+        self.callers().lock().know(address.ip());
         let _dial = self.connecting().begin(address);
         let socket = timeout(self.sockets.allow(PEER_TIMEOUT), self.sockets.connect(address)).await;
         let socket = socket.or(Err(Error::Timeout))?.or(Err(Error::ConnectionFailed))?;
@@ -115,9 +122,13 @@ impl runtime::Listener for Listener {
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
             return Err(Error::Closed);
         };
+        if !self.2.lock().admit(from.ip(), Instant::now().into_std()) {
+            let _ = socket.set_zero_linger();
+            return Err(Error::Closed);
+        }
         let ((mut sink, mut stream, upgrade), asked) = (split(&self.1, socket), Asked::default());
         stream.1 = Some(FirstRead::Listen(asked.clone()));
-        sink.1 = Some(FirstWrite::Offer(asked, upgrade));
+        sink.1 = Some(FirstWrite::Offer(asked, upgrade, self.2.clone(), from.ip()));
         Ok(((from.ip().to_canonical(), from.port()).into(), sink, stream))
     }
 
@@ -130,9 +141,12 @@ impl runtime::Sink for Sink {
     async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let mut bytes = bytes.into();
         let _ = self.2.set(());
+        if let Some(FirstWrite::Offer(.., callers, ip)) = &self.1 {
+            callers.lock().know(*ip);
+        }
         match self.1.take() {
             Some(FirstWrite::Ask) => bytes.prepend(vec![WANTS_TICKET].into()),
-            Some(FirstWrite::Offer(asked, upgrade)) if asked.get().is_some() => {
+            Some(FirstWrite::Offer(asked, upgrade, ..)) if asked.get().is_some() => {
                 let ticket = upgrade.and_then(Upgrade::offer).unwrap_or_default();
                 bytes.prepend([&(ticket.len() as u16).to_be_bytes()[..], &ticket].concat().into());
             }

@@ -15,9 +15,10 @@ use commonware_stream::{
 };
 use kestrel_ledger::testing::node_key;
 use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
     task::spawn_blocking,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -167,4 +168,43 @@ async fn a_validator_that_hears_and_is_not_heard_stops_signing_before_its_twin_b
     network.start([second]);
     network.until("the second to take over", |_| network.handle(second).voting()).await;
     assert!(!network.handle(first).voting(), "both may sign");
+}
+
+/// A new greeting of validator 1 to validator 0, after its key.
+fn greeting(network: &Network) -> Vec<u8> {
+    use commonware_cryptography::handshake::sake::{Context, dial_start};
+
+    let namespace = [&network.genesis().mesh_namespace()[..], b"_STREAM"].concat();
+    let now = std::time::UNIX_EPOCH.elapsed().expect("a later time").as_millis() as u64;
+    let (own, peer) = (node_key(1).mesh().clone(), node_key(0).mesh().public_key());
+    let context = Context::new(&namespace, now, 0..0, own.clone(), peer, sake::Version::V1);
+    (own.public_key().encode(), dial_start(rand::rng(), context).1.encode()).encode().into()
+}
+
+/// The connection, if validator 0 answers the greeting on it.
+async fn greet(network: &Network, greeting: &[u8]) -> Option<TcpStream> {
+    let mut stream = TcpStream::connect(network.address(0)).await.ok()?;
+    stream.write_all(greeting).await.ok()?;
+    stream.read_u8().await.ok().and(Some(stream))
+}
+
+#[tokio::test]
+async fn a_copy_of_a_greeting_is_not_answered() {
+    let mut network = Network::new(4, 0, 100);
+    network.start([0]);
+    for _ in 0..2 {
+        let answered = async {
+            loop {
+                let greeting = greeting(&network);
+                if greet(&network, &greeting).await.is_some() {
+                    return greeting;
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let copy = timeout(Duration::from_secs(90), answered).await.expect("a new one is answered");
+        for _ in 0..10 {
+            assert!(greet(&network, &copy).await.is_none(), "a copy was answered");
+        }
+    }
 }
