@@ -22,6 +22,7 @@
 
 ## Bugs
 
+- [256 addresses took all places for polls](bug-256-addresses-took-all-places-for-polls.md). A caller that finds every place taken now stands in line for a later poll.
 - [One use of `acceptExpired` made a retired set trusted for another period](bug-accepting-once-lasted-a-period.md). The waiver is kept apart from the date, and is never saved.
 - [A bad sector in the archive was never repaired, and could end every start](bug-bad-sector-in-the-archive.md). Only a wrong checksum made a block count as missing, but a failing disk returns an error and no wrong bytes.
 - [A set's last block was archived before its handover](bug-block-archived-before-its-handover.md). A few seconds of failed syncs at a change of the set, and then a restart, halted the chain for good with no disk lost.

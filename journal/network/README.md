@@ -23,12 +23,17 @@
 
 ## Bugs
 
+- [A copied pass counted for ever](bug-a-copied-pass-counted-for-ever.md). A pass now has a stamp, and counts only on the first connection that shows it.
+- [A validator's greeting could be replayed for an hour](bug-a-greeting-could-be-replayed.md). Each greeting now counts once, and a key has at most two unfinished handshakes.
+- [A proxy that moved went unnoticed](bug-a-moved-proxy-went-unnoticed.md). Every 15 s a node checks which process a new connection to a validator would reach, and replaces connections that lead to another.
 - [Nothing said that UDP was blocked](bug-blocked-udp-went-unsaid.md). Validators stayed on TCP, which all but stops where packets are lost, and their operators were not told.
 - [Clients of the API took the places that followers need for their polls](bug-clients-took-followers-places.md). How it showed.
 - [A validator behind NAT counted in the margin](bug-closed-state-port.md). Validators call each other's state ports in turn.
+- [A validator's datagrams had no rate](bug-datagrams-had-no-rate.md). An address may now send 5,000 datagrams a second, and one more for each 512 bytes that its connections read or write.
 - [One stranger could make a validator dial it until it crashed](bug-dialling-without-end.md). A node greets at most four learned addresses a second, in equal parts by who named them.
 - [The stream of events said nothing of the blocks that a node skipped](bug-events-silent-on-a-jump.md). After a jump, `/v1/events` went on at the new height with no sign.
 - [A follower behind a follower swallowed transfers](bug-follower-behind-a-follower.md). A node that cannot reach the leaders hands its outbox to its peers, one after another.
+- [Nobody was charged for forged handshakes](bug-forged-handshakes-were-free.md). All strangers together now get 2,048 handshakes a second at the mesh port, which is what each subnet had.
 - [Strangers could take a whole core with frames that nobody counted](bug-frames-that-nobody-counted.md). A node hangs up on a peer that keeps changing its HTTP/2 settings, and on a dialled peer that sends more than it was asked for.
 - [Greetings to unreachable validators starved a follower's only peer](bug-greetings-starved-a-seed.md). A follower that reached only another follower could take a minute to greet it again.
 - [The API served heads of over 64 KiB](bug-heads-over-the-limit.md). Requests with heads of 70 and 100 KB got 200, though the API's limit is 64 KiB.
@@ -37,6 +42,7 @@
 - [The mesh never found a path that drops large packets](bug-mesh-never-found-a-narrow-path.md). The mesh now reports its stalled connections too, from either end.
 - [A name stuck to the machine that it had left](bug-name-stuck-to-the-wrong-node.md). A connection looks its name up again every 15 s, and ends if the address is gone or the wrong node answers.
 - [Where UDP passed a handshake but not a block, the chain all but stopped](bug-no-way-back-from-bad-udp.md). A QUIC connection that does not deliver is ended, and if its replacement fails too, that path is left to TCP for a while.
+- [One validator's QUIC connections could pin 680 MB](bug-one-validator-pinned-quic-memory.md). The connections that one validator opens now have room for 25.5 MiB of unread bytes, where they had 272.
 - [A validator whose port dropped calls was slow to get its links](bug-port-that-drops-calls.md). Its last link came after a median of 15.2 s, and at most 31.2 s.
 - [A standby fetched nothing from its primary](bug-standby-never-called-its-primary.md). A node greets its own advertised address if that is a validator's, and uses it if another process answers.
 - [One faulty validator could take every other validator's disk](bug-validator-took-the-disks.md). Validators are now charged for the disk's time too, beyond a short wait that is free, and so are searches by hash and short subtrees.
