@@ -5,7 +5,7 @@
 **How it showed.** A review of the code found that anyone can name a validator, and so have a node check a signature on the threads of consensus. The transport limits each
 address and subnet, and not their sum.
 
-**Fix.** The listener charges each connection to its address, and closes it unread if that address has had most of the rate (`transport/callers.rs`).
+**Fix.** The listener charges each connection to its address, and closes it unread if that address has had most of the rate (`runtime/callers.rs`).
 With one rate, thousands of addresses could have kept validators out. So addresses that the node has dialled, or from which a validator has called, share a second one.
 The rate is no lower because every validator may be behind one address.
 

@@ -4,6 +4,7 @@
 //! [`run`] ends with the error.
 
 mod blobs;
+pub(crate) mod callers;
 pub(crate) mod clock;
 mod connecting;
 #[cfg(test)]
@@ -30,10 +31,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub(crate) use self::blobs::journal_partition;
-use self::{blobs::Partitions, connecting::Connecting};
+use self::{blobs::Partitions, callers::Callers, connecting::Connecting};
 use crate::{
     error::{Error, Part},
-    transport::callers::Callers,
     vote_store::VoteStore,
 };
 

@@ -6,11 +6,10 @@
 //! draws the few validators that do a job for all, and passes over the `newcomers`.
 //! `flows` shows long messages as they come off the `sockets`, so that `fetching` asks for none twice.
 //! `bundles` packs many requests for certificates into one message.
-//! Handshakes are charged to their `callers`, and copied `greetings` are refused.
+//! `greetings` refuses copies of a handshake.
 
 mod backlog;
 pub(crate) mod bundles;
-pub(crate) mod callers;
 pub(crate) mod channel;
 pub(crate) mod demux;
 mod dialing;

@@ -25,7 +25,6 @@ use tokio::time::Instant;
 use crate::{
     Peer,
     params::{ASK_BUILD_AGAIN, PASS_COST, PASS_LASTS, PASS_RENEWAL, PASS_SKEW},
-    wire::INSTANCE_HEADER,
 };
 
 const PASS_HEADER: &str = "kestrel-dated-pass";
@@ -119,9 +118,9 @@ impl Passes {
         headers.insert(PASS_HEADER, pass.clone());
     }
 
-    /// Learns from a reply's headers which pass `server` takes, and so which it shows.
-    pub(crate) fn on_reply(&self, server: &Peer, showing: &mut Showing, headers: &HeaderMap) {
-        let takes_dated = Some(headers.contains_key(INSTANCE_HEADER));
+    /// Learns from a reply which pass `server` takes, and so which it shows.
+    pub(crate) fn on_reply(&self, server: &Peer, showing: &mut Showing, takes_dated: bool) {
+        let takes_dated = Some(takes_dated);
         showing.takes_dated = takes_dated;
         if let Some(build) = self.builds.get(server) {
             *build.lock() = Answering { takes_dated, checked: Some(Instant::now()) };

@@ -18,10 +18,9 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::callers::Callers;
 use crate::{
     params::{BUFFER, PEER_TIMEOUT, UNREAD_TIMEOUT},
-    runtime::Context,
+    runtime::{Context, callers::Callers},
 };
 
 /// No handshake begins with it.
