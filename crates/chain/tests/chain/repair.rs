@@ -110,6 +110,10 @@ async fn three_without_handovers(were_blank: bool) -> Vec<Node> {
         for copy in ["handovers-v1", "handovers-copy-v1"] {
             flip(&dir.path().join(copy), 70);
         }
+        // These name the set too.
+        for copy in ["checkpoint.json", "checkpoint-copy"] {
+            let _ = fs::remove_file(dir.path().join(copy));
+        }
         if were_blank {
             fs::write(dir.path().join("blank"), "").unwrap();
         }
