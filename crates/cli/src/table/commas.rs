@@ -11,8 +11,10 @@ use super::rows::Row;
 const TEXTS: [&str; 8] =
     ["note", "memo", "comment", "remark", "descr", "reason", "purpose", "name"];
 
-const CURRENCIES: [&str; 10] =
-    ["eur", "usd", "gbp", "chf", "dollar", "pound", "franc", "peso", "kr", "zł"];
+const CURRENCIES: [&str; 6] = ["euro", "dollar", "pound", "franc", "peso", "kron"];
+/// Short words after a number that are no currency.
+const UNITS: &str =
+    "% h hr hrs d day km x of st nd rd th jan feb mar apr may jun jul aug sep oct nov dec";
 
 /// What a column beside the amounts is seen to hold.
 #[derive(Default)]
@@ -147,7 +149,7 @@ fn is_unquoted(row: &Row, place: usize) -> bool {
 /// How many digits follow the number at `place` after nothing but a comma.
 fn digits_after(row: &Row, place: usize) -> Option<usize> {
     let digits = row.fields.get(place + 1)?.iter().take_while(|it| it.is_ascii_digit()).count();
-    (digits > 0 && is_number(row.cell(place)) && is_unquoted(row, place)).then_some(digits)
+    (digits > 0 && figure(row, place).is_some() && is_unquoted(row, place)).then_some(digits)
 }
 
 /// Whether a number such as `12,50` may begin at `place`.
@@ -155,19 +157,40 @@ fn has_decimals(row: &Row, place: usize) -> bool {
     matches!(digits_after(row, place), Some(1 | 2))
 }
 
-/// Whether the word after a field's first digits looks like `EUR`, `euros` or a currency's sign.
+/// Whether what follows a field's first digits looks like a currency.
 fn names_currency(field: &[u8]) -> bool {
     let text = String::from_utf8_lossy(field);
-    let word = text.trim_start_matches(|it: char| it.is_ascii_digit()).split_whitespace().next();
-    word.is_some_and(|word| {
-        (word.len() == 3 && word.bytes().all(|it| it.is_ascii_uppercase()))
-            || word.contains(|it: char| it == '$' || !(it.is_ascii() || it.is_alphabetic()))
-            || CURRENCIES.iter().any(|it| word.to_lowercase().starts_with(it))
-    })
+    text.trim_start_matches(|it: char| it.is_ascii_digit())
+        .split_whitespace()
+        .next()
+        .is_some_and(is_currency)
+}
+
+/// As `EUR`, `(sek)`, `$`, `.-` and `euros` are.
+fn is_currency(word: &str) -> bool {
+    let word = word.trim_matches(['(', ')']).to_lowercase();
+    let is_short = word.chars().count() <= 3 && !word.contains(|it: char| it.is_ascii_digit());
+    (is_short && UNITS.split(' ').all(|it| it != word))
+        || CURRENCIES.iter().any(|it| word.starts_with(it))
+}
+
+/// The digits of a field such as `12`, `$12` or `EUR 12`.
+fn figure(row: &Row, place: usize) -> Option<usize> {
+    if is_number(row.cell(place)) {
+        return Some(row.cell(place).len());
+    }
+    let text = String::from_utf8_lossy(&row.fields[place]);
+    let sign = text.trim_end_matches(|it: char| it.is_ascii_digit());
+    // `E12`, `#12` and `May 12` are no amounts.
+    let is_code = sign.len() == 4 && sign.ends_with(' ') && !sign.contains(char::is_lowercase);
+    let is_sign =
+        sign.trim().ends_with(|it: char| it == '$' || !(it.is_ascii() || it.is_alphabetic()));
+    let is_amount = (is_code || is_sign) && is_currency(sign.trim());
+    Some(text.len() - sign.len()).filter(|digits| is_amount && *digits > 0)
 }
 
 /// Whether a number such as `1,500`, `1,500.00` or `1,50,000` may begin at `place`.
 fn has_thousands(row: &Row, place: usize) -> bool {
     let mut groups = (place..).map_while(|it| digits_after(row, it));
-    row.cell(place).len() <= 3 && groups.find(|it| *it != 2) == Some(3)
+    figure(row, place) <= Some(3) && groups.find(|it| *it != 2) == Some(3)
 }
