@@ -19,3 +19,6 @@ An equal payment that its command never reported is checked so too, before it is
 **Cost.** Up to eight pages of headers for a command whose key last paid hours ago.
 
 **Tests.** Three in `cli/tests/cli/standing.rs`. One test in `payroll.rs` had a file without a digest beside a node that sends junk for blocks, which is now rightly in doubt, so its file has the digest.
+
+**A regression.** Another tester (a model) found that a key's first payment after the upgrade then waited 30 s at a node without old blocks, for a check that it can do without. That check now asks once.
+At such a node, an earlier release's paid `--once` file fails as "may or may not be paid". We kept that, since the node's refusal is the same as that of the follower above.

@@ -1,5 +1,7 @@
 //! Whether saved outcomes still stand. As a last resort, the operators can abandon final blocks.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{AccountQuery, Verified};
 use kestrel_ledger::{Block, Digest};
@@ -90,12 +92,19 @@ impl Payer<'_> {
     /// Whether the chain is shown to have these settled payments' block, and before that the one after
     /// which they were signed.
     pub(super) async fn is_proven(&mut self, saved: &Saved, head: &Verified, height: u64) -> bool {
-        if saved.block.is_none() && !self.stands(saved).await.unwrap_or(false) {
-            return false;
+        if saved.block.is_none() {
+            // This only spares a successor some nonces, so no new payment waits for an old block.
+            let impatient = self.client.clone().with_retry_timeout(Duration::ZERO);
+            let patient = std::mem::replace(&mut self.client, impatient);
+            let stands = self.stands(saved).await;
+            self.client = patient;
+            if !stands.unwrap_or(false) {
+                return false;
+            }
         }
         for block in saved.block.into_iter().chain(saved.follows) {
             let nodes = self.client.nodes().all();
-            if !lineage::leads_to(nodes, head, block, Default::default()).await.unwrap_or(false) {
+            if !lineage::leads_to(nodes, head, block, Duration::ZERO).await.unwrap_or(false) {
                 return false;
             }
         }
