@@ -29,6 +29,13 @@ Paths that the node is reading anyway, for a block, are not charged to anyone.
 A validator that needs many cold paths, or mends its state, from a peer with a slow disk gets `busy` sooner, and asks another. A subtree of over 32 KiB is still paid for by its bytes alone,
 so the fill is as it was. A node that is still filling charges nobody for searches, since those also wait for its own writes.
 
+An independent tester (a model) measured that cost. A joiner with its fill off had two peers with disks of 4,000 operations a second, and was sent 2,000 cold queries a second.
+It refused 53% of them, where it had refused 0.5%, while finality at p99 fell from 6.8 to 1.9 s. With 2,000 operations and 500 queries it refused half too, and a tenth of its votes were late.
+A short step also pays for the time that it waits behind the node's own reads.
+
+We tried to cap the charge at 100 µs a path. One request for 4,096 paths then fitted the burst, and failed this fix's test. The attack's scenario failed too, though on an overloaded machine. So the cap was not kept.
+The old bug let one validator take most of the chain's capacity, which is worse. A cure needs the disk's own time for each read, which a thread's wait does not show.
+
 ## The tests
 
 `a_validator_is_stopped_for_its_use_of_the_disk_but_others_are_served` and `a_search_by_hash_is_stopped_for_its_use_of_the_disk`, in `sync/tests/sim/floods.rs`. Each has a planted bug.

@@ -1,56 +1,83 @@
 //! Which block the chain has at an old height. A block's own certificate cannot tell, since an abandoned
 //! block keeps that. So headers, which outlast their blocks, are followed down from a current one.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use futures::{FutureExt, future::select_ok};
 use kestrel_client::{Client, Error, Headers, Verified, VerifyError};
 use kestrel_ledger::Digest;
 use tokio::time::{Instant, sleep};
 
-/// Further down, a node that has the current header is believed if it agrees with what is saved.
-const LONGEST_PROOF: u64 = 8 * Headers::PAGE;
+/// After so long, a node that has the current header is believed if it agrees with what is saved, and
+/// no other disagrees. A year's headers are 10 GB.
+const LONGEST_PROOF: Duration = Duration::from_secs(2);
+/// Each request is for twice as many as the last, until one is slow.
+const FIRST_HEADERS: u64 = 4;
+const SLOW: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(250);
+
+/// A height and a digest.
+type Named = (u64, Digest);
 
 /// Whether `head` descends from the block `wanted`, by the first of the `nodes` that can show it.
 /// Each is asked again until it has brought nothing new for so long.
 pub async fn leads_to(
     nodes: &[Client],
     head: &Verified,
-    wanted: (u64, Digest),
+    wanted: Named,
     patience: Duration,
 ) -> Result<bool, Error> {
+    let (began, is_denied) = (Instant::now(), Cell::new(false));
     let walk = async |node| {
-        let (mut known, mut advanced) = ((head.height, head.block), Instant::now());
-        while known.0 > wanted.0 {
-            match descend(node, known, wanted).await {
-                Ok(lower) => (known, advanced) = (lower, Instant::now()),
+        let known = (head.height, head.block);
+        let mut walk = Walk { node, known, wanted, count: FIRST_HEADERS, agrees: None };
+        let mut advanced = began;
+        while walk.known.0 > wanted.0 {
+            if walk.agrees == Some(true) && !is_denied.get() && began.elapsed() > LONGEST_PROOF {
+                return Ok(true);
+            }
+            match walk.step().await {
+                Ok(()) => advanced = Instant::now(),
                 Err(error) if error.is_retryable() && advanced.elapsed() < patience => {
+                    walk.count = FIRST_HEADERS;
                     sleep(PAUSE).await;
                 }
                 Err(error) => return Err(error),
             }
+            is_denied.set(is_denied.get() || walk.agrees == Some(false));
         }
-        Ok(known == wanted)
+        Ok(walk.known == wanted)
     };
     Ok(select_ok(nodes.iter().map(|node| walk(node).boxed_local())).await?.0)
 }
 
-/// The lowest block that one page of headers links to the `known` one.
-async fn descend(
-    node: &Client,
-    known: (u64, Digest),
-    wanted: (u64, Digest),
-) -> Result<(u64, Digest), Error> {
-    let (mut headers, mut lowest) = (node.headers(known.0, wanted.0 + 1).await?.into_iter(), known);
-    for height in Headers::page(known.0, wanted.0 + 1).rev() {
-        let header = headers.next().filter(|header| header.digest() == lowest.1);
-        lowest = (height - 1, header.ok_or(VerifyError::Unlinked)?.parent);
+/// How far one node has shown the way.
+struct Walk<'a> {
+    node: &'a Client,
+    /// The lowest block that is linked to the head.
+    known: Named,
+    wanted: Named,
+    count: u64,
+    /// Its mere word on the wanted block. It is asked for that once it has shown the head.
+    agrees: Option<bool>,
+}
+
+impl Walk<'_> {
+    async fn step(&mut self) -> Result<(), Error> {
+        let (began, top, (height, digest)) = (Instant::now(), self.known.0, self.wanted);
+        let bottom = top.saturating_sub(self.count).max(height) + 1;
+        let mut headers = self.node.headers(top, bottom).await?.into_iter();
+        for linked in Headers::page(top, bottom).rev() {
+            let header = headers.next().filter(|header| header.digest() == self.known.1);
+            self.known = (linked - 1, header.ok_or(VerifyError::Unlinked)?.parent);
+        }
+        if began.elapsed() < SLOW {
+            self.count = Headers::PAGE.min(2 * self.count);
+        }
+        if self.agrees.is_none() && self.known.0 > height {
+            let word = self.node.headers(height, height).await?;
+            self.agrees = Some(word.iter().any(|header| header.digest() == digest));
+        }
+        Ok(())
     }
-    if lowest.0 - wanted.0 > LONGEST_PROOF
-        && node.headers(wanted.0, wanted.0).await?.iter().any(|it| it.digest() == wanted.1)
-    {
-        return Ok(wanted);
-    }
-    Ok(lowest)
 }

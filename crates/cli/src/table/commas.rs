@@ -11,10 +11,9 @@ use super::rows::Row;
 const TEXTS: [&str; 8] =
     ["note", "memo", "comment", "remark", "descr", "reason", "purpose", "name"];
 
-const CURRENCIES: [&str; 6] = ["euro", "dollar", "pound", "franc", "peso", "kron"];
+const CURRENCIES: [&str; 6] = ["euro", "dollar", "pound", "franc", "peso", "kronor"];
 /// Short words after a number that are no currency.
-const UNITS: &str =
-    "% h hr hrs d day km x of st nd rd th jan feb mar apr may jun jul aug sep oct nov dec";
+const UNITS: &str = "% \" ' - / + h hr hrs d day km x of st nd rd th jan feb mar apr may jun jul aug sep oct nov dec";
 
 /// What a column beside the amounts is seen to hold.
 #[derive(Default)]
@@ -171,7 +170,7 @@ fn is_currency(word: &str) -> bool {
     let word = word.trim_matches(['(', ')']).to_lowercase();
     let is_short = word.chars().count() <= 3 && !word.contains(|it: char| it.is_ascii_digit());
     (is_short && UNITS.split(' ').all(|it| it != word))
-        || CURRENCIES.iter().any(|it| word.starts_with(it))
+        || CURRENCIES.iter().any(|it| word.trim_end_matches('s') == *it)
 }
 
 /// The digits of a field such as `12`, `$12` or `EUR 12`.

@@ -1,5 +1,6 @@
 //! `kestrel send` takes a saved block for abandoned, or for standing, only on proof.
 
+use kestrel_client::{ApiError, ErrorCode};
 use kestrel_ledger::Address;
 use serde_json::json;
 
@@ -84,6 +85,38 @@ fn no_row_below_an_abandoned_block_is_called_paid_without_proof() {
     let (printed, _) = wallet.failure("send --key my.key --csv pay.csv --once run");
     assert_eq!([",open,", ",paid,"].map(|it| printed.matches(it).count()), [1, 1]);
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 2]);
+}
+
+#[test]
+fn a_paid_file_is_confirmed_without_all_headers_since_if_those_come_slowly() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    (0..200).for_each(|_| wallet.chain().step());
+    // This link takes a second for any request for headers, and never gets a long one through.
+    wallet.chain().refuses = Box::new(|path| {
+        let range = path.strip_prefix("/v1/headers/").and_then(|it| it.split_once("?down_to="));
+        range.is_some_and(|(top, bottom)| {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            top.parse::<u64>().unwrap() > bottom.parse::<u64>().unwrap() + 50
+        })
+    });
+    assert!(wallet.shell.ok(&send("--once invoice")).ends_with("final at 2"));
+}
+
+#[test]
+fn a_new_payment_asks_only_once_for_the_block_of_an_earlier_releases_record() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--record record"));
+    let mut record = wallet.shell.json("record");
+    record["payment"].as_object_mut().unwrap().remove("block").unwrap();
+    wallet.shell.write("record", record.to_string());
+    let (asked, requests) = std::sync::mpsc::channel();
+    let not_yet = json!(ApiError::new(ErrorCode::NotYetAvailable, "it is not here")).to_string();
+    let node = wallet.another_node(move |path, _| {
+        (path.contains("/blocks/2") && asked.send(()).is_ok()).then(|| not_yet.clone().into())
+    });
+    wallet.shell.ok(&send(&format!("--record record --api {}", node.url)));
+    assert_eq!(requests.try_iter().count(), 1);
 }
 
 /// A known issue: such a file has no digest to compare a header with.
