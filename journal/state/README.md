@@ -28,6 +28,7 @@
 - [An idle validator's memory crept up, and we found no leak](bug-idle-heap.md). The audit of `59d6e77` saw an idle validator's resident memory rise by about 1 KB a block.
 - [Lookups disagreed on a bundle](bug-lookups-disagreed-on-a-bundle.md). In a bundled fragment, `get` called a key missing, `get_many` found it, and `holes` named nothing to fetch.
 - [Memory had no bound while the store opened](bug-memory-while-opening.md). A store that is opening keeps what it is given in memory, and nothing counted that.
+- [A test took seals for garbage](bug-seals-taken-for-garbage.md). The store's seeds 7112 and 7161 failed with "garbage stays".
 - [Zeros hid the rest of a file, and other junk was read whole](bug-zeros-hid-the-rest-of-a-file.md). A zeroed megabyte at a multiple of 32 MiB passed for the end of a log, and a file that had gained gigabytes of other bytes was read into memory.
 
 ## Replaced

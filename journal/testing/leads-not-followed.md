@@ -32,7 +32,6 @@ These are older. A later pass explains none of them.
 
 - CI refused `07caa5fc` over `keeps-state` in `last-holder-rots`. The record is lost, and 16 runs did not repeat it. Waste was fixed, but a loss was not ruled out.
 - `just-complete` [stood still near height 30](../recovery/checking-the-new-recovery.md) before any fault, on starved cores. A test of `lost_state` halted once.
-- `STORE_SEEDS=7112..7113` and seed 7161 [fail with "garbage stays"](../runs/attacking-the-faster-node.md), and 7112 is not deterministic.
 - A fill [never asked for 1/32 of the keys](../joining/bug-offers-starved-the-sweep.md) in 4 of 120 runs. Offers now expire, but why they were never fetched is unknown.
 - Among 300, `true-margin` [failed 1,209 and 802 times](../runs/separate-machines.md). The fixes leave about 96 of those unexplained, and never ran at that size.
 - `stranded-vote` (seed `e40d24c6`) and `voters-away` (`77c9d358`) have no recorded pass with those seeds. `short-history` (`aaafb360`) paused its fill for 14.3 s.

@@ -1,7 +1,7 @@
 //! Runs blocks, jumps and imports *inside* the disk calls of merges, syncs and imports, and cuts the
 //! power at any call. What is recovered must equal, node for node, a state that the store once had.
 //!
-//! All of it is on one thread, so a seed replays a race. `STORE_SEEDS=100..200` runs other seeds.
+//! The test is on one thread, so on one core a seed replays a race. `STORE_SEEDS=100..200` runs other seeds.
 
 #![allow(clippy::unwrap_used)]
 
@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use disk::{BadSectors, HOOK, HookedDisk};
-use kestrel_store::{MemoryDisk, Store};
+use kestrel_store::{MemoryDisk, Piece, Store};
 use kestrel_trie::{Fragment, Key, Leaf, NodeId, Position};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -141,8 +141,13 @@ fn run(seed: u64, rot: bool, lag: Option<Lag>) -> [u64; 5] {
         "a restart after healing lacks cells"
     );
     let st = store.stats();
+    // Each seal has a path to the root, which outweighs a file of a few bytes. None is garbage unless two overlap.
+    let is_alone = |it: &Piece| store.pieces(it.position()).len() == 1;
+    let are_needed = world.config.get().file_bytes < 1 << 10
+        && store.pieces(Position::ROOT).iter().all(is_alone);
+    let counted = st.disk_bytes - if are_needed { st.seal_bytes } else { 0 };
     assert!(
-        st.disk_bytes < 8 * st.head_bytes + 6 * world.config.get().file_bytes + 40_000,
+        counted < 8 * st.head_bytes + 6 * world.config.get().file_bytes + 40_000,
         "garbage stays: {st:?} {:?}",
         world.config.get()
     );
@@ -201,4 +206,11 @@ fn interleavings_in_which_merging_falls_behind_recover_too() {
 #[test]
 fn on_a_ruined_disk_nothing_is_wrong_and_the_store_heals() {
     many(true)
+}
+
+#[test]
+fn a_store_with_hundreds_of_tiny_pieces_keeps_no_garbage() {
+    for seed in [7112, 7161] {
+        run(seed, true, None);
+    }
 }
