@@ -30,11 +30,11 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 These are older. A later pass explains none of them.
 
-- CI refused `07caa5fc` over `keeps-state` in `last-holder-rots`. The record is lost, and 16 runs did not repeat it. Waste was fixed, but a loss was not ruled out.
+- CI refused `07caa5fc` over `keeps-state` in `last-holder-rots`. The record is lost, and 26 runs did not repeat it. Waste was fixed, but a loss was not ruled out.
 - `just-complete` [stood still near height 30](../recovery/checking-the-new-recovery.md) before any fault, on starved cores. A test of `lost_state` halted once.
-- A fill [never asked for 1/32 of the keys](../joining/bug-offers-starved-the-sweep.md) in 4 of 120 runs. Offers now expire, but why they were never fetched is unknown.
+  Twelve runs of `c8a741eb`, three at once on one core, had no gap of over 11 s. But in each the joiner was not complete after 240 s, and the one that we read had fetched only 1.2 MB.
 - Among 300, `true-margin` [failed 1,209 and 802 times](../runs/separate-machines.md). The fixes leave about 96 of those unexplained, and never ran at that size.
-- `stranded-vote` (seed `e40d24c6`) and `voters-away` (`77c9d358`) have no recorded pass with those seeds. `short-history` (`aaafb360`) paused its fill for 14.3 s.
+- `stranded-vote` (seed `e40d24c6`) and `voters-away` (`77c9d358`) failed once, and pass with those seeds at `c8a741eb`. `short-history` (`aaafb360`) paused its fill for 14.3 s.
 - Polls [collapsed](../chain/polls-without-seats.md) on an overloaded machine with 300 validators and 700 followers.
 
 ## May cost time
@@ -48,6 +48,9 @@ These are older. A later pass explains none of them.
 - `SECURITY.md` reckons with full blocks of 5.8 MB, but the largest limit on blocks makes them 9.4 MB.
 - quinn closes a connection with over 1,024 gaps in a stream, which scattered loss on a long, fast link might reach.
 - A roll of 1.5 billion accounts is calculated at 25 minutes or more, and never ran.
+- Among 22 validators on three busy cores, three new blocks took 19 to 36 s after twelve were killed or paused, four times. No run on idle cores was made.
+- `save_skipped` in `consensus/src/engine/epochs.rs` looks only 64 heights down. A kill just as more blocks than that become final at once is untried.
+- A request of about 3 MB gives a client a broken pipe, and no readable 413.
 
 ## Not tried by the testers
 

@@ -70,6 +70,19 @@ were not run again.
 
 The run does not cover the changes after `6fd42fcf`, nor `unread-record-is-confirmed`, which came later.
 
+## After the fixes since `441817a2`
+
+All 349 were planted at `c8a741eb`, in three streams at low priority on a busy machine. 342 were caught. We did not read why each test had failed, so load may have failed a few.
+
+| Bug | Outcome | Cause, and what we did |
+|---|---|---|
+| `answer-before-catching-up`, `stale-after-partition` | Did not compile | An import had left their file. They now name the type in full |
+| `block-one-is-enough` | Survived | The test's gap of 8 blocks lay within the newest 12, which we think peers give whatever their history. With a gap of 24 it is caught |
+| `liars-take-turns` | Survived | The test's liars offered no old blocks, and so were asked last anyway. They now offer all, and it is caught |
+| `lost-handovers-blank-the-disk` | Survived | A node now starts from its own checkpoint, so losing the handovers no longer reached that code. The test deletes the checkpoint too, and it is caught |
+| `rot-passes-for-a-torn-write` | Survived | The mark of the vote log's end now shows the same damage. The bug removes both guards, and is caught |
+| `first-vote-never-waits` | Survived | Probably the test's fill ends before any first vote could come. A unit test now has the bound, and catches it |
+
 ## Mechanical mutants
 
 `cargo-mutants` 27.1 ran on `52f6a3d`, with [these commands](../../mutants/README.md#mechanical-mutants). An *unviable*

@@ -73,7 +73,8 @@ impl FirstVote {
             let situation = Situation {
                 is_complete: state.is_complete() && !state.is_behind(),
                 is_filling: self.fill && self.supply.is_gaining(),
-                has_enough_copies: copies > set.faults(),
+                copies,
+                faults: set.faults(),
                 without_a_block: if height == 0 { Duration::MAX } else { advanced.elapsed() },
                 lacks_signers: self.participation.lacks_signers(),
             };
@@ -99,8 +100,9 @@ impl FirstVote {
 struct Situation {
     is_complete: bool,
     is_filling: bool,
-    /// f + 1 other validators are complete.
-    has_enough_copies: bool,
+    /// How many other validators say that they are complete, and how many may lie.
+    copies: usize,
+    faults: usize,
     without_a_block: Duration,
     /// The others that say they are signing are no quorum.
     lacks_signers: bool,
@@ -108,7 +110,7 @@ struct Situation {
 
 impl Situation {
     fn reason_to_vote(self) -> Option<&'static str> {
-        if self.has_enough_copies {
+        if self.copies > self.faults {
             Some("enough validators hold the whole state")
         } else if self.is_complete {
             Some("this node holds the whole state")
@@ -129,7 +131,8 @@ mod tests {
     const WAITING: Situation = Situation {
         is_complete: false,
         is_filling: true,
-        has_enough_copies: false,
+        copies: 1,
+        faults: 1,
         without_a_block: BLOCK_TIME,
         lacks_signers: false,
     };
@@ -140,7 +143,7 @@ mod tests {
         let others = [
             Situation { is_complete: true, ..WAITING },
             Situation { is_filling: false, ..WAITING },
-            Situation { has_enough_copies: true, ..WAITING },
+            Situation { copies: 2, ..WAITING },
             Situation { without_a_block: SHORT_HALT, lacks_signers: true, ..WAITING },
         ];
         assert!(others.iter().all(|it| it.reason_to_vote().is_some()));
