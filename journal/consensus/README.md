@@ -75,6 +75,7 @@
 - [A validator was slow to return to a long halt](bug-slow-return-to-a-halt.md). It fetched each missed view's certificate in a message of its own, at 16 a second from each peer.
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.
 - [Old votes passed beside a current home](bug-snapshot-beside-a-current-home.md). The note in `trust/` had only the number of a start, and was held only against the blocks.
+- [A snapshot from the time of a rollback goes unnoticed](bug-snapshot-during-a-rollback.md). Open, and no rule in this build can close it.
 - [A snapshot from just before a crash passed for the current disk](bug-snapshot-of-the-last-view.md). The home's note followed the votes by a block or two, named only a round, and was never synced.
 - [Without birth times, `chown` passed for a copy, and a copy for the original](bug-stamps-without-birth-times.md). The time of an inode's last change stood in for its birth, and the stamp of each vote did nothing.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
@@ -86,6 +87,7 @@
 - [A voted block was read only once](bug-voted-block-read-once.md). If no validator could read a notarized block at its start, the chain stayed halted after the disks had recovered.
 - [Voters deleted the only copies of a final block](bug-voted-blocks-deleted.md). A validator syncs every block to `data/chain/voted/` before it votes.
 - [One undecided validator kept a bare quorum from voting](bug-waiting-for-a-poll.md). A validator that may not vote yet asks every member for its attestation, every 3.5 s.
+- [One start with the wrong key made a sound disk a lost one](bug-wrong-key-cost-a-sound-disk.md). Naming the key of a disk could not be undone.
 
 ## Replaced
 

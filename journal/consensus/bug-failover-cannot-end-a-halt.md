@@ -12,3 +12,4 @@ A second poll of its own keeps this out of the schedule of ordinary ones. Sendin
 **Cost.** In a halt, such a validator calls each other one up to twice a second. The restarted one needs this build. Offers make nobody current, so with a bare quorum queries are refused until the name leads to the standby.
 
 **Test.** `a_failover_ends_a_halt_in_which_another_validator_has_restarted` fails without the fix.
+As an expected failure it slept for 15 s. It now waits for the standby's `finalize`, with the patience of all tests on a busy machine. The tester's whole script takes 22 s.

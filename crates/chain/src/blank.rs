@@ -22,7 +22,8 @@ use parking_lot::Mutex;
 
 use crate::durable;
 
-const MARK: &str = "blank";
+/// The file that [`mark_restored`] makes.
+pub const MARK: &str = "blank";
 const NO_BLOCK_YET: &str = "no-block-yet";
 /// The file that [`mark_newcomer`] makes.
 pub const NEWCOMER: &str = "newcomer";

@@ -40,7 +40,7 @@ use self::{
 };
 pub use self::{
     count::VoteCount,
-    marks::{MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored},
+    marks::{BLANK, MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored},
 };
 pub(crate) use self::{marks::Marks, pages::PAGE};
 use crate::{

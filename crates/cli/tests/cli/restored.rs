@@ -282,3 +282,40 @@ fn validators_that_are_all_copied_at_one_stop_go_on() {
         status["voting"] == true
     });
 }
+
+#[test]
+fn a_start_on_an_empty_disk_keeps_what_would_show_an_old_snapshot() {
+    let shell = Shell::with_testnet("");
+    let nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let has_note = || {
+        let mut files =
+            std::fs::read_dir(shell.path("net/node0/trust")).into_iter().flatten().flatten();
+        files.any(|it| it.file_name().to_string_lossy().starts_with("origin-voted-"))
+    };
+    crate::shell::eventually(has_note);
+    drop(nodes);
+    std::fs::remove_dir_all(shell.path("net/node0/data")).unwrap();
+    let _alone = shell.start_node("net/node0", "");
+    shell.await_status("net/node0", |it| it["chain_id"].is_string());
+    assert!(has_note(), "the home has forgotten its votes");
+}
+
+#[test]
+fn a_start_with_a_wrong_key_costs_a_sound_disk_nothing_and_leaves_a_blank_one_blank() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    shell.ok("keygen wrong.key");
+    in_homes(&shell, [3], "touch data/restored");
+    assert!(start_says_restored(&shell, 3));
+    for (node, key) in (0..).zip(["net/node1/node.key", "wrong.key", "wrong.key", "wrong.key"]) {
+        in_homes(&shell, [node], &format!("mv node.key own && cp ../../{key} node.key"));
+        assert!(start_says_restored(&shell, node));
+        in_homes(&shell, [node], if node == 2 { "touch data/restored" } else { "true" });
+        start_says_restored(&shell, node);
+        in_homes(&shell, [node], "mv own node.key");
+        start_says_restored(&shell, node);
+        let mark = shell.path(&format!("net/node{node}/data/consensus/marks/626c616e6b"));
+        assert_eq!(mark.exists(), node >= 2, "node {node}");
+    }
+    run_for_a_while(&shell);
+}

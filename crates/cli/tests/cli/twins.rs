@@ -325,3 +325,18 @@ fn failovers_among_kills_pauses_and_returning_primaries_sign_no_conflicting_vote
     println!("{} votes, {height} blocks and {transfers} transfers", scene.votes.lock().len());
     assert!(transfers > 0, "there was no load");
 }
+
+/// A busy machine can only make the wait longer.
+#[test]
+fn no_process_begins_to_sign_on_the_word_of_a_peer_whose_forgotten_leases_may_run() {
+    let mut scene = Scene::new();
+    eventually(|| {
+        scene.says(0, "voting") && scene.shell.get(0, "/v1/status").1["height"].as_u64() > Some(1)
+    });
+    [1, 2].into_iter().for_each(|node| scene.stop(node, Signal::KILL));
+    eventually(|| !scene.says(0, "voting"));
+    let restarted = Instant::now();
+    scene.start(1, "");
+    eventually(|| scene.says(0, "voting"));
+    assert!(restarted.elapsed().as_secs() >= 5);
+}

@@ -21,8 +21,8 @@ use parking_lot::Mutex;
 
 /// Where in [`Config::directory`](crate::Config::directory) they are.
 pub const MARKS_FOLDER: &str = "marks";
-/// "blank"
-const BLANK: &str = "626c616e6b";
+/// The file there that [`mark_restored`] makes: "blank".
+pub const BLANK: &str = "626c616e6b";
 /// "damaged"
 const DAMAGED: &str = "64616d61676564";
 

@@ -43,7 +43,8 @@ impl Home {
     /// Marks restored data as blank, and stamps the data anew. Call it before the chain is opened.
     pub(crate) fn mark_if_restored(&self) -> Result<(), HomeError> {
         let (chain, votes) = (self.chain_dir(), self.consensus_dir());
-        if self.may_be_restored()? {
+        let is_restored = self.may_be_restored()?;
+        if self.change_owner(is_restored).map_err(HomeError::io(&self.data))? || is_restored {
             tracing::warn!(
                 "this data was copied or restored, or was another key's, so a validator counts as \
                  having lost its disk until it has voted again"
@@ -77,9 +78,7 @@ impl Home {
         let has_data = chain.try_exists()? || self.state_dir().try_exists()?;
         let was_swapped = has_data && number(&stamps(&chain)?) < self.newest_stamp()?;
         let is_old = was_swapped || self.vote_count().is_short()?;
-        let key = self.key.mesh_key();
-        let is_foreign = |it: &Path| io::Result::Ok(is_copy(it)? || owner::is_anothers(it, &key)?);
-        Ok(is_old || is_foreign(&chain)? || is_foreign(&self.consensus_dir())? || is_declared)
+        Ok(is_old || is_copy(&chain)? || is_copy(&self.consensus_dir())? || is_declared)
     }
 
     pub(super) fn stamp_anew(&self) {

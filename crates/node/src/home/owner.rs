@@ -2,6 +2,8 @@
 //!
 //! That a disk has lost no vote, or that its validator is a newcomer, is true of one key. So an empty file beside the
 //! blocks and one beside the votes name it, and under any other key the disk counts as lost.
+//!
+//! A start with the wrong key must cost nothing. So a key that returns before any other has voted gets its disk back.
 
 use std::{
     fs::{self, File},
@@ -9,31 +11,68 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use kestrel_chain::{BLANK_FILE, durable::sync_folder};
+use kestrel_consensus::{BLANK, MARKS_FOLDER};
 use kestrel_ledger::MeshKey;
 
-use super::folders::list_if_there;
+use super::{
+    Home,
+    folders::{list_if_there, present},
+};
 
 const OWNER: &str = "key-";
+/// Beside the votes that were put away, it says that the disk was not blank for their key.
+const SOUND: &str = "sound";
 
-/// A folder that names no key is believed, since earlier releases named none.
-pub(super) fn is_anothers(folder: &Path, key: &MeshKey) -> io::Result<bool> {
-    Ok(!others(folder, key)?.is_empty())
+impl Home {
+    /// Whether the disk must be marked as blank for this key's sake. Nothing is given back if it `is_restored`.
+    pub(super) fn change_owner(&self, is_restored: bool) -> io::Result<bool> {
+        let (chain, votes, key) = (self.chain_dir(), self.consensus_dir(), self.key.mesh_key());
+        let blanks = [votes.join(MARKS_FOLDER).join(BLANK), chain.join(BLANK_FILE)];
+        let owner = [others(&chain, &key)?, others(&votes, &key)?].concat().pop();
+        let sound = |key: MeshKey| votes.join(format!("{OWNER}{key}.votes")).join(SOUND);
+        let is_unused = !is_restored && blanks[0].exists();
+        let is_back = is_unused && owner.is_some() && sound(key).try_exists()?;
+        let away =
+            |it: &PathBuf| named_key(&it.with_extension("")).filter(|_| it.extension().is_some());
+        let earlier = Vec::from_iter(list_if_there(&votes)?.iter().filter_map(away));
+        for file in present(earlier.into_iter().filter(|it| !is_unused || *it == key).map(sound))? {
+            fs::remove_file(&file)?;
+            sync_folder(&file.with_file_name(""))?;
+        }
+        let Some(owner) = owner.as_deref().and_then(named_key) else { return Ok(false) };
+        if is_back {
+            [&chain, &votes].into_iter().try_for_each(|folder| name(folder, &key))?;
+            let away = sound(key).with_file_name("");
+            // Without a log its votes were blank, with no need of a mark.
+            let kept = usize::from(list_if_there(&away)?.is_empty());
+            move_votes(&away, &votes)?;
+            [&chain, &votes].into_iter().try_for_each(|folder| sync_folder(folder))?;
+            present(blanks.into_iter().skip(kept))?.iter().try_for_each(fs::remove_file)?;
+        } else if !is_restored && present(blanks)?.is_empty() {
+            let away = sound(owner).with_file_name("");
+            present([away.clone()])?.iter().try_for_each(fs::remove_dir_all)?;
+            fs::create_dir_all(away)?;
+            File::create(sound(owner))?;
+        }
+        Ok(!is_back)
+    }
 }
 
-/// If the folder [is another's](is_anothers), it must be blank by now.
+/// If the folder is another's, it must be blank by now.
 pub(super) fn name(folder: &Path, key: &MeshKey) -> io::Result<()> {
     let file = folder.join(format!("{OWNER}{key}"));
     if !file.try_exists()? {
         File::create(file)?;
     }
     others(folder, key)?.iter().try_for_each(|old| {
-        put_votes_away(folder, &old.with_extension("votes"))?;
+        // The engine cannot start from another signer's.
+        move_votes(folder, &old.with_extension("votes"))?;
         fs::remove_file(old)
     })
 }
 
-/// The engine cannot start from another signer's.
-fn put_votes_away(folder: &Path, away: &Path) -> io::Result<()> {
+fn move_votes(folder: &Path, away: &Path) -> io::Result<()> {
     let files = list_if_there(folder)?;
     let names = files.iter().filter_map(|it| it.file_name()?.to_str());
     names.filter(|name| name.starts_with("votes.")).try_for_each(|name| {
@@ -42,6 +81,7 @@ fn put_votes_away(folder: &Path, away: &Path) -> io::Result<()> {
     })
 }
 
+/// A folder that names no key is believed, since earlier releases named none.
 fn others(folder: &Path, own: &MeshKey) -> io::Result<Vec<PathBuf>> {
     let files = list_if_there(folder)?.into_iter();
     Ok(files.filter(|file| named_key(file).is_some_and(|it| it != *own)).collect())

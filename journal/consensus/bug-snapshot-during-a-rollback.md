@@ -1,0 +1,10 @@
+# A snapshot from the time of a rollback goes unnoticed
+
+**Open, and no rule in this build can close it.** `441817a2` keeps no [note of its votes](bug-snapshot-of-the-last-view.md).
+
+**How it showed.** An independent tester (a model) rolled three validators of four back, took snapshots, and later started this build on them undeclared. Six final heights got other blocks.
+
+**Why no fix is possible.** The note stands still during the rollback, so the snapshot and the current disk are both ahead of it. Had the nodes crashed at the snapshot, it would be the right disk.
+Taking every disk that is ahead for lost would halt a chain that upgrades all at once, or whose notes lag after a power cut.
+
+**Test.** It has none of its own. `primaries_that_were_away_while_their_keys_signed_do_not_take_the_chain_back` is the expected failure for a disk beside a note that is no newer.

@@ -1,0 +1,14 @@
+# One start with the wrong key made a sound disk a lost one
+
+**[Naming the key of a disk](bug-disk-of-another-key.md) could not be undone.** A key that returns before any other has voted now gets its votes back.
+
+**How it showed.** An independent tester (a model) started three validators of four for 3 s with a key of no set, and gave them their own again. The chain stayed halted. Before that fix it went on.
+
+**Cause.** Each change of the key marked the disk as blank, though the other key had signed nothing.
+
+**Fix.** If the disk was not blank, the folder with the votes that are put away says so. When their key returns, they are moved back and the marks are lifted. That word is withdrawn by any start that finds the data restored, or no longer blank.
+Changing the owner only at the first signature was rejected unbuilt: the chain's attestations and the engine's replay need to know before.
+
+**Cost.** A key that has signed elsewhere meanwhile returns as [a primary that was away](bug-primary-that-was-away.md).
+
+**Test.** `a_start_with_a_wrong_key_costs_a_sound_disk_nothing_and_leaves_a_blank_one_blank` fails without the fix.
