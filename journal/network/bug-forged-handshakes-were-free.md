@@ -9,6 +9,9 @@ address and subnet, and not their sum.
 With one rate, thousands of addresses could have kept validators out. So addresses that the node has dialled, or from which a validator has called, share a second one.
 The rate is no lower because every validator may be behind one address.
 
+With 8,000 forged handshakes a second from 16 subnets, a validator used 4.6 s of CPU time in 10 s, against 8.1 s before. That is one run each, in the debug profile.
+A refused connection must still be accepted and closed.
+
 **Cost.** During such a flood, a validator's first call from an address that is not its listed one can be refused. It calls again, and is also dialled.
 
 **Test.** `strangers_share_one_rate_however_many_they_are_and_keep_no_validator_out`.
