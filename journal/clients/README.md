@@ -25,16 +25,24 @@
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
 - [A client stayed on a cut-off node behind a balancer](bug-balancer-pinned-a-client.md). An exchange stopped crediting deposits in silence, because its retries kept one connection busy for ever.
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
+- [Books that fell a trusting period behind could not catch up safely](bug-books-a-trusting-period-behind.md). No new checkpoint helped a `watch` whose next block was of an expired set.
+- [Chromium kept a `gone` for ever](bug-chromium-kept-a-gone.md). One 410 from a pruned node answered every later request for that block, from the cache.
+- [Clients shared one part of the limits behind nginx](bug-clients-shared-a-part-behind-nginx.md). Addresses that differ only in the first byte counted as one, as did all of IPv6.
 - [`1,500` was paid as 1](bug-comma-cut-an-amount.md). A row whose amount a comma may have cut or moved is refused, unless the header and the other rows clear it.
 - [Copies of a file paid twice after blocks were abandoned](bug-copies-paid-twice-after-an-abandonment.md). The fix for abandoned payments sent a successor again, although the loss that allowed it was abandoned too.
 - [A corrected payroll said that nothing was sent](bug-corrected-payroll-said-nothing-was-sent.md). `kestrel send` now says how many of a file's payments are paid when it refuses other rows, and no row can hide in the header of a CSV file.
 - [A customer named `constructor` stopped the exchange's program](bug-customer-named-constructor.md). The program in `docs/exchange.md` crashed at that customer's first deposit, and again at each restart.
+- [A node that was cut off called a final transfer pending](bug-cut-off-node-said-pending.md). `pending` and `parked` were said without knowing the newest blocks.
+- [The exchange missed a deposit to an address that it had not loaded](bug-deposit-before-its-address.md). The guide's program never credited what a new address was paid before its restart.
+- [A node that dripped handovers held a client](bug-dripped-handovers.md). Each true handover came after 9 s, and no other node was asked.
 - [An equal payment replaced the record of an unproven one](bug-equal-payment-took-the-record.md). The record of a payment whose outcome is unproven now gives way only to a later nonce.
 - [The guide for an exchange stopped working after two weeks](bug-expired-exchange-guide.md). Once a chain's genesis had expired, every command of the guide failed, and a payment that was unsettled across a change of the set blocked its key.
 - [An expired genesis was believed at height 0](bug-expired-genesis-at-height-0.md). The TypeScript client now checks the age of its trust for every answer about an account.
 - [The TypeScript client did not report a node that hung, or a liar behind it](bug-faults-that-went-untold.md). When a later node answered first, `onFault` heard nothing of the others.
 - [A payment whose file was gone was settled in silence](bug-fileless-payment-settled-in-silence.md). If the file of an unsettled `--once` payment is gone, the key's next `send` now stops once to say that the payment is paid, as it does for a payment that never had a file.
 - [An earlier build refused the files of `kestrel send`](bug-files-after-a-rollback.md). The build of `59d6e77` failed with `unknown field` on a payment's file that this build wrote.
+- [A command ended if its first request failed](bug-first-request-not-retried.md). Behind a balancer with one dead node, some commands gave up at once.
+- [Large reads and payrolls never got through a slow link](bug-fixed-sizes-on-a-slow-link.md). Each retry was as large as the request that had timed out.
 - [A retired set could forge a deposit at any height](bug-forged-deposit.md). A quorum of retired keys could make both clients believe a made-up block of any height.
 - [A node could draw a verified balance on the user's terminal](bug-forged-screen.md). The text of a node's error was printed as it came.
 - [One reply froze the TypeScript client](bug-frozen-client.md). A false path of 1.5 MB held the client's thread for 9 to 12 s.
@@ -42,14 +50,20 @@
 - [A gap in one node's history blocked a key](bug-gap-blocked-a-key.md). If one of its nodes lacked some old blocks for good, every later `kestrel send` of a key could fail.
 - [A client left its only healthy node unasked for 70 s](bug-healthy-node-left-unasked.md). A node that had once timed out stayed behind the others for 80 s, even when those were down.
 - [`send` took a hidden final block for an abandoned one](bug-hidden-block-taken-for-abandoned.md). A poll that ends below a payment's block does not prove that the chain has abandoned it, so `send` now waits for the chain to reach that height.
+- [Honest nodes were blamed for a wrong clock](bug-honest-nodes-blamed-for-a-clock.md). `onFault` named every node whenever the newest block's time was 30 s off.
 - [A stranger's junk kept saved payments from being settled](bug-junk-kept-saved-payments-open.md). The clients looked for a payment's block only once a node had taken the transfer, even if its nonce was long used.
 - [A key file was taken for a list of addresses](bug-key-file-as-addresses.md). `kestrel watch --addresses-file` now refuses a key file, and no error advises correcting one.
 - [`send` could not lock a key on NFS](bug-key-on-nfs-could-not-be-locked.md). If a key's lock is refused because the file is only open for reading, `send` opens it for appending and locks that.
 - [Behind a balancer, a change of the set made honest nodes look like liars](bug-lagging-node-behind-a-balancer.md). The answer came from one node, and an empty list of handovers from another that was cut off.
 - [One large block stopped `kestrel watch` on a slow link](bug-large-block-on-a-slow-link.md). Every attempt to download a block had 10 s, and began from nothing.
+- [Two limits on queries went to whoever came first](bug-limits-on-queries-by-arrival.md). One address could take all 256 fetches for batches, or all room for unstored paths.
+- [An incomplete node fetched a list anew at each try](bug-list-fetched-at-each-try.md). Below its newest height, no try got further than the last.
+- [A long list outlasted its height](bug-list-outlasted-its-height.md). `accounts` ended in `gone` if it took longer than nodes keep a state.
 - [A very long `timeoutMs` ended every call at once](bug-long-timeout-ended-at-once.md). Timers overflow at 2^31 ms.
+- [Lookups that waited for headers held their turns](bug-lookups-held-their-turns.md). Four lookups of old transfers stalled their address's other long requests for 5 s.
 - [A payment that had lost its nonce stayed "may or may not be paid"](bug-lost-payment-stayed-in-doubt.md). On nodes that drop old blocks, `send --once FILE` could fail for good after a copy of the key took its nonce.
 - [Retired keys could have a payment made twice](bug-made-up-rival.md). A retired set could show a block in which a transfer that nobody had signed took a payment's nonce.
+- [Many calls at once timed out behind the shipped nginx](bug-many-calls-through-nginx.md). The TypeScript client opened hundreds of connections where the proxy allows 16 requests.
 - [A key's next command sent a successor whose loss was abandoned](bug-next-command-sent-a-void-successor.md). Only a command's own file was checked against the chain, and not what the key's record held open.
 - [The TypeScript client signed the nonce "10" as 16](bug-nonce-of-another-type.md). It checked the type of an amount, and not that of a nonce.
 - [`kestrel send` said that nothing was sent, and left the payment for the next run to send](bug-nothing-was-sent-but-recorded.md). A save of the payment's record could fail after the file had changed.
@@ -76,6 +90,7 @@
 - [A lone quotation mark dropped a row of a table](bug-quotation-mark-dropped-a-row.md). The CSV reader trimmed away the line end by which a swallowed row is recognised.
 - [Stray quotation marks swallowed a row with a mistyped address](bug-quotation-marks-hid-a-mistyped-row.md). A row of several lines is refused if two of its lines look like rows, whether or not their addresses parse.
 - [An older copy of a file of `385e602` paid a second time](bug-random-successor-paid-twice.md). A `--once` file that an earlier release began is no longer signed anew once an equal payment has used its nonce or a later one.
+- [Reads held up the same address's batches](bug-reads-held-up-batches.md). Beside 100 readers of long lists, a payroll was never sent.
 - [The TypeScript client took a receipt from a set that it knew to be retired](bug-receipt-from-a-retired-set.md). Once `send` asked several nodes at a time, an answer could arrive after the client had learnt that its signers had retired.
 - [A key's record vouched for a nonce whose block was abandoned](bug-record-vouched-for-an-abandoned-nonce.md). A successor skips the nonces that the record saw go to other payments, and nothing checked that those still stood.
 - [A refusal passed for proof that a block still stands](bug-refusal-passed-for-a-standing-block.md). `send` now follows headers down from a current block to see whether a saved one stands, and takes no silence for a yes.
@@ -98,7 +113,9 @@
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.
+- [A withdrawal to an address of small order was retried for ever](bug-withdrawal-that-loops.md). The guide's loop could not tell a hopeless withdrawal from one that may yet be paid.
 - [With a wrong clock and hung nodes, a payment was never sent](bug-wrong-clock-kept-a-payment-unsent.md). The TypeScript client's `send` spent all of its time in search of a newer account.
+- [Behind a balancer of connections, clients kept the wrong one](bug-wrong-connection-given-up.md). A 404 never ended a connection, and a 410 also ended the next one, which was good.
 
 ## Replaced
 

@@ -21,8 +21,7 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | After a primary's machine vanished, 3 of 25 promotions took 10 to 18 s | The host was overloaded |
 | In `restarted_peer_forgets_its_lease.py`, the twin that nobody can dial once took 14 s to sign, and once had not signed after 40 s | Not traced |
 | One storm of damage missed its limit of 240 s, with its best node at a fill of 0.65 | Overloaded, and not repeated. A slow roll is followed by a rest ten times as long |
-| With the exchange guide's renewed checkpoint, `kestrel transfer ID` failed 26 times on blocks that were seconds old, with "older than the checkpoint". TypeScript's `accounts` failed so 8 times at a named height | One tester's record, before the fixes of trust |
-| With two validators' clocks skewed, TypeScript's `onFault` blamed honest nodes 8,223 times with `old` | The same tester, before the fixes of the clients |
+| With the exchange guide's renewed checkpoint, TypeScript's `accounts` failed 8 times at a named height that was seconds old, with "older than the checkpoint" | One tester's record, before the fixes of trust |
 | A snapshot from an abandoned fork ends the node, with an error that blames the build | Not followed up |
 | With a log of the state removed, `db verify` fails with "0 cells and 0 files are damaged" | Not followed up |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |

@@ -9,11 +9,12 @@ use crate::tools::{build_commands, install_package, run, succeeds, target_folder
 const IS_NEW_ENOUGH: &str = "const [major, minor] = process.versions.node.split('.').map(Number);
     process.exit(major > 20 || (major == 20 && minor >= 19) ? 0 : 1)";
 /// What the tests behind real proxies need, and Debian's package of each.
-const PROXIES: [(&str, &str); 4] = [
+const PROXIES: [(&str, &str); 5] = [
     ("/usr/sbin/nginx", "nginx"),
     ("/usr/lib/nginx/modules/ngx_stream_module.so", "libnginx-mod-stream"),
     ("/usr/sbin/haproxy", "haproxy"),
     ("/usr/bin/openssl", "openssl"),
+    ("/bin/ip", "iproute2"),
 ];
 
 pub fn check() -> Result<()> {

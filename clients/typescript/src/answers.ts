@@ -134,6 +134,17 @@ export interface RawBlock {
 
 /** The same for the answer of `/v1/blocks/HEIGHT/raw?proof=true`, in a tenth of the time. */
 export function verifyRawBlock(trust: Trust, height: number, answer: Uint8Array): RawBlock {
+  return readRawBlock(height, answer, (headers, certificate) =>
+    trust.verifyFinal(headers, certificate),
+  );
+}
+
+/** Checks only that the block fits the header which `headerOf` takes from its proof. */
+export function readRawBlock(
+  height: number,
+  answer: Uint8Array,
+  headerOf: (headers: Hex[], certificate: Hex) => Header,
+): RawBlock {
   return decode(answer, (reader) => {
     const encoded = (read: (reader: Reader) => unknown) => {
       const start = reader.offset;
@@ -141,7 +152,7 @@ export function verifyRawBlock(trust: Trust, height: number, answer: Uint8Array)
       return toHex(reader.since(start));
     };
     const headers = reader.list(1024, () => encoded(readHeader));
-    const header = trust.verifyFinal(headers, encoded(readCertificate));
+    const header = headerOf(headers, encoded(readCertificate));
     check(header.height === height, "the block is of another height");
     check(readHeader(reader).digest === header.digest, "the proof is of another block");
     const body = reader.take(reader.uint(2) * TRANSFER_BYTES);

@@ -3,21 +3,24 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressToHex, checkRecipient } from "./address.js";
 import type { Account, Block } from "./answers.js";
-import { toHex } from "./bytes.js";
+import { type Hex, toHex } from "./bytes.js";
 import { ApiError, given, givenHeight, InputError, leavingOpen } from "./errors.js";
 import { type Fees, feesOf, type Genesis } from "./genesis.js";
-import { type Http, sleep } from "./http.js";
-import { type Fault, Nodes } from "./nodes.js";
+import { type Http, MAX_ADDRESSES, sleep } from "./http.js";
+import { type Fault, Nodes, SeemsOld, TURN_MS } from "./nodes.js";
 import { type Poll, pollHeight, verifyPoll } from "./poll.js";
 import { Queue } from "./queue.js";
 import { bySender, type Outcome, type Receipt, Settlement } from "./settle.js";
 import { type AccountKey, checkAmount, flawsOf, type Payment, type Transfer } from "./transfer.js";
 import { type Checkpoint, Trust } from "./trust.js";
-import { MAX_ADDRESSES, type Signed, Verifier } from "./verifier.js";
+import { type Signed, Verifier } from "./verifier.js";
 import { Watch } from "./watch.js";
 
 /** If an answer's block is so old, the other nodes are asked for a newer one. */
 const OLD_MS = 30_000;
+/** A node is blamed for such an answer if it lacks the blocks of so long, at the chain's usual pace. */
+const BEHIND_MS = 5000;
+const BLOCK_MS = 1000;
 /** After so many signatures, the program's other work gets a turn. */
 const SIGNED_AT_ONCE = 256;
 /** Nearly 25 days. A longer timer would fire at once. */
@@ -73,8 +76,8 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #timeoutMs: number;
   readonly #verifier: Verifier;
-  readonly #reading = new Queue();
-  readonly #paying = new Queue();
+  readonly #reading = new Queue(() => this.#isCrowded());
+  readonly #paying = new Queue(() => this.#isCrowded());
   /** The calls of `send` that have just been made, by their signals. */
   readonly #together = new Map<AbortSignal | undefined, Sending[]>();
 
@@ -87,7 +90,7 @@ export class Client {
     const send = options.fetch ?? fetch;
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);
-    this.#verifier = new Verifier(this.#trust);
+    this.#verifier = new Verifier(this.#trust, this.#nodes.all().length > 1 ? TURN_MS : Infinity);
     this.#timeoutMs = Math.min(Math.ceil(options.timeoutMs ?? 30_000), LONGEST_TIMER_MS);
     if (!(this.#timeoutMs >= 0)) throw new InputError(`${options.timeoutMs} is not a timeout`);
   }
@@ -137,6 +140,7 @@ export class Client {
   ): Promise<Account> {
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
     let newest: Signed | undefined;
+    const [began, seemedOld] = [performance.now(), new Map<Http, number>()];
     // Its signers may since have retired. Its height does not tell, because they chose it.
     const kept = () => (newest?.set === this.#trust.firstHeight ? newest.account : undefined);
     const question = async (node: Http, signal: AbortSignal) => {
@@ -145,14 +149,23 @@ export class Client {
       // so the answer stands if no other node has a newer one.
       // A time in the future is a faulty leader's, and does not show that the answer is recent.
       if (isOfAboutNow(account)) return account;
+      seemedOld.set(node, account.height);
       if (account.height > (kept()?.height ?? -1)) newest = { account, set };
-      throw new ApiError("old", `block ${account.height} is old by this clock`, false);
+      throw new SeemsOld(account.height);
     };
-    return this.#read(options, question, () => kept() !== undefined).catch((error) => {
+    const best = await this.#read(options, question, () => kept() !== undefined).catch((error) => {
       const answer = kept();
       if (!answer || error instanceof InputError) throw error;
       return answer;
     });
+    // Heights show that a node is behind, whatever the clocks say.
+    const slack = (BEHIND_MS + performance.now() - began) / BLOCK_MS;
+    for (const [node, height] of seemedOld) {
+      const complaint = `block ${height} is old, since another node has ${best.height}`;
+      if (best.height - height > slack)
+        this.#nodes.blame(node, new ApiError("old", complaint, false));
+    }
+    return best;
   }
 
   /**
@@ -180,8 +193,9 @@ export class Client {
 
   /**
    * Any number of accounts, in order and all at one height, so that their sum reconciles. That is
-   * the height which `account` gives the first, unless one is named: that of a `recentAccount`, say.
-   * Nodes keep the state of their newest heights only, by default 120, and refuse others as `gone`.
+   * the height which `account` gives the first, or a later one if the nodes drop that meanwhile.
+   * Nodes keep the state of their newest heights only, by default 120, so a height that is named, that
+   * of a `recentAccount` say, may be refused as `gone`.
    */
   async accounts(
     addresses: Iterable<Address>,
@@ -189,16 +203,52 @@ export class Client {
   ): Promise<Account[]> {
     const hexes = Array.from(addresses, addressToHex);
     if (hexes.length === 0) return [];
-    const all = options.height === undefined ? [await this.account(hexes[0]!, options)] : [];
-    const height = givenHeight(options.height ?? all[0]!.height);
-    if (height > 0 || this.#trust.firstHeight > 0) this.#verifier.checkVerifiable(height);
-    while (all.length < hexes.length) {
-      const some = hexes.slice(all.length, all.length + MAX_ADDRESSES);
-      const ask = (node: Http, signal: AbortSignal) =>
-        this.#verifier.accountsAt(node, some, height, signal);
-      all.push(...(await this.#read(options, ask)));
+    const all: (Account | undefined)[] = hexes.map(() => undefined);
+    if (options.height !== undefined) {
+      await this.#fill(all, hexes, givenHeight(options.height), options);
+      return all as Account[];
     }
-    return all;
+    all[0] = await this.account(hexes[0]!, options);
+    for (let lacked = Infinity; ;) {
+      const { height, timestamp } = all[0];
+      try {
+        await this.#fill(all, hexes, height, options);
+        return all.map((it) => ({ ...it!, height, timestamp }));
+      } catch (error) {
+        const lacks = all.filter((it) => !it).length;
+        if (!(error instanceof ApiError && error.code === "gone" && lacks < lacked)) throw error;
+        lacked = lacks;
+      }
+      // What has been read still holds at a later height, unless a block in between names the address.
+      const first = await this.account(hexes[0]!, { ...options, minHeight: height + 1 });
+      const changed = await this.#changed(hexes, height + 1, first.height, options);
+      hexes.forEach((hex, at) => changed.has(hex) && (all[at] = undefined));
+      all[0] = first;
+    }
+  }
+
+  /** Reads the accounts that are missing from `all`. */
+  async #fill(all: (Account | undefined)[], hexes: Hex[], height: number, options: CallOptions) {
+    if (height > 0 || this.#trust.firstHeight > 0) this.#verifier.checkVerifiable(height);
+    for (const open = [...all.keys()].filter((at) => !all[at]); open.length > 0;) {
+      const next = open.slice(0, MAX_ADDRESSES).map((at) => hexes[at]!);
+      const some = await this.#read(options, (node, signal) =>
+        this.#verifier.accountsAt(node, next.slice(0, node.addresses.size), height, signal),
+      );
+      open.splice(0, some.length).forEach((place, at) => (all[place] = some[at]));
+    }
+  }
+
+  /** The addresses in the transfers of these blocks that concern `hexes`. */
+  async #changed(hexes: Hex[], first: number, last: number, options: CallOptions) {
+    const changed = new Set<Hex>();
+    for await (const { height, transfers } of this.#watch(hexes, first, () =>
+      this.#signal(options),
+    )) {
+      for (const { from, to } of transfers) changed.add(from).add(to);
+      if (height === last) break;
+    }
+    return changed;
   }
 
   /** A final block. Waits for it if there is none at that height yet. */
@@ -212,19 +262,21 @@ export class Client {
   /**
    * The transfers to or from `addresses`, block by block from `fromHeight` on. It waits for each block
    * until the signal ends it, and throws if every node has lied or has refused that block for good.
+   * The blocks may be older than the checkpoint.
    *
    * To lose none and count none twice, save each block's height in one transaction with what its
    * transfers change, and after a restart begin one height above the saved one.
    */
   watch(addresses: Iterable<Address>, fromHeight: number, options: CallOptions = {}): Watch {
     const { signal = new AbortController().signal } = options;
-    const first = Math.max(givenHeight(fromHeight), 1);
-    this.#verifier.checkVerifiable(first);
+    return this.#watch(addresses, Math.max(givenHeight(fromHeight), 1), () => signal);
+  }
+
+  #watch(addresses: Iterable<Address>, first: number, forBlock: () => AbortSignal): Watch {
+    this.#trust.checkAge();
     const watch = new Watch(this.#trust, first, (height) => {
-      this.#verifier.checkVerifiable(height);
-      return this.#nodes.ask(signal, async (node) =>
-        this.#verifier.ifLinked(node, await this.#verifier.rawBlock(node, height, signal), signal),
-      );
+      const signal = forBlock();
+      return this.#nodes.ask(signal, (node) => this.#verifier.linkedBlock(node, height, signal));
     });
     for (const address of addresses) watch.add(address);
     return watch;
@@ -367,6 +419,10 @@ export class Client {
   ): Promise<T> {
     const ask = () => this.#nodes.askAny(this.#signal(options), question, isLastRound);
     return this.#reading.run(options.signal, ask);
+  }
+
+  #isCrowded(): boolean {
+    return this.#nodes.all().some((it) => it.gate.isCrowded);
   }
 
   #signal({ signal }: CallOptions): AbortSignal {

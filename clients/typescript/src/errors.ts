@@ -42,6 +42,13 @@ export class ApiError extends Error {
   }
 }
 
+/** A node's turn has ended while it was giving handovers or headers. What it gave is kept. */
+export class UnfinishedError extends ApiError {
+  constructor() {
+    super("not_yet_available", "the node has not given all handovers or headers yet", true);
+  }
+}
+
 /** Proven: another transfer with the same nonce is final, so this one never will be. */
 export class ConflictError extends Error {
   override name = "ConflictError";

@@ -2,7 +2,12 @@
 
 import { join } from "./bytes.js";
 import { ApiError, check, given, InputError, printable, VerificationError } from "./errors.js";
+import { Gate } from "./gate.js";
+import { Portion } from "./portion.js";
 
+/** The most addresses, and the most transfers, in one request. */
+export const MAX_ADDRESSES = 10_000;
+export const MAX_BATCH = 4096;
 /** Above a full block in JSON, which is the largest honest answer. */
 const MAX_ANSWER_BYTES = 32 << 20;
 /** Twice as many as a full block has. Three bytes of JSON can take a hundred in memory. */
@@ -23,8 +28,8 @@ const MAX_DOWNLOAD_MS = 300_000;
 const UNWANTED_MS = 30_000;
 
 /**
- * The downloads of blocks from all of a client's nodes, by URL. No call waits for one longer than an
- * attempt, but they go on, since the slow link may be the client's own.
+ * The downloads of blocks and headers from all of a client's nodes, by URL. No call waits for one longer
+ * than an attempt, but they go on, since the slow link may be the client's own.
  */
 export type Downloads = Map<string, Download>;
 
@@ -34,6 +39,9 @@ type Body = Uint8Array | string;
 export class Http {
   /** Without a user or a password, so that it can be shown. */
   readonly url: string;
+  readonly gate = new Gate();
+  readonly addresses = new Portion(MAX_ADDRESSES);
+  readonly transfers = new Portion(MAX_BATCH);
   readonly #fetch: typeof fetch;
   readonly #blocks: Downloads;
 
@@ -61,13 +69,14 @@ export class Http {
       else if (url.endsWith(path)) it.want();
     }
     const url = this.url + path;
-    const download = this.#blocks.get(url) ?? new Download(this.#fetch, url, body);
+    const download = this.#blocks.get(url) ?? new Download(this.#fetch, this.gate, url, body);
     const isBlock = path.startsWith("/v1/blocks/");
-    if (isBlock) this.#blocks.set(url, download);
+    const goesOn = isBlock || path.startsWith("/v1/headers/");
+    if (goesOn) this.#blocks.set(url, download);
     try {
       return await download.attempt(signal, isBlock ? QUIET_MS : ATTEMPT_MS);
     } finally {
-      if (!isBlock) download.abort();
+      if (!goesOn) download.abort();
       if (download.hasEnded && this.#blocks.get(url) === download) this.#blocks.delete(url);
     }
   }
@@ -86,9 +95,12 @@ function withLogin(send: typeof fetch, login: string): typeof fetch {
 function reconnecting(send: typeof fetch): typeof fetch {
   let refusals = 0;
   return async (url, init) => {
-    if (refusals >= REFUSALS_A_CONNECTION)
+    const closes = refusals >= REFUSALS_A_CONNECTION;
+    if (closes)
       [refusals, init] = [0, { ...init, headers: { ...init?.headers, connection: "close" } }];
     const response = await send(url, init);
+    // To count this one would close the next connection, which may be the good one.
+    if (closes || response.headers.get("connection") === "close") return response;
     if (response.status === 410) refusals = REFUSALS_A_CONNECTION;
     if (response.status > 501) refusals++;
     return response;
@@ -105,8 +117,8 @@ class Download {
   #chunks = 0;
   #pause?: ReturnType<typeof setTimeout>;
 
-  constructor(send: typeof fetch, url: string, body?: Body) {
-    this.#answer = this.#run(send, url, body).finally(() => {
+  constructor(send: typeof fetch, gate: Gate, url: string, body?: Body) {
+    this.#answer = this.#run(send, gate, url, body).finally(() => {
       this.hasEnded = true;
       clearTimeout(this.#pause);
       this.abort();
@@ -145,7 +157,7 @@ class Download {
     throw new ApiError("unreachable", "no answer from the node in time", true);
   }
 
-  async #run(send: typeof fetch, url: string, body?: Body): Promise<Uint8Array> {
+  async #run(send: typeof fetch, gate: Gate, url: string, body?: Body): Promise<Uint8Array> {
     const { signal } = this.#controller;
     const onProgress = () => {
       this.#chunks++;
@@ -160,13 +172,20 @@ class Download {
       };
       const post = body ? { method: "POST", headers, body: body.slice() } : {};
       // A node must not be able to send its client to another host, or off HTTPS.
-      const request = async () => {
-        const response = await send(url, { signal, redirect: "error", ...post });
-        return [response, await read(response, signal, onProgress)] as const;
-      };
+      // And a browser would keep a 410 for ever, unless the node forbids that.
+      const init = { signal, redirect: "error", cache: "no-store", ...post } as const;
+      const request = () =>
+        gate.pass(signal, async () => {
+          const response = await send(url, init);
+          return [response, await read(response, signal, onProgress)] as const;
+        });
       let [response, answer] = await request();
-      for (let tries = 1; response.status === 410 && tries < POOL_TRIES; tries++)
-        [response, answer] = await request();
+      for (let tries = 1; response.status === 410 && tries < POOL_TRIES; tries++) {
+        // The request that gives up the connection still reaches the same node, so it is no try.
+        if (response.headers.get("connection") === "keep-alive")
+          [response, answer] = await request();
+        if (response.status === 410) [response, answer] = await request();
+      }
       if (response.ok) return answer;
       // A proxy's errors are not in the API's shape.
       const { status } = response;

@@ -1,7 +1,7 @@
 // Several nodes, and which of them to ask next. A client stays with one until that fails, lies or is
 // slow. The node then goes behind the others, for longer the more time it has wasted.
 
-import { ApiError, InputError, VerificationError } from "./errors.js";
+import { ApiError, InputError, UnfinishedError, VerificationError } from "./errors.js";
 import { type Downloads, Http, sleep } from "./http.js";
 
 /** With slower answers, a client that is behind would not get through four blocks a second. */
@@ -20,6 +20,13 @@ const HUNG_MS = 2000;
 export const TURN_MS = 3000;
 
 export type Fault = ApiError | VerificationError;
+
+/** A true answer whose time is far from this clock. Either clock may be wrong, so nobody is told. */
+export class SeemsOld extends ApiError {
+  constructor(height: number) {
+    super("old", `block ${height} is old by this clock`, false);
+  }
+}
 
 export class Nodes {
   /** With the time at which each one's penalty ends. The one whose ends first is asked first. */
@@ -78,7 +85,8 @@ export class Nodes {
       } catch (error) {
         if (error instanceof InputError && error.code === "expired") throw error;
         const fault = asFault(error);
-        const isOut = isLastRound() || !(fault instanceof ApiError && fault.retryable);
+        const isLast = isLastRound() && !(fault instanceof UnfinishedError);
+        const isOut = isLast || !(fault instanceof ApiError && fault.retryable);
         penalize(isOut ? PENALTY_MS : 0);
         if (signal.aborted) break;
         if (isOut) out.set(node.http, fault);
@@ -143,10 +151,10 @@ export class Nodes {
   }
 
   /** Takes note of what went wrong with a question that was put to a node outside `ask`. */
-  blame(http: Http, error: unknown, signal: AbortSignal): void {
+  blame(http: Http, error: unknown, signal?: AbortSignal): void {
     if (error instanceof InputError) return;
     // A request that was ended has not failed, but a lie counts even if it is found out late.
-    if (signal.aborted && !(error instanceof VerificationError)) return;
+    if (signal?.aborted && !(error instanceof VerificationError)) return;
     const [node, fault] = [this.#nodes.find((it) => it.http === http)!, asFault(error)];
     if (fault instanceof VerificationError)
       node.penalty = Math.max(node.penalty, performance.now() + PENALTY_MS);
@@ -162,7 +170,7 @@ export class Nodes {
 
   #tell(http: Http, fault: Fault): void {
     const isEarly = fault instanceof ApiError && fault.code === "not_yet_available";
-    if (!isEarly) this.#onFault(http.url, fault);
+    if (!isEarly && !(fault instanceof SeemsOld)) this.#onFault(http.url, fault);
   }
 
   /** All of the nodes, for what one node's silence must not decide. */

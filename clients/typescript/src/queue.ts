@@ -3,20 +3,27 @@
 import { sleep } from "./http.js";
 
 const PLACES = 256;
-/** A call keeps its place no longer than this, since it may be waiting for one that is behind it. */
+/** After so long a call gives up its place, since it may be waiting for one that is behind it. */
 const HOLD_MS = 5000;
 
 export class Queue {
   #free = PLACES;
   /** In the order in which they came. */
   readonly #waiting = new Set<() => void>();
+  readonly #isCrowded: () => boolean;
+
+  /** While `isCrowded`, calls are slow because of each other, and so keep their places. */
+  constructor(isCrowded: () => boolean) {
+    this.#isCrowded = isCrowded;
+  }
 
   /** Runs a call in its turn, or as soon as its signal has ended it. */
   async run<T>(signal: AbortSignal | undefined, call: () => Promise<T>): Promise<T> {
     if (this.#free <= 0 && !signal?.aborted) await this.#turn(signal);
     else this.#free--;
     const over = new AbortController();
-    void sleep(HOLD_MS, over.signal).then(() => {
+    void sleep(HOLD_MS, over.signal).then(async () => {
+      while (!over.signal.aborted && this.#isCrowded()) await sleep(HOLD_MS, over.signal);
       if (++this.#free > 0) this.#waiting.values().next().value?.();
     });
     return call().finally(() => over.abort());

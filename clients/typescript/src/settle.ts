@@ -12,9 +12,10 @@ import {
   InputError,
   leavingOpen,
   type SendError,
+  UnfinishedError,
   VerificationError,
 } from "./errors.js";
-import { type Http, sleep } from "./http.js";
+import { type Http, MAX_BATCH, sleep } from "./http.js";
 import { type Nodes, TURN_MS } from "./nodes.js";
 import { encodeTransfer, isSigned, type Payment, type Transfer } from "./transfer.js";
 import { TRANSFER_BYTES, transferId } from "./transfer.js";
@@ -22,8 +23,7 @@ import type { Trust } from "./trust.js";
 import type { Verifier } from "./verifier.js";
 
 const POLL_MS = 200;
-/** The most transfers in one request, and the most that a node holds for one sender. */
-const MAX_BATCH = 4096;
+/** The most transfers that a node holds for one sender. */
 const WINDOW = 16_384;
 const ADVICE =
   "The payment may be made or may yet be: send the same one again, and never a new one";
@@ -227,7 +227,10 @@ export class Settlement {
     const first = this.#outcomes.length;
     const end = Math.min(first + WINDOW, this.#transfers.length);
     for (let at = Math.max(first, this.#given.get(node) ?? 0); at < end;) {
-      const batch = this.#transfers.slice(at, Math.min(at + this.#batch, end));
+      const batch = this.#transfers.slice(
+        at,
+        Math.min(at + this.#batch, at + node.transfers.size, end),
+      );
       // A node takes used nonces for junk, for which it may have no room.
       const [seen] = this.#sightings;
       const due = batch.filter(
@@ -335,11 +338,12 @@ export class Settlement {
   #named(transfer: Transfer) {
     const signal = this.#signal();
     return new Promise<Block | undefined>((resolve) => {
-      const asked = this.#nodes.all().map(async (node) => {
-        const fate = await this.#fate(node, transfer, signal);
-        if (typeof fate === "object") resolve(fate);
-      });
-      void Promise.allSettled(asked).then(() => resolve(undefined));
+      const ask = (node: Http): Promise<unknown> =>
+        this.#fate(node, transfer, signal).then(
+          (fate) => typeof fate === "object" && resolve(fate),
+          (error) => error instanceof UnfinishedError && !signal.aborted && ask(node),
+        );
+      void Promise.all(this.#nodes.all().map(ask)).then(() => resolve(undefined));
     });
   }
 }
@@ -355,7 +359,9 @@ function savedHeight(transfer: Transfer | Payment): number | undefined {
 async function submit(node: Http, transfers: Transfer[], signal: AbortSignal): Promise<void> {
   const body = new Uint8Array(transfers.length * TRANSFER_BYTES);
   transfers.forEach((it, at) => body.set(encodeTransfer(it), at * TRANSFER_BYTES));
-  const answer = await node.json<{ rejected?: { code: string }[] }>("/v1/transfers", signal, body);
+  const answer = await node.transfers.measure(transfers.length, () =>
+    node.json<{ rejected?: { code: string }[] }>("/v1/transfers", signal, body),
+  );
   const code = answer.rejected?.find((it) => it.code !== "stale_nonce")?.code;
   check(!code, `a valid transfer was rejected as ${code}`);
 }

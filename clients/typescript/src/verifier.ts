@@ -2,16 +2,14 @@
 
 import { Ancestors, type Named, PAGE, UNLINKED } from "./ancestors.js";
 import type { Account, AccountAnswer, AccountsAnswer, Block } from "./answers.js";
-import { accountsByOwnSet, blockByOwnSet, verifyRawBlock } from "./answers.js";
+import { accountsByOwnSet, blockByOwnSet, readRawBlock, verifyRawBlock } from "./answers.js";
 import type { Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
-import { UnknownSetError, VerificationError } from "./errors.js";
+import { UnfinishedError, UnknownSetError, VerificationError } from "./errors.js";
 import { decodeHeader } from "./header.js";
 import { type Http, POOL_TRIES, readJson } from "./http.js";
 import type { Handover, Trust } from "./trust.js";
 
-/** The most addresses in one request. */
-export const MAX_ADDRESSES = 10_000;
 /** So many blocks are kept, since the payments of many senders end in the same ones. */
 const KEPT_BLOCKS = 4;
 
@@ -34,13 +32,20 @@ export class Verifier {
    */
   #proven = { height: 0, set: 0 };
   #linked = new Ancestors(0);
+  readonly #turnMs: number;
 
-  constructor(trust: Trust) {
-    this.#trust = trust;
+  /** One node may lead a walk through handovers or headers for `turnMs` at a time. */
+  constructor(trust: Trust, turnMs: number) {
+    [this.#trust, this.#turnMs] = [trust, turnMs];
+  }
+
+  /** Throws once the turn that `began` then is over. Each step may be true, and yet small and late. */
+  #checkTurn(began: number): void {
+    if (performance.now() - began > this.#turnMs) throw new UnfinishedError();
   }
 
   async sync(node: Http, signal: AbortSignal): Promise<void> {
-    for (;;) {
+    for (const began = performance.now(); ; this.#checkTurn(began)) {
       const from = this.#trust.checkpoint.set.first_epoch;
       const path = `/v1/handovers?from_epoch=${from}`;
       const { handovers } = await node.json<{ handovers: Handover[] }>(path, signal);
@@ -104,7 +109,7 @@ export class Verifier {
     const { height, digest } = block.header;
     if (height >= this.#trust.firstHeight) return block;
     await this.#findStart(node, signal);
-    for (;;) {
+    for (const began = performance.now(); ;) {
       const ancestors = this.#ancestors;
       const top = ancestors.nearest(height);
       if (!top)
@@ -113,6 +118,7 @@ export class Verifier {
         check(top.digest === digest, UNLINKED);
         return block;
       }
+      this.#checkTurn(began);
       const path = `/v1/headers/${top.height}?down_to=${height}`;
       ancestors.descend(top, height, (await node.json<{ headers: Hex[] }>(path, signal)).headers);
     }
@@ -168,10 +174,12 @@ export class Verifier {
     return { account, set };
   }
 
-  /** Up to `MAX_ADDRESSES` accounts at just this height. */
+  /** As many accounts as one request holds, at just this height. */
   async accountsAt(node: Http, addresses: Hex[], height: number, signal: AbortSignal) {
     const query = JSON.stringify({ addresses, height, proof: true });
-    const answer = await node.json<AccountsAnswer>("/v1/accounts", signal, query);
+    const answer = await node.addresses.measure(addresses.length, () =>
+      node.json<AccountsAnswer>("/v1/accounts", signal, query),
+    );
     const accounts = await this.#verify(node, signal, () =>
       accountsByOwnSet(this.#trust, addresses, answer),
     );
@@ -201,8 +209,19 @@ export class Verifier {
   }
 
   async rawBlock(node: Http, height: number, signal: AbortSignal) {
-    const answer = await node.bytes(`/v1/blocks/${height}/raw?proof=true`, signal);
+    const answer = await node.bytes(rawPath(height), signal);
     return this.#verifyAt(node, signal, () => verifyRawBlock(this.#trust, height, answer));
+  }
+
+  /** A final block of any age. If its own set is unknown or has expired, the headers alone prove it. */
+  async linkedBlock(node: Http, height: number, signal: AbortSignal) {
+    this.#trust.checkAge();
+    if (this.#trust.canVerify(height))
+      return this.ifLinked(node, await this.rawBlock(node, height, signal), signal);
+    check(height < this.#trust.firstHeight, "the newest set has expired");
+    const answer = await node.bytes(rawPath(height), signal);
+    const block = readRawBlock(height, answer, (headers) => decodeHeader(headers[0]!));
+    return this.ifLinked(node, block, signal);
   }
 
   checkVerifiable(height: number): void {
@@ -211,4 +230,8 @@ export class Verifier {
     this.#trust.checkAge(height);
     throw new InputError(`block ${height} is older than the checkpoint`, "before_checkpoint");
   }
+}
+
+function rawPath(height: number): string {
+  return `/v1/blocks/${height}/raw?proof=true`;
 }

@@ -50,9 +50,9 @@ export class Watch {
     this.#addresses.add(addressToHex(address));
   }
 
-  /** From this a new client can go on where this one is. `Client.checkpoint` may be too new. */
+  /** The set of the next block, or the newest if that one is not trusted. A new watch can go on from either. */
   get checkpoint(): Checkpoint {
-    return this.#trust.checkpointAt(this.#height);
+    return this.#trust.checkpointAt(this.#trust.canVerify(this.#height) ? this.#height : Infinity);
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<BlockPayments> {

@@ -23,7 +23,16 @@ test("a page on another origin pays, follows a change of the set and checks a ba
   await network.client().block(1);
   await network.promoteFollower();
 
+  let isPruned = true;
   const server = createServer(async (request, response) => {
+    // Under this path it is a balancer whose first node is pruned, and sends no `Cache-Control`.
+    if (request.url!.startsWith("/v1/")) {
+      const reply = isPruned
+        ? Response.json({ code: "gone" }, { status: 410 })
+        : await fetch(network.url(1) + request.url);
+      isPruned = false;
+      return void response.writeHead(reply.status).end(Buffer.from(await reply.arrayBuffer()));
+    }
     const script = await readFile(`.${request.url}`).catch(() => undefined);
     response
       .setHeader("content-type", script ? "text/javascript" : "text/html")
@@ -42,6 +51,7 @@ test("a page on another origin pays, follows a change of the set and checks a ba
   const seen = await page.evaluate(
     async ({ entry, options, secret, to }) => {
       const { AccountKey, Client }: typeof import("../src/index.js") = await import(entry);
+      await new Client({ ...options, url: location.origin }).block(1);
       const client = new Client(options);
       const existed = (await client.account(to)).exists;
       const { height } = await client.send(await client.prepare(new AccountKey(secret), to, 7n));

@@ -2,22 +2,33 @@
 // things fail.
 
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  appendFileSync,
+  mkdirSync,
+  mkdtempSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
-import { dirname, resolve } from "node:path";
+import { resolve } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { AccountKey } from "../src/index.js";
-import { derive, KESTREL, Network } from "./network.js";
-
-const guide = readFileSync("../../docs/exchange.md", "utf8");
-const blocks = [...guide.matchAll(/```\w+\n(.*?)```/gs)].map((match) => match[1]!);
-const [setUp, program, runProgram, watchCommand, sweep, withdraw, ...unused] = blocks;
+import { AccountKey, formatAddress } from "../src/index.js";
+import {
+  openExchange,
+  program,
+  runProgram,
+  sweep,
+  unused,
+  watchCommand,
+  withdraw,
+} from "./guide.js";
+import { derive, Network } from "./network.js";
 
 /** Passes requests on to a node, but adds to the amount of the last transfer of each block. */
 function liar(node: string) {
@@ -44,42 +55,10 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
   t.after(() => proxy.close());
 
   const lying = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
-  const env = {
-    ...process.env,
-    PATH: `${dirname(KESTREL)}:${process.env.PATH}`,
-    KESTREL_GENESIS: "net/genesis.json",
-    KESTREL_CHECKPOINT: "checkpoint.json",
+  const { alice, bob, run, start, books, reach, complaints } = await openExchange(t, network, {
     KESTREL_API: [lying, network.url(3), network.url(1)].join(","),
-    CLIENT: resolve("."),
-  };
-  const [cwd, path] = [network.path("."), (name: string) => network.path(name)];
-  const run = (script: string, more = {}) =>
-    promisify(execFile)("bash", ["-ec", script], {
-      cwd,
-      env: { ...env, ...more },
-      timeout: 120_000,
-    });
-  // Otherwise npm would look for a project in the folders above.
-  writeFileSync(path("package.json"), "{}");
-  await run(setUp!);
-  writeFileSync(path("deposits.mjs"), program!);
-  const customers = readFileSync(path("customers.txt"), "utf8").split(/\s/);
-  const [alice, bob] = [customers[1]!, customers[3]!];
-
-  let complaints = "";
-  const start = () => {
-    const child = spawn("bash", ["-c", `exec ${runProgram}`], { cwd, env });
-    child.stderr.on("data", (text) => (complaints += text));
-    t.after(() => child.kill("SIGKILL"));
-    return child;
-  };
-  const books = () =>
-    existsSync(path("books.json")) && JSON.parse(readFileSync(path("books.json"), "utf8"));
-  const reach = async (height: number) => {
-    for (let waited = 0; !(books().height >= height); await sleep(100)) {
-      assert.ok((waited += 100) < 120_000, complaints);
-    }
-  };
+  });
+  const path = (name: string) => network.path(name);
 
   // Deposits go on while the program is killed, a node dies and the validators change.
   const credit = { alice: 0n, bob: 0n };
@@ -95,7 +74,7 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
     if (round === 1) await network.promoteFollower();
     if (round === 3) network.kill(3);
     if (round === 0 || round === 6) await reach(last);
-    assert.equal(running.exitCode, null, complaints);
+    assert.equal(running.exitCode, null, complaints());
     running.kill("SIGKILL");
     await once(running, "exit");
     running = start();
@@ -111,7 +90,7 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
   assert.equal((await client.account(alice)).balance, 0n);
   await reach(wallet.height);
   assert.deepEqual(books().credit, { alice: `${credit.alice}`, bob: `${credit.bob + 300n}` });
-  assert.ok(complaints.includes(`${lying}: VerificationError`), complaints);
+  assert.ok(complaints().includes(`${lying}: VerificationError`), complaints());
 
   // The commands have gone by a checkpoint that the program keeps young.
   const renewed = JSON.parse(readFileSync(path("checkpoint.json"), "utf8"));
@@ -132,6 +111,39 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
   await reach(newest + 3);
   await run("cp next-checkpoint.json given.json");
   await run(watchCommand!, { FIRST: `${newest + 1}`, KESTREL_CHECKPOINT: "given.json" });
+
+  await assert.rejects(run(withdraw!.replace("17", "18"), { TO: formatAddress("00".repeat(32)) }), {
+    code: 2,
+  });
+
+  // Two addresses are paid before the program has loaded them, and one of them is emptied again.
+  const [carol, dave] = [AccountKey.generate(), AccountKey.generate()];
+  const pay = async (to: string, amount: bigint, key = new AccountKey(derive("account", 0))) =>
+    (await client.send(await client.prepare(key, to, amount))).height;
+  await pay(carol.address, 7n);
+  await pay(dave.address, 9n);
+  await reach(await pay(carol.address, 7n, dave));
+  running.kill("SIGKILL");
+  await once(running, "exit");
+  appendFileSync(path("customers.txt"), `carol ${carol.address}\ndave ${dave.address}\n`);
+  await pay(carol.address, 100n);
+  // It stays down while the set changes, and its checkpoint expires.
+  await network.govern(`governors --governor ${carol.address} --threshold 1`);
+  await client.block((await client.recentAccount(bob)).height + 5);
+  const aged = (json: string) => json.replace(/"in_office_ms":\d+/, '"in_office_ms":1');
+  for (const name of ["books.json", "checkpoint.json"])
+    writeFileSync(path(name), aged(readFileSync(path(name), "utf8")));
+  await assert.rejects(run(runProgram!), /Get a newer checkpoint/);
+  writeFileSync(path("checkpoint.json"), JSON.stringify(client.checkpoint));
+  assert.equal(client.checkpoint.set.serial, 2);
+  start();
+  await reach((await client.account(bob)).height);
+  assert.deepEqual(books().credit, {
+    alice: `${credit.alice}`,
+    bob: `${credit.bob + 300n}`,
+    carol: "114",
+    dave: "9",
+  });
 });
 
 test("the guide's program credits a customer of any name, also after a restart", async (t) => {
@@ -141,9 +153,10 @@ test("the guide's program credits a customer of any name, also after a restart",
   // Stands in for the client, with one block that pays 5 to each address.
   const client = `exports.parseAddress = (address) => address;
     exports.Client = class {
+      checkpoint = {};
       watch(addresses, height) {
         const transfers = [...addresses].map((to) => ({ to, amount: 5n }));
-        return Object.assign([{ height, transfers }], { checkpoint: {} });
+        return [{ height, transfers }];
       }
     };`;
   const files = {

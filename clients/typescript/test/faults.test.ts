@@ -579,3 +579,14 @@ test("a payment is not submitted once its call has been ended", async (t) => {
   await refused;
   assert.equal(submittedLate, 0);
 });
+
+test("the connection that answers after a `gone` is kept", async () => {
+  let connection = 0;
+  const fetch = async (_: unknown, init?: RequestInit) => {
+    const status = connection === 1 ? 200 : 410;
+    if (new Headers(init?.headers).get("connection") === "close") connection++;
+    return Response.json({}, { status });
+  };
+  const node = new Http("http://a", fetch, new Map());
+  for (const height of [1, 2]) await node.json(`/v1/blocks/${height}`, never);
+});

@@ -12,6 +12,8 @@ import { Client, type ClientOptions } from "../src/index.js";
 
 export const KESTREL = resolve(process.env.KESTREL ?? "../../target/debug/kestrel");
 const NODES = 5;
+/** Claims of ports keep clear of each other only if all are of this size. */
+export const PORTS = 3 * NODES;
 const FIRST_PORT = 15_000;
 const SEED = "typescript";
 
@@ -25,18 +27,30 @@ export class Network {
   #basePort = 0;
 
   async start(flags = "", runFlags: string[] = []): Promise<void> {
-    this.#basePort = await claimPorts(3 * NODES);
+    await this.found(flags);
+    for (let node = 0; node < NODES; node++) this.run(node, runFlags);
+  }
+
+  /** Makes the homes. */
+  async found(flags = ""): Promise<void> {
+    this.#basePort = await claimPorts(PORTS);
     const shape = "--validators 4 --followers 1 --accounts 200 --epoch-blocks 4";
     await this.cli(
       `testnet net ${shape} --seed ${SEED} --base-port ${this.#basePort} ${flags}`.trim(),
     );
-    for (let node = 0; node < NODES; node++) {
-      const log = openSync(join(this.#folder, `${node}.log`), "w");
-      const home = join(this.#folder, `net/node${node}`);
-      this.#nodes.push(
-        spawn(KESTREL, ["run", "--home", home, ...runFlags], { stdio: ["ignore", log, log] }),
-      );
-    }
+  }
+
+  run(node: number, flags: string[] = [], prefix: string[] = []): ChildProcess {
+    const log = openSync(this.path(`${node}.log`), "a");
+    const [program, ...words] = [
+      ...prefix,
+      KESTREL,
+      "run",
+      "--home",
+      this.path(`net/node${node}`),
+      ...flags,
+    ];
+    return (this.#nodes[node] = spawn(program!, words, { stdio: ["ignore", log, log] }));
   }
 
   async stop(): Promise<void> {

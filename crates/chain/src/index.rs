@@ -113,9 +113,23 @@ impl TransferIndex {
     /// Looks for a transfer in what has been indexed so far. If its block is of a set whose end this node
     /// has missed, it waits up to `patience` for the headers between.
     pub async fn find(&self, id: TransferId, patience: Duration) -> Search {
-        let (search, lacks_a_block) = self.search_in_turn(id).await;
+        self.find_in_turns(id, patience, || std::future::ready(())).await
+    }
+
+    /// The same, holding a `turn` of the caller's while it searches, and none while it waits.
+    pub async fn find_in_turns<F: Future>(
+        &self,
+        id: TransferId,
+        patience: Duration,
+        turn: impl Fn() -> F,
+    ) -> Search {
+        let look = || async {
+            let _turn = turn().await;
+            self.search_in_turn(id).await
+        };
+        let (search, lacks_a_block) = look().await;
         if lacks_a_block && timeout(patience, self.linked()).await.is_ok() {
-            return self.search_in_turn(id).await.0;
+            return look().await.0;
         }
         search
     }

@@ -12,12 +12,13 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::select_ok;
-use kestrel_client::{Client, Error, Nodes, Validators, VerifyingClient};
+use kestrel_client::{Client, Error, Nodes, Status, Validators, VerifyingClient, retry};
 use kestrel_ledger::{Checkpoint, Genesis, Trust, unix_ms};
 use kestrel_node::{config::Listen, home};
 use parking_lot::Mutex;
 
 pub use self::resident::Resident;
+use crate::params::{CONNECT_TIMEOUT, REDIAL_TIMEOUT};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Node and chain")]
@@ -187,7 +188,8 @@ impl Remote {
     pub async fn connect(&self, genesis: Option<&Genesis>) -> Result<Client> {
         let attempts = self.clients()?.into_iter().map(|client| {
             Box::pin(async move {
-                let status = client.status().await.map_err(|error| explain(&client, error))?;
+                let status =
+                    first_status(&client).await.map_err(|error| explain(&client, error))?;
                 if let (Some(theirs), Some(genesis)) = (status.chain_id, genesis)
                     && theirs != *genesis.chain_id()
                 {
@@ -217,6 +219,17 @@ impl Remote {
         };
         Ok(self.nodes()?.ask(retry_timeout, ask).await)
     }
+}
+
+/// The URL may be a load balancer, which has other nodes than one that fails.
+async fn first_status(client: &Client) -> Result<Status, Error> {
+    let ask = || async {
+        match retry(REDIAL_TIMEOUT, || client.status()).await {
+            Err(Error::Transport(error)) if error.is_connect() => Ok(Err(error.into())),
+            result => result.map(Ok),
+        }
+    };
+    retry(CONNECT_TIMEOUT, ask).await?
 }
 
 /// Fails if `trust` has expired, unless that `is_accepted`.

@@ -29,6 +29,7 @@ use crate::{
     params::{
         GONE_TRIES, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF, REFUSALS_A_CONNECTION,
     },
+    portion::Portions,
 };
 
 /// A connection to one node's API. Clones share their sockets.
@@ -44,6 +45,7 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// The refusals since a connection was last given up.
     refusals: Arc<AtomicUsize>,
+    pub(crate) portions: Arc<Portions>,
 }
 
 impl fmt::Debug for Client {
@@ -93,6 +95,7 @@ impl Client {
             shown,
             timeout: Duration::from_secs(10),
             refusals: Arc::default(),
+            portions: Arc::default(),
         })
     }
 
@@ -158,14 +161,22 @@ impl Client {
 
     /// Up to [`crate::MAX_ADDRESSES`] accounts at one final height.
     pub async fn accounts(&self, query: &AccountsQuery) -> Result<AccountsAnswer, Error> {
-        self.past_pruned(|| self.json(self.post("/v1/accounts").json(query))).await
+        let (portion, count) = (&self.portions.addresses, query.addresses.len());
+        let ask = || self.json(self.post("/v1/accounts").json(query));
+        self.past_pruned(|| portion.measure(count, self.timeout, ask())).await
+    }
+
+    /// The first of `addresses`: as many as [`Self::accounts`] should be asked for over this node's link.
+    pub fn portion_of<'a>(&self, addresses: &'a [Address]) -> &'a [Address] {
+        self.portions.addresses.of(addresses)
     }
 
     /// Sends up to [`crate::MAX_BATCH`] transfers. Sending them again is harmless.
     pub async fn submit(&self, transfers: &[Transfer]) -> Result<Submitted, Error> {
         let body: Vec<u8> = transfers.iter().flat_map(Wire::to_bytes).collect();
         let request = self.post("/v1/transfers").header(CONTENT_TYPE, "application/octet-stream");
-        self.json(request.body(body)).await
+        let answer = self.json(request.body(body));
+        self.portions.transfers.measure(transfers.len(), self.timeout, answer).await
     }
 
     /// What became of a transfer. To pay and know the outcome, use [`crate::VerifyingClient::send`].
@@ -212,7 +223,9 @@ impl Client {
         bottom: u64,
     ) -> Result<Vec<kestrel_ledger::Header>, Error> {
         let path = format!("/v1/headers/{top}?down_to={bottom}");
-        let crate::Headers { headers } = self.past_pruned(|| self.json(self.get(&path))).await?;
+        let (portion, count) = (&self.portions.headers, crate::Headers::page(top, bottom).count());
+        let ask = || portion.measure(count, self.timeout, self.json(self.get(&path)));
+        let crate::Headers { headers } = self.past_pruned(ask).await?;
         Ok(headers)
     }
 
@@ -230,11 +243,15 @@ impl Client {
         code: ErrorCode,
         request: impl Fn() -> F,
     ) -> Result<T, Error> {
-        let mut repeats = self.repeats();
+        let (mut repeats, mut only_closes) = (self.repeats(), false);
         loop {
             let result = request().await;
-            if !result.as_ref().is_err_and(|it| it.code() == Some(code)) || repeats.next().is_none()
-            {
+            if !result.as_ref().is_err_and(|it| it.code() == Some(code)) {
+                return result;
+            }
+            // The request that gives up the connection still reaches the same node, so it is no try.
+            only_closes = !only_closes && self.refusals.load(Relaxed) >= REFUSALS_A_CONNECTION;
+            if !only_closes && repeats.next().is_none() {
                 return result;
             }
         }
@@ -314,12 +331,15 @@ impl Client {
     /// Gives up a connection that brings refusals, since a load balancer may have a better node for the next.
     async fn send(&self, mut request: RequestBuilder) -> Result<Response, Error> {
         let reset = |count| (count >= REFUSALS_A_CONNECTION).then_some(0);
-        if self.refusals.fetch_update(Relaxed, Relaxed, reset).is_ok() {
+        let closes = self.refusals.fetch_update(Relaxed, Relaxed, reset).is_ok();
+        if closes {
             request = request.header(CONNECTION, "close");
         }
         let response = request.send().await?;
         let weight = match response.status().as_u16() {
-            410 => REFUSALS_A_CONNECTION,
+            // To count this one would close the next connection, which may be the good one.
+            _ if closes || response.headers().get(CONNECTION).is_some_and(|it| it == "close") => 0,
+            404 | 410 => REFUSALS_A_CONNECTION,
             502.. => 1,
             _ => return succeeded(response).await,
         };
@@ -402,13 +422,13 @@ mod tests {
         assert!(parse::<TransferFate>(with(MAX_JSON_VALUES / 2).as_bytes()).is_err());
     }
 
-    /// Like a balancer of connections that has taken a node out, but has left its connections open.
+    /// Like a balancer of connections whose second node alone is good.
     fn refusing_on_the_first_connection(refusal: u16) -> Client {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         thread::spawn(move || {
             for (at, link) in listener.incoming().flatten().enumerate() {
-                let status = if at == 0 { refusal } else { 200 };
+                let status = if at == 1 { 200 } else { refusal };
                 let reply = format!("HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n");
                 thread::spawn(move || {
                     let lines = BufReader::new(&link).lines().map_while(Result::ok);
@@ -428,6 +448,17 @@ mod tests {
             for _ in 0..tries {
                 let _ = client.ready().await;
             }
+            client.ready().await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_repeated_request_finds_another_connection_and_keeps_the_one_that_answers() {
+        for refusal in [404, 410] {
+            let client =
+                refusing_on_the_first_connection(refusal).with_timeout(Duration::from_secs(600));
+            // That is the code of a refusal without a body.
+            client.past(ErrorCode::Internal, || client.ready()).await.unwrap();
             client.ready().await.unwrap();
         }
     }

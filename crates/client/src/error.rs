@@ -16,12 +16,16 @@ pub enum Error {
     /// The node says that a payment's nonce is used, perhaps by that very payment.
     #[error("the node rejected the transfer ({0:?})")]
     Rejected(RejectCode),
-    /// The node's answer is true, but of an old block. Only [`crate::Nodes::on_fault`] sees this.
+    /// The node's answer is true, but older than another node's. Only [`crate::Nodes::on_fault`] sees this.
     #[error("the node's answer is of a block whose time is {seconds} s from this machine's clock")]
     Old {
         /// How far the block's timestamp is from the clock, either way.
         seconds: u64,
     },
+    /// The node's turn ended while it was giving handovers or headers. A call goes on from there, so
+    /// none returns this.
+    #[error("the node has not given all handovers or headers yet")]
+    Unfinished,
     /// The node says that it belongs to another chain than the client's genesis.
     #[error("the node is on another chain ({0}): check its URL and the genesis file")]
     OtherChain(ChainId),
@@ -115,6 +119,7 @@ impl Error {
             | Self::Transport(_)
             | Self::Rejected(_)
             | Self::Old { .. }
+            | Self::Unfinished
             | Self::OtherChain(_) => ErrorKind::Unavailable,
             Self::Malformed(_) | Self::Verify(_) | Self::Fork { .. } => ErrorKind::Lie,
             Self::Conflict { .. } => ErrorKind::Conflict,
@@ -130,7 +135,10 @@ impl Error {
 
     /// Whether the same call may succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Transport(_) | Self::Api(ApiError { retryable: true, .. }))
+        matches!(
+            self,
+            Self::Transport(_) | Self::Unfinished | Self::Api(ApiError { retryable: true, .. })
+        )
     }
 
     /// The code, if the node refused.

@@ -30,6 +30,7 @@ mod json;
 mod nodes;
 mod params;
 mod payment;
+mod portion;
 mod types;
 mod verify;
 mod verifying;

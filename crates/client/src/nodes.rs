@@ -81,13 +81,26 @@ impl Nodes {
         Call {
             nodes,
             opened: now,
+            retry_timeout,
             deadline,
             standings,
+            bulks: self.clients.iter().map(|it| it.portions.bulk()).collect(),
             pause: MIN_BACKOFF,
             node: 0,
             began: now,
             lie: None,
         }
+    }
+
+    pub(crate) fn blame(&self, node: &Client, error: &Error) {
+        self.observer.iter().for_each(|observer| observer(node.url(), error));
+    }
+
+    /// Fails once a walk through handovers or headers, begun now at `node`, is to let the other nodes have
+    /// a turn. Each of its steps may be true, and yet small and late.
+    pub(crate) fn turn(&self, node: &Client) -> impl Fn() -> Result<(), Error> + use<> {
+        let (end, is_alone) = (Instant::now() + node.timeout / 2, self.clients.len() == 1);
+        move || (is_alone || Instant::now() < end).then_some(()).ok_or(Error::Unfinished)
     }
 
     fn first_among(&self, is_eligible: impl Fn(usize, Instant) -> bool) -> Option<usize> {
@@ -114,8 +127,11 @@ impl fmt::Debug for Nodes {
 pub(crate) struct Call {
     nodes: Nodes,
     opened: Instant,
+    retry_timeout: Duration,
     deadline: Instant,
     standings: Vec<Standing>,
+    /// The least that each node's portions have been during this call.
+    bulks: Vec<usize>,
     pause: Duration,
     /// The node that is being asked, and since when.
     node: usize,
@@ -176,12 +192,21 @@ impl Call {
             *penalty = self.began.min(*penalty);
         }
         let Err(error) = result else { return Some(result) };
-        if let Some(observer) = &self.nodes.observer
-            && error.code() != Some(ErrorCode::NotYetAvailable)
-        {
-            observer(self.nodes.clients[self.node].url(), &error);
-        }
         self.standings[self.node] = if is_out { Standing::Out } else { Standing::JustAsked };
+        let node = &self.nodes.clients[self.node];
+        let (is_unfinished, bulk) = (matches!(error, Error::Unfinished), node.portions.bulk());
+        // The next attempt has less to do, so it is no mere retry.
+        if is_unfinished || bulk < self.bulks[self.node] {
+            self.bulks[self.node] = bulk.min(self.bulks[self.node]);
+            self.deadline = self.deadline.max(Instant::now() + self.retry_timeout);
+        }
+        if is_unfinished {
+            return None;
+        }
+        // Whether an answer is old is known only once other nodes have given theirs.
+        if !matches!(error, Error::Old { .. }) && error.code() != Some(ErrorCode::NotYetAvailable) {
+            self.nodes.blame(node, &error);
+        }
         if self.standings.iter().all(|standing| *standing == Standing::Out) {
             return Some(Err(self.lie.take().unwrap_or(error)));
         }
@@ -203,7 +228,7 @@ impl Call {
 
     /// From now on, only the nodes that have not been asked are.
     pub fn end_after_this_round(&mut self) {
-        self.deadline = Instant::now();
+        (self.deadline, self.retry_timeout) = (Instant::now(), Duration::ZERO);
     }
 
     fn is_overdue(&self) -> bool {

@@ -7,7 +7,11 @@
 mod many;
 mod retired;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use kestrel_ledger::{
     Address, Block, Checkpoint, Digest, Genesis, Header, Poll, PollError, ProofError, ProvenBlock,
@@ -21,7 +25,7 @@ use crate::{
     ancestors::Ancestors,
     downloads::Downloads,
     nodes::Call,
-    params::{MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
+    params::{BEHIND_BLOCKS, MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
     verify::{accounts_by_own_set, verify_proven},
 };
 
@@ -113,6 +117,7 @@ impl VerifyingClient {
         query: AccountQuery,
     ) -> Result<Verified, Error> {
         let (mut call, mut newest) = (self.nodes.call(self.retry_timeout), None);
+        let (began, mut seemed_old) = (Instant::now(), Vec::new());
         loop {
             let node = self.next_node(&mut call, NEWEST).await?;
             let mut result = self.account_from(&node, address, query).await;
@@ -122,6 +127,7 @@ impl VerifyingClient {
                 && let age @ STALE_ANSWER_SECONDS.. = verified.seconds_from_now()
             {
                 newest = Some((self.set_begins(), verified));
+                seemed_old.push((node, verified));
                 call.end_after_this_round();
                 result = Err(Error::Old { seconds: age });
             }
@@ -129,7 +135,13 @@ impl VerifyingClient {
                 self.share_trust();
                 // Its height does not tell whether its signers have retired, since they chose it.
                 let kept = newest.filter(|(set, _)| *set == self.set_begins());
-                return result.or_else(|error| kept.map(|(_, it)| it).ok_or(error));
+                let best = result.or_else(|error| kept.map(|(_, it)| it).ok_or(error))?;
+                // Heights show that a node is behind, whatever the clocks say.
+                let least = best.height.saturating_sub(BEHIND_BLOCKS + began.elapsed().as_secs());
+                for (node, old) in seemed_old.iter().filter(|(_, it)| it.height < least) {
+                    self.nodes.blame(node, &Error::Old { seconds: old.seconds_from_now() });
+                }
+                return Ok(best);
             }
         }
     }
@@ -297,20 +309,29 @@ impl VerifyingClient {
     /// to the newest set are fetched too. It fails with [`Error::Expired`] if that was longer ago than the
     /// trusting period.
     pub async fn block(&mut self, height: u64) -> Result<Block, Error> {
+        if height > 0 {
+            self.check_verifiable(height)?;
+        }
+        self.download(height, height).await
+    }
+
+    /// The same for a block of any age. If its own set is older than the checkpoint or has expired, the
+    /// headers alone prove it.
+    pub async fn linked_block(&mut self, height: u64) -> Result<Block, Error> {
+        self.download(height, NEWEST).await
+    }
+
+    /// Fails once the set of the height `trusted` has expired.
+    async fn download(&mut self, height: u64, trusted: u64) -> Result<Block, Error> {
         if height == 0 {
             return Ok(Block::clone(self.trust.genesis().block()));
         }
-        self.check_verifiable(height)?;
         let (mut call, began) = (self.nodes.call(self.retry_timeout), Instant::now());
         let mut downloads = Downloads::of(height);
         loop {
-            let node = self.next_node(&mut call, height).await?;
+            let node = self.next_node(&mut call, trusted).await?;
             let (source, proven) = downloads.next(&node).await;
-            let result = async {
-                let block = self.accept(&source, height, proven?).await?;
-                self.ensure_linked(&source, block.header()).await.map(|()| block)
-            };
-            let result = result.await;
+            let result = async { self.accept_linked(&source, height, proven?).await }.await;
             if downloads.is_under_way() && began.elapsed() < MAX_DOWNLOAD {
                 call.extend(self.retry_timeout.max(node.timeout));
             }
@@ -384,13 +405,18 @@ impl VerifyingClient {
             }
         };
         // A node that is cut off, or lies, says that there are no more.
-        for node in nodes.all().iter().filter(|node| node.url() != first.url()) {
-            let _ = self.sets_from(node).await;
+        let mut others =
+            VecDeque::from_iter(nodes.all().iter().filter(|it| it.url() != first.url()));
+        while let Some(node) = others.pop_front() {
+            if let Err(Error::Unfinished) = self.sets_from(node).await {
+                others.push_back(node);
+            }
         }
         Ok(())
     }
 
     async fn sets_from(&mut self, node: &Client) -> Result<(), Error> {
+        let turn = self.nodes.turn(node);
         loop {
             let asked = self.trust.latest().first_epoch();
             let handovers = node.handovers(asked).await?;
@@ -406,6 +432,7 @@ impl VerifyingClient {
             };
             self.share_trust();
             advanced.map_err(VerifyError::from)?;
+            turn()?;
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use kestrel_ledger::{Address, Checkpoint, Digest};
+use kestrel_ledger::{Address, Checkpoint, Digest, unix_ms};
 
 use crate::{BlockPayments, Error, VerifyingClient};
 
@@ -23,6 +23,7 @@ pub struct Watch {
 
 impl VerifyingClient {
     /// Follows the transfers to or from `addresses`, in the block at `from_height` and all later ones.
+    /// That block may be older than the checkpoint.
     ///
     /// To lose none and count none twice, save each block's height in one transaction with what
     /// its transfers change, and after a restart begin one height above the saved one.
@@ -36,7 +37,7 @@ impl Watch {
     /// The next block's payments, which may be none. It waits for that block as long as the client's
     /// retry timeout lasts. An error or a cancelled call skips nothing: call it again.
     pub async fn next(&mut self) -> Result<BlockPayments, Error> {
-        let block = self.client.block(self.height).await?;
+        let block = self.client.linked_block(self.height).await?;
         if self.parent.is_some_and(|parent| parent != block.header().parent) {
             return Err(Error::Fork { height: self.height - 1 });
         }
@@ -44,9 +45,12 @@ impl Watch {
         Ok(BlockPayments::pick(&block, &self.addresses))
     }
 
-    /// The checkpoint from which a new client can go on where this one is. A newer one, such as
-    /// that of [`VerifyingClient::trust`], may be unable to verify the blocks in between.
+    /// The set of the next block, or a later one if that is not trusted. A new watch can go on from either.
     pub fn checkpoint(&self) -> Checkpoint {
-        self.client.trust().checkpoint_at(self.height)
+        let trust = self.client.trust();
+        match trust.check_age_at(self.height, unix_ms()) {
+            Ok(()) => trust.checkpoint_at(self.height),
+            Err(_) => trust.checkpoint(),
+        }
     }
 }

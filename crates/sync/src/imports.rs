@@ -2,7 +2,7 @@
 //!
 //! None is ever dropped. When too many wait, cold queries are refused until the store has caught up.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,7 +10,8 @@ use kestrel_store::{Error, Store};
 use kestrel_trie::Fragment;
 use parking_lot::Mutex;
 
-use crate::params::queries::{BYTES_A_WRITE, MAX_UNSTORED_BYTES, STORE_EVERY};
+use crate::Asker;
+use crate::params::queries::{BYTES_A_WRITE, MAX_UNSTORED_BYTES, MAX_WAITING, STORE_EVERY};
 
 type Batch = Arc<Vec<Fragment>>;
 
@@ -25,6 +26,8 @@ pub(crate) struct Imports {
 struct Queue {
     waiting: VecDeque<(Batch, usize)>,
     bytes: usize,
+    /// The keys that each asker was granted. They fade as the bytes are stored, and so tell whose those are.
+    granted: BTreeMap<Asker, usize>,
     next_write: Option<Instant>,
 }
 
@@ -38,8 +41,21 @@ impl Imports {
         }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.queue.lock().bytes > MAX_UNSTORED_BYTES
+    pub fn has_room_for(&self, asker: Asker) -> bool {
+        let Queue { bytes, granted, .. } = &*self.queue.lock();
+        let own = granted.get(&asker).unwrap_or(&0);
+        let is_modest = || 2 * own * granted.len() < granted.values().sum();
+        *bytes <= MAX_UNSTORED_BYTES || (*bytes <= 2 * MAX_UNSTORED_BYTES && is_modest())
+    }
+
+    /// Notes that the paths of so many keys may come for `asker`.
+    pub fn expect(&self, asker: Asker, keys: usize) {
+        let granted = &mut self.queue.lock().granted;
+        // If no path comes, no write lets them fade.
+        if granted.len() >= MAX_WAITING {
+            granted.clear();
+        }
+        *granted.entry(asker).or_default() += keys;
     }
 
     pub fn defer(&self, until: Instant) {
@@ -67,8 +83,30 @@ impl Imports {
             queue.bytes -= bytes;
             batches.push(batch);
         }
+        let left = queue.bytes as f64 / before.max(1) as f64;
+        queue.granted.retain(|_, keys| {
+            *keys = (*keys as f64 * left) as usize;
+            *keys > 0
+        });
         drop(queue);
         let pieces: Vec<_> = batches.iter().flat_map(|batch| batch.iter()).collect();
         Ok(!pieces.is_empty() && store.import(&pieces).map(|()| true)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_askers_unstored_paths_leave_room_for_another() {
+        let (imports, [greedy, other]) =
+            (Imports::default(), [1, 2].map(|it| Some([10, 0, 0, it].into())));
+        imports.expect(greedy, 30_000);
+        imports.expect(other, 2);
+        for (times, expected) in [(0, [true, true]), (1, [false, true]), (2, [false, false])] {
+            imports.queue.lock().bytes = times * MAX_UNSTORED_BYTES + 1;
+            assert_eq!([greedy, other].map(|it| imports.has_room_for(it)), expected);
+        }
     }
 }

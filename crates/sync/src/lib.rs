@@ -50,6 +50,7 @@ mod fill;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod imports;
+mod lists;
 mod load;
 mod local;
 mod lookup;

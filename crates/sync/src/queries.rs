@@ -11,7 +11,7 @@ use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use kestrel_store::Version;
 use kestrel_trie::{Fragment, Key, Lookup, NodeId};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::load::Pieces;
@@ -43,7 +43,7 @@ impl Queries {
     /// Starts on `runtime`. If that is the callers' own, a query wakes no other thread by itself.
     pub fn spawn(syncer: Syncer, runtime: &Handle) -> Self {
         let (waiting, inbox) = mpsc::unbounded_channel();
-        let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
+        let fetches = ConcurrencyLimiter::new(MAX_FETCHES, Ties::RefuseNewcomer);
         runtime.spawn(Batches { syncer, fetches }.run(inbox));
         Self { waiting, places: ConcurrencyLimiter::new(MAX_WAITING, Ties::RefuseNewcomer) }
     }
@@ -67,7 +67,8 @@ impl Queries {
 
 struct Batches {
     syncer: Syncer,
-    fetches: Arc<Semaphore>,
+    /// A batch counts against that one of its askers who has the fewest.
+    fetches: ConcurrencyLimiter<Asker, oneshot::Sender<()>>,
 }
 
 impl Batches {
@@ -112,9 +113,11 @@ impl Batches {
         let held = Arc::new(Fragment::gather(root, &keys, &begun.pieces().all()));
         let (unsettled, mut cold) = (settle(batch, &held), Vec::new());
         let wanted = unsettled.len();
-        let (shared, place) = (&self.syncer.shared, self.fetches.clone().try_acquire_owned());
+        let (shared, (guard, evicted)) = (&self.syncer.shared, oneshot::channel());
+        let payer = unsettled.iter().map(|it| it.asker).min_by_key(|it| self.fetches.held_by(*it));
+        let place = payer.and_then(|it| self.fetches.acquire(it, 1, guard));
         for query in unsettled {
-            let has_place = place.as_ref().or(Err(Unavailable::Overloaded));
+            let has_place = place.as_ref().ok_or(Unavailable::Overloaded);
             match has_place.and_then(|_| shared.admit_cold(&shared.allowances.few, query.asker, 1))
             {
                 Ok(()) => cold.push(query),
@@ -124,7 +127,7 @@ impl Batches {
 
         let asked = cold.len();
         if asked > 0 {
-            tokio::spawn(async move {
+            let fetch = async move {
                 let keys = sorted_keys(&cold);
                 if is_read {
                     let holes = held.holes(&keys);
@@ -134,6 +137,13 @@ impl Batches {
                         begun.narrow(&load, &keys);
                     }
                     await_rest(load.finish(begun), held, cold).await;
+                }
+            };
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = fetch => {}
+                    _ = evicted => {}
                 }
                 drop(place);
             });

@@ -11,6 +11,7 @@ use crate::Unavailable;
 use crate::allowances::{Allowances, Asker, ColdKeys};
 use crate::config::Config;
 use crate::imports::Imports;
+use crate::lists::Lists;
 use crate::local::Local;
 use crate::local::reading::Reader;
 use crate::priority::Priority;
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     pub turns: Background,
     pub fill: Arc<Job>,
     pub imports: Imports,
+    pub lists: Lists,
     pub room: Room,
     pub stats: Mutex<Stats>,
     pub allowances: Allowances,
@@ -47,6 +49,7 @@ impl Shared {
             ahead: Pool::start("sync-ahead", config.threads, threads, Urgency::Answer)?,
             workers,
             imports: Imports::default(),
+            lists: Lists::default(),
             room: Room::default(),
             stats: Mutex::default(),
             allowances: Allowances::new(config.cold_queries_a_second),
@@ -61,10 +64,13 @@ impl Shared {
         asker: Asker,
         keys: usize,
     ) -> Result<(), Unavailable> {
-        if self.imports.is_full() {
+        if !self.imports.has_room_for(asker) {
             return Err(Unavailable::Overloaded);
         }
-        allowance.take(asker, keys).then_some(()).ok_or(Unavailable::OverShare)
+        allowance
+            .take(asker, keys)
+            .then(|| self.imports.expect(asker, keys))
+            .ok_or(Unavailable::OverShare)
     }
 
     /// The threads that verify and join paths for this priority.

@@ -14,6 +14,7 @@ use crate::allowances::{Asker, ColdKeys};
 use crate::command::Command;
 use crate::driver;
 use crate::load::{Load, Phase};
+use crate::params::queries::SHORT_LIST;
 use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
@@ -86,7 +87,27 @@ impl Syncer {
         deadline: Instant,
     ) -> Result<Arc<Fragment>, Unavailable> {
         let allowance = self.shared.allowances.for_list(keys.len());
-        self.load_within(allowance, version, keys, asker, deadline).await
+        if keys.len() <= SHORT_LIST || self.shared.store.is_complete() {
+            return self.load_within(allowance, version, keys, asker, deadline).await;
+        }
+        let (root, mut keys) = (NodeId::root(version.root()), keys.to_vec());
+        let (pool, earlier) = (self.shared.pool(Priority::Query), self.shared.lists.under(root));
+        let recall = move || {
+            keys.sort_unstable();
+            keys.dedup();
+            Fragment::gather_or_miss(root, &keys, &earlier)
+        };
+        let (held, rest) = pool.run(recall).await;
+        if rest.is_empty() {
+            return Ok(held.into());
+        }
+        let mut result = self.load_within(allowance, version, &rest, asker, deadline).await;
+        if let Ok(paths) | Err(Unavailable::Late { partial: paths, .. }) = &mut result {
+            let fetched = paths.clone();
+            *paths = pool.run(move || held.merge(&[fetched])).await.into();
+            self.shared.lists.keep(asker, paths.clone());
+        }
+        result
     }
 
     /// [`Self::query`] for a check of the node's own. Clients' queries cannot use up its allowance.

@@ -279,8 +279,14 @@ async fn a_node_that_jumps_past_a_change_of_the_set_finds_its_old_transfers_with
     tokio::spawn(index.clone().run(tokio::runtime::Handle::current()));
     let patience = Duration::from_secs(90);
     index.catch_up(patience).await;
-    let mut search = std::pin::pin!(index.find(transfer.id(), patience));
+    let turn = tokio::sync::Mutex::new(());
+    let mut search = std::pin::pin!(index.find_in_turns(transfer.id(), patience, || turn.lock()));
     assert!(timeout(Duration::from_millis(200), &mut search).await.is_err());
+    tokio::select! {
+        biased;
+        _ = &mut search => panic!("it held its turn while it waited for the headers"),
+        _ = turn.lock() => {}
+    }
     release.send_replace(true);
     assert_eq!(search.await, Search::Found(1));
 }

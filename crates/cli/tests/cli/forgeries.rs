@@ -630,7 +630,13 @@ fn no_command_pays_or_appoints_an_address_for_which_anyone_can_sign() {
     let chain = Committee::new(4, 8, EMPTY);
     let ((shell, _node), anyones) = (node_of(&chain, |_| None), Address([0; 32]));
     shell.ok("keygen my.key");
-    shell.fails(&format!("send --key my.key --to {anyones} --amount 5"), "anyone can spend");
+    for once in ["", " --once w"] {
+        let output = shell.output(&format!("send --key my.key --to {anyones} --amount 5{once}"));
+        assert_eq!(output.status.code(), Some(2), "a script could not tell that it is hopeless");
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(said.starts_with("error: ") && said.lines().count() == 1, "{said}");
+        assert!(said.contains("anyone can spend"), "{said}");
+    }
     let appoint = format!("validator governors --governor {anyones} --threshold 1");
     shell.fails(&format!("{appoint} --offline --out change"), "anyone can sign");
 }

@@ -10,10 +10,8 @@ use tokio::runtime::Runtime;
 
 use crate::payers_chain::Wallet;
 
-/// A known issue (`docs/known-issues.md`): only a lack of room makes a batch smaller. The link recovers
-/// after three tries, so that no timeout is waited for.
+/// The link recovers after three tries, so that no timeout is waited for.
 #[test]
-#[should_panic(expected = "batches of [8, 8, 8] came too slowly")]
 fn a_batch_that_comes_too_slowly_is_sent_in_smaller_ones() {
     let (wallet, late) = (Wallet::new(), Arc::new(Mutex::new(Vec::new())));
     let noted = late.clone();

@@ -109,7 +109,7 @@ impl VerifyingClient {
         // However long one node has taken, each other is to have the first payment for a few blocks.
         let others = self.nodes.all().len() - 1;
         let least_rounds = if others > 0 { others + OFFER_BLOCKS } else { 0 };
-        let mut last_progress = 0;
+        let (mut last_progress, mut most_given) = (0, None);
         while let Some(&first) = open.front() {
             let mut has_offered = false;
             // The window halves while a node has no room for it, and doubles as payments are settled.
@@ -118,8 +118,13 @@ impl VerifyingClient {
                 let new = within.filter(|it| Some(it.nonce) > given).take(MAX_BATCH);
                 let batch = Vec::from_iter(new);
                 let Some(last) = batch.last() else { break };
-                if self.hand_over(&batch, batch.len() > 1 || !has_looked, || Ok(())).await? {
-                    given = Some(last.nonce);
+                let can_spare = batch.len() > 1 || !has_looked;
+                if let taken @ Some(_) = self.hand_over(&batch, can_spare, || Ok(())).await? {
+                    given = taken;
+                    // On a slow link, handing them over can take all the time that they had to become final.
+                    if given < Some(last.nonce) && given > most_given {
+                        (most_given, deadline) = (given, Instant::now() + self.retry_timeout);
+                    }
                 } else if !std::mem::replace(&mut has_looked, true) {
                     // A node takes used nonces for junk, and those need no room.
                     let sender = self.account(&last.from).await?.account.unwrap_or_default();
@@ -191,7 +196,7 @@ impl VerifyingClient {
         let batch = Vec::from_iter(open.iter().take(most).map(|it| it.transfer));
         let node = self.nodes.nth(place);
         while offers.try_join_next().is_some() {}
-        offers.spawn(async move { drop(node.submit(&batch).await) });
+        offers.spawn(async move { drop(node.submit(node.portions.transfers.of(&batch)).await) });
     }
 
     fn check(&self, payments: &[Payment]) -> Result<(), Error> {
@@ -207,26 +212,28 @@ impl VerifyingClient {
         Ok(())
     }
 
-    /// With `can_spare`, false if a node has no room. `if_used` is the result if a node says that a nonce is used.
+    /// Gives a node as much of `batch` as its link carries, and returns the last nonce of that. With
+    /// `can_spare`, none if a node has no room. `if_used` is the result if a node says that a nonce is used.
     async fn hand_over(
         &self,
         batch: &[Transfer],
         can_spare: bool,
         if_used: fn() -> Result<(), Error>,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<u64>, Error> {
         let is_full = |error: &Error| {
             matches!(error.code(), Some(ErrorCode::SenderFull | ErrorCode::MempoolFull))
         };
         let submit = |node: Client| async move {
+            let batch = node.portions.transfers.of(batch);
             let answer = match node.submit(batch).await {
-                Err(error) if can_spare && is_full(&error) => return Ok(false),
+                Err(error) if can_spare && is_full(&error) => return Ok(None),
                 answer => answer?,
             };
             answer.rejected.iter().try_for_each(|it| match it.code {
                 RejectCode::StaleNonce => if_used(),
                 _ => Err(VerifyError::FalseRejection.into()),
             })?;
-            Ok(true)
+            Ok(batch.last().map(|it| it.nonce))
         };
         self.nodes.ask(self.retry_timeout, submit).await
     }

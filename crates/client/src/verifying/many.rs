@@ -1,40 +1,89 @@
 //! Many accounts at one height, so that their sum reconciles.
 
+use std::collections::HashSet;
+
 use kestrel_ledger::Address;
 
 use super::VerifyingClient;
 use crate::{
-    AccountsQuery, Client, Error, MAX_ADDRESSES, Verified, VerifyError, verify::accounts_by_own_set,
+    AccountQuery, AccountsQuery, Client, Error, ErrorCode, Verified, VerifyError,
+    verify::accounts_by_own_set,
 };
 
 impl VerifyingClient {
-    /// Any number of accounts, in order, all at the height that [`Self::account`] gives the first.
+    /// Any number of accounts, in order, all at one height. That is the one which [`Self::account`] gives
+    /// the first, or a later one if the nodes drop that meanwhile.
     pub async fn accounts(&mut self, addresses: &[Address]) -> Result<Vec<Verified>, Error> {
-        let Some((first, rest)) = addresses.split_first() else { return Ok(Vec::new()) };
+        let Some(first) = addresses.first() else { return Ok(Vec::new()) };
         let first = self.account(first).await?;
-        Ok([first].into_iter().chain(self.accounts_at(rest, first.height).await?).collect())
+        self.accounts_after(addresses, first).await
+    }
+
+    /// The same, given the answer for the first of `addresses`.
+    pub async fn accounts_after(
+        &mut self,
+        addresses: &[Address],
+        mut first: Verified,
+    ) -> Result<Vec<Verified>, Error> {
+        let (mut all, mut lacked) = (vec![None; addresses.len()], usize::MAX);
+        while let Some(place) = all.first_mut() {
+            *place = Some(first);
+            let Err(error) = self.fill(&mut all, addresses, first.height).await else { break };
+            let lacks = all.iter().filter(|it| it.is_none()).count();
+            if error.code() != Some(ErrorCode::Gone) || lacks >= lacked {
+                return Err(error);
+            }
+            // What has been read still holds at a later height, unless a block in between names the address.
+            let (next, mut changed) = (first.height + 1, HashSet::new());
+            let query = AccountQuery { min_height: Some(next), ..AccountQuery::default() };
+            (first, lacked) = (self.account_with(&addresses[0], query).await?, lacks);
+            let mut watch = self.watch(addresses.iter().copied(), next);
+            for _ in next..=first.height {
+                changed
+                    .extend(watch.next().await?.transfers.iter().flat_map(|it| [it.from, it.to]));
+            }
+            for (known, address) in all.iter_mut().zip(addresses) {
+                known.take_if(|_| changed.contains(address));
+            }
+        }
+        Ok(all.iter().flatten().map(|it| Verified { account: it.account, ..first }).collect())
     }
 
     /// The same at a given final height. Nodes keep the state of the newest heights only, by default
-    /// 120, and refuse an older one as [`crate::ErrorCode::Gone`].
+    /// 120, and refuse an older one as [`ErrorCode::Gone`].
     pub async fn accounts_at(
         &mut self,
         addresses: &[Address],
         height: u64,
     ) -> Result<Vec<Verified>, Error> {
+        let mut all = vec![None; addresses.len()];
+        self.fill(&mut all, addresses, height).await?;
+        Ok(all.into_iter().flatten().collect())
+    }
+
+    /// Reads the accounts that are missing from `all`.
+    async fn fill(
+        &mut self,
+        all: &mut [Option<Verified>],
+        addresses: &[Address],
+        height: u64,
+    ) -> Result<(), Error> {
         self.check_verifiable(height)?;
-        let mut all = Vec::with_capacity(addresses.len());
-        for some in addresses.chunks(MAX_ADDRESSES) {
+        let (places, open): (Vec<_>, Vec<Address>) =
+            all.iter_mut().zip(addresses).filter(|(place, _)| place.is_none()).unzip();
+        let mut places = places.into_iter();
+        while let rest @ [_, ..] = &open[open.len() - places.len()..] {
             let mut call = self.nodes.call(self.retry_timeout);
-            all.extend(loop {
+            let some = loop {
                 let node = self.next_node(&mut call, height).await?;
-                let result = self.accounts_from(&node, some, height).await;
+                let result = self.accounts_from(&node, node.portion_of(rest), height).await;
                 if let Some(result) = call.conclude(result) {
                     break result?;
                 }
-            });
+            };
+            some.into_iter().zip(&mut places).for_each(|(found, place)| *place = Some(found));
         }
-        Ok(all)
+        Ok(())
     }
 
     async fn accounts_from(

@@ -1,12 +1,29 @@
 //! Believes a block of a retired set only if headers link it to one of the newest set. The retired set's
 //! own certificate shows nothing, since its keys may have leaked.
 
-use kestrel_ledger::Header;
+use kestrel_ledger::{Block, Header, ProvenBlock, unix_ms};
 
 use super::VerifyingClient;
 use crate::{ApiError, Client, Error, Headers, VerifyError};
 
 impl VerifyingClient {
+    /// The block at `height`, on its own set's word too if that is still trusted.
+    pub(super) async fn accept_linked(
+        &mut self,
+        node: &Client,
+        height: u64,
+        proven: ProvenBlock,
+    ) -> Result<Block, Error> {
+        let is_trusted = self.check_verifiable(height).is_ok()
+            && self.trust.check_age_at(height, unix_ms()).is_ok();
+        let block = match is_trusted || height >= self.set_begins() {
+            true => self.accept(node, height, proven).await?,
+            false if proven.block.height() == height => proven.block,
+            false => return Err(VerifyError::OtherBlock.into()),
+        };
+        self.ensure_linked(node, block.header()).await.map(|()| block)
+    }
+
     /// Fails if `header` is of a retired set, and `node` does not give the headers that lead to it.
     pub(super) async fn ensure_linked(
         &mut self,
@@ -18,6 +35,7 @@ impl VerifyingClient {
             return Ok(());
         }
         self.find_start(node).await?;
+        let turn = self.nodes.turn(node);
         loop {
             self.share_trust();
             let nearest = self.ancestors.lock().nearest(self.set_begins(), height);
@@ -28,8 +46,11 @@ impl VerifyingClient {
                     .then_some(())
                     .ok_or(VerifyError::Unlinked.into());
             }
-            let headers = node.headers(top.0, height).await?;
-            self.ancestors.lock().descend(top, height, &headers)?;
+            turn()?;
+            let bottom =
+                height.max((top.0 + 1).saturating_sub(node.portions.headers.size() as u64));
+            let headers = node.headers(top.0, bottom).await?;
+            self.ancestors.lock().descend(top, bottom, &headers)?;
         }
     }
 

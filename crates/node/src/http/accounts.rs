@@ -28,6 +28,7 @@ use super::{
     Api, Wanted,
     reply::{JSON, Path, Query, Refusal, Reply},
     sender::{A_QUERY, Sender},
+    uploads::Kind,
 };
 
 /// The proofs of so many addresses take about 100 MB among billions of accounts.
@@ -107,8 +108,11 @@ pub(super) async fn accounts(
     headers: HeaderMap,
     body: Body,
 ) -> Reply<Response> {
-    let (AccountsQuery { addresses, height, proof }, mut upload) =
-        api.0.bodies.read_json(&sender, &headers, body, MAX_ADDRESSES * ADDRESS_BYTES).await?;
+    let (AccountsQuery { addresses, height, proof }, mut upload) = api
+        .0
+        .bodies
+        .read_json(Kind::Query, &sender, &headers, body, MAX_ADDRESSES * ADDRESS_BYTES)
+        .await?;
     if addresses.len() > MAX_ADDRESSES {
         let why = format!("ask for at most {MAX_ADDRESSES} at a time, and name the same `height`");
         return Err(Refusal::new(ErrorCode::TooLarge, why));

@@ -46,6 +46,8 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.code.status()).expect("every code has a status");
         let mut response = (status, Json(&self.0)).into_response();
+        // A browser would keep a 410 for ever, and any cache may keep a 404.
+        response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
         if self.0.retryable {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
         }

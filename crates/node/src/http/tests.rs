@@ -192,6 +192,7 @@ async fn refusal(request: reqwest::RequestBuilder) -> ErrorCode {
     let response = request.send().await.unwrap();
     let (status, retry) = (response.status(), response.headers().contains_key("retry-after"));
     assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    assert_eq!(response.headers()["cache-control"], "no-store");
     let error: ApiError = response.json().await.unwrap();
     assert_eq!((status.as_u16(), retry), (error.code.status(), error.retryable));
     error.code

@@ -45,17 +45,24 @@ type Room = Permit<Option<IpAddr>, oneshot::Sender<()>>;
 /// An address, and a number that rises with each body.
 type Place = (IpAddr, u64);
 
+/// Each kind of body is read in a line of its own, so that no query holds up a payment.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    Query,
+    Submission,
+}
+
 /// What all bodies share.
 pub(super) struct Bodies {
     /// Their bytes, by address. One that is worked on belongs to none, since to evict it would free nothing.
     room: ConcurrencyLimiter<Option<IpAddr>, oneshot::Sender<()>>,
-    /// Each gives an address turns for as many bytes as a full batch has. Neither is ever charged.
-    reading: RateLimiter<IpAddr>,
+    /// Each gives an address turns for as many bytes as a full batch has. None is ever charged.
+    reading: [RateLimiter<IpAddr>; 2],
     working: RateLimiter<IpAddr>,
     /// Those that have no turn, and give their room to a younger one of their address.
     out_of_turn: Mutex<BTreeMap<Place, Arc<Room>>>,
     /// The large ones that are whole, and wait only for their turn to be worked on.
-    backlog: Mutex<BTreeSet<Place>>,
+    backlog: Mutex<BTreeSet<(Kind, Place)>>,
     count: AtomicU64,
     stall: Duration,
 }
@@ -64,6 +71,7 @@ pub(super) struct Bodies {
 pub(super) struct Upload<'a> {
     bodies: &'a Bodies,
     sender: &'a Sender,
+    kind: Kind,
     place: Place,
     room: Arc<Room>,
     evicted: oneshot::Receiver<()>,
@@ -76,7 +84,7 @@ impl Bodies {
         let weight = |address: &Option<IpAddr>| usize::from(address.is_some());
         Self {
             room: ConcurrencyLimiter::weighted(limits.body_bytes, Ties::RefuseNewcomer, weight),
-            reading: RateLimiter::per_second(1),
+            reading: [1, 1].map(RateLimiter::per_second),
             working: RateLimiter::per_second(1),
             out_of_turn: Mutex::default(),
             backlog: Mutex::default(),
@@ -93,6 +101,7 @@ impl Bodies {
     /// Reads a whole body of at most `limit` bytes. Only bytes that have arrived take room.
     pub async fn read<'a>(
         &'a self,
+        kind: Kind,
         sender: &'a Sender,
         mut body: Body,
         limit: usize,
@@ -100,13 +109,13 @@ impl Bodies {
         let length = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64) as usize;
         let mut turn = None;
         if length > MAX_JSON_BYTES {
-            turn = self.turn_to_read(sender.address, length).await;
+            turn = self.turn_to_read(kind, sender.address, length).await;
         }
         let ((guard, evicted), has_turn) = (oneshot::channel(), turn.is_some());
         let room = Arc::new(self.room.acquire(Some(sender.address), 0, guard).ok_or_else(busy)?);
         let place = (sender.address, self.count.fetch_add(1, Relaxed));
         let mut upload =
-            Upload { bodies: self, sender, place, room: room.clone(), evicted, length, turn };
+            Upload { bodies: self, sender, kind, place, room: room.clone(), evicted, length, turn };
         let reading = async {
             let mut bytes = Vec::new();
             while let Some(frame) = body.frame().await {
@@ -136,6 +145,7 @@ impl Bodies {
     /// Reads a body that must be JSON.
     pub async fn read_json<'a, T: DeserializeOwned>(
         &'a self,
+        kind: Kind,
         sender: &'a Sender,
         headers: &HeaderMap,
         body: Body,
@@ -146,7 +156,7 @@ impl Bodies {
                 format!("set Content-Type to {JSON}, or for a batch of transfers to {BINARY}");
             return Err(Refusal::new(ErrorCode::UnsupportedMediaType, why));
         }
-        let (bytes, upload) = self.read(sender, body, limit).await?;
+        let (bytes, upload) = self.read(kind, sender, body, limit).await?;
         // Serde would also take a struct's fields as an array.
         if !bytes.trim_ascii_start().starts_with(b"{") {
             return Err(Refusal::malformed("expected a JSON object"));
@@ -155,14 +165,14 @@ impl Bodies {
     }
 
     /// None if the address's earlier bodies are slow. Time in which they wait for the node does not count.
-    async fn turn_to_read(&self, address: IpAddr, length: usize) -> Option<InFlight> {
-        let mut in_turn = pin!(self.reading.acquire(address, share(length)));
+    async fn turn_to_read(&self, kind: Kind, address: IpAddr, length: usize) -> Option<InFlight> {
+        let mut in_turn = pin!(self.reading[kind as usize].acquire(address, share(length)));
         let (step, mut steps) = (self.stall / WAITS_A_STALL / STEPS_A_WAIT, 0);
         while steps < STEPS_A_WAIT {
             if let Ok(turn) = timeout(step, &mut in_turn).await {
                 return Some(turn);
             }
-            let places = (address, 0)..(address, u64::MAX);
+            let places = (kind, (address, 0))..(kind, (address, u64::MAX));
             steps += u32::from(self.backlog.lock().range(places).next().is_none());
         }
         None
@@ -204,7 +214,7 @@ impl Upload<'_> {
 
     async fn take(&mut self, turn: impl Future<Output = InFlight>) -> Reply<()> {
         if self.length > MAX_JSON_BYTES {
-            self.bodies.backlog.lock().insert(self.place);
+            self.bodies.backlog.lock().insert((self.kind, self.place));
         }
         self.turn = Some(self.wait_for(turn).await?);
         self.stop_waiting();
@@ -214,7 +224,7 @@ impl Upload<'_> {
 
     fn stop_waiting(&self) {
         self.bodies.out_of_turn.lock().remove(&self.place);
-        self.bodies.backlog.lock().remove(&self.place);
+        self.bodies.backlog.lock().remove(&(self.kind, self.place));
     }
 }
 

@@ -16,7 +16,7 @@ use super::{
     Api,
     reply::{Query, Refusal, Reply},
     sender::Sender,
-    uploads::MAX_JSON_BYTES,
+    uploads::{Kind, MAX_JSON_BYTES},
 };
 
 /// A handover is about a kilobyte, and at most 60.
@@ -65,8 +65,11 @@ pub(super) async fn change(
     headers: HeaderMap,
     body: Body,
 ) -> Reply<(StatusCode, Json<ChangeAccepted>)> {
-    let (change, mut upload) =
-        api.0.bodies.read_json::<Change>(&sender, &headers, body, MAX_JSON_BYTES).await?;
+    let (change, mut upload) = api
+        .0
+        .bodies
+        .read_json::<Change>(Kind::Submission, &sender, &headers, body, MAX_JSON_BYTES)
+        .await?;
     upload.turn_to_submit().await?;
     current_chain(&api)?;
     let serial = change.serial;

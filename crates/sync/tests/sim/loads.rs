@@ -304,6 +304,23 @@ fn one_askers_flood_of_single_queries_leaves_room_for_another() {
 }
 
 #[test]
+fn one_askers_batches_that_wait_for_peers_leave_room_for_another() {
+    simulate(async {
+        let world = world(0);
+        let joiner = join(&world).await;
+        let (head, deadline) = (joiner.store.head().unwrap(), Instant::now() + 9 * SECOND);
+        let ask = async |at: u64| {
+            sleep(millis(10 * at)).await;
+            let host = 1 + u8::from(at == 300);
+            joiner.queries.get(head.clone(), world.chain.random_key(), asker(host), deadline).await
+        };
+        let answers = join_all((0..=300).map(ask)).await;
+        assert!(matches!(answers[299], Err(Unavailable::Overloaded)));
+        assert!(matches!(answers[300], Err(Unavailable::Late { .. })));
+    });
+}
+
+#[test]
 fn lists_of_held_keys_use_up_no_allowance() {
     simulate(async {
         let world = world(3);
@@ -372,9 +389,7 @@ fn a_list_at_the_head_is_fetched_once() {
     check_list_is_fetched_once(0);
 }
 
-/// A known issue (`docs/known-issues.md`): imports fill only the head, so no try gets further than the last.
 #[test]
-#[should_panic(expected = "it was fetched again")]
 fn a_list_below_the_head_is_fetched_once() {
     check_list_is_fetched_once(1);
 }

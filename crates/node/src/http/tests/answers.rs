@@ -57,6 +57,7 @@ async fn a_batch_lists_what_can_never_apply_and_the_rest_is_followed_to_its_bloc
     let rejected = [(1, RejectCode::BadSignature), (2, RejectCode::ZeroAmount)]
         .map(|(index, code)| Rejected { index, code });
     assert_eq!(answer, Submitted { accepted: 2, rejected: rejected.into() });
+    rig.chains[0].0.caught_up().await;
     assert_eq!(rig.client.transfer(&good.id()).await.unwrap(), TransferFate::Pending);
 
     rig.finalize(vec![good], Vec::new(), true).await;
@@ -225,4 +226,19 @@ async fn a_jump_at_a_start_counts_its_skipped_blocks_from_the_stored_state() {
     rig.api.publish_final(tips[7].block.header());
     let event = events.next().await.unwrap();
     assert!(matches!(event, Some(Event::Final { height: 8, skipped: Some(4), .. })), "{event:?}");
+}
+
+#[tokio::test]
+async fn a_transfer_is_not_called_pending_by_a_node_that_may_have_missed_its_block() {
+    let mut rig = Rig::starting(Limits::default());
+    let transfer = rig.pay(0, 5, 0);
+    rig.client.submit(&[transfer]).await.unwrap();
+    let path = format!("/v1/transfers/{}", transfer.id());
+    assert_eq!(refusal(rig.request("GET", &path)).await, ErrorCode::NotYetAvailable);
+    rig = rig.attached();
+    // Nobody is given block 1, so it cannot be fetched either.
+    rig.committee.step();
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    rig.chains[0].0.caught_up().await;
+    assert_eq!(refusal(rig.request("GET", &path)).await, ErrorCode::NotYetAvailable);
 }

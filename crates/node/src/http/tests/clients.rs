@@ -169,6 +169,26 @@ async fn one_address_cannot_take_all_the_streams() {
 }
 
 #[tokio::test]
+async fn clients_that_the_shipped_proxy_names_have_parts_of_their_own() {
+    for (proxy, greedy, other, status) in [
+        (2, "10.0.0.2", "11.0.0.2", 200),
+        (2, "2001:db8:1::1", "2001:db8:2::1", 200),
+        (2, "2001:db8:1::1", "2001:db8:1::2", 503),
+        // Any other proxy on this machine may pass on its clients' own headers.
+        (1, "10.0.0.1", "11.0.0.1", 503),
+    ] {
+        let rig = Rig::starting(Limits { streams: 2, ..Limits::default() });
+        let http =
+            reqwest::Client::builder().no_proxy().tls_certs_only([]).http1_title_case_headers();
+        let http = http.local_address(Some([127, 0, 0, proxy].into())).build().unwrap();
+        let events = format!("{}/v1/events", rig.client.url());
+        let open = |client| http.get(&events).header("host", format!("for={client}")).send();
+        let _held = [open(greedy).await.unwrap(), open(greedy).await.unwrap()];
+        assert_eq!(open(other).await.unwrap().status(), status, "{other}");
+    }
+}
+
+#[tokio::test]
 async fn connections_are_bounded_and_their_places_come_back() {
     let rig = Rig::starting(Limits { connections: 2, ..Limits::default() });
     let held = [rig.client.events().await.unwrap(), rig.client.events().await.unwrap()];

@@ -81,7 +81,7 @@ async fn a_stream_that_is_asked_for_wrongly_does_not_open() {
 }
 
 #[tokio::test]
-async fn a_watch_resumes_from_its_own_checkpoint_and_not_from_a_newer_one() {
+async fn a_watch_resumes_from_its_own_checkpoint_or_from_a_newer_one() {
     let mut rig = Rig::running();
     for height in 1..=2 * EPOCH_BLOCKS {
         let add = rig.committee.change(Action::Add(candidate(4)));
@@ -92,8 +92,9 @@ async fn a_watch_resumes_from_its_own_checkpoint_and_not_from_a_newer_one() {
     client.follow_sets().await.unwrap();
     let from =
         |checkpoint| VerifyingClient::pinned(rig.client.clone(), genesis, &checkpoint).unwrap();
-    let too_new = from(client.trust().checkpoint()).watch([], 2).next().await;
-    assert!(matches!(too_new, Err(Error::BeforeCheckpoint(2))));
+    let mut newer = from(client.trust().checkpoint());
+    assert!(matches!(newer.block(2).await, Err(Error::BeforeCheckpoint(2))));
+    assert_eq!(newer.watch([], 2).next().await.unwrap(), client.watch([], 2).next().await.unwrap());
 
     let mut watch = client.watch([], 1);
     for height in 1..=2 * EPOCH_BLOCKS {

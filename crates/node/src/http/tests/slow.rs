@@ -10,7 +10,7 @@ use tokio::{
 use super::*;
 use crate::http::{
     sender::{Sender, cpu_limit},
-    uploads::{Bodies, MAX_BATCH_BYTES},
+    uploads::{Bodies, Kind, MAX_BATCH_BYTES},
 };
 
 /// Waits until so many bytes of bodies are held that have no turn to be worked on.
@@ -77,11 +77,26 @@ async fn bodies_stay_unread_while_whole_ones_wait_for_a_slow_node() {
         (Bodies::new(&limits), Sender::new([127, 0, 0, 1].into(), cpu_limit(1.0)));
     let query = async || {
         let body = vec![0; MAX_BATCH_BYTES].into();
-        let (_, mut upload) = bodies.read(&sender, body, MAX_BATCH_BYTES).await?;
+        let (_, mut upload) = bodies.read(Kind::Query, &sender, body, MAX_BATCH_BYTES).await?;
         upload.turn_to_query().await?;
         sleep(limits.stall).await;
         Reply::Ok(())
     };
     let replies = futures::future::join_all((0..8).map(|_| query())).await;
     assert_eq!(replies.iter().flatten().count(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_that_wait_for_the_node_hold_up_no_batch_of_their_address() {
+    let (bodies, sender) =
+        (Bodies::new(&Limits::default()), Sender::new([127, 0, 0, 1].into(), cpu_limit(1.0)));
+    let read = |kind| bodies.read(kind, &sender, vec![0; MAX_BATCH_BYTES].into(), MAX_BATCH_BYTES);
+    let _endless_query = sender.acquire(1.0).await;
+    let query = async { read(Kind::Query).await?.1.turn_to_query().await };
+    let batch = async { read(Kind::Submission).await?.1.turn_to_submit().await };
+    tokio::select! {
+        biased;
+        _ = query => panic!("it had no turn"),
+        taken = timeout(PATIENCE, batch) => assert!(taken.is_ok_and(|it| it.is_ok())),
+    }
 }
