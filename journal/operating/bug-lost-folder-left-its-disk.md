@@ -8,7 +8,9 @@
 
 **Fix.** Both follow the link. A second link, such as `data/state.damaged1`, leads to the old folder.
 
-**Cost.** A link to the root of a disk, or into a folder that the node may not change, now ends the start as a mount point does.
-A crash between the renaming and the new folder leaves a link that leads nowhere, and the operator must make that folder.
+**The attack on the first fix.** An independent tester (a model) ended every start in two ways: the node might not change the folder around the target, or was killed between the renaming and the new folder.
+In the first case the node now renames the link, as it used to. In the second, the next start makes the folder. The test of both is `a_lost_folder_behind_a_link_ends_no_start_after_a_crash_or_without_the_right_to_renew_it`.
+
+**Cost.** A link to the root of a disk now ends the start, as a mount point does.
 
 **Test.** `a_lost_folder_is_renewed_where_its_link_leads_and_a_lost_data_folder_is_an_empty_disk` fails without the fix.

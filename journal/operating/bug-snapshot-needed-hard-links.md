@@ -8,6 +8,8 @@
 
 **Fix.** It copies after any error, since file systems refuse links with several. If the copy fails too, that error is given.
 
+An independent tester (a model) found that our first copy dropped each file's permissions. They are now given as the file is made.
+
 **Cost.** None.
 
 **Test.** `a_snapshot_is_copied_where_there_are_no_hard_links` fails without the fix.

@@ -10,6 +10,6 @@
 
 **Cost.** A roll of over 16,384 holes reads its blocks at least once more. That was not timed.
 
-On release builds and a busy machine, the tester's case then peaked at 232 MiB in one run, which is over its bound, and at 196 in another, against 168 without the liar. What is left is not explained.
+On release builds and a busy machine, the tester's case then peaked at 232 MiB in one run, which is over its bound, and at 196 in another, against 168 without the liar. Two later runs each peaked at 199 MiB, within the bound, against 189 and 166. What is left is not explained.
 
 **Test.** `a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes`, with a busy liar and one that shows a true path.

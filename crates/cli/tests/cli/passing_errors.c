@@ -38,7 +38,7 @@ int open64(const char *path, int flags, ...) {
     va_start(rest, flags);
     int mode = va_arg(rest, int);
     va_end(rest);
-    if (fails("open", path)) return errno = ENFILE, -1;
+    if (fails("open", path)) return errno = ENOMEM, -1;
     return REAL(open64)(path, flags, mode);
 }
 

@@ -90,6 +90,27 @@ fn a_lost_folder_is_renewed_where_its_link_leads_and_a_lost_data_folder_is_an_em
     }
 }
 
+#[test]
+fn a_lost_folder_behind_a_link_ends_no_start_after_a_crash_or_without_the_right_to_renew_it() {
+    let mut shell = Shell::with_testnet("");
+    let link = shell.path(HOME).join("data/state");
+    fs::rename(&link, shell.path("fast.damaged1")).unwrap();
+    for ending in ["", "damaged1"] {
+        let target = shell.path("fast").with_extension(ending);
+        std::os::unix::fs::symlink(target, link.with_extension(ending)).unwrap();
+    }
+    let start = |node| shell.start_node(&format!("net/node{node}"), "");
+    let (mut node, _peers) = (start(0), [1, 2, 3].map(start));
+    await_duty(&shell, &mut node);
+    node.stop(Signal::KILL);
+
+    let no_right = "int access(const char *path, int mode) { return errno = EACCES, -1; }";
+    shell.variables.push(("BAD_FOLDER", fs::metadata(&link).unwrap().ino().to_string()));
+    node = start_with(&mut shell, &[include_str!("bad_sectors.c"), no_right].concat(), HOME, "");
+    await_duty(&shell, &mut node);
+    assert!(!link.is_symlink());
+}
+
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "the damage ended the start")]

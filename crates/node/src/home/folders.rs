@@ -13,7 +13,7 @@ use std::time::Duration;
 use kestrel_chain::durable;
 use kestrel_consensus::{MARKS_FOLDER, mark_damaged};
 
-use super::{DATA_DIR, Home, HomeError, KEY_FILE};
+use super::{DATA_DIR, Home, HomeError, KEY_FILE, data_folders};
 
 /// A folder is lost only if so many tries in a row fail, this far apart.
 pub(super) const TRIES: usize = 20;
@@ -26,6 +26,7 @@ impl Home {
         // The lock in a lost folder is out of reach, so a running node also holds the home itself.
         let running = fs::File::open(path).ok();
         let is_alone = running.as_ref().is_some_and(|it| it.try_lock().is_ok());
+        data_folders(&data).filter(|_| is_alone).for_each(|it| finish_renewal(&it));
         if is_alone && key_file.exists() && is_lost(&data) {
             set_aside(&data)?;
         }
@@ -82,16 +83,19 @@ fn is_lost(folder: &Path) -> bool {
 }
 
 /// The root of a disk has no folder around it in which that could be tried.
-fn disk_works(folder: &Path) -> Option<()> {
-    let folder = fs::canonicalize(folder).or_else(|_| std::path::absolute(folder)).ok()?;
+fn disk_works(link: &Path) -> Option<()> {
+    let folder = fs::canonicalize(link).or_else(|_| std::path::absolute(link)).ok()?;
     let (parent, device) = (folder.parent()?, |it: &Path| it.metadata().map(|it| it.dev()));
     let is_elsewhere = device(&folder).is_ok_and(|it| Some(it) != device(parent).ok());
-    (!is_elsewhere && !folder.is_symlink()).then_some(())?;
+    (!is_elsewhere && !folder.is_symlink() && !list(parent).is_err_and(|it| durable::is_lost(&it)))
+        .then_some(())?;
+    let parent = if may_change(parent) { parent } else { link.parent()? };
     list(parent).and_then(|_| durable::check_device(parent)).ok()
 }
 
 fn set_aside(folder: &Path) -> Result<(), HomeError> {
-    let aside = match folder.is_symlink() {
+    let may_renew = |target: PathBuf| target.parent().is_some_and(may_change);
+    let aside = match folder.is_symlink() && fs::canonicalize(folder).is_ok_and(may_renew) {
         true => renew_target(folder),
         false => rename_aside(folder).and_then(|aside| sync_parent(folder).map(|()| aside)),
     };
@@ -117,6 +121,22 @@ fn renew_target(link: &Path) -> io::Result<PathBuf> {
     sync_parent(link)?;
     let aside = rename_aside(&target).inspect_err(|_| drop(fs::remove_file(sign)))?;
     fs::create_dir(&target).and_then(|()| sync_parent(&target)).map(|()| aside)
+}
+
+/// For a crash in [`renew_target`]. The link to the old folder shows that the disk is there.
+fn finish_renewal(link: &Path) {
+    let signs = (1..).map(|number| link.with_added_extension(format!("damaged{number}")));
+    if matches!(link.try_exists(), Ok(false))
+        && let Some(old) = signs.map_while(|it| fs::read_link(it).ok()).last()
+        && old.is_dir()
+        && old.extension().is_some_and(|it| it.as_encoded_bytes().starts_with(b"damaged"))
+    {
+        let _ = fs::create_dir(old.with_extension("")).and_then(|()| sync_parent(&old));
+    }
+}
+
+fn may_change(folder: &Path) -> bool {
+    nix::unistd::access(folder, nix::unistd::AccessFlags::W_OK) != Err(nix::errno::Errno::EACCES)
 }
 
 /// It stays in the same parent, since ext4 must read a folder to move it to another.

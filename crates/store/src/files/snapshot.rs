@@ -1,5 +1,6 @@
 //! Copying a closed store.
 
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::{fs, io};
 
@@ -21,8 +22,10 @@ pub fn snapshot(from: &Path, to: &Path) -> Result<()> {
             continue;
         }
         if fs::hard_link(&old, &new).is_err() {
-            // Unlike `fs::copy`, this sets no permissions, which such a file system may refuse too.
-            io::copy(&mut fs::File::open(old)?, &mut fs::File::create_new(new)?)?;
+            // `fs::copy` changes the permissions afterwards, which such a file system may refuse too.
+            let (mut options, mode) = (fs::File::options(), old.metadata()?.mode());
+            let mut new = options.write(true).create_new(true).mode(mode).open(new)?;
+            io::copy(&mut fs::File::open(old)?, &mut new)?;
         }
         copy.open(&name)?.sync()?;
     }
