@@ -89,6 +89,14 @@ pub struct World {
     ports: Vec<Option<std::net::TcpListener>>,
 }
 
+/// A connection at that port. While it is open, the kernel gives the port to no other test, even with no listener.
+fn hold(port: &std::net::TcpListener) -> (std::net::TcpStream, Option<std::net::TcpStream>) {
+    // If this times out, the queue is full of others to accept.
+    let own =
+        std::net::TcpStream::connect_timeout(&port.local_addr().unwrap(), Duration::from_secs(1));
+    (port.accept().unwrap().0, own.ok())
+}
+
 impl World {
     pub fn new() -> Self {
         Self::of(4)
@@ -116,6 +124,7 @@ impl World {
     /// Starts the node with test key `index`. The founders listen where genesis says.
     pub fn start(&mut self, index: usize, options: Options) -> Node {
         let reserved = self.ports.get_mut(index).and_then(Option::take);
+        let _held = reserved.as_ref().map(hold);
         let listen = reserved.map_or(([127, 0, 0, 1], 0).into(), |port| port.local_addr().unwrap());
         let network_id = self.genesis().chain_id().0;
         let config =
