@@ -13,6 +13,8 @@ enum Style {
     Plain,
     /// It resumes by the id, as programs did before there were tickets, unless it is told that this cannot do.
     ById,
+    /// It keeps no ticket.
+    OnlyById,
     NoWait,
     Once,
 }
@@ -31,7 +33,7 @@ impl Caller {
         let flags = match style {
             Style::NoWait => "--no-wait".into(),
             Style::Once => format!("--once {to}.{file}"),
-            Style::Plain | Style::ById => String::new(),
+            Style::Plain | Style::ById | Style::OnlyById => String::new(),
         };
         let line = format!("send --key my.key --record record --to {to} --amount {amount} {flags}");
         Self { style, line, name: None, ticket: None, is_paid: false }
@@ -49,7 +51,7 @@ impl Caller {
             |name| printed.lines().find_map(|it| Some(it.strip_prefix(name)?.trim().to_owned()));
         let name = match self.style {
             Style::Once => None,
-            Style::ById => field("transfer"),
+            Style::ById | Style::OnlyById => field("transfer"),
             Style::Plain | Style::NoWait => field("ticket").or(field("transfer")),
         };
         self.is_paid = match self.style {
@@ -61,7 +63,7 @@ impl Caller {
         self.name = self.name.take().or(name).filter(|_| !is_lost);
         if resume.is_none() {
             self.ticket = field("ticket");
-        } else if said.starts_with("error: pass the ticket") {
+        } else if said.starts_with("error: pass the ticket") && self.style != Style::OnlyById {
             self.name.clone_from(&self.ticket);
         }
         output
@@ -138,6 +140,13 @@ fn a_payment_that_is_not_waited_for_and_then_an_equal_one_with_a_file_are_each_m
 #[test]
 fn two_equal_payments_with_files_are_each_made_once() {
     check(Style::Once, Style::Once, [3, 3]);
+}
+
+/// A known issue (`docs/known-issues.md`): the two callers ask the same question, of different payments.
+#[test]
+#[should_panic(expected = "pass the ticket")]
+fn two_equal_payments_whose_callers_keep_only_the_id_are_each_made_once() {
+    check(Style::OnlyById, Style::OnlyById, [3, 3]);
 }
 
 /// A known issue (`docs/known-issues.md`): its last step leaves the same files as its success.
