@@ -64,6 +64,7 @@
 - [A payment that had lost its nonce stayed "may or may not be paid"](bug-lost-payment-stayed-in-doubt.md). On nodes that drop old blocks, `send --once FILE` could fail for good after a copy of the key took its nonce.
 - [Retired keys could have a payment made twice](bug-made-up-rival.md). A retired set could show a block in which a transfer that nobody had signed took a payment's nonce.
 - [Many calls at once timed out behind the shipped nginx](bug-many-calls-through-nginx.md). The TypeScript client opened hundreds of connections where the proxy allows 16 requests.
+- [One new address could stop all of an exchange's credits](bug-new-address-stopped-all-credits.md). The guide's program now goes on if a new address's earlier deposits are in dropped blocks, and keeps watching an address that leaves its file.
 - [A key's next command sent a successor whose loss was abandoned](bug-next-command-sent-a-void-successor.md). Only a command's own file was checked against the chain, and not what the key's record held open.
 - [The TypeScript client signed the nonce "10" as 16](bug-nonce-of-another-type.md). It checked the type of an amount, and not that of a nonce.
 - [`kestrel send` said that nothing was sent, and left the payment for the next run to send](bug-nothing-was-sent-but-recorded.md). A save of the payment's record could fail after the file had changed.

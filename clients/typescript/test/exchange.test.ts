@@ -175,3 +175,32 @@ test("the guide's program credits a customer of any name, also after a restart",
     assert.deepEqual(books.credit, Object.fromEntries(names.map((name) => [name, credit])));
   }
 });
+
+test("the guide's program goes on for an address that left its file, and past one paid in a dropped block", async (t) => {
+  const cwd = mkdtempSync(resolve(tmpdir(), "kestrel-"));
+  t.after(() => rmSync(cwd, { recursive: true }));
+  // Each run sees one block that pays 5 to each address. Block 1 is gone after the first run.
+  const client = `exports.parseAddress = (address) => address;
+    exports.Client = class {
+      checkpoint = {};
+      async account() {}
+      async accounts(addresses) { return addresses.map(() => ({ height: 1, balance: 9n })); }
+      async *watch(addresses, height) {
+        if (height === 1 && require("fs").existsSync("books.json")) throw { code: "gone" };
+        yield { height, transfers: [...addresses].map((to) => ({ to, amount: 5n })) };
+      }
+    };`;
+  const write = (name: string, text: string) => writeFileSync(resolve(cwd, name), text);
+  mkdirSync(resolve(cwd, "node_modules/kestrel-client"), { recursive: true });
+  write("node_modules/kestrel-client/index.js", client);
+  write("deposits.mjs", program!);
+  write("start.json", '{"height": 0}');
+  const env = { KESTREL_API: "", KESTREL_GENESIS: "start.json", KESTREL_CHECKPOINT: "any.json" };
+  write("any.json", "{}");
+  for (const customers of ["ann a\nbob b", "ann a", "ann a\nbob b", "ann a\nbob b\ncy c"]) {
+    write("customers.txt", customers);
+    await promisify(execFile)(process.execPath, ["deposits.mjs"], { cwd, env });
+  }
+  const { credit, unsearched } = JSON.parse(readFileSync(resolve(cwd, "books.json"), "utf8"));
+  assert.deepEqual([credit, unsearched], [{ ann: "20", bob: "20", cy: "5" }, { c: 1 }]);
+});

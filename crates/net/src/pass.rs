@@ -44,6 +44,7 @@ pub(crate) struct Passes {
     own: Option<PrivateKey>,
     validators: HashMap<Key, (Peer, Mutex<Spent>)>,
     builds: HashMap<Peer, Mutex<Answering>>,
+    wall_clock: fn() -> Duration,
 }
 
 /// What is known of the build at a validator's address.
@@ -57,7 +58,8 @@ struct Answering {
 /// What this node shows on a connection that it has dialled.
 #[derive(Default)]
 pub(crate) struct Showing {
-    dated: Option<(HeaderValue, Instant)>,
+    /// With when it was signed, by both clocks.
+    dated: Option<(HeaderValue, Instant, Duration)>,
     undated: Option<HeaderValue>,
     takes_dated: Option<bool>,
 }
@@ -66,7 +68,8 @@ pub(crate) struct Showing {
 #[derive(Default)]
 pub(crate) struct Shown {
     last: Option<HeaderValue>,
-    /// It is kept until its signer is a validator, which this node may learn later than the signer.
+    /// It is kept until its signer is a validator, which this node may learn later than the signer,
+    /// and until its date fits a clock that may yet be put right.
     unspent: Option<(Key, u64)>,
     dated: Option<(Key, Instant)>,
     undated: Option<Key>,
@@ -74,7 +77,14 @@ pub(crate) struct Shown {
 
 impl Passes {
     pub(crate) fn new(network_id: [u8; 32], name: Peer) -> Self {
-        Self { network_id, name, own: None, validators: HashMap::new(), builds: HashMap::new() }
+        Self {
+            network_id,
+            name,
+            own: None,
+            validators: HashMap::new(),
+            builds: HashMap::new(),
+            wall_clock,
+        }
     }
 
     pub(crate) fn set_keys(&mut self, own: &PrivateKey, validators: Vec<(Key, Peer)>) {
@@ -108,12 +118,14 @@ impl Passes {
             headers.insert(UNDATED_HEADER, pass.clone());
             return;
         }
-        showing.dated.take_if(|(_, signed)| signed.elapsed() >= PASS_RENEWAL);
-        let (pass, _) = showing.dated.get_or_insert_with(|| {
-            let stamp =
-                wall_clock().as_secs() << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
+        let now = (self.wall_clock)();
+        showing
+            .dated
+            .take_if(|(_, signed, date)| signed.elapsed().max(date.abs_diff(now)) >= PASS_RENEWAL);
+        let (pass, ..) = showing.dated.get_or_insert_with(|| {
+            let stamp = now.as_secs() << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
             let signature = own.sign(NAMESPACE, &self.statement(server, &stamp.to_be_bytes()));
-            (header(&(own.public_key(), stamp, signature).encode()), Instant::now())
+            (header(&(own.public_key(), stamp, signature).encode()), Instant::now(), now)
         });
         headers.insert(PASS_HEADER, pass.clone());
     }
@@ -152,10 +164,10 @@ impl Passes {
     pub(crate) fn validator(&self, shown: &mut Shown) -> Option<Key> {
         if let Some((key, stamp)) = shown.unspent
             && let Some((_, spent)) = self.validators.get(&key)
+            && (self.wall_clock)().abs_diff(Duration::from_secs(stamp >> RANDOM_BITS)) <= PASS_SKEW
         {
             shown.unspent = None;
-            let age = wall_clock().abs_diff(Duration::from_secs(stamp >> RANDOM_BITS));
-            if age <= PASS_SKEW && spent.lock().spend(stamp) {
+            if spent.lock().spend(stamp) {
                 shown.dated = Some((key, Instant::now()));
             }
         }
@@ -195,6 +207,25 @@ fn wall_clock() -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pass_counts_as_soon_as_a_wrong_clock_at_either_end_is_put_right() {
+        let (own, name) = (PrivateKey::from_seed(0), "node:1".parse::<Peer>().unwrap());
+        let key = own.public_key()[..].try_into().unwrap();
+        for wrong in 0..2 {
+            let mut ends = [(); 2].map(|()| Passes::new([1; 32], name.clone()));
+            ends.iter_mut().for_each(|it| it.set_keys(&own, vec![(key, name.clone())]));
+            let (mut showing, mut shown, mut headers) = Default::default();
+            let clocks: [fn() -> Duration; 2] = [|| wall_clock() - 2 * PASS_SKEW, wall_clock];
+            let verdicts = clocks.map(|clock| {
+                ends[wrong].wall_clock = clock;
+                ends[0].show(&name, &mut showing, &mut headers);
+                ends[1].check(&mut shown, &headers);
+                ends[1].validator(&mut shown)
+            });
+            assert_eq!(verdicts, [None, Some(key)], "end {wrong}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_stays_a_validators_only_while_its_pass_is_renewed() {
