@@ -69,3 +69,22 @@ fn a_home_from_an_older_digest_is_given_the_validators_that_have_come_since() {
     let [new, added] = ["new", "net/node4"].map(|it| read_config(&shell.path(it)).unwrap().network);
     assert_eq!(new.peers, [added.advertise.unwrap()]);
 }
+
+/// A known issue (`docs/known-issues.md`): the command waits for a block of the new set.
+#[test]
+#[should_panic(expected = "balance --stale")]
+fn a_stale_balance_is_given_on_a_chain_that_has_halted_on_a_sets_last_block() {
+    let shell = crate::shell::Shell::with_testnet("--followers 1 --epoch-blocks 6");
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
+    // Three of five are no quorum. The command may wait for a block that never comes.
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    let _adding =
+        shell.start(&format!("validator add new.json --home net/node0 {keys} --force"), "add");
+    crate::shell::eventually(|| {
+        shell.get(0, "/v1/handovers?from_epoch=0").1["handovers"][0].is_object()
+    });
+    let address = shell.ok("address net/spenders/0.key");
+    shell.ok(&format!("balance --stale {address} --home net/node0"));
+}
