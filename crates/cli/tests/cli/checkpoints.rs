@@ -83,6 +83,50 @@ fn a_payment_from_before_a_change_of_the_set_is_settled_and_never_blocks_its_key
     assert!(shell.ok(&balance).starts_with("balance  11111\n"));
 }
 
+/// Adds the fifth node to the set, and waits until the first one's home has the handover.
+fn add_a_validator(shell: &Shell) {
+    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator add new.json --force {keys} --home net/node0"));
+    eventually(|| !kestrel_chain::saved_handovers(&shell.path("net/node0/data/chain")).is_empty());
+}
+
+/// A known issue (`docs/known-issues.md`): headers could link its block to the newest set.
+#[test]
+#[should_panic(expected = "no longer trusted")]
+fn an_open_payment_whose_own_set_has_expired_is_settled() {
+    let (shell, _nodes) = old_chain();
+    let friend = shell.ok("keygen friend.key");
+    let send = format!("send --key net/spenders/0.key --to {friend} --amount 10 --home net/node0");
+    shell.ok(&format!("{send} --record record --no-wait"));
+    eventually(|| shell.ok(&format!("balance {friend} --home net/node0")).contains("balance  10"));
+    shell.write("open", shell.json("record")["payment"].to_string());
+    edit(&shell, "open", |it| it["checkpoint"]["in_office_ms"] = 1.into());
+    add_a_validator(&shell);
+    shell.write("next.json", shell.ok("validator checkpoint --home net/node0"));
+    shell.ok(&format!("{send} --once open --checkpoint next.json"));
+}
+
+/// A known issue (`docs/known-issues.md`): the home knows the next set, which has signed no block.
+#[test]
+#[should_panic(expected = "a final payment is not found")]
+fn a_payment_is_found_on_a_chain_that_has_halted_on_the_last_block_of_a_set() {
+    let shell = Shell::with_testnet("--followers 1 --epoch-blocks 4");
+    // They are a quorum of four, and not of five.
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let fourth = shell.start_node("net/node3", "");
+    (0..3).for_each(|node| drop(shell.ok(&format!("wait --for voting --home net/node{node}"))));
+    let friend = shell.ok("keygen friend.key");
+    let send = format!("send --key net/spenders/0.key --to {friend} --amount 10 --home net/node0");
+    let id = shell.ok(&send).split_whitespace().nth(1).unwrap().to_owned();
+    let find = format!("transfer {id} --home net/node0");
+    shell.ok(&find);
+    drop(fourth);
+    add_a_validator(&shell);
+    let found = shell.output(&find);
+    assert!(found.status.success(), "a final payment is not found: {found:?}");
+}
+
 /// A node that cannot get its state refuses every account, and still has the blocks.
 #[test]
 fn a_stale_checkpoint_has_the_time_of_the_newest_block_though_no_account_can_be_had() {
