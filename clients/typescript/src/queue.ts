@@ -5,9 +5,12 @@ import { sleep } from "./http.js";
 const PLACES = 256;
 /** After so long a call gives up its place, since it may be waiting for one that is behind it. */
 const HOLD_MS = 5000;
+/** If no call has ended for so many of those times, they are waiting for something else than each other. */
+const IDLE_HOLDS = 3;
 
 export class Queue {
   #free = PLACES;
+  #ended = 0;
   /** In the order in which they came. */
   readonly #waiting = new Set<() => void>();
   readonly #isCrowded: () => boolean;
@@ -23,10 +26,17 @@ export class Queue {
     else this.#free--;
     const over = new AbortController();
     void sleep(HOLD_MS, over.signal).then(async () => {
-      while (!over.signal.aborted && this.#isCrowded()) await sleep(HOLD_MS, over.signal);
+      for (let idle = 1; idle < IDLE_HOLDS && !over.signal.aborted && this.#isCrowded();) {
+        const ended = this.#ended;
+        await sleep(HOLD_MS, over.signal);
+        idle = this.#ended === ended ? idle + 1 : 0;
+      }
       if (++this.#free > 0) this.#waiting.values().next().value?.();
     });
-    return call().finally(() => over.abort());
+    return call().finally(() => {
+      this.#ended++;
+      over.abort();
+    });
   }
 
   #turn(signal?: AbortSignal): Promise<void> {
