@@ -83,6 +83,7 @@
 - [`nothing was sent` was said of a paid payroll](bug-paid-payroll-said-nothing-was-sent.md). A payroll that was run again could fail with `nothing was sent`, and print no row, although all were paid.
 - [A killed `send` paid twice if another was waiting for the key](bug-paid-twice-beside-a-waiting-command.md). A payment was recorded for sending before its id was printed.
 - [`send --once` paid twice through a symbolic link](bug-paid-twice-through-a-link.md). When a payment had lost its nonce, the command replaced the link and not the file.
+- [Parked payments kept out the one that funds them](bug-parked-payments-kept-their-places.md). Calls of the TypeScript client keep their places at a crowded proxy only while some call ends now and then.
 - [A proxy's password was printed](bug-password-in-warnings.md). With a URL such as `https://bob:secret@host`, warnings and errors showed the password.
 - [One old answer left a payment that nobody could settle](bug-payment-on-an-old-nonce.md). A payment could be signed on an answer of any age, if no other node had a newer one just then.
 - [A payment that waited longer than the history could not be proven](bug-payment-that-outwaited-the-history.md). Both clients gave up at the first block that was gone, although a later block held the payment.

@@ -75,4 +75,18 @@ These are older. A later pass explains none of them.
 
 All were read, and not run.
 
-- `clear` in `cli/send/earlier.rs` can repeat "is paid in block N" of an earlier payment whose block was abandoned.
+
+## From the limits and the clients' fixes
+
+- Twenty minutes of failing handshakes from a fast clock may shut out that key's standby. A try of 8.5 minutes did not.
+- About 600 validators behind one address may exceed its rate of datagrams.
+- The TypeScript client bounds its requests only at a proxy that sends `Server`, which a browser probably cannot read across origins.
+- `wait --api A,B` passes on A while B is down. `db verify` and `db snapshot` write a seal into a home of `385e602`.
+
+## Fixes that nobody has tried
+
+| Bug | Idea |
+|---|---|
+| Commands fail on a chain that has halted on a set's last block | Link headers and stale accounts to the home's last saved handover, while the next set has no block |
+| A `--once` payment cannot be verified after its set has expired | Use `linked_block` in `client/payment/search.rs`, and delete the earlier client in `cli/send/settle.rs`. TypeScript's `settle.ts` has the same limit |
+| An earlier `send` drops the record's `earlier` | Keep a copy of the record, and merge it back |

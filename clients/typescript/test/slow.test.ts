@@ -216,3 +216,15 @@ timed("a list is read though one node behind the URL has dropped its height", as
   const fetch = async () => (++asked < 3 ? gone() : absent(2));
   await new Client({ url: "http://a", genesis, fetch }).accounts(strangers(2), { height: 2 });
 });
+
+// A known issue. Such a node admits 4,000 addresses a second. The list and the 120 s of its state are scaled by 1/30.
+timed("expected to fail: a long list is read at a named height from an incomplete node", () => {
+  const fetch = async (_: unknown, request?: RequestInit) => {
+    if (performance.now() > 4000)
+      return Response.json({ code: "gone", message: "dropped", retryable: false }, { status: 410 });
+    await sleep(countOf(request) / 4);
+    return absent(countOf(request));
+  };
+  const client = new Client({ url: "http://a", genesis, fetch });
+  return assert.rejects(client.accounts(strangers(21_000), { height: 2 }), { code: "gone" });
+});
