@@ -114,6 +114,7 @@
 - [A successor can pay twice after blocks are abandoned](bug-successors-outlive-an-abandonment.md). The first of these three cases is open.
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
+- [Reads that wait for a height held up payments](bug-waiting-reads-held-up-payments.md). At a proxy, the TypeScript client's requests now take turns by their route and the height that they wait for.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.
 - [A withdrawal to an address of small order was retried for ever](bug-withdrawal-that-loops.md). The guide's loop could not tell a hopeless withdrawal from one that may yet be paid.
 - [With a wrong clock and hung nodes, a payment was never sent](bug-wrong-clock-kept-a-payment-unsent.md). The TypeScript client's `send` spent all of its time in search of a newer account.

@@ -11,18 +11,18 @@ export class Gate {
   /** Until an answer shows otherwise. */
   #isProxy = true;
   #crowdedUntil = 0;
-  /** In the order in which they came. */
-  readonly #waiting = new Set<() => void>();
+  /** The lines take turns. In each, requests go in the order in which they came. */
+  readonly #lines = new Map<string, Set<() => void>>();
 
   /** Whether the URL answers, and yet requests wait long for it. */
   get isCrowded(): boolean {
     return performance.now() < this.#crowdedUntil;
   }
 
-  /** Makes a request in its turn. It fails if the signal ends the wait. */
-  async pass<T>(signal: AbortSignal, request: () => Promise<readonly [Response, T]>) {
+  /** Makes a request in its turn in a `line`. It fails if the signal ends the wait. */
+  async pass<T>(line: string, signal: AbortSignal, request: () => Promise<readonly [Response, T]>) {
     const began = performance.now();
-    await this.#turn(signal);
+    await this.#turn(line, signal);
     const waited = performance.now() - began;
     try {
       const reply = await request();
@@ -36,11 +36,12 @@ export class Gate {
     }
   }
 
-  #turn(signal: AbortSignal): Promise<void> {
+  #turn(line: string, signal: AbortSignal): Promise<void> {
     return new Promise((resolve, reject) => {
       signal.throwIfAborted();
+      const waiting = this.#lines.get(line) ?? new Set();
       const leave = () => {
-        this.#waiting.delete(begin);
+        waiting.delete(begin);
         reject(signal.reason);
       };
       const begin = () => {
@@ -48,15 +49,19 @@ export class Gate {
         resolve();
       };
       signal.addEventListener("abort", leave);
-      this.#waiting.add(begin);
+      this.#lines.set(line, waiting.add(begin));
       this.#admit();
     });
   }
 
   #admit(): void {
-    for (const begin of this.#waiting) {
+    for (const [line, waiting] of this.#lines) {
       if (this.#isProxy && this.#open >= PLACES) return;
-      this.#waiting.delete(begin);
+      const [begin] = waiting;
+      this.#lines.delete(line);
+      if (!begin) continue;
+      waiting.delete(begin);
+      if (waiting.size > 0) this.#lines.set(line, waiting);
       this.#open++;
       begin();
     }

@@ -174,8 +174,10 @@ class Download {
       // A node must not be able to send its client to another host, or off HTTPS.
       // And a browser would keep a 410 for ever, unless the node forbids that.
       const init = { signal, redirect: "error", cache: "no-store", ...post } as const;
+      // A node holds a request for a height that is still to come, so those must not stand before all others.
+      const line = `${url.match(/\/v1\/\w+|min_height=\d+/g)}`;
       const request = () =>
-        gate.pass(signal, async () => {
+        gate.pass(line, signal, async () => {
           const response = await send(url, init);
           return [response, await read(response, signal, onProgress)] as const;
         });

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Gate } from "../src/gate.js";
 import { Queue } from "../src/queue.js";
 
 test("calls that keep a proxy crowded give way to the one that they wait for", async (t) => {
@@ -13,4 +14,16 @@ test("calls that keep a proxy crowded give way to the one that they wait for", a
   for (let call = 0; call < 256; call++) void queue.run(undefined, () => funded);
   await queue.run(undefined, async () => fund("the last call"));
   assert.equal(await funded, "the last call");
+});
+
+test("a request does not wait behind all those of another line", async () => {
+  const [gate, order] = [new Gate(), [] as string[]];
+  const pass = (line: string) =>
+    gate.pass(line, new AbortController().signal, async () => {
+      order.push(line);
+      await new Promise(setImmediate);
+      return [new Response("", { status: 503 }), null] as const;
+    });
+  await Promise.all([...new Array<string>(250).fill("held"), "payment"].map(pass));
+  assert.equal(order.indexOf("payment"), 13);
 });
