@@ -49,7 +49,7 @@ These are older. A later pass explains none of them.
 - quinn closes a connection with over 1,024 gaps in a stream, which scattered loss on a long, fast link might reach.
 - A roll of 1.5 billion accounts is calculated at 25 minutes or more, and never ran.
 - On a host with a load of 560, the 22 validators of `byzantine-collectors` lost most of their links for 200 s, and logged 306 times that the network drops large packets. Overload may pass for a narrow path, whose small packets then add to it.
-- In one run of three, near height 1,050, a partial node on a full disk kept its old file of blocks through three starts, with no warning. The log was not kept.
+- In one run of three, near height 1,050, a partial node on a full disk kept its old file of blocks through three starts, with no warning. The log was not kept. Probably it kept the newest 240 blocks for the proofs of its states.
 - Setting a lost `data/` aside drops its links to sound disks, and so any mark of a safety violation behind them. This was read, and not run.
 - After read errors at a start, `regain_tip` may take a tip from below the checkpoint. This was read, and not run.
 - Among 22 validators on three busy cores, three new blocks took 19 to 36 s after twelve were killed or paused, four times. No run on idle cores was made.
