@@ -95,7 +95,8 @@ function withLogin(send: typeof fetch, login: string): typeof fetch {
 function reconnecting(send: typeof fetch): typeof fetch {
   let refusals = 0;
   return async (url, init) => {
-    const closes = refusals >= REFUSALS_A_CONNECTION;
+    // A node that is behind has no refusal for handovers, only an empty list.
+    const closes = refusals >= REFUSALS_A_CONNECTION || `${url}`.includes("/v1/handovers");
     if (closes)
       [refusals, init] = [0, { ...init, headers: { ...init?.headers, connection: "close" } }];
     const response = await send(url, init);
