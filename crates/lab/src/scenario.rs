@@ -267,6 +267,11 @@ pub struct Watch {
     pub signatures: bool,
     /// The share of probes that ask for a proof, and for a height that a good answer would have.
     pub proofs: f64,
+    // It is the only independent check of a computed state's roots. It is off because it takes
+    // minutes at the real size. Turn it on after a change to the trie or the store. See
+    // journal/testing/bug-checks-that-were-weakened.md.
+    /// Whether the judge hashes the whole state, to check the last block's root at any size.
+    pub last_root: bool,
 }
 
 impl Default for Watch {
@@ -283,6 +288,7 @@ impl Default for Watch {
             status_ms: 200,
             audit: 3000,
             streak: 30,
+            last_root: false,
             signatures: true,
             proofs: 0.0,
         }

@@ -124,6 +124,11 @@ fn every_root_and_answer_follows_the_fees() {
 }
 
 #[test]
+fn the_last_root_of_a_computed_state_is_that_of_the_replay() {
+    run("computed").assert_audited(1);
+}
+
+#[test]
 fn blank_nodes_join_and_become_complete() {
     let run = run("join");
     run.assert_audited(2);

@@ -27,8 +27,7 @@ impl Args {
         let real = people.accounts;
         let supply = random.saturating_add(real).saturating_mul(2).checked_mul(people.balance);
         ensure!(supply.is_some(), "the balances might add up to more than 64 bits");
-        let seed = people.derive(&format!("filler among {real}"), people.spenders);
-        let recipe = Recipe { seed, random, value: people.leaf(0).value };
+        let recipe = Recipe { seed: people.filler_seed(), random, value: people.leaf(0).value };
 
         let path = self.filler_file.as_deref().unwrap_or(state);
         if !path.exists() {

@@ -352,6 +352,23 @@ fn the_state_of_another_chain_is_refused_and_never_answered_from() {
 /// All are set to keep only recent blocks, and a snapshot needs all since its height.
 #[test]
 fn one_old_snapshot_makes_every_node_durable_however_short_their_history() {
+    bring_an_old_snapshot(&[0, 1, 2, 4], |_| ());
+}
+
+#[test]
+fn the_follower_that_brings_an_old_snapshot_gets_the_whole_history_from_its_one_keeper() {
+    bring_an_old_snapshot(&[1, 2], |shell| {
+        shell.await_status(&home(4), |status| status["history_blocks_left"] == 0);
+        for path in (1..=20).map(|height| format!("/v1/blocks/{height}")) {
+            let ((code, block), (_, kept)) = (shell.get(4, &path), shell.get(0, &path));
+            assert!(code == 200 && block["hash"].is_string(), "{block}");
+            assert_eq!(block["hash"], kept["hash"]);
+        }
+    });
+}
+
+/// Every state is lost, and a follower has a snapshot. The nodes of `forgetful` keep two blocks.
+fn bring_an_old_snapshot(forgetful: &[usize], check: impl Fn(&Shell)) {
     let shell = Shell::with_testnet("--followers 1 --copy-state");
     shell.ok("db snapshot --home net/node0 kept");
     let nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
@@ -361,7 +378,7 @@ fn one_old_snapshot_makes_every_node_durable_however_short_their_history() {
     for node in 0..3 {
         shell.ok(&format!("db reset --force --home {}", home(node)));
     }
-    for node in [0, 1, 2, 4] {
+    for &node in forgetful {
         let config = format!("{}/config.toml", home(node));
         let short = shell.read(&config).replace("#history_blocks = 604800", "history_blocks = 2");
         shell.write(&config, short);
@@ -378,6 +395,7 @@ fn one_old_snapshot_makes_every_node_durable_however_short_their_history() {
         shell.ok(&format!("wait --for durable --height 20 --timeout 2m --home {}", home(node)));
     }
     assert!(shell.ok(&format!("balance {friend} --home net/node4")).contains("balance  777\n"));
+    check(&shell);
 }
 
 #[test]

@@ -30,7 +30,16 @@ pub fn broken_promises(facts: &Facts) -> Vec<String> {
         .filter(|audit| audit.claimed_complete && !audit.answered_all)
         .map(|audit| format!("node {} said it was complete but cannot answer alone", audit.node));
     let by_node = votes.chain(audits).chain(statuses).take(MAX_COMPLAINTS);
-    facts.broken.iter().cloned().chain(by_node).chain(answers.take(MAX_COMPLAINTS)).collect()
+    let of_blocks = facts.broken.iter().cloned().chain(wrong_last_root(facts));
+    of_blocks.chain(by_node).chain(answers.take(MAX_COMPLAINTS)).collect()
+}
+
+/// A wrong account stays in every later root, so the last one speaks for the run.
+fn wrong_last_root(Facts { run, replay, .. }: &Facts) -> Option<String> {
+    let height = replay.height();
+    let named = replay.root(height).filter(|_| run.scenario.watch.last_root)?;
+    let is_wrong = named != replay.hash_state(run.scenario.network.computed_accounts());
+    is_wrong.then(|| format!("the last block, {height}, names the wrong state root"))
 }
 
 /// What is wrong with the reply to a query, if anything.

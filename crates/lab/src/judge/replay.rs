@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use kestrel_client::AccountAnswer;
+use kestrel_filler::Recipe;
 use kestrel_ledger::{Account, Digest, Fees, Population};
-use kestrel_trie::{Fragment, Hash, Leaf, Position};
+use kestrel_trie::{Fragment, Hash, Leaf, Position, stream};
+use rayon::prelude::*;
 
 use crate::record::{Batch, Block, Included, Number, Payment, Serial, Time};
 use crate::scenario::Scenario;
@@ -173,14 +175,32 @@ impl Replay {
         states.push((height, account));
     }
 
+    /// The account as the newest block left it.
+    fn leaf(&self, number: Number) -> Leaf {
+        let value = self.account(number, self.height()).unwrap_or_default().to_value();
+        Leaf { key: self.population.address(number).key(), value }
+    }
+
+    /// Hashes the whole of the newest state, in which about `computed` accounts are the filler's.
+    pub fn hash_state(&self, computed: u64) -> Hash {
+        let people = &self.population;
+        let made = self.history.par_iter().map(|(it, _)| *it).filter(|it| *it >= people.accounts);
+        let numbers = (0..people.accounts).into_par_iter().chain(made);
+        let mut keys: Vec<_> = numbers.map(|number| people.address(number).key()).collect();
+        keys.par_sort_unstable();
+        let mut changed: Vec<_> = self.history.par_iter().map(|(it, _)| self.leaf(*it)).collect();
+        changed.par_sort_unstable_by_key(|leaf| leaf.key);
+        let mut changed = changed.into_iter().peekable();
+        let (seed, value) = (people.filler_seed(), people.leaf(0).value);
+        let leaves = Recipe { seed, random: computed, value }.all_leaves(&keys);
+        let newest = leaves.map(|old| changed.next_if(|new| new.key == old.key).unwrap_or(old));
+        stream::root(newest).expect("the keys are sorted")
+    }
+
     fn check_root(&mut self, touched: &[Number], block: &Block) -> Result<(), String> {
         let Some(mut trie) = self.trie.take() else { return Ok(()) };
         if !touched.is_empty() {
-            let leaf = |number: &Number| Leaf {
-                key: self.population.address(*number).key(),
-                value: self.account(*number, block.height).unwrap_or_default().to_value(),
-            };
-            let leaves: Vec<_> = touched.iter().map(leaf).collect();
+            let leaves: Vec<_> = touched.iter().map(|number| self.leaf(*number)).collect();
             trie = trie.update(&leaves).expect("the whole trie has no holes").after().clone();
         }
         let right = trie.hash() == block.state_root;

@@ -40,13 +40,15 @@ fn vote(step: Vote, height: u64) -> Event {
 /// Block H is proposed at H s and final at H + 0.5 s, and in it account 0 pays account 1 a unit.
 struct Story {
     limits: Limits,
+    watch: Watch,
     lines: Vec<Line>,
 }
 
 impl Story {
     /// The joiner answers from 51.5 s, votes from 52.3 s, and fills 10 MB a second until 100 s.
     fn flawless() -> Self {
-        let mut story = Self { limits: Limits { gates: true, ..Limits::default() }, lines: vec![] };
+        let limits = Limits { gates: true, ..Limits::default() };
+        let mut story = Self { limits, watch: Watch::default(), lines: vec![] };
         story.step(0.0, Action::Start(Launch::default()), &[0, 1, 2]);
         story.step(JOINS_AT, Action::Start(Launch::default()), &[JOINER]);
         (1..=ENDS_AT).for_each(|height| story.block(height));
@@ -161,7 +163,12 @@ impl Story {
             unix_s: 0.0,
             seed: "seed".into(),
             attached: false,
-            scenario: Scenario { network, limits: self.limits, ..Scenario::default() },
+            scenario: Scenario {
+                network,
+                limits: self.limits,
+                watch: self.watch,
+                ..Scenario::default()
+            },
             genesis: serde_json::Value::Null,
             accounts: Population::new("seed", 1_000_000),
             nodes: vec![NodeInfo::default(); 4],
@@ -214,6 +221,13 @@ fn a_flawless_join_gets_its_figures() {
     assert_near(Some(window.blocks_per_s), 1.0);
     assert_near(window.finality_ms.map(|wait| wait.p99), 750.0);
     assert_near(report.slowdown.map(|slowdown| slowdown.finality_p99), 0.0);
+}
+
+#[test]
+fn a_made_up_root_fails_a_run_whose_last_state_is_hashed() {
+    let mut story = Story::flawless();
+    story.watch.last_root = true;
+    story.fails_with("names the wrong state root");
 }
 
 #[test]

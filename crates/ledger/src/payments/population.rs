@@ -53,6 +53,11 @@ impl Population {
         Leaf { key: self.address(index).key(), value }
     }
 
+    /// The seed of the further accounts that a test of size adds, which have no address.
+    pub fn filler_seed(&self) -> [u8; 32] {
+        self.derive(&format!("filler among {}", self.accounts), self.spenders)
+    }
+
     /// Secret or address number `index` of some kind, such as `node` or `governor`.
     pub fn derive(&self, kind: &str, index: u64) -> [u8; 32] {
         let parts = [kind.as_bytes(), b"/", &index.to_be_bytes(), self.seed.as_bytes()];
