@@ -65,6 +65,7 @@
 - [A whole state from long ago counted as a copy](bug-old-state-counted-as-a-copy.md). `validator remove` and `replace` counted every validator that said `complete`, at whatever height.
 - [`validator list --ask` called an old state complete](bug-old-state-listed-as-complete.md). If the node that it asks is out of touch, the command now compares each state with the highest that any validator reports, and says that no data should be deleted on its word.
 - [The operator's files in a node's folders were moved or deleted](bug-operators-files-taken.md). `db set-aside` and `db reset` took an operator's loose files along, so the recipes then deleted them.
+- [A start during an outage dropped a linked disk for good](bug-outage-dropped-a-linked-disk.md). A node that started while a linked disk failed all reads gave that disk up, and did not use it again.
 - [A panic when consensus found no file left](bug-panic-with-no-file-left.md). A node that cannot open the files that consensus needs to start now exits with 1, and says which limit to raise.
 - [Quotas gave no warning](bug-quotas-gave-no-warning.md). Under a quota of its user or group, a node ran out of room with no warning, and its downloads were not rationed.
 - [`validator remove` passed beside a broken link](bug-removal-beside-a-broken-link.md). With two validators unable to reach each other, the command could remove one that their quorum needed.
@@ -74,6 +75,7 @@
 - [A restored validator was called a follower](bug-restored-validator-called-follower.md). `kestrel status` now says `role follower` only if the node is ready, or validators have told it who is signing in the set that it knows.
 - [The runbook let a machine go that had the only copy of a handover](bug-retired-with-the-only-handover.md). The runbook now keeps a leaving machine until the new set has built on the old set's last block.
 - [A backup vouched for blocks that had rotted](bug-rot-in-old-backups.md). `db backup` said `every block` from the files' tables alone, and never mended a block below its oldest piece.
+- [Rot in unused slots failed every backup](bug-rot-in-unused-slots-failed-backups.md). One rotten sector in the table of the newest file of blocks made each `db backup` exit with 1, though it had taken every block.
 - [A key's rotation moved the validator's mesh address](bug-rotation-moved-the-mesh-address.md). `kestrel validator replace` now refuses to give a node a new key together with another mesh address, where nothing listens.
 - [A rotten last block ended every restore](bug-rotten-last-block-ended-a-restore.md). If a backup's highest block was damaged, only `--abandon-above`, which forks the chain, could name a lower height.
 - [`safe-to-stop` passed beside a broken link](bug-safe-to-stop-beside-a-broken-link.md). With two of four validators unable to reach each other, the gate let a third stop, and the chain halted.
@@ -85,6 +87,7 @@
 - [A signature that could not be written destroyed the earlier ones](bug-sign-emptied-its-file.md). `kestrel validator sign` now writes a new file beside the change, syncs it, and renames it.
 - [A snapshot that could not catch up counted as a copy](bug-snapshot-counted-as-a-copy.md). A validator whose state is over 30 blocks old no longer counts in `complete_validators`.
 - [A snapshot needed hard links](bug-snapshot-needed-hard-links.md). `db snapshot` failed on a file system without hard links.
+- [A snapshot took the operator's files](bug-snapshot-took-the-operators-files.md). `db snapshot` copied every loose file of `data/state`, a copy of `node.key` too.
 - [`validator checkpoint --stale` could print an old time without a word](bug-stale-checkpoint-not-dated.md). If no node answered for an account within 2 s, the checkpoint kept the time that the command had started from, or took that of the set's first block.
 - [Under load, a stalled fill raised no alert](bug-stalled-fill-raised-no-alert.md). `KestrelFillStalled` needed a share of the state that did not change at all for ten minutes.
 - [`validator add` counted a standby as a signer](bug-standby-counted-as-a-signer.md). Adding a node that ran with `--standby` halted a chain that had one validator down.

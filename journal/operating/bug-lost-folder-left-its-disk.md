@@ -9,7 +9,7 @@
 **Fix.** Both follow the link. A second link, such as `data/state.damaged1`, leads to the old folder.
 
 **The attack on the first fix.** An independent tester (a model) ended every start in two ways: the node might not change the folder around the target, or was killed between the renaming and the new folder.
-In the first case the node now renames the link, as it used to. In the second, the next start makes the folder. The test of both is `a_lost_folder_behind_a_link_ends_no_start_after_a_crash_or_without_the_right_to_renew_it`.
+For the first we let the node rename the link again, and [took that back](bug-outage-dropped-a-linked-disk.md). In the second, the next start makes the folder, as `a_lost_folder_behind_a_link_ends_no_start_after_a_crash` shows.
 
 **Cost.** A link to the root of a disk now ends the start, as a mount point does.
 

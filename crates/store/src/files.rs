@@ -21,7 +21,7 @@ use twox_hash::XxHash3_64;
 
 pub(crate) use self::device::Trust;
 pub(crate) use self::name::{Name, SealName};
-pub use self::snapshot::snapshot;
+pub use self::snapshot::{snapshot, snapshot_files};
 pub(crate) use self::unopened::or_unopened;
 use crate::config::Config;
 use crate::error::{Error, Result};

@@ -2,6 +2,7 @@
 // and every read that touches one of them fails with EIO. So does listing the folder whose inode is
 // BAD_FOLDER, and, as on ext4, moving it to another parent. A file whose inode BAD_INODE lists can be
 // neither opened nor examined. Sectors and inodes work again once there is a file called "recovered".
+// No file can be made in a folder called "foreign".
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -80,6 +81,7 @@ int open64(const char *path, int flags, ...) {
     mode_t mode = va_arg(rest, mode_t);
     va_end(rest);
     if (has_bad_inode(AT_FDCWD, path)) return errno = EBADMSG, -1;
+    if (flags & O_CREAT && strstr(path, "/foreign/")) return errno = EACCES, -1;
     return REAL(open64)(path, flags, mode);
 }
 

@@ -145,8 +145,8 @@ fn the_only_sound_state_is_wiped_only_after_the_others_have_found_and_mended_the
 #[test]
 #[should_panic(expected = "it says that it is complete")]
 fn a_node_does_not_say_complete_over_rot_that_it_has_not_read() {
-    let mut fleet = Fleet::new(1, 0, "--accounts 400000 --copy-state");
-    fleet.start([0]);
+    let mut fleet = Fleet::new(4, 0, "--accounts 400000 --copy-state");
+    fleet.start(0..4);
     fleet.wait(0, "--for complete --height 1");
     rot(&fleet, 0);
     assert!(fleet.status(0)["complete"] == false, "it says that it is complete");

@@ -91,8 +91,8 @@ fn a_lost_folder_is_renewed_where_its_link_leads_and_a_lost_data_folder_is_an_em
 }
 
 #[test]
-fn a_lost_folder_behind_a_link_ends_no_start_after_a_crash_or_without_the_right_to_renew_it() {
-    let mut shell = Shell::with_testnet("");
+fn a_lost_folder_behind_a_link_ends_no_start_after_a_crash() {
+    let shell = Shell::with_testnet("");
     let link = shell.path(HOME).join("data/state");
     fs::rename(&link, shell.path("fast.damaged1")).unwrap();
     for ending in ["", "damaged1"] {
@@ -102,13 +102,39 @@ fn a_lost_folder_behind_a_link_ends_no_start_after_a_crash_or_without_the_right_
     let start = |node| shell.start_node(&format!("net/node{node}"), "");
     let (mut node, _peers) = (start(0), [1, 2, 3].map(start));
     await_duty(&shell, &mut node);
-    node.stop(Signal::KILL);
+}
 
-    let no_right = "int access(const char *path, int mode) { return errno = EACCES, -1; }";
-    shell.variables.push(("BAD_FOLDER", fs::metadata(&link).unwrap().ino().to_string()));
-    node = start_with(&mut shell, &[include_str!("bad_sectors.c"), no_right].concat(), HOME, "");
+/// Without the right to write beside a folder, a node cannot tell its damage from an outage.
+#[test]
+fn a_start_during_an_outage_keeps_a_linked_disk_whose_root_is_not_the_nodes() {
+    let mut shell = Shell::with_testnet("");
+    assert_eq!(start_on_a_foreign_disk(&mut shell).wait().code(), Some(1));
+    assert!(shell.path(HOME).join("data/state").is_symlink());
+    shell.variables.clear();
+    let start = |node| shell.start_node(&format!("net/node{node}"), "--fill off");
+    let (mut node, _peers) = (start(0), [1, 2, 3].map(start));
     await_duty(&shell, &mut node);
-    assert!(!link.is_symlink());
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the damage ended the start")]
+fn a_lost_folder_that_the_node_may_not_renew_ends_no_start() {
+    let mut shell = Shell::with_testnet("");
+    let mut node = start_on_a_foreign_disk(&mut shell);
+    let _peers = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    await_duty(&shell, &mut node);
+}
+
+/// The state is in a folder that cannot be listed, inside one that the node may not change.
+fn start_on_a_foreign_disk(shell: &mut Shell) -> Running {
+    let (link, target) = (shell.path(HOME).join("data/state"), shell.path("foreign/state"));
+    fs::create_dir(shell.path("foreign")).unwrap();
+    fs::rename(&link, &target).unwrap();
+    std::os::unix::fs::symlink(target, &link).unwrap();
+    shell.variables.push(("BAD_FOLDER", fs::metadata(&link).unwrap().ino().to_string()));
+    let no_right = "int access(const char *path, int mode) { return errno = EACCES, -1; }";
+    start_with(shell, &[include_str!("bad_sectors.c"), no_right].concat(), HOME, "")
 }
 
 /// Expected to fail: see `docs/known-issues.md`.

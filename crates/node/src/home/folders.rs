@@ -82,20 +82,18 @@ fn is_lost(folder: &Path) -> bool {
     (0..TRIES).all(fails) && disk_works(folder).is_some() && fails(TRIES)
 }
 
-/// The root of a disk has no folder around it in which that could be tried.
-fn disk_works(link: &Path) -> Option<()> {
-    let folder = fs::canonicalize(link).or_else(|_| std::path::absolute(link)).ok()?;
+/// Only a write beside the folder shows that. So it stays unknown for the root of a disk, and
+/// where the node may not write.
+fn disk_works(folder: &Path) -> Option<()> {
+    let folder = fs::canonicalize(folder).or_else(|_| std::path::absolute(folder)).ok()?;
     let (parent, device) = (folder.parent()?, |it: &Path| it.metadata().map(|it| it.dev()));
     let is_elsewhere = device(&folder).is_ok_and(|it| Some(it) != device(parent).ok());
-    (!is_elsewhere && !folder.is_symlink() && !list(parent).is_err_and(|it| durable::is_lost(&it)))
-        .then_some(())?;
-    let parent = if may_change(parent) { parent } else { link.parent()? };
+    (!is_elsewhere && !folder.is_symlink()).then_some(())?;
     list(parent).and_then(|_| durable::check_device(parent)).ok()
 }
 
 fn set_aside(folder: &Path) -> Result<(), HomeError> {
-    let may_renew = |target: PathBuf| target.parent().is_some_and(may_change);
-    let aside = match folder.is_symlink() && fs::canonicalize(folder).is_ok_and(may_renew) {
+    let aside = match folder.is_symlink() {
         true => renew_target(folder),
         false => rename_aside(folder).and_then(|aside| sync_parent(folder).map(|()| aside)),
     };
@@ -133,10 +131,6 @@ fn finish_renewal(link: &Path) {
     {
         let _ = fs::create_dir(old.with_extension("")).and_then(|()| sync_parent(&old));
     }
-}
-
-fn may_change(folder: &Path) -> bool {
-    nix::unistd::access(folder, nix::unistd::AccessFlags::W_OK) != Err(nix::errno::Errno::EACCES)
 }
 
 /// It stays in the same parent, since ext4 must read a folder to move it to another.

@@ -9,7 +9,7 @@ use std::{
 
 use regex::bytes::Regex;
 
-use super::folders::list;
+use super::{Home, folders::list};
 
 const IN_ANY: &[&str] = &[
     r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?|inode-[0-9a-f]+)|key-[0-9a-f]{64}(\.votes)?",
@@ -37,6 +37,13 @@ const IN_CONSENSUS: &[&str] = &[
     "recent-[-a-z0-9]+-(key|value|metadata)",
 ];
 const IN_INDEX: &[&str] = &[r"[0-9a-f]{16}\.ids-v[0-9]+"];
+
+impl Home {
+    /// The entries of `data/state` that are the node's, and not the operator's.
+    pub fn state_entries(&self) -> io::Result<Vec<PathBuf>> {
+        own_entries(&self.state_dir())
+    }
+}
 
 /// The node's own entries in one of the four folders.
 pub(super) fn own_entries(folder: &Path) -> io::Result<Vec<PathBuf>> {

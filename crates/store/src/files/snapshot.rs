@@ -13,12 +13,17 @@ use crate::error::Result;
 /// Its files are hard links where the file system allows that, so the copy takes no room until the
 /// two stores have gone separate ways. Neither ever writes to a file that it found.
 pub fn snapshot(from: &Path, to: &Path) -> Result<()> {
+    snapshot_files(from, to, |_| true)
+}
+
+/// [`snapshot`] for a folder that has other files too. It takes only those that are `wanted`.
+pub fn snapshot_files(from: &Path, to: &Path, wanted: impl Fn(&Path) -> bool) -> Result<()> {
     let source = Folder::shared(from)?;
     fs::create_dir(to)?;
     let copy = Folder::open(to)?;
     for name in source.list()? {
         let (old, new) = (from.join(&name), to.join(&name));
-        if old.is_dir() {
+        if !wanted(&old) || old.is_dir() {
             continue;
         }
         if fs::hard_link(&old, &new).is_err() {

@@ -146,6 +146,24 @@ fn a_backup_fails_while_the_newest_blocks_cannot_be_read() {
 }
 
 #[test]
+fn rot_in_the_slots_of_blocks_fails_a_backup_only_if_they_may_have_been_used() {
+    let (shell, _, top) = halted_chain();
+    let rot = |file, first_slot: u64| {
+        let file = fs::File::options().write(true).open(shell.path(file)).unwrap();
+        file.write_all_at(&[0xa5; 512], 16 * first_slot).unwrap();
+    };
+    rot(BLOCKS, 512);
+    shell.ok(BACK_UP);
+    assert_eq!(height_of(&shell, "kept"), Some(top));
+    let headers = fs::read(shell.path(HEADERS)).unwrap();
+    rot(HEADERS, 512);
+    fails(&shell, BACK_UP, "damaged or cannot be read");
+    fs::write(shell.path(HEADERS), headers).unwrap();
+    rot(BLOCKS, top);
+    fails(&shell, "db backup --home net/node0 other", "damaged or cannot be read");
+}
+
+#[test]
 fn a_bad_sector_in_the_nodes_state_costs_only_what_the_folder_lacks_and_only_while_it_lasts() {
     let (mut shell, _, top) = halted_chain();
     // That seals the state at the top, so the backup prefers the node's pieces to its own.
