@@ -9,6 +9,6 @@
 **Fix.** A file system that answers `FS_IOC_GETVERSION` gives each new use of an inode another generation. A start records that in a third name, and the stamp of each vote in its length.
 File handles would cover NFS too. They were rejected unbuilt, since FUSE can give a new file the handle of an old one.
 
-**Cost.** One call that needs `unsafe`. On a file system that has neither birth times nor generations, `chown -R` still counts as a copy.
+**Cost.** One call that needs `unsafe`. File systems with neither birth times nor generations [came later](bug-stamps-on-nfs.md).
 
 **Test.** `without_birth_times_a_running_nodes_copy_is_noticed_and_a_change_of_owner_is_no_copy` fails without the fix.

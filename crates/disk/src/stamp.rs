@@ -48,7 +48,46 @@ pub fn birth(file: &Metadata) -> Option<Duration> {
 pub fn generation(path: &Path) -> io::Result<Option<u64>> {
     let file = File::open(path)?;
     let inode = file.metadata()?.ino();
-    Ok(version(&file).filter(|it| *it != 0).map(|it| it ^ inode.rotate_left(32)))
+    let version = version(&file).filter(|it| *it != 0);
+    Ok(version.map(|it| it ^ inode.rotate_left(32)).or_else(|| handle(&file)))
+}
+
+/// A hash of the handle by which NFS knows a file, which has the server's generation in it.
+/// FUSE can give a new file the handle of an old one, so there it counts for nothing.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library wraps name_to_handle_at")]
+fn handle(file: &File) -> Option<u64> {
+    use std::{
+        ffi::{c_char, c_int},
+        os::fd::AsRawFd,
+    };
+    /// Its length, its type, and up to 128 bytes.
+    type Handle = [u32; 34];
+    const FUSE: rustix::fs::FsWord = 0x6573_5546;
+    const AT_EMPTY_PATH: c_int = 0x1000;
+    unsafe extern "C" {
+        fn name_to_handle_at(
+            file: c_int,
+            path: *const c_char,
+            handle: &mut Handle,
+            mount: &mut c_int,
+            flags: c_int,
+        ) -> c_int;
+    }
+    rustix::fs::fstatfs(file).ok().filter(|it| it.f_type != FUSE)?;
+    let mut handle: Handle = [0; _];
+    handle[0] = 128;
+    // SAFETY: the kernel writes no more bytes than the length allows, and keeps no pointer.
+    let failed = unsafe {
+        name_to_handle_at(file.as_raw_fd(), c"".as_ptr(), &mut handle, &mut 0, AT_EMPTY_PATH)
+    };
+    let mix = |hash: u64, word: &u32| (hash ^ u64::from(*word)).wrapping_mul(0x0100_0000_01b3);
+    (failed == 0).then(|| handle.iter().fold(0, mix))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn handle(_: &File) -> Option<u64> {
+    None
 }
 
 #[cfg(target_os = "linux")]
