@@ -17,7 +17,7 @@ Afterwards the peer says that the key may have been shared until then, so the pr
 - Leases on the disk would spare the wait after a plain restart. But an old disk would name the wrong holder.
 
 **Cost.** A process that needs a restarted peer for its quorum waits until that peer is 5.25 s old, or 12.1 s among 300. So does a chain whose validators all restart together.
-A join beside a running quorum does not wait. Nor do founders: a validator that finds a chain without a block sets no bit, so twins are not kept apart by peers that restart before the first block.
+A join beside a running quorum does not wait. Nor do founders: a validator that finds a chain without a block sets no bit, [unless it has restarted](bug-restarted-founder-forgot-its-lease.md).
 
 **Tests.** `peers_that_restart_let_twins_conflict_only_if_they_take_themselves_to_owe_no_lease` has the old rule and the new one.
 `a_peer_that_has_restarted_says_so_while_a_holder_that_it_has_forgotten_may_sign` and `a_peer_that_may_owe_a_lease_helps_to_keep_tenure_and_not_to_gain_it` cover the two sides, and `no_process_begins_to_sign_on_the_word_of_a_peer_whose_forgotten_leases_may_run` real nodes.

@@ -167,7 +167,7 @@ impl Inquirer {
                 self.record_age(&peer, age_ms);
                 let (ago, now) = (Duration::from_millis(ago_ms), clock::now());
                 let (loss, members) = (self.links.last_loss(&peer), self.members());
-                grants.is_founder = self.guard.is_founder();
+                grants.is_founder = self.guard.is_founder() && self.votes.marks.is_first_start;
                 let may_owe = grants.may_owe(Duration::ZERO, members, now);
                 let (asker, nonce) = Nonce::of_asker(nonce, age_ms, may_owe);
                 if !grants.grant((peer.clone(), asker), loss, members, now) {

@@ -95,7 +95,7 @@ impl Nonce {
 pub(super) struct Grants<K> {
     /// An earlier process may have given any lease until then.
     started: Instant,
-    /// Whether this process has caught up with a chain that has no block. Founders need not wait for each other.
+    /// Whether this is the first process of its disk, on a chain that has no block. Founders need not wait for each other.
     pub is_founder: bool,
     keys: BTreeMap<K, Grant>,
 }

@@ -74,6 +74,8 @@ fn create(disk: &dyn Disk, names: &[&str]) -> io::Result<()> {
 /// Each change blocks, and is durable on return.
 pub(crate) struct Marks {
     disk: Arc<dyn Disk>,
+    /// Whether consensus had never run on this disk.
+    pub is_first_start: bool,
     /// Whether [`BLANK`] was there at the start.
     was_blank: bool,
     was_damaged: bool,
@@ -93,6 +95,7 @@ impl Marks {
         let was_damaged = was_blank && has(DAMAGED);
         Ok(Self {
             disk,
+            is_first_start: highest.is_none(),
             was_blank,
             was_damaged,
             suspects_loss: false.into(),
