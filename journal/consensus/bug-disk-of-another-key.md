@@ -10,6 +10,6 @@
 It also moves the log of votes into a folder: with another key of the same set, the engine panicked on replaying them, before this fix too.
 
 **Cost.** After a rotation of its key, a validator counts as having lost its disk until it votes, since no node can tell that a key is unused. So keys must be rotated one at a time.
-Data of an earlier release names no key, and is believed at its first start.
+Data of an earlier release names no key, and [was believed at its first start](bug-earlier-home-took-any-key.md).
 
 **Test.** `a_disk_vouches_for_no_votes_of_another_key` fails without the fix.

@@ -7,4 +7,4 @@
 **Why no fix is possible.** The note stands still during the rollback, so the snapshot and the current disk are both ahead of it. Had the nodes crashed at the snapshot, it would be the right disk.
 Taking every disk that is ahead for lost would halt a chain that upgrades all at once, or whose notes lag after a power cut.
 
-**Test.** It has none of its own. `primaries_that_were_away_while_their_keys_signed_do_not_take_the_chain_back` is the expected failure for a disk beside a note that is no newer.
+**Test.** `a_snapshot_from_the_time_of_a_rollback_is_short` is expected to fail. It is also the proof: it first demands that the very bytes of the snapshot pass, beside the same note.

@@ -14,6 +14,6 @@ The vote does not wait for the note's sync. A view would then take five syncs in
 
 **Cost.** One renaming for each vote, and up to one sync that nothing waits for. A home whose disk hangs now holds votes up, even if `data/` is elsewhere.
 
-**What is left.** A snapshot that lacks only the very last vote passes if the power failed before its note was synced.
+**Later.** A power cut could undo the last notes, so [the vote now waits](bug-power-cut-undid-the-note.md) after all.
 
 **Test.** `a_snapshot_that_lacks_one_vote_is_short_whatever_was_started_meanwhile`. It tests the new count, so it cannot run on the earlier code.

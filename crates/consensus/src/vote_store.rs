@@ -14,6 +14,7 @@ pub mod fuzzing;
 mod log;
 mod marks;
 mod pages;
+mod signer;
 #[cfg(test)]
 mod tests;
 mod view_files;
@@ -41,6 +42,7 @@ use self::{
 pub use self::{
     count::VoteCount,
     marks::{BLANK, MARKS_FOLDER, mark_damaged, mark_last_vote, mark_restored},
+    signer::has_signed_last_vote,
 };
 pub(crate) use self::{marks::Marks, pages::PAGE};
 use crate::{
@@ -107,8 +109,8 @@ impl VoteStore {
     }
 
     /// Has each vote [counted](count).
-    pub fn counted(self, count: Option<VoteCount>) -> io::Result<Self> {
-        Ok(Self { counter: count.map(Counter::start).transpose()?.into(), ..self })
+    pub fn counted(self, count: Option<VoteCount>) -> Self {
+        Self { counter: count.map(Counter::start).into(), ..self }
     }
 
     /// Decides whether the disk counts as blank. No vote up to the round `decided` is needed any more,

@@ -124,3 +124,17 @@ fn the_state_that_an_earlier_build_kept_from_before_a_jump_brings_back_all_other
     (0..4).for_each(|node| drop(shell.ok(&format!("db reset --force --home net/node{node}"))));
     assert_goes_on_and_is_sealed(&shell, 5);
 }
+
+#[test]
+fn the_votes_of_format_2_are_put_away_under_another_key_and_come_back_to_their_own() {
+    let (_ports, shell) = unsealed_network();
+    let (file, votes) = ("net/node0/node.key", shell.path("net/node0/data/consensus"));
+    let away = votes.join(format!("key-{}.votes/votes-0", "0".repeat(64)));
+    for (key, is_away) in [(shell.read("net/node1/node.key"), true), (shell.read(file), false)] {
+        shell.write(file, key);
+        let node = shell.start_node("net/node0", "");
+        shell.await_status("net/node0", |it| it["connected_validators"] == 0);
+        assert!(node.stop(Signal::TERM).success());
+        assert_eq!(away.exists(), is_away);
+    }
+}

@@ -190,27 +190,34 @@ fn start_says_restored(shell: &Shell, node: u16) -> bool {
     shell.read(&format!("{home}.log")).contains("copied or restored")
 }
 
+/// Four nodes on a file system without birth times, which `has` `GENERATIONS`, `HANDLES` or `NEITHER`.
+fn without_birth_times(has: &str) -> Shell {
+    let mut shell = Shell::with_testnet("--copy-state");
+    let code = format!("#define {has}\n{}", include_str!("no_birth_times.c"));
+    crate::slow_disk::preload(&mut shell, &code);
+    shell
+}
+
 #[test]
 fn without_birth_times_a_running_nodes_copy_is_noticed_and_a_change_of_owner_is_no_copy() {
-    const NO_BIRTH_TIMES: &str = r#"
-        #include <linux/stat.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
-            int failed = syscall(SYS_statx, folder, path, flags, mask, found);
-            if (!failed) found->stx_mask &= ~STATX_BTIME;
-            return failed;
-        }
-        // Not every file system has generations. The birth time that is hidden above will do as one.
-        int ioctl(int file, unsigned long request, unsigned *answer) {
-            struct statx found;
-            if ((request & 0xffff) != 0x7601) return syscall(SYS_ioctl, file, request, answer);
-            int failed = syscall(SYS_statx, file, "", 0x1000, STATX_BTIME, &found);
-            *answer = found.stx_btime.tv_sec ^ found.stx_btime.tv_nsec;
-            return failed;
-        }"#;
-    let mut shell = Shell::with_testnet("--copy-state");
-    crate::slow_disk::preload(&mut shell, NO_BIRTH_TIMES);
+    tells_a_copy_from_a_change_of_owner(without_birth_times("GENERATIONS"));
+}
+
+#[test]
+fn with_only_file_handles_a_running_nodes_copy_is_noticed_and_a_change_of_owner_is_no_copy() {
+    tells_a_copy_from_a_change_of_owner(without_birth_times("HANDLES"));
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the change of owner")]
+fn a_change_of_owner_is_no_copy_where_files_have_no_identity() {
+    let shell = without_birth_times("NEITHER");
+    assert_eq!([(); 2].map(|()| start_says_restored(&shell, 3)), [false; 2]);
+    assert_survives_a_change_of_owner(&shell);
+}
+
+fn tells_a_copy_from_a_change_of_owner(shell: Shell) {
     let back_up = "until cp -a data/consensus backup; do rm -r backup; done";
     run_after(&shell, || in_homes(&shell, 2..4, back_up));
     // As `rsync` does, this leaves the stamps of the start alone.
@@ -218,8 +225,12 @@ fn without_birth_times_a_running_nodes_copy_is_noticed_and_a_change_of_owner_is_
     in_homes(&shell, 2..4, "rm -r trust data/consensus/vote* && cp -a backup/. data/consensus");
     // One copy in 4,093 passes by chance.
     assert_ne!([2, 3].map(|node| start_says_restored(&shell, node)), [false; 2], "the copies");
-    in_homes(&shell, [3], "chown -R $(id -u) . && chmod -R u+w .");
-    assert!(!start_says_restored(&shell, 3), "the change of owner");
+    assert_survives_a_change_of_owner(&shell);
+}
+
+fn assert_survives_a_change_of_owner(shell: &Shell) {
+    in_homes(shell, [3], "chown -R $(id -u) . && chmod -R u+w .");
+    assert!(!start_says_restored(shell, 3), "the change of owner");
 }
 
 #[test]
@@ -318,4 +329,53 @@ fn a_start_with_a_wrong_key_costs_a_sound_disk_nothing_and_leaves_a_blank_one_bl
         assert_eq!(mark.exists(), node >= 2, "node {node}");
     }
     run_for_a_while(&shell);
+}
+
+/// Earlier releases named no key in the data.
+#[test]
+fn votes_that_name_no_key_count_only_for_the_one_that_signed_them() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    in_homes(&shell, 0..4, "rm data/*/key-*");
+    assert!(!start_says_restored(&shell, 0), "its own key");
+    in_homes(&shell, 1..4, "mv node.key own && cp ../node0/node.key .");
+    assert!((1..4).all(|node| start_says_restored(&shell, node)), "another key");
+    in_homes(&shell, 1..4, "mv own node.key");
+    run_for_a_while(&shell);
+}
+
+/// A power cut would undo that note, and a snapshot without the vote would pass.
+#[test]
+fn no_vote_leaves_before_its_note_on_another_disk_is_durable() {
+    const HOME_APART: &str = r#"
+        #include <linux/stat.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+            int failed = syscall(SYS_statx, folder, path, flags, mask, found);
+            if (!failed && path && strstr(path, "/trust")) found->stx_dev_minor++;
+            return failed;
+        }
+        int fsync(int file) {
+            char link[32], path[4096] = {0};
+            sprintf(link, "/proc/self/fd/%d", file);
+            int length = readlink(link, path, sizeof path - 1);
+            while (length > 6 && !strcmp(path + length - 6, "/trust") && !access("gate", F_OK))
+                usleep(10000);
+            return syscall(SYS_fsync, file);
+        }"#;
+    let mut shell = Shell::with_testnet("--copy-state");
+    let _others = [1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let _node = start_with(&mut shell, HOME_APART, "net/node0", "");
+    shell.await_status("net/node1", |it| it["height"].as_u64() > Some(2));
+    shell.write("gate", "");
+    let limit = shell.get(1, "/v1/status").1["height"].as_u64().map(|it| it + 8);
+    shell.await_status("net/node1", |it| {
+        assert!(it["height"].as_u64() <= limit, "it votes on");
+        it["block_age_ms"].as_u64() > Some(5000)
+    });
+    std::fs::remove_file(shell.path("gate")).unwrap();
+    shell.await_status("net/node1", |it| it["height"].as_u64() > limit);
 }

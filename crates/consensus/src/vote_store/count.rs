@@ -5,15 +5,13 @@
 //! votes is lifted above the note, and a later one that is put in its place is still held against the note.
 //!
 //! The name `voted-N` counts the first vote of each process, and each that does not lengthen the log. The note has N
-//! and the log's [`Reach`], so most votes need no sync but the log's.
+//! and the log's [`Reach`], so most votes need no sync on their disk but the log's.
 
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::PathBuf,
-    sync::mpsc::{SyncSender, sync_channel},
-    thread,
 };
 
 use kestrel_disk::{Disk, Folder};
@@ -61,6 +59,13 @@ impl VoteCount {
         self.disk.all()?.pop().max(above_note).map_or(Ok(()), |count| self.disk.set(count))
     }
 
+    fn note(&self, place: u128) -> io::Result<()> {
+        self.note.set(place)?;
+        // A snapshot of one file system has the note too, so there it is not worth a sync.
+        let device = |it: &Number| fs::metadata(&it.folder).map(|it| it.dev()).ok();
+        if device(&self.note) == device(&self.disk) { Ok(()) } else { self.note.sync() }
+    }
+
     /// The node has noted nothing in a folder that it may not list.
     fn noted(&self) -> io::Result<Option<u128>> {
         match self.note.all() {
@@ -79,21 +84,13 @@ pub(super) struct Counter {
     places: VoteCount,
     /// `None` unless this run has made it durable.
     count: Option<u128>,
-    sync_note: SyncSender<()>,
 }
 
 impl Counter {
     /// Call it before a new log is begun.
-    pub fn start(places: VoteCount) -> io::Result<Self> {
+    pub fn start(places: VoteCount) -> Self {
         let _ = places.level();
-        let ((sync_note, wanted), VoteCount { disk, note }) = (sync_channel(1), places.clone());
-        // A snapshot of one file system has the note too, so there it is not worth a sync.
-        let device = |it: &Number| fs::metadata(&it.folder).map(|it| it.dev()).ok();
-        thread::Builder::new().name("vote-note".into()).spawn(move || {
-            let apart = wanted.iter().filter(|()| device(&note) != device(&disk));
-            apart.for_each(|()| drop(note.sync()));
-        })?;
-        Ok(Self { places, count: None, sync_note })
+        Self { places, count: None }
     }
 
     /// Notes the vote that `save` makes durable, which returns the log's reach, and `lengthens` it or not.
@@ -109,9 +106,8 @@ impl Counter {
         };
         self.count = count.as_ref().ok().copied();
         // No power cut may leave the note ahead of the disk.
-        match count.and_then(|count| self.places.note.set(place(count, reach))) {
-            Ok(()) => _ = self.sync_note.try_send(()),
-            Err(error) => tracing::debug!(%error, "cannot note a vote in the home"),
+        if let Err(error) = count.and_then(|count| self.places.note(place(count, reach))) {
+            tracing::debug!(%error, "cannot note a vote in the home");
         }
         Ok(())
     }
@@ -198,7 +194,7 @@ mod tests {
             let was_short = count.is_short().unwrap();
             count.level().unwrap();
             let store = VoteStore::open(&count.disk.folder).unwrap();
-            let store = Arc::new(store.counted(Some(count.clone())).unwrap());
+            let store = Arc::new(store.counted(Some(count.clone())));
             store.settle(None, async {}).await.unwrap();
             for vote in 0..votes {
                 store.put(round, vec![vote as u8; 100].into()).await.unwrap();
@@ -208,6 +204,24 @@ mod tests {
             }
             was_short
         }
+    }
+
+    /// Expected to fail: see `docs/known-issues.md`. `441817a2` logs its votes, and does not count them.
+    #[tokio::test]
+    #[should_panic(expected = "the snapshot passes")]
+    async fn a_snapshot_from_the_time_of_a_rollback_is_short() {
+        let home = Home::new();
+        home.start(1).await;
+        let earlier = Arc::new(VoteStore::open(&home.1.disk.folder).unwrap());
+        earlier.settle(None, async {}).await.unwrap();
+        for (view, script) in [(8, "cp -a votes snapshot"), (9, "true")] {
+            let round = Round::new(Epoch::zero(), View::new(view));
+            earlier.put(round, vec![1; 100].into()).await.unwrap();
+            home.run(script);
+            assert!(!home.1.is_short().unwrap(), "a sound disk is short");
+        }
+        home.run("rm -r votes && mv snapshot votes");
+        assert!(home.start(0).await, "the snapshot passes");
     }
 
     #[tokio::test]

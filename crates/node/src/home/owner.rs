@@ -12,7 +12,7 @@ use std::{
 };
 
 use kestrel_chain::{BLANK_FILE, durable::sync_folder};
-use kestrel_consensus::{BLANK, MARKS_FOLDER};
+use kestrel_consensus::{BLANK, MARKS_FOLDER, has_signed_last_vote};
 use kestrel_ledger::MeshKey;
 
 use super::{
@@ -23,10 +23,30 @@ use super::{
 const OWNER: &str = "key-";
 /// Beside the votes that were put away, it says that the disk was not blank for their key.
 const SOUND: &str = "sound";
+/// Stands for the signer of votes that name no key, and are not this key's.
+const UNKNOWN: MeshKey = MeshKey([0; 32]);
 
 impl Home {
+    /// Earlier releases named no key, so there the signatures tell whether the votes are this one's.
+    fn recognise_votes(&self) -> io::Result<()> {
+        let (votes, key) = (self.consensus_dir(), self.key.mesh_key());
+        let is_own = |it: &Path| has_signed_last_vote(it, &self.key, self.genesis.chain_id());
+        let [unknown, own] = [UNKNOWN, key].map(|it| votes.join(format!("{OWNER}{it}.votes")));
+        let files = list_if_there(&votes)?;
+        if files.iter().all(|it| named_key(it).is_none()) && is_own(&votes) == Some(false) {
+            File::create(unknown.with_extension(""))?;
+        } else if files.contains(&unknown)
+            && !files.contains(&own)
+            && is_own(&unknown) == Some(true)
+        {
+            fs::rename(unknown, own)?;
+        }
+        Ok(())
+    }
+
     /// Whether the disk must be marked as blank for this key's sake. Nothing is given back if it `is_restored`.
     pub(super) fn change_owner(&self, is_restored: bool) -> io::Result<bool> {
+        self.recognise_votes()?;
         let (chain, votes, key) = (self.chain_dir(), self.consensus_dir(), self.key.mesh_key());
         let blanks = [votes.join(MARKS_FOLDER).join(BLANK), chain.join(BLANK_FILE)];
         let owner = [others(&chain, &key)?, others(&votes, &key)?].concat().pop();
@@ -75,13 +95,14 @@ pub(super) fn name(folder: &Path, key: &MeshKey) -> io::Result<()> {
 fn move_votes(folder: &Path, away: &Path) -> io::Result<()> {
     let files = list_if_there(folder)?;
     let names = files.iter().filter_map(|it| it.file_name()?.to_str());
-    names.filter(|name| name.starts_with("votes.")).try_for_each(|name| {
+    // Data format 2 has them in folders.
+    let starts = ["votes.", "votes-", "copy-of-votes-"];
+    names.filter(|name| starts.iter().any(|it| name.starts_with(it))).try_for_each(|name| {
         fs::create_dir_all(away)?;
         fs::rename(folder.join(name), away.join(name))
     })
 }
 
-/// A folder that names no key is believed, since earlier releases named none.
 fn others(folder: &Path, own: &MeshKey) -> io::Result<Vec<PathBuf>> {
     let files = list_if_there(folder)?.into_iter();
     Ok(files.filter(|file| named_key(file).is_some_and(|it| it != *own)).collect())
