@@ -14,3 +14,4 @@ Standbys that had never signed refused.
 **What is left.** A primary that was down or cut off for all the time that its twin signed cannot know. It is an old disk, and should come back as a standby.
 
 **Test.** In `standbys_that_have_once_signed_do_not_take_the_chain_back`, the three went on voting without the fix.
+A review later suspected that a twin which had only stood aside still passed. It does not: `the_disk_of_a_twin_that_has_stood_aside_counts_as_lost` passed unchanged.

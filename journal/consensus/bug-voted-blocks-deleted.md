@@ -35,3 +35,6 @@ that it is final.
 `crates/consensus/tests/cluster` fails if a validator votes for a block that it has not kept. In the scenario
 `voters-away` the voters return with the files of consensus stuck, so that consensus cannot happen to deliver the blocks
 first. Each of these failed with its part of the fix taken out.
+
+**Later.** A review suspected a loss because `save_skipped` looks only 64 heights down. There is none. That window moves down with each block, and the chain archives
+from `voted/` at any depth without consensus. `a_long_run_of_voted_blocks_is_archived_after_a_restart_however_far_below_the_tip` passed unchanged.

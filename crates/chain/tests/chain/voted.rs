@@ -59,6 +59,20 @@ async fn a_voted_block_stays_while_its_height_is_missing_and_goes_once_it_is_hel
     eventually(async || voted_files(&node) == 0).await;
 }
 
+/// Consensus hands over nothing that lies so far below the blocks that the archive has.
+#[tokio::test]
+async fn a_long_run_of_voted_blocks_is_archived_after_a_restart_however_far_below_the_tip() {
+    let mut world = World::new();
+    let tips = world.grow(150).to_vec();
+    let voter = world.start(FOLLOWER, Options::default());
+    for tip in &tips[..75] {
+        voter.chain.keep_voted(tip.block.clone()).await.unwrap();
+    }
+    voter.add(&tips[75..]).await;
+    let voter = world.start(FOLLOWER, Options { dir: Some(voter.stop()), ..Options::default() });
+    eventually(async || !voter.chain.lacks_any(1..=150).await).await;
+}
+
 #[tokio::test]
 async fn a_voter_that_learns_only_the_header_of_its_block_makes_the_block_its_tip() {
     let mut world = World::new();

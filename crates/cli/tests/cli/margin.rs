@@ -59,3 +59,21 @@ fn a_removal_is_refused_if_it_would_leave_a_quorum_with_a_broken_link() {
     drop(fifth);
     shell.fails(&removal(&shell), "lacks a link to another");
 }
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[cfg(feature = "adversary")]
+#[should_panic(expected = "the gate has halted the chain")]
+fn a_stop_that_the_gate_allows_beside_a_liar_does_not_halt_the_chain() {
+    let shell = Shell::with_testnet("--copy-state");
+    let _liar = shell.start_node(&home(3), "--misbehave stall_finality");
+    let [_one, _two, leaving] = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    if shell.output("wait --for safe-to-stop --timeout 2m --home net/node2").status.success() {
+        drop(leaving);
+    }
+    let goal = shell.get(0, "/v1/status").1["height"].as_u64().map(|it| it + 10);
+    shell.await_status(&home(0), |it| {
+        assert!(it["block_age_ms"].as_u64() < Some(15_000), "the gate has halted the chain");
+        it["height"].as_u64() > goal
+    });
+}

@@ -1,6 +1,10 @@
 //! A machine that wakes from suspension before its link does.
 
-use std::{fs::File, thread, time::Duration};
+use std::{
+    fs::File,
+    thread,
+    time::{Duration, Instant},
+};
 
 use rustix::process::Signal;
 
@@ -57,4 +61,24 @@ fn a_validator_that_wakes_counts_on_none_of_its_leases() {
         }
     });
     shell.await_status("net/node3", |it| it["voting"] == true);
+}
+
+/// Expected to fail: see `docs/known-issues.md`. On a busy machine the lease may run out anyway, so it is tried again.
+#[test]
+#[should_panic(expected = "it answers as if no time had passed")]
+fn a_node_refuses_after_a_pause_that_no_clock_shows() {
+    let (shell, node) = wake_after(0, "");
+    let hidden = File::create(shell.path("hidden")).unwrap();
+    for _ in 1..=10 {
+        let validators = start_validators(&shell);
+        shell.await_status("net/node0", |it| it["voting"] == true);
+        eventually(|| shell.get(4, QUERY).0 == 200);
+        node.signal(Signal::STOP);
+        let paused = Instant::now();
+        thread::sleep(Duration::from_millis(9500));
+        drop(validators);
+        hidden.set_len(hidden.metadata().unwrap().len() + paused.elapsed().as_secs()).unwrap();
+        node.signal(Signal::CONT);
+        assert_eq!(shell.get(4, QUERY).0, 503, "it answers as if no time had passed");
+    }
 }

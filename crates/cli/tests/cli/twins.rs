@@ -340,3 +340,33 @@ fn no_process_begins_to_sign_on_the_word_of_a_peer_whose_forgotten_leases_may_ru
     eventually(|| scene.says(0, "voting"));
     assert!(restarted.elapsed().as_secs() >= 5);
 }
+
+/// Its first process may have given a lease to a twin of another founder.
+#[test]
+fn no_founder_begins_to_sign_on_the_word_of_one_that_has_just_restarted() {
+    let shell = Shell::with_testnet("--copy-state");
+    let [_stays, first] = [0, 1].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status(&home(1), |it| it["connected_validators"] == 1);
+    first.stop(Signal::KILL);
+    let _third = shell.start_node(&home(2), "");
+    shell.await_status(&home(2), |it| it["connected_validators"] == 1);
+    let restarted = Instant::now();
+    let _second = shell.start_node(&home(1), "");
+    eventually(|| shell.get(0, "/v1/status").1["voting"] == true);
+    assert!(restarted.elapsed().as_secs() >= 5);
+}
+
+#[test]
+fn the_disk_of_a_twin_that_has_stood_aside_counts_as_lost() {
+    let mut scene = Scene::new();
+    let blank = scene.shell.path("net/node3/data/consensus/marks/626c616e6b");
+    scene.stop(3, Signal::TERM);
+    assert!(!blank.exists());
+    scene.start(4, "");
+    scene.await_vote(4);
+    scene.start(3, "");
+    eventually(|| blank.exists());
+    scene.await_vote(4);
+    scene.stop(3, Signal::KILL);
+    assert!(blank.exists());
+}

@@ -55,6 +55,28 @@ fn junk_from_one_address_or_many_holds_up_no_busy_client() {
     }
 }
 
+/// Client 2 sends 100 valid transfers, after each of these has sent 20 of junk.
+fn assert_no_wait_behind(strangers: impl Iterator<Item = u8>) {
+    let mut pool = Pool::new(Config::default());
+    strangers.zip(1000..).for_each(|(client, sender)| pool.send(client, &junk(sender, 20)));
+    pool.send(2, &valid(0..100));
+    assert_eq!(pool.serve(), 100, "it waits behind junk");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "it waits behind junk")]
+fn junk_from_hundreds_of_addresses_holds_up_no_new_client() {
+    assert_no_wait_behind(10..210);
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "it waits behind junk")]
+fn junk_holds_up_no_client_behind_the_same_address() {
+    assert_no_wait_behind(std::iter::repeat_n(2, 200));
+}
+
 #[test]
 fn junk_from_an_address_that_also_sends_valid_transfers_holds_up_no_busy_client() {
     let mut pool = Pool::new(Config::default());
