@@ -40,6 +40,7 @@
 - [Copies of whole homes that never ran can begin the chain again](bug-copies-of-new-homes.md). Open, and no rule in the nodes can close it.
 - [A running validator's copy, put back in place, forked the chain](bug-copy-of-a-running-node.md). A backup of a running node had the same stamp as its data, so copying it back changed nothing that a start looks at.
 - [One validator's disk vouched for another's votes](bug-disk-of-another-key.md). Nothing in `data/` said whose votes it had, so a retired validator's home passed for a good disk of any key.
+- [A home of an earlier release vouched for any key](bug-earlier-home-took-any-key.md). Such data names no key, and was believed at its first start.
 - [One start on an empty disk hid an old snapshot](bug-empty-start-dropped-the-note.md). A start deleted the home's note of its last vote if its disk lacked that vote.
 - [A power cut just after an epoch was marked halted the chain](bug-epoch-marked-early.md). A validator marks an epoch, and starts its engine, only once the last block of the epoch before is synced in its archive.
 - [A failed `stat` hid that data was copied](bug-failed-stat-hid-a-copy.md). An error counted as "no stamp", and the same start then replaced the evidence.
@@ -68,7 +69,9 @@
 - [Old data passed once its successor was deleted](bug-old-data-moved-back.md). Data that was moved back, or copied before its first start, had nothing to be compared with.
 - [A file of old blocks that could not be deleted ended every start](bug-old-file-that-cannot-be-deleted.md). With `history_blocks`, the failure to delete an old file was reported as the failure to write a new block.
 - [A cut in one direction let two processes sign with one key](bug-one-way-cut-between-twins.md). A process kept tenure while bytes arrived, though its peers no longer heard it and had gone to its twin.
+- [A snapshot that lacked one vote passed after a power cut](bug-power-cut-undid-the-note.md). A vote left before its note was synced.
 - [A primary that was away while its twin signed passes for a good disk](bug-primary-that-was-away.md). Open, and no rule in the nodes can close it.
+- [A founder that restarted before the first block gave a second lease](bug-restarted-founder-forgot-its-lease.md). Every process that found a chain without a block took itself to owe no lease.
 - [A peer that restarted gave a second lease](bug-restarted-peer-forgot-its-lease.md). A validator forgot its leases at a restart, and at once helped another process with that key to tenure.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
 - [After three failovers at once, nothing said why the chain stood](bug-silent-halt-after-failovers.md). The halt was right, but the warning by which the runbook finds its recipe never came.
@@ -77,6 +80,7 @@
 - [Old votes passed beside a current home](bug-snapshot-beside-a-current-home.md). The note in `trust/` had only the number of a start, and was held only against the blocks.
 - [A snapshot from the time of a rollback goes unnoticed](bug-snapshot-during-a-rollback.md). Open, and no rule in this build can close it.
 - [A snapshot from just before a crash passed for the current disk](bug-snapshot-of-the-last-view.md). The home's note followed the votes by a block or two, named only a round, and was never synced.
+- [On NFS, `chown` passed for a copy, and a copy for the original](bug-stamps-on-nfs.md). NFS may show neither birth times nor generations.
 - [Without birth times, `chown` passed for a copy, and a copy for the original](bug-stamps-without-birth-times.md). The time of an inode's last change stood in for its birth, and the stamp of each vote did nothing.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.

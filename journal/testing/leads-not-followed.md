@@ -11,7 +11,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | Lead | Basis | To try |
 |---|---|---|
 | An earlier `kestrel send` that rewrites a key's record probably drops `earlier`, and the tickets with it | Read | Kill a payment of this build, pay with `441817a2`, and resume by the ticket |
-| A validator's disk may pass for a good one if it is that of a twin that stood aside | Other old disks did | Restart a quorum so, cut off from the rest |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
 ## Seen, and not explained
@@ -53,7 +52,6 @@ These are older. A later pass explains none of them.
 - Setting a lost `data/` aside drops its links to sound disks, and so any mark of a safety violation behind them. This was read, and not run.
 - After read errors at a start, `regain_tip` may take a tip from below the checkpoint. This was read, and not run.
 - Among 22 validators on three busy cores, three new blocks took 19 to 36 s after twelve were killed or paused, four times. No run on idle cores was made.
-- `save_skipped` in `consensus/src/engine/epochs.rs` looks only 64 heights down. A kill just as more blocks than that become final at once is untried.
 - A request of about 3 MB gives a client a broken pipe, and no readable 413.
 
 ## Not tried by the testers
