@@ -9,6 +9,9 @@
 //!   not do, since it also waits for lost packets and for its connection's congestion window.
 //!   A chunk takes up the bytes that it is expected to have, and is split if those are too many.
 //!   A queue that others keep full still leaves the fill [`LEAST_SHARE`] of what arrives.
+//! - **Other limits on the way.** Chunks that wait at one peer's link, disk or connection show in no median of probes,
+//!   and flood this node's link once that limit gives way. So the window reaches a new height only while chunks
+//!   wait little longer than they did before. A wait that stays, as for lost packets, becomes the usual one.
 //! - **Cores and disk.** Chunks that have come take turns in the fill's [`Job`]. No more are asked
 //!   for while too many are waiting for theirs.
 
@@ -19,9 +22,9 @@ use std::time::{Duration, Instant};
 use kestrel_work::Job;
 
 use crate::params::congestion::{
-    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, LEAST_RATE, LEAST_SHARE,
+    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, FULL, LATELY, LEAST_RATE, LEAST_SHARE,
     LONGEST_LATENCY, MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES,
-    SLACK, SLOW_START, TARGET_QUEUE,
+    SLACK, SLOW_START, TARGET_QUEUE, USUAL_WAIT_GROWS,
 };
 
 /// The chunks that have been asked for and are not yet stored.
@@ -39,19 +42,24 @@ pub(super) struct InFlight {
 pub(super) struct Congestion {
     /// In bytes, as far as the queue allows.
     window: f64,
+    largest_window: f64,
     /// The bytes a second that the whole node is receiving.
     pub link_rate: f64,
     has_met_queue: bool,
     /// From asking to having, smoothed over all peers.
     latency: Duration,
+    /// The part of that beyond each peer's round trip.
+    wait: Duration,
+    /// The least of that, which creeps up, and as of when.
+    usual_wait: Option<(Duration, Instant)>,
     queued: VecDeque<Duration>,
     next_send: Option<Instant>,
     next_probe: Option<Instant>,
     /// When each chunk of the last [`LATELY`] was asked for, and how many of `all_sent` came before it.
     sent: VecDeque<(Instant, f64)>,
     all_sent: f64,
-    /// When the window last held a chunk back. It grows only while it is what limits the rate.
-    last_full: Option<Instant>,
+    /// When the window was last [`FULL`], and with how many bytes. It grows only while it is what limits the rate.
+    last_full: Option<(Instant, f64)>,
     /// Since the last line of the log.
     longest_queue: Duration,
     job: Arc<Job>,
@@ -61,9 +69,12 @@ impl Congestion {
     pub fn new(job: Arc<Job>) -> Self {
         Self {
             window: FIRST_WINDOW,
+            largest_window: FIRST_WINDOW,
             link_rate: 0.0,
             has_met_queue: false,
             latency: FIRST_LATENCY,
+            wait: FIRST_LATENCY,
+            usual_wait: None,
             queued: VecDeque::new(),
             next_send: None,
             next_probe: None,
@@ -105,8 +116,8 @@ impl Congestion {
         if flights.backlog as f64 >= room || flights.chunks >= MAX_IN_FLIGHT {
             return false;
         }
-        if flights.on_network >= 0.75 * self.window {
-            self.last_full = Some(now);
+        if flights.on_network >= FULL * self.window {
+            self.last_full = Some((now, flights.on_network));
         }
         flights.bytes < self.window() && self.paced_until(now).is_none()
     }
@@ -151,6 +162,13 @@ impl Congestion {
         self.queued.push_back(queued);
     }
 
+    /// A chunk took so much longer than its peer's best round trip.
+    pub fn waited(&mut self, now: Instant, wait: Duration) {
+        self.wait = (7 * self.wait + wait.min(self.patience())) / 8;
+        let crept = |(usual, at): (Duration, Instant)| usual + (now - at).mul_f64(USUAL_WAIT_GROWS);
+        self.usual_wait = Some((self.usual_wait.map_or(self.wait, crept).min(self.wait), now));
+    }
+
     /// A chunk came after `latency`. It was `expected` to have so many bytes, and had `bytes`.
     pub fn arrived(&mut self, now: Instant, latency: Duration, expected: f64, bytes: f64) {
         let latency = latency.min(self.patience());
@@ -166,10 +184,19 @@ impl Congestion {
         let gain = if self.has_met_queue { gain } else { gain.max(SLOW_START) };
         // A short queue shows room only if the window was really used. Peers that lack most of
         // what is asked for answer at once with next to nothing.
-        let was_full = self.last_full.is_some_and(|at| now < at + 2 * self.latency);
+        let was_full = self.last_full.is_some_and(|(at, _)| now < at + 2 * self.latency);
         if gain < 0.0 || (was_full && bytes >= expected / 2.0) {
-            self.window = (self.window + gain * bytes.min(expected)).clamp(MIN_WINDOW, MAX_WINDOW);
+            let most = self.ceiling();
+            self.window = (self.window + gain * bytes.min(expected)).clamp(MIN_WINDOW, most);
+            self.largest_window = self.largest_window.max(self.window);
         }
+    }
+
+    /// A window that is unused, or whose chunks wait elsewhere, has shown nothing of this link.
+    fn ceiling(&self) -> f64 {
+        let piles_up = self.usual_wait.is_some_and(|(usual, _)| self.wait > usual + TARGET_QUEUE);
+        let tried = self.last_full.filter(|_| !piles_up).map_or(0.0, |(_, bytes)| bytes);
+        (tried / FULL).clamp(self.largest_window, MAX_WINDOW)
     }
 
     /// Nothing has come for a whole timeout, so the link may be far slower than it seemed.
