@@ -36,8 +36,9 @@
 - [A jump outlived its block in a crash, and the validator could not vote for that block](bug-a-jump-ahead-of-its-block.md). The chain halted although three of four validators were up.
 - [With no complete peer, a fill fetched the same parts again and again](bug-fill-from-sparse-peers.md). An incomplete peer that has failed at a chunk is asked only for the holes that the asker has.
 - [A race took a peer out of the fill for good](bug-fill-leaks-a-place.md). If a chunk failed just after the store had been complete, the fill counted a request against a peer and never sent it.
+- [The fill's window grew into a queue at one peer, and made a vote late](bug-fill-made-a-vote-late.md). As the fill reached a gigabit, its window opened to 24 MB where the path held 9, and one vote took up to 1.1 s.
 - [A jump over one block counted nothing as held](bug-jump-over-one-block.md). An incomplete node that could not execute the one block that it had missed jumped to it, and its `fill` fell to 0.
-- [Leaders that waste their turns keep a joiner off duty](bug-leaders-that-waste-their-turns.md). At first we changed nothing.
+- [Leaders that waste their turns keep a joiner off duty](bug-leaders-that-waste-their-turns.md). A leader whose slices have come to nothing is not read ahead, and has little relayed until it proposes.
 - [Near liars kept a fill from an honest peer for ever](bug-liars-stall-the-fill.md). Peers that hung up on each chunk, or repeated one true reply, were asked again and again while an honest, complete peer was never tried.
 - [Without a quorum, a joiner never became complete](bug-no-completion-without-a-quorum.md). A node now jumps to the state that its one peer serves, whether or not a quorum is in reach.
 - [Offers that brought nothing kept the sweep from a part of the state](bug-offers-starved-the-sweep.md). While the fill has had no supply for 3 s, a scan of the sweep now drops the queued offers first.

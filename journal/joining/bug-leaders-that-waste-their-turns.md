@@ -1,11 +1,10 @@
 # Leaders that waste their turns keep a joiner off duty
 
-> **Partly replaced.** These runs had hints, which have since given way to [slices](../consensus/streaming.md).
-
-- **Decision.** At first we changed nothing. [Reads on a leader's word are now bounded](#with-slices). Neither skipping such leaders nor ignoring their hints put the joiner on duty, and
-  empty blocks get round any rule for whom to skip.
-- **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s.
-- **Status.** Open, and among [the known issues](../../docs/known-issues.md#known-issues).
+- **Decision.** A leader whose slices have come to nothing [is not read ahead](#with-slices), and [has little relayed until it proposes](#relays-hold-back).
+  Neither skipping such leaders nor ignoring their hints had put the joiner on duty.
+- **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s. It now takes 8 s with one seed, and still fails with another.
+- **Status.** [The rest](#what-remains) is still among [the known issues](../../docs/known-issues.md#known-issues).
+  The first runs had hints, which have since given way to [slices](../consensus/streaming.md).
 
 ## How it showed
 
@@ -69,15 +68,32 @@ One run each, with seed 1, on a busy machine:
 | Both rules | Time out and flood | 30 | 13 | 10% | None |
 | Both rules | Only time out | 47 | 1 | 0% | 3.9 s |
 
-The rules were not timed apart. **The scenario still fails.** By calculation, a flood's own bytes take that link 1.5 s: 4.6 MB, twice over, since in a set of seven each validator is sent all pieces.
+The rules were not timed apart. **The scenario still failed.** By calculation, a flood's own bytes take that link 1.5 s: 4.6 MB, twice over, since in a set of seven each validator is sent all pieces.
 The honest blocks after two wasted turns had up to 19,000 keys, which took it over a second more.
-
-Relays could hold back the pieces of a leader in debt until it has proposed. We did not build that. The leader could simply propose its junk, and an honest one on a thin link, whose turn had
-failed once, would then have less time for its next. What would close it is a limit on the size of a block that depends on its leader's record.
 
 **The cost.** An honest leader whose turn of over 4,096 transfers fails is not read ahead in its next turns, until those have carried about as many. Votes on those blocks come later. That was not measured.
 
+## Relays hold back
+
+A joiner cannot refuse what others send it, so the cure is with them. Of a leader in debt, a relay passes on the bytes of 4,096 transfers in a view, and the rest once it has seen the proposal.
+Nobody asks for those pieces before. A joiner knows of no debt and does ask, so it is noted and served with the rest. A flood now costs each link only the leader's own piece, a sixth of what it did.
+
+We had meant to try one window of bytes over all requests for paths. The log showed that this could not help: by then the joiner fetched nothing for the floods. Their pieces alone made its own turns fail, and the block after
+those had up to 11,900 transfers.
+
+On a development build and a busy machine, seed 1 was on duty after 12.9 s while relays still answered the joiner at once, and after 8.1 s with the whole rule. **Seed 2 still fails,** with 60% of votes on time. Each is one run.
+
+**The cost.** An honest leader in debt has most of a large block relayed after its proposal, so its votes come later by a hop and the time for those bytes. That was not measured. Blocks of under 4,096 transfers, as on thin links, are not held.
+No message changes. Relays on an earlier build pass on everything.
+
+## What remains
+
+- **A leader can propose its junk.** All must then receive it, since only the whole block shows that it is invalid. We considered refusing a large block of a leader in debt. But an honest leader on an earlier build knows no such limit, so
+  under a high load it would never pay its debt off. Debts also differ from node to node. And the leader could send valid transfers of its own, which no rule tells from load.
+- **The block after a failed turn holds the load of both,** and is sent at once. In `split-slices.toml`, which had once taken 77 s, the two slices fail most of that leader's turns, and the next block had up to 32,000 transfers. Three of the four slowest votes after
+  duty were on those. In one run of the unfixed `c242aed4`, with 5 million accounts, they took up to 671 ms and duty 5.95 s, so we did not reproduce that miss.
+
 ## The tests
 
-`a_leader_whose_slices_came_to_nothing_is_not_read_again` and `the_reads_for_a_view_that_fails_are_cancelled`, in `consensus/tests/cluster/slices.rs`. Each has a planted bug.
-What remains is a matter of time, which only `scenarios/attacks/leaders-waste.toml` shows.
+`a_leader_whose_slices_came_to_nothing_is_not_read_again`, `the_reads_for_a_view_that_fails_are_cancelled` and `a_joiner_is_spared_the_floods_of_a_leader_that_the_others_know`, in `consensus/tests/cluster/slices.rs`. Each has a planted bug.
+`scenarios/tests/split-slices.toml` has both attacks on real processes, with no limit on time. `a_leader_in_debt_cannot_fill_every_link_by_proposing_its_junk` is expected to fail.

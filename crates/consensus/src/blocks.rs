@@ -15,4 +15,5 @@ pub(crate) mod slices;
 pub(crate) mod start;
 pub(crate) mod store;
 pub(crate) mod stream;
+mod unproven;
 mod uplink;

@@ -8,5 +8,4 @@ pub(crate) mod liveness;
 pub(crate) mod outbox;
 pub(crate) mod review;
 mod sent;
-pub(crate) mod unproven;
 pub(crate) mod waking;

@@ -145,6 +145,11 @@ fn a_joiner_carries_the_quorum_with_the_fill_off() {
 }
 
 #[test]
+fn a_joiner_carries_the_quorum_beside_a_leader_that_splits_its_slices_or_wastes_its_turns() {
+    assert_eq!(run("split-slices").joins().len(), 1);
+}
+
+#[test]
 fn a_joiner_needs_no_true_slices_and_its_own_blocks_have_transfers() {
     const JOINER: u64 = 4;
     let run = run("slices");

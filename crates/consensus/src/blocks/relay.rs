@@ -4,6 +4,7 @@
 //! It does so only if it was drawn for that slice, and to no larger an audience than an honest leader
 //! names, so a faulty leader cannot make everyone upload. Only the present turn and the next have their
 //! slices taken. A few messages for later ones wait, since this node may be the one that is behind.
+//! The pieces of a leader [in debt](super::unproven) wait for its proposal.
 //!
 //! A validator that is still short after a while asks the other relays, and in the end
 //! everyone. So dead or lying relays cost time, as long as a third of them are sound.
@@ -30,7 +31,8 @@ use tokio::{
 use super::{
     pieces::{Audience, Cut, Load, Loads, Message, Piece},
     slices::{Label, MAX_SLICES, Slice, join},
-    stream::{Enough, Stream},
+    stream::{Arrival, Arrivals, Enough, Stream},
+    unproven::Unproven,
     uplink::Uplink,
 };
 use crate::{
@@ -53,6 +55,7 @@ pub(crate) struct Relay<S = Outlet> {
     strategy: Rayon,
     timing: Timing,
     pub uplink: Mutex<Uplink>,
+    pub unproven: Unproven,
     /// The next epoch's roster, from the first sight of a block that ends this one. That block may lose.
     coming: Mutex<Option<Roster>>,
     opened: UnboundedSender<Arc<Stream>>,
@@ -89,6 +92,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
                 strategy,
                 timing,
                 uplink,
+                unproven: Unproven::default(),
                 coming,
                 opened,
                 streams,
@@ -142,7 +146,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     pub fn open(&self, roster: &Roster, round: Round) -> Arc<Stream> {
         let new = || {
             let limit = roster.set.block_limit(&self.genesis);
-            let stream = Arc::new(Stream::new(roster.clone(), round, limit));
+            let is_doubted = self.unproven.is_in_debt(roster.leader(round));
+            let stream = Arc::new(Stream::new(roster.clone(), round, limit, is_doubted));
             let _ = self.opened.send(stream.clone());
             stream
         };
@@ -187,7 +192,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     /// Waits for the block that the leader of `round` has sent. It need not be the one that it proposed.
     pub async fn gather(&self, roster: &Roster, round: Round) -> Option<Block> {
         let stream = self.open(roster, round);
-        stream.arrivals.lock().expect(MAX_SLICES);
+        stream.arrivals.lock().on_proposal();
+        self.pass_on(&mut stream.arrivals.lock());
         self.take_early();
         let mut number = 0;
         while let Slice::Transfers(..) = stream.slice(number).await? {
@@ -219,11 +225,14 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             Message::Piece(piece, audience) => self.take(&stream, peer, piece, audience)?,
             // Each peer gets our piece once at most.
             Message::Want(_, numbers) => {
-                for (number, arrival) in stream.arrivals.lock().each.iter_mut().enumerate() {
-                    if let Some((message, to)) = &mut arrival.passed
-                        && numbers & (1 << number) != 0
-                        && to.insert(peer.clone())
-                    {
+                let mut arrivals = stream.arrivals.lock();
+                let are_held = arrivals.are_held();
+                for (number, arrival) in arrivals.each.iter_mut().enumerate() {
+                    let wanted = arrival.passed.as_mut().filter(|_| numbers & (1 << number) != 0);
+                    let Some((message, to)) = wanted else { continue };
+                    if are_held {
+                        arrival.audience.insert(peer.clone());
+                    } else if to.insert(peer.clone()) {
                         self.send(Recipients::One(peer.clone()), message.clone());
                     }
                 }
@@ -292,12 +301,12 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
                 let is_in =
                     |index: &usize| audience.includes(*index) && !is_left_out(stream, *index);
                 let to = (0..stream.roster.set.len()).filter(is_in);
-                let to = to.map(|index| stream.roster.voters()[index].clone()).collect();
-                let message = to_pass_on();
-                let to = self.send(Recipients::Some(to), message.clone());
-                arrival.passed = Some((message, to.into_iter().collect()));
+                arrival.audience = to.map(|index| stream.roster.voters()[index].clone()).collect();
+                arrival.passed = Some((to_pass_on(), HashSet::new()));
+                self.pass_on(&mut arrivals);
             }
         }
+        let arrival = &mut arrivals.each[number];
         if let Some(enough) = arrival.add(peer.clone(), &piece.load, stream.counts) {
             if let Enough::Whole(_) = enough {
                 arrival.passed = Some((to_pass_on(), HashSet::new()));
@@ -307,6 +316,21 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             tokio::spawn(self.strategy.spawn(label.size as usize, rebuild));
         }
         Ok(())
+    }
+
+    /// Sends this node's pieces to their audiences, unless they must wait for the proposal.
+    fn pass_on(&self, arrivals: &mut Arrivals) {
+        if arrivals.are_held() {
+            return;
+        }
+        for Arrival { passed, audience, .. } in &mut arrivals.each {
+            if let Some((message, have_it)) = passed
+                && let to = Vec::from_iter(audience.drain().filter(|it| !have_it.contains(it)))
+                && !to.is_empty()
+            {
+                have_it.extend(self.send(Recipients::Some(to), message.clone()));
+            }
+        }
     }
 
     fn tick(&self) {

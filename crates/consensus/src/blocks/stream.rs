@@ -18,13 +18,14 @@ use commonware_cryptography::{
 };
 use commonware_parallel::{Sequential, Strategy};
 use commonware_runtime::IoBuf;
-use kestrel_ledger::engine::Coding;
+use kestrel_ledger::{Transfer, engine::Coding};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use super::{
     pieces::{Cut, Load},
     slices::{Label, MAX_SLICES, Slice, most_bytes},
+    unproven::FORGIVEN,
 };
 use crate::{coding::shard_counts, roster::Roster};
 
@@ -36,6 +37,8 @@ type CheckedShard = <Coding as Scheme>::CheckedShard;
 pub(crate) struct Stream {
     pub roster: Roster,
     pub round: Round,
+    /// Whether its leader was [in debt](super::unproven) when it began.
+    pub is_doubted: bool,
     pub(super) counts: Config,
     pub(super) arrivals: Mutex<Arrivals>,
     /// `None` for bytes that are no slice.
@@ -44,6 +47,8 @@ pub(crate) struct Stream {
 
 pub(super) struct Arrivals {
     bytes_left: usize,
+    /// With fewer bytes left, pieces wait for the proposal.
+    reserve: usize,
     pub each: [Arrival; MAX_SLICES as usize],
 }
 
@@ -60,6 +65,8 @@ pub(super) struct Arrival {
     asked: HashSet<PublicKey>,
     /// This node's own piece for those who ask, and who has had it.
     pub passed: Option<(IoBuf, HashSet<PublicKey>)>,
+    /// Who is to get that piece, and has not yet.
+    pub audience: HashSet<PublicKey>,
 }
 
 /// All that it takes to rebuild a slice.
@@ -70,10 +77,13 @@ pub(super) enum Enough {
 
 impl Stream {
     /// Under a `limit` on a block's transfers.
-    pub(super) fn new(roster: Roster, round: Round, limit: usize) -> Self {
-        let arrivals = Arrivals { bytes_left: most_bytes(limit), each: Default::default() };
+    pub(super) fn new(roster: Roster, round: Round, limit: usize, is_doubted: bool) -> Self {
+        let bytes_left = most_bytes(limit);
+        let reserve =
+            if is_doubted { bytes_left.saturating_sub(FORGIVEN * Transfer::SIZE) } else { 0 };
+        let arrivals = Arrivals { bytes_left, reserve, each: Default::default() }.into();
         let counts = shard_counts(&roster.set);
-        Self { roster, round, counts, arrivals: arrivals.into(), slices: Default::default() }
+        Self { roster, round, is_doubted, counts, arrivals, slices: Default::default() }
     }
 
     /// Waits for a slice. `None` if the leader has sent junk in its place, or no view has so many.
@@ -107,7 +117,11 @@ impl Stream {
         candidates: impl Fn(u8) -> Vec<PublicKey>,
     ) -> BTreeMap<PublicKey, u16> {
         let (cut, mut wants) = (Cut::of(self.counts), BTreeMap::new());
-        for (number, arrival) in (0..).zip(&mut self.arrivals.lock().each) {
+        let mut arrivals = self.arrivals.lock();
+        if arrivals.are_held() {
+            return wants;
+        }
+        for (number, arrival) in (0..).zip(&mut arrivals.each) {
             if let Some(Some(Slice::Header(..))) = self.slices[usize::from(number)].get() {
                 break;
             }
@@ -138,8 +152,22 @@ impl Arrivals {
         }
     }
 
+    /// Whether pieces are neither passed on nor asked for.
+    pub fn are_held(&self) -> bool {
+        self.bytes_left < self.reserve
+    }
+
+    /// The leader has proposed, so it has sent all slices.
+    pub fn on_proposal(&mut self) {
+        if self.are_held() {
+            self.each.iter_mut().for_each(|arrival| arrival.expected = None);
+        }
+        self.reserve = 0;
+        self.expect(MAX_SLICES);
+    }
+
     /// Notes that so many slices may have been sent.
-    pub fn expect(&mut self, slices: u8) {
+    fn expect(&mut self, slices: u8) {
         for arrival in &mut self.each[..slices.into()] {
             arrival.expected.get_or_insert_with(Instant::now);
         }

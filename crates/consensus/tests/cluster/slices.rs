@@ -124,6 +124,27 @@ async fn a_leader_whose_slices_came_to_nothing_is_not_read_again() {
 }
 
 #[tokio::test]
+async fn a_joiner_is_spared_the_floods_of_a_leader_that_the_others_know() {
+    let mut network = Network::new(5, 0, 1000);
+    let plan = Plan::fixed(0, vec![Behaviour::NoBlock, Behaviour::SliceFlood], 1.0);
+    network.corrupt(0, &plan);
+    network.start(0..4);
+    network.until("a flood", |log| (1..4).all(|node| log.read.contains_key(&node))).await;
+    let two_more_floods = async |network: &Network| {
+        let floods = || plan.counts()[&Behaviour::SliceFlood];
+        let enough = floods() + 2;
+        while floods() < enough {
+            network.blocks(1).await;
+        }
+    };
+    two_more_floods(&network).await;
+    network.start([4]);
+    network.all_vote(1..5).await;
+    two_more_floods(&network).await;
+    assert_eq!(network.record.lock().read.get(&4).map(Vec::len), None);
+}
+
+#[tokio::test]
 async fn the_reads_for_a_view_that_fails_are_cancelled() {
     let mut network = Network::new(4, 0, 1000);
     network.corrupt(0, &Plan::fixed(0, vec![Behaviour::NoBlock, Behaviour::SliceFlood], 1.0));

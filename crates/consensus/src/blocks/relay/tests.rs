@@ -4,6 +4,7 @@ use std::{num::NonZero, time::Duration};
 
 use commonware_cryptography::Signer;
 use commonware_parallel::Sequential;
+use futures::FutureExt;
 use kestrel_ledger::{
     Address, Header, Transfer,
     engine::round,
@@ -86,6 +87,10 @@ impl Bench {
         self.relay.open(&self.roster, round(0, view))
     }
 
+    fn sees_proposal(&self, view: u64) {
+        assert!(self.relay.gather(&self.roster, round(0, view)).now_or_never().is_none());
+    }
+
     /// The slices that it would ask anyone for now.
     fn lacks(&self, view: u64) -> u16 {
         let stranger = |_| vec![PrivateKey::from_seed(rand::random()).public_key()];
@@ -115,6 +120,36 @@ async fn a_view_gets_one_slice_for_each_number_and_the_bytes_of_one_block() {
     };
     assert!(passes(1, 0, MANY) && !passes(1, 0, MANY) && !passes(1, 0, MANY + 1));
     assert_eq!([7, 2, 5].map(|number| passes(2, number, limit / 2)), [true, true, false]);
+}
+
+#[tokio::test]
+async fn a_leader_in_debt_has_little_passed_on_or_asked_for_until_it_proposes() {
+    let bench = Bench::among(SIZE);
+    bench.relay.unproven.read(bench.leader(1), 2 * MANY);
+    let pieces = [0, 1, 2, 3].map(|it| bench.pieces(1, it, &bench.transfers(MANY)).remove(0));
+    assert_eq!([0, 1, 2].map(|it| bench.passes_on(&pieces[it])), [true, false, false]);
+    assert_eq!(bench.lacks(1), 0);
+
+    // A validator that has just started knows of no debt.
+    let want = Message::Want(round(0, 1), 0b10).encode();
+    bench.relay.receive(bench.leader(2), want).unwrap();
+    assert!(!bench.has_sent(&pieces[1]));
+
+    bench.sees_proposal(1);
+    assert!(bench.has_sent(&pieces[2]) && bench.passes_on(&pieces[3]));
+    assert_ne!(bench.lacks(1), 0);
+}
+
+/// An open bug: see `journal/joining/bug-leaders-that-waste-their-turns.md`.
+#[tokio::test]
+#[should_panic(expected = "a full block of junk was passed on")]
+async fn a_leader_in_debt_cannot_fill_every_link_by_proposing_its_junk() {
+    let bench = Bench::among(SIZE);
+    let limit = bench.roster.set.block_limit(&bench.relay.genesis);
+    bench.relay.unproven.read(bench.leader(1), 100 * limit);
+    bench.sees_proposal(1);
+    let piece = bench.pieces(1, 0, &bench.transfers(limit)).remove(0);
+    assert!(!bench.passes_on(&piece), "a full block of junk was passed on");
 }
 
 #[tokio::test]

@@ -28,7 +28,7 @@ impl Reviews {
         let mut following = JoinSet::new();
         while let Some(stream) = opened.recv().await {
             while following.try_join_next().is_some() {}
-            if self.unproven.is_in_debt(stream.roster.leader(stream.round)) {
+            if stream.is_doubted {
                 continue;
             }
             let reviews = self.clone();
@@ -50,7 +50,7 @@ impl Reviews {
     async fn charge(&self, stream: &Stream) -> Infallible {
         let mut number = 0;
         while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
-            self.unproven.read(stream.roster.leader(stream.round), transfers.len());
+            self.blocks.relay.unproven.read(stream.roster.leader(stream.round), transfers.len());
             number += 1;
         }
         std::future::pending().await

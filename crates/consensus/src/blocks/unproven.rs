@@ -1,8 +1,8 @@
 //! What each leader's word has made this node read, and no block has borne out.
 //!
-//! Slices cost a leader nothing, and a joiner the paths of all their keys. So a leader that is in debt has its
-//! slices left unread. Its blocks are still executed once they are proposed, and each that is notarized pays off
-//! as many transfers as it holds. Beyond one block, a leader thus wastes no more than it has carried.
+//! Slices cost a leader little. They cost each validator twice their bytes, and a joiner the paths of all their keys.
+//! So a leader that is in debt has its slices left unread, and few of them passed on before it proposes. Its blocks
+//! still get their votes, and each that is notarized pays off as many transfers as it holds.
 
 use std::collections::HashMap;
 
@@ -10,7 +10,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use parking_lot::Mutex;
 
 /// An honest leader's turn may fail too, and so few transfers delay nobody.
-const FORGIVEN: usize = 4096;
+pub(super) const FORGIVEN: usize = 4096;
 
 /// In transfers.
 #[derive(Default)]
