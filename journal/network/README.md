@@ -42,6 +42,7 @@
 - [The mesh never found a path that drops large packets](bug-mesh-never-found-a-narrow-path.md). The mesh now reports its stalled connections too, from either end.
 - [A name stuck to the machine that it had left](bug-name-stuck-to-the-wrong-node.md). A connection looks its name up again every 15 s, and ends if the address is gone or the wrong node answers.
 - [Where UDP passed a handshake but not a block, the chain all but stopped](bug-no-way-back-from-bad-udp.md). A QUIC connection that does not deliver is ended, and if its replacement fails too, that path is left to TCP for a while.
+- [Nobody fetched from a standby](bug-nobody-fetched-from-a-standby.md). If a standby had the last copy of the state or of the blocks, no validator ever got it.
 - [One validator's QUIC connections could pin 680 MB](bug-one-validator-pinned-quic-memory.md). The connections that one validator opens now have room for 25.5 MiB of unread bytes, where they had 272.
 - [A wrong clock cost a validator its passes for a minute](bug-pass-outlasted-a-wrong-clock.md). A pass is signed anew when the clock jumps, and one that does not fit the clock is looked at again.
 - [A validator whose port dropped calls was slow to get its links](bug-port-that-drops-calls.md). Its last link came after a median of 15.2 s, and at most 31.2 s.

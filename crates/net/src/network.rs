@@ -1,6 +1,11 @@
 //! The handle that the rest of a node holds.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PrivateKey;
@@ -48,7 +53,8 @@ impl Network {
     pub fn bind(config: Config) -> io::Result<Self> {
         let listener = TcpListener::from_std(socket::listen(config.listen)?)?;
         socket::set_receive_buffer(&listener, ReceiveBuffer::Full);
-        let address = config.advertise.unwrap_or(listener.local_addr()?.into());
+        let listening = Peer::from(listener.local_addr()?);
+        let address = config.advertise.unwrap_or(listening.clone());
         let identity = Arc::new(Identity::new(config.network_id, rand::random(), address.clone()));
         let counters = Arc::new(Counters::default());
         let closed = CancellationToken::new();
@@ -60,7 +66,9 @@ impl Network {
         let discovery = Discovery {
             directory: directory.clone(),
             client: Arc::new(client),
-            own_address: address.to_string().into(),
+            advertised: address.clone(),
+            listening,
+            is_standby: Arc::default(),
         };
         let server = Arc::new(Server::new(identity.clone(), counters.clone(), discovery.clone()));
         let network =
@@ -80,6 +88,12 @@ impl Network {
     /// The address that this node advertises.
     pub fn address(&self) -> &Peer {
         &self.address
+    }
+
+    /// Says that this node is a standby. If it advertises a validator's address, it tells its peers
+    /// where it listens, so that they can fetch from it.
+    pub fn stand_by(&self) {
+        self.discovery.is_standby.store(true, Relaxed);
     }
 
     /// Offers a service. Until then its callers get [`CallError::NoService`].

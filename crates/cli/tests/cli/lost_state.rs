@@ -349,6 +349,23 @@ fn the_state_of_another_chain_is_refused_and_never_answered_from() {
     shell.fails("run --home net/node0", "is not this chain's");
 }
 
+#[test]
+fn the_last_state_comes_back_from_a_standby_whose_primary_is_down() {
+    let shell = Shell::with_testnet("--copy-state");
+    let (port, key) = (shell.base_port + 12, "--key net/node3/node.key");
+    shell.ok(&format!("init --home net/node4 --genesis net/genesis.json {key} --base-port {port}"));
+    let config = shell.read("net/node4/config.toml").replace("\nadvertise", "\n#advertise");
+    let primary = format!("[network]\nadvertise = \"127.0.0.1:{}\"", shell.base_port + 11);
+    shell.write("net/node4/config.toml", config.replace("[network]", &primary));
+    fs::create_dir_all(shell.path("net/node4/data")).unwrap();
+    shell.ok("db snapshot --home net/node3 net/node4/data/state");
+    (0..3).for_each(|node| drop(shell.ok(&format!("db reset --force --home {}", home(node)))));
+
+    let _standby = shell.start_node(&home(4), "--standby");
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    shell.ok("wait --for complete --height 1 --timeout 1m --home net/node0");
+}
+
 /// All are set to keep only recent blocks, and a snapshot needs all since its height.
 #[test]
 fn one_old_snapshot_makes_every_node_durable_however_short_their_history() {
