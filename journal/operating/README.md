@@ -43,7 +43,7 @@
 - [A follower never synced the name of its data folder](bug-folder-names-never-synced.md). A node that makes the folder of its state now syncs `data/` and its home.
 - [A folder that could not be listed ended every start](bug-folder-that-cannot-be-listed.md). One damaged byte in the list of names of `data/chain`, `data/state` or `data/consensus` ended every start.
 - [An upgraded follower kept the old format's number](bug-follower-kept-the-old-format.md). So `385e602` still ran on data that it misreads.
-- [A follower's `safe-to-stop` fails during a halt](bug-follower-may-not-stop-in-a-halt.md). The wait runs to its timeout, and says that the node is not in touch.
+- [A follower's `safe-to-stop` failed during a halt](bug-follower-may-not-stop-in-a-halt.md). The wait ran to its timeout, and said that the node was not in touch.
 - [Two founders could share an address](bug-founders-shared-an-address.md). `kestrel genesis` now refuses two candidates that name the same host and port.
 - [Founders with another limit or protocol were never told](bug-founders-with-other-settings.md). Genesis files that differed only in `block_limit` or `protocol` had one chain id, and nothing said why their validators did not meet.
 - [`kestrel validator` used only one of its nodes](bug-governing-through-one-node.md). Changes, `list` and `checkpoint` went through whichever node answered first.
@@ -103,6 +103,7 @@
 - [An upgrade went on while the last node was still reading its state](bug-upgrade-outran-the-opening.md). The recipe waited only until the restarted validator voted.
 - [`db verify` did not miss the newest files of blocks](bug-verify-missed-the-newest-files.md). Without its newest files of blocks and headers, an archive was called `sound` with `missing 0 blocks`.
 - [`kestrel wait` could judge another node than the home's](bug-wait-judged-another-node.md). With `KESTREL_API` and `KESTREL_HOME` both set, a recipe waited for one node and wiped another.
+- [A wait looked only at the first node of a list](bug-wait-looked-at-the-first-node.md). `kestrel wait --api A,B` passed while B was down.
 - [A wait passed on another node's word](bug-wait-passed-on-another-node.md). `kestrel wait --home H` believed whichever node had H's API port, so a recipe could go on to delete data while its node was down.
 - [A warning that could not be printed aborted the command](bug-warning-on-a-full-disk.md). `kestrel watch` and `kestrel balance` aborted if their first node was down and their log was on a full disk.
 

@@ -1,14 +1,14 @@
-# A follower's `safe-to-stop` fails during a halt
+# A follower's `safe-to-stop` failed during a halt
 
-**The wait runs to its timeout, and says that the node is not in touch. This stays open.**
+**The wait ran to its timeout, and said that the node was not in touch.** It now passes if f + 1 validators say that they stand at the follower's height, and one holds the state.
 
-**How it showed.** A review of the code suspected it.
+**How it showed.** A review of the code suspected it, and the test below showed it on real processes.
 
-**Cause.** A node that is not current may have been added to the set without its knowledge, and the chain may need it.
+**Cause.** A node that is not current may have been added to the set without its knowledge, and during a halt no node is current.
 
-**Options.** We weighed the word of f + 1 validators that they know no higher block, and did not build it. To a follower, a halt looks just like being cut off
-together with those validators, or like a hidden final block that made it a validator. So that word is no [positive evidence](../recovery/positive-evidence.md).
+**A wrong guess.** We first rejected this fix, since the follower may be cut off together with those validators. But then the rest are no quorum, and the chain does stand.
+If some of them lie, the follower may have missed its addition. It then signs nothing, so no margin counts it, and its stop takes no vote from the chain.
 
-**The way out** is to stop it without the gate if no change names its key.
+**Cost.** While a gate is waited for, the node asks its peers although it is not current. With fewer than f + 1 validators in reach, the gate stays shut.
 
-**Test.** `a_follower_may_stop_during_a_halt` is an expected failure.
+**Test.** `a_follower_may_stop_during_a_halt_but_not_while_it_reaches_too_few_validators` fails without the fix. It replaces an expected failure that gave the node no such evidence.

@@ -27,6 +27,7 @@
 - [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
 - [Blocks that were about to be dropped counted as copies](bug-doomed-blocks-were-copies.md). On a young chain `safe-to-wipe` passed on the only keeper, and its first blocks were lost.
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
+- [Peers on `441817a2` counted by their word](bug-earlier-peers-counted-by-their-word.md). During an upgrade, `safe-to-wipe` let the only keeper of the history go.
 - [The headers of a peer on `441817a2` were guessed](bug-earlier-peers-headers-were-guessed.md). `safe-to-wipe` took such a peer to have every header if it gave the first.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
 - [A failed sync of a copy was only a warning](bug-failed-sync-of-a-copy.md). If the disk had failed to write a copied state, the node warned and then called it held.
@@ -38,6 +39,7 @@
 - [A file of another chain counted as the history](bug-foreign-file-counted-as-history.md). A wrong file of blocks made a node call itself durable, and deny final transfers.
 - [A follower counted copies of the state by hearsay](bug-hearsay-of-the-state.md). Two of seven validators could tell a follower that all seven held the state, and its only copy was wiped.
 - [A hung folder in `backups` stalled every client](bug-hung-backup-stalled-clients.md). One request for an old block, while a file server was away, silenced all streams of payments on that node.
+- [Liars can delete the blocks that they have shown](bug-liars-delete-what-they-showed.md). If at most f validators keep a block, `safe-to-wipe` goes by two nodes that send it, and both may be liars.
 - [Declaring blocks lost gave up their headers too](bug-lost-blocks-gave-up-their-headers.md). With `lost_blocks`, a node was ready without headers that few others had.
 - [One lost cell kept all other accounts from being rebuilt](bug-lost-cell-blocked-all-others.md). If every state was lost and the only backup lacked a few accounts, a roll stored nothing at all.
 - [A lost run hid a machine's sound pieces from its peers](bug-lost-run-hid-sound-pieces.md). A node whose newest piece had lost its cells was too slow to say that it had others, so the state was not rebuilt.
@@ -47,7 +49,7 @@
 - [The newest file of the state was not missed](bug-newest-file-not-missed.md). If the newest segment of the log was deleted, the store opened at an earlier block as after a power cut, and `kestrel db verify` called it sound.
 - [A returning node filled its disk with old blocks](bug-old-blocks-filled-the-disk.md). A node with a short history fetched every block above its old pieces, ran out of room, and never started again.
 - [One host with three addresses made a wiped node ready](bug-one-host-made-a-node-ready.md). A follower counted each address of a peer as a copy, and was ready without blocks that one machine had.
-- [A validator cannot be wiped if only followers share its old blocks](bug-only-followers-keep-a-validators-blocks.md). `safe-to-wipe` then never passes.
+- [A validator could not be wiped if only followers shared its old blocks](bug-only-followers-keep-a-validators-blocks.md). `safe-to-wipe` then never passed.
 - [Peers counted a state that its holder did not call complete](bug-peers-counted-an-incomplete-state.md). A validator told the mesh that it was complete while its own status said otherwise.
 - [Pieces beyond the working set were not put together](bug-pieces-beyond-the-working-set.md). If the last copies lay on more than eight followers, the state did not come back.
 - [A wiped follower was ready before it had met the other followers](bug-ready-before-meeting-the-keepers.md). For about a second after its start, a keeper with no old block passed `/health/ready`.
@@ -61,6 +63,7 @@
 - [A snapshot could hold no accounts](bug-snapshot-without-accounts.md). `kestrel db snapshot` reported success on a node that was still filling.
 - [A line of payments took a sweep for each link](bug-sweep-for-each-link.md). With an account fee, a few dozen valid transfers could make a roll sweep the whole state as often.
 - [`safe-to-wipe` took a peer's two addresses for two copies](bug-two-addresses-were-two-copies.md). The gate passed with one other copy of the old blocks, where it promises two.
+- [Two operators passed a gate at once](bug-two-operators-passed-a-gate.md). Each node counted the other, so two of four validators were both safe to stop, and two of three keepers both safe to wipe.
 - [`safe-to-wipe` overlooked blocks that the node had not proven](bug-unproven-blocks-were-overlooked.md). The gate passed on the only copy of blocks below a gap in the headers.
 - [A block that a backup failed to give was called gone](bug-unread-backup-was-gone.md). After one passing read error in a folder of `backups`, the node answered 410, which no client retries.
 - [A fill that waited for room asked for a restore](bug-waiting-fill-asked-for-a-restore.md). Beside three complete peers, a node with a nearly full disk said that no reachable disk had the state.

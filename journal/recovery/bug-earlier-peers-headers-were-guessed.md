@@ -11,3 +11,5 @@
 **Cost.** While fewer than f + 1 other validators are upgraded, a wait downloads all headers from up to that many.
 
 **Test.** `the_headers_of_an_earlier_release_count_only_as_far_as_it_has_sent_them`.
+
+**Later.** Such peers [now count for no wipe](bug-earlier-peers-counted-by-their-word.md), so this code and its test are gone.

@@ -12,4 +12,13 @@
 
 **What stays open.** If a block has touched the lost keys, their present hash is unknown. Every other account's path to the root passes that hash, so none can be verified or proven. Nothing is deleted.
 
+We looked for a way again, and found that there is none. The new hash of the lost keys depends on their old balances, of which only a hash is left. The headers have only roots. So finding it means finding a preimage.
+
+| Idea | Why it fails |
+|---|---|
+| Store the rolled accounts without the root's check | They would be right, but no client could verify one, and no validator could compute the next root |
+| Roll only to the height before that block | The backup already holds that state. To go on from there takes back final blocks |
+| Rebuild the lost accounts from all blocks | That needs their state in genesis. With the accounts file of genesis as a piece, a roll does it already |
+| Guess the lost accounts | Those that no block names are 256 unknown bits each |
+
 **Tests.** `a_cell_that_is_lost_everywhere_keeps_no_other_from_being_rebuilt` fails without the fix. `a_lost_cell_that_has_changed_since_keeps_no_other_from_being_rebuilt` is an expected failure.

@@ -54,5 +54,6 @@ The states had 5,000 accounts, so this says nothing of the time to read a large 
 
 ## What remains
 
-- A liar can show blocks and delete them afterwards. With at most f keepers all may be such liars, so no gate can exclude that.
-- The gates reserve nothing, so two operators can pass them at once.
+- [Liars can show blocks and delete them afterwards](bug-liars-delete-what-they-showed.md), unless the operator names the keepers.
+
+Since then, nodes [take turns](bug-two-operators-passed-a-gate.md) at the gates, and peers of an earlier build [no longer count](bug-earlier-peers-counted-by-their-word.md).

@@ -81,7 +81,7 @@ All were read, and not run.
 - A slow run of 410s may shrink a client's portions, which never grow while replies take over 2.5 s. Three long lists from nodes of `441817a2` passed a tester's time limits.
 - A local process that binds 127.0.0.2 can name any client in `Host: for=`.
 - The TypeScript client bounds its requests only at a proxy that sends `Server`, which a browser probably cannot read across origins.
-- `wait --api A,B` passes on A while B is down. `db verify` and `db snapshot` write a seal into a home of `385e602`.
+- `db verify` and `db snapshot` write a seal into a home of `385e602`.
 
 ## Fixes that nobody has tried
 

@@ -3,6 +3,7 @@
 mod reading;
 pub(crate) mod reliance;
 
+use kestrel_net::Peer;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -10,6 +11,7 @@ use self::{reading::Readings, reliance::Reliance};
 use crate::{
     offers::{Offers, Set},
     params::{CLAIM_LASTS, WORD_LASTS},
+    turn::Turn,
 };
 
 #[derive(Default)]
@@ -21,6 +23,11 @@ pub(crate) struct Copies {
     pub(crate) archive_readings: Readings,
     /// What the operator has given up.
     pub(crate) declared_lost: Mutex<Set>,
+    /// The nodes that the operator trusts to keep old blocks.
+    pub(crate) keepers: Mutex<Vec<Peer>>,
+    /// When somebody last asked whether this node may go.
+    pub(crate) gate_asked: Mutex<Option<Instant>>,
+    pub(crate) turn: Mutex<Turn>,
     pub(crate) wipe: Mutex<Option<Wipe>>,
     pub(crate) reliance: Mutex<Reliance>,
 }
@@ -39,9 +46,15 @@ impl Copies {
         self.wipe.lock().filter(|it| it.asked.elapsed() < CLAIM_LASTS).map(|it| it.since)
     }
 
-    /// Whether somebody waits for the other validators to read their disks.
-    pub(crate) fn awaits_readings(&self) -> bool {
-        self.wipe_since().is_some() || self.reliance.lock().wanted().is_some()
+    pub(crate) fn is_at_a_gate(&self) -> bool {
+        self.gate_asked.lock().is_some_and(|at| at.elapsed() < CLAIM_LASTS)
+    }
+
+    /// Whether somebody waits for what all other validators say.
+    pub(crate) fn awaits_claims(&self) -> bool {
+        self.is_at_a_gate()
+            || self.wipe_since().is_some()
+            || self.reliance.lock().wanted().is_some()
     }
 
     /// `None` if the node has not said lately.

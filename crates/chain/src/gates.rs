@@ -7,6 +7,8 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+use kestrel_ledger::{MeshKey, unix_ms};
+use kestrel_net::Peer;
 use tokio::time::Instant;
 
 use crate::{
@@ -20,7 +22,7 @@ use crate::{
         kept, lacking,
         own::{own_blocks, own_headers, rule, wanted_blocks, wanted_headers},
     },
-    offers::{Lacking, Rule, size, without},
+    offers::{Claim, Lacking, Rule, size, without},
 };
 
 /// What a node lacks of the history that it is set to keep, and cannot count on others for.
@@ -47,7 +49,63 @@ pub struct AfterWipe {
     pub scarce_headers: u64,
 }
 
+/// Another node that is to be stopped before this one, or has leave to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leaver {
+    /// Its name.
+    pub key: MeshKey,
+    /// Its index in the set, if it is a validator.
+    pub index: Option<usize>,
+    /// It holds the whole state.
+    pub has_state: bool,
+    /// Its disk is to go too.
+    pub wipes: bool,
+}
+
 impl Chain {
+    /// Takes the operator's word that the nodes at these addresses keep the blocks that they show.
+    pub fn name_keepers(&self, keepers: Vec<Peer>) {
+        *self.shared.copies.keepers.lock() = keepers;
+    }
+
+    /// Has all validators asked often, for the next few seconds.
+    pub fn approach_gate(&self) {
+        *self.shared.copies.gate_asked.lock() = Some(Instant::now());
+    }
+
+    /// If the chain is known to stand at this node's tip, how many other validators hold the whole state.
+    pub fn state_copies_in_a_halt(&self) -> Option<usize> {
+        let (tip, rule) = (self.shared.height(), rule(&self.shared));
+        let offers = self.shared.copies.offers.lock();
+        Some(offers.count(rule)).filter(|it| it.stand_at(tip)).map(|it| it.state_copies())
+    }
+
+    /// Keeps this node in the line of those that are to go, for as long as it is called every few seconds.
+    /// Returns whether `judge` has been able to spare it, and all ahead of it, for the whole `notice`.
+    pub fn take_turn<E>(
+        &self,
+        wipes: bool,
+        notice: Duration,
+        judge: impl FnOnce(&[Leaver]) -> Result<(), E>,
+    ) -> Result<bool, E> {
+        let (copies, rule, set) = (&self.shared.copies, rule(&self.shared), self.validators());
+        let ticket = copies.turn.lock().queue(wipes, notice, rule.now, unix_ms());
+        let own = (ticket, self.shared.key.mesh_key());
+        let leaver = |&(_, claim): &(&Peer, &Claim)| {
+            let Claim { key, has_state, .. } = *claim;
+            let wipes = claim.intent.filter(|it| it.is_ahead(key, own))?.wipes;
+            let index = set.index_of(&key).filter(|_| claim.is_validator);
+            Some(Leaver { key, index, has_state, wipes })
+        };
+        let mut ahead =
+            Vec::from_iter(copies.offers.lock().count(rule).claims.iter().filter_map(leaver));
+        ahead.sort_by_key(|it| (it.key, it.index));
+        ahead.dedup();
+        let verdict = judge(&ahead);
+        let may_go = copies.turn.lock().advance(verdict.is_ok(), notice, rule.now);
+        verdict.map(|()| may_go)
+    }
+
     /// Says whether this node holds the whole of the present state. A yes must be repeated within 5 s.
     pub fn set_has_state(&self, has_state: bool) {
         *self.shared.copies.state.lock() = Some((has_state, Instant::now()));
@@ -156,8 +214,8 @@ impl Chain {
 
     /// Counts only disks that were read back within the time that the operator has `waited`. The peers
     /// are asked to do that for as long as this is called every few seconds. `None` until this node has
-    /// counted its own blocks.
-    pub fn after_wipe(&self, waited: Duration) -> Option<AfterWipe> {
+    /// counted its own blocks. Those `ahead` that are to be wiped do not count.
+    pub fn after_wipe(&self, waited: Duration, ahead: &[Leaver]) -> Option<AfterWipe> {
         let (shared, asked, rule) = (&self.shared, Instant::now(), rule(&self.shared));
         let since = asked.checked_sub(waited)?;
         let latest = shared.copies.wipe_since().map_or(since, |other| other.max(since));
@@ -166,11 +224,14 @@ impl Chain {
         let is_listed =
             shared.archive.headers.inventory().unlisted(1..=shared.height()).next().is_none();
         let offers = shared.copies.offers.lock();
-        let count = offers.count(Rule { read_since: Some(since), ..rule });
+        let mut count = offers.count(Rule { read_since: Some(since), ..rule });
+        // Anyone can claim another's key, so only a claim that has an intent of its own is left out.
+        let goes = |claim: &Claim| ahead.iter().any(|it| it.wipes && it.key == claim.key);
+        count.claims.retain(|(_, claim)| claim.intent.is_none() || !goes(claim));
         is_listed.then(|| AfterWipe {
             state_copies: count.state_copies(),
             scarce_blocks: size(&without(blocks, &count.spare_blocks())),
-            scarce_headers: size(&without(headers, &count.spare_headers())),
+            scarce_headers: size(&without(headers, &count.beyond_liars(|it| &it.headers))),
         })
     }
 }

@@ -10,7 +10,11 @@ use kestrel_net::Peer;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 use tokio::time::Instant;
 
-use crate::{archive::length, params::CLAIM_LASTS};
+use crate::{
+    archive::length,
+    params::{CLAIM_LASTS, SHORT_GAP},
+    turn::Intent,
+};
 
 pub(crate) type Set = RangeInclusiveSet<u64>;
 
@@ -43,8 +47,13 @@ pub(crate) struct Claim {
     pub(crate) key: MeshKey,
     /// It came from the address that the set has for this key.
     pub(crate) is_validator: bool,
+    /// It came from the address of a keeper that the operator has named.
+    pub(crate) is_named: bool,
     /// When it was asked for.
     pub(crate) at: Instant,
+    pub(crate) intent: Option<Intent>,
+    /// Its newest block.
+    pub(crate) top: Option<u64>,
     pub(crate) has_state: bool,
     pub(crate) state_read: ReadBack,
     pub(crate) archive_read: ReadBack,
@@ -57,7 +66,7 @@ pub(crate) struct Claim {
 pub(crate) enum ReadBack {
     Never,
     Since(Instant),
-    /// It runs an earlier release, which does so only twice a day.
+    /// It runs an earlier release, which cannot be asked to.
     Unable,
 }
 
@@ -65,9 +74,8 @@ impl ReadBack {
     /// Whether a wipe that has been waited for `since` then must wait for another reading.
     pub(crate) fn is_due(self, since: Option<Instant>) -> bool {
         since.is_some_and(|since| match self {
-            Self::Never => true,
+            Self::Never | Self::Unable => true,
             Self::Since(began) => began < since,
-            Self::Unable => false,
         })
     }
 }
@@ -78,6 +86,8 @@ pub(crate) struct Rule {
     pub(crate) faults: usize,
     /// Whether this node is one.
     pub(crate) is_validator: bool,
+    /// Whether its operator has named any.
+    pub(crate) names_keepers: bool,
     pub(crate) now: Instant,
     /// If set, only what has been read back since then counts.
     pub(crate) read_since: Option<Instant>,
@@ -88,8 +98,6 @@ pub(crate) struct Offers {
     pub(crate) by_peer: HashMap<Peer, Offer>,
     /// The blocks that each has sent to prove its claim.
     pub(crate) shown: HashMap<(Peer, MeshKey), Set>,
-    /// The same for headers, which only earlier releases must send.
-    pub(crate) shown_headers: HashMap<MeshKey, Set>,
     /// The tip when the peers were last asked by a node that was current. Any other may not have found them.
     pub(crate) known_to: Option<u64>,
 }
@@ -122,7 +130,7 @@ impl Offers {
     pub(crate) fn count(&self, rule: Rule) -> Count<'_> {
         let claims = self.by_peer.iter().filter_map(|(peer, it)| Some((peer, it.claim.as_ref()?)));
         let claims = claims.filter(|(_, it)| rule.now - it.at < CLAIM_LASTS).collect();
-        Count { claims, shown: &self.shown, shown_headers: &self.shown_headers, rule }
+        Count { claims, shown: &self.shown, rule }
     }
 }
 
@@ -130,7 +138,6 @@ impl Offers {
 pub(crate) struct Count<'a> {
     pub(crate) claims: Vec<(&'a Peer, &'a Claim)>,
     shown: &'a HashMap<(Peer, MeshKey), Set>,
-    shown_headers: &'a HashMap<MeshKey, Set>,
     rule: Rule,
 }
 
@@ -142,8 +149,20 @@ impl Count<'_> {
     }
 
     fn counts(&self, claim: &Claim) -> bool {
-        (claim.is_validator || !self.rule.is_validator)
+        (claim.is_validator || claim.is_named || !self.rule.is_validator)
             && !claim.archive_read.is_due(self.rule.read_since)
+    }
+
+    /// A liar can delete what it has shown, so an operator who names keepers relies on no others.
+    fn may_show(&self, claim: &Claim) -> bool {
+        self.counts(claim) && (claim.is_named || !self.rule.names_keepers)
+    }
+
+    /// Whether so many validators stand at `tip` that the rest are no quorum.
+    pub(crate) fn stand_at(&self, tip: u64) -> bool {
+        let near = tip.saturating_sub(SHORT_GAP)..=tip;
+        let stands = |it: &&Claim| it.top.is_some_and(|top| near.contains(&top));
+        self.of_validators().filter(stands).count() > self.rule.faults
     }
 
     pub(crate) fn state_copies(&self) -> usize {
@@ -188,40 +207,9 @@ impl Count<'_> {
         &in_at_least(COPIES, self.shown().values()) | &self.beyond_liars(|it| &it.blocks)
     }
 
-    /// The headers whose copy on this node can go.
-    pub(crate) fn spare_headers(&self) -> Set {
-        let claims = self.of_validators().filter(|it| self.counts(it));
-        let known = Vec::from_iter(claims.map(|it| self.known_headers(it)));
-        in_at_least(COPIES.max(self.rule.faults + 1), known.iter())
-    }
-
-    /// An earlier release cannot say which headers it has, so its claim is only a guess.
-    fn known_headers(&self, claim: &Claim) -> Set {
-        let shown = self.shown_headers.get(&claim.key).cloned().unwrap_or_default();
-        match claim.archive_read {
-            ReadBack::Unable => &claim.headers & &shown,
-            _ => claim.headers.clone(),
-        }
-    }
-
-    /// Who should show which of this node's `own` headers next.
-    pub(crate) fn next_to_show_headers(
-        &self,
-        own: Set,
-        tried: &[Peer],
-    ) -> Option<(Peer, MeshKey, Set)> {
-        let scarce = without(own, &self.spare_headers());
-        let mut claims =
-            self.claims.iter().filter(|(peer, it)| it.is_validator && !tried.contains(peer));
-        claims.find_map(|(peer, it)| {
-            let unknown = without(&scarce & &it.headers, &self.known_headers(it));
-            (!unknown.is_empty()).then(|| ((*peer).clone(), it.key, unknown))
-        })
-    }
-
     /// What each node has shown, and still claims.
     fn shown(&self) -> BTreeMap<MeshKey, Set> {
-        by_key(self.claims.iter().filter(|(_, it)| self.counts(it)).filter_map(|(peer, it)| {
+        by_key(self.claims.iter().filter(|(_, it)| self.may_show(it)).filter_map(|(peer, it)| {
             Some((it.key, &it.blocks & self.shown.get(&((*peer).clone(), it.key))?))
         }))
     }
@@ -230,7 +218,7 @@ impl Count<'_> {
     pub(crate) fn next_to_show(&self, own: Set, failed: &[Peer]) -> Option<(Peer, MeshKey, Set)> {
         let (scarce, shown) = (without(own, &self.spare_blocks()), self.shown());
         let claims =
-            self.claims.iter().filter(|(peer, it)| self.counts(it) && !failed.contains(peer));
+            self.claims.iter().filter(|(peer, it)| self.may_show(it) && !failed.contains(peer));
         let choices = claims.map(|(peer, it)| {
             let shown = shown.get(&it.key).cloned().unwrap_or_default();
             (size(&(&shown & &scarce)), *peer, it.key, without(&scarce & &it.blocks, &shown))

@@ -120,10 +120,10 @@ impl Remote {
         Ok(self.clients()?.swap_remove(0))
     }
 
-    /// The same, and the node of `$KESTREL_HOME` if only `$KESTREL_API` has put another before it. A recipe
+    /// Each of them, and the node of `$KESTREL_HOME` if only `$KESTREL_API` has put another before it. A recipe
     /// that waits for a node then acts on that home.
     pub fn nodes_that_may_be_meant(&self) -> Result<Vec<(Client, Option<Resident>)>> {
-        let mut nodes = vec![(self.client()?, None)];
+        let mut nodes = Vec::from_iter(self.clients()?.into_iter().map(|client| (client, None)));
         let is_of_a_node = |home: &PathBuf| home.join(home::CONFIG_FILE).exists();
         if let Some(home) = self.home().filter(|it| self.api.is_empty() && is_of_a_node(it)) {
             let client = Self::of_home(&home).client()?;

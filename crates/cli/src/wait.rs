@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use kestrel_client::{Client, Error, ErrorCode, Overview, Status};
 use kestrel_node::health::{self, Verdict};
@@ -15,10 +15,6 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
-/// A machine that has just been switched off counts in the margin and the copies of others for up to this long.
-const NEWS_ARRIVES: Duration = Duration::from_secs(10);
-/// And for so much longer for each fault that the set bears, since its connections may be quiet for longer.
-const NEWS_PER_FAULT: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("goal").required(true).multiple(true)))]
@@ -64,7 +60,7 @@ impl Args {
         let waits = clients.iter().map(async |(client, resident)| {
             match self.wait_on(client, resident.as_ref()).await {
                 Err(error) if clients.len() > 1 => Err(error.context(format!(
-                    "KESTREL_API and KESTREL_HOME each name a node, and one is {}",
+                    "the condition must hold on each node that is named, and one is {}",
                     client.url()
                 ))),
                 outcome => outcome,
@@ -82,24 +78,27 @@ impl Args {
             let overview = overview.and_then(|it| {
                 resident.map_or(Ok(()), |resident| resident.has_given(&it.status)).map(|()| it)
             });
-            let must_last = match (self.condition, &overview) {
-                (Some(Condition::SafeToStop | Condition::SafeToWipe), Ok(it)) => {
-                    NEWS_ARRIVES + NEWS_PER_FAULT * it.status.max_faulty as u32
-                }
+            let must_last = match &overview {
+                Ok(it) if self.is_a_gate() => health::notice(&it.status),
                 _ => Duration::ZERO,
             };
+            let held = holds_since.map_or(Duration::ZERO, |it: Instant| it.elapsed());
             let verdict = match overview.and_then(|it| self.judge(&it).map(|()| it.status)) {
-                Ok(status) if matches!(self.condition, Some(Condition::SafeToWipe)) => {
-                    check_copies(client, &status, began).await?
+                Ok(status) if self.is_a_gate() => {
+                    match self.ask_leave(client, &status, began).await? {
+                        Ok(false) if held > 3 * must_last => Err("it has granted no leave".into()),
+                        verdict => verdict,
+                    }
                 }
                 Ok(status)
                     if matches!(self.condition, Some(Condition::Voting))
                         && may_rely_on_others(&status) =>
                 {
-                    check_readings(client).await
+                    check_readings(client).await.map(|()| true)
                 }
-                verdict => verdict.map(drop),
+                verdict => verdict.map(|_| true),
             };
+            let is_granted = verdict == Ok(true);
             if let Err(reason) = verdict {
                 holds_since = None;
                 if began.elapsed() >= self.timeout {
@@ -109,11 +108,40 @@ impl Args {
                     eprintln!("waiting: {reason}");
                     reported = Instant::now();
                 }
-            } else if holds_since.get_or_insert_with(Instant::now).elapsed() >= must_last {
+            } else if holds_since.get_or_insert_with(Instant::now).elapsed() >= must_last
+                && is_granted
+            {
                 return Ok(());
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    fn is_a_gate(&self) -> bool {
+        matches!(self.condition, Some(Condition::SafeToStop | Condition::SafeToWipe))
+    }
+
+    /// Whether a node that can be spared may go now. Before a wipe its peers read their disks, and what
+    /// they read before the wait `began` does not count.
+    async fn ask_leave(
+        &self,
+        client: &Client,
+        status: &Status,
+        began: Instant,
+    ) -> Result<Result<bool, String>> {
+        let wipes = matches!(self.condition, Some(Condition::SafeToWipe));
+        Ok(match client.leave(wipes.then(|| began.elapsed())).await {
+            Ok(leave) => Ok(leave.granted),
+            Err(Error::Api(refusal)) if refusal.code == ErrorCode::NotFound => {
+                ensure!(
+                    !wipes,
+                    "{} cannot check its copies: upgrade that node first",
+                    client.url()
+                );
+                health::safe_to_stop(status).map(|()| true)
+            }
+            Err(error) => Err(format!("{:#}", explain(client, error))),
+        })
     }
 
     fn judge(&self, Overview { status, votes, .. }: &Overview) -> Verdict {
@@ -121,27 +149,14 @@ impl Args {
             _ if status.height < self.height => {
                 Err(format!("its state is at height {}", status.height.unwrap_or(0)))
             }
-            None => Ok(()),
+            None | Some(Condition::SafeToStop | Condition::SafeToWipe) => Ok(()),
             Some(Condition::Voting) => health::voting(status),
             Some(Condition::Follower) => health::follower(status, votes),
             Some(Condition::Complete) => health::complete(status),
             Some(Condition::Durable) => health::durable(status),
             Some(Condition::History) => health::keeps_the_history(status),
-            Some(Condition::SafeToStop) => health::safe_to_stop(status),
-            Some(Condition::SafeToWipe) => health::seems_safe_to_wipe(status),
         }
     }
-}
-
-/// Asking has the node's peers read their disks, and what they read before the wait `began` does not count.
-async fn check_copies(client: &Client, status: &Status, began: Instant) -> Result<Verdict> {
-    Ok(match client.copies(began.elapsed()).await {
-        Ok(checked) => health::safe_to_wipe(status, &checked),
-        Err(Error::Api(refusal)) if refusal.code == ErrorCode::NotFound => {
-            bail!("{} cannot check its copies: upgrade that node first", client.url())
-        }
-        Err(error) => Err(format!("{:#}", explain(client, error))),
-    })
 }
 
 /// Only the node knows whether its peers have read what it lacks.

@@ -139,6 +139,12 @@ impl Client {
         self.json(self.get(&format!("/v1/copies?waited_ms={}", waited.as_millis()))).await
     }
 
+    /// Asks for leave to stop the node, or to wipe it if the caller says for how long it has `waited` for that.
+    pub async fn leave(&self, waited: Option<Duration>) -> Result<crate::Leave, Error> {
+        let query = waited.map(|it| format!("?wipe_waited_ms={}", it.as_millis()));
+        self.json(self.post(&format!("/v1/leave{}", query.unwrap_or_default()))).await
+    }
+
     /// Succeeds if the node answers queries, and a rolling replacement may go on to the next machine.
     pub async fn ready(&self) -> Result<(), Error> {
         self.bytes(self.get("/health/ready")).await.map(drop)

@@ -22,8 +22,8 @@ pub use event::{Event, Step};
 pub use payments::{BlockPayments, FinalTransfer, MAX_WATCHED};
 pub use stage::{Stage, Stages};
 pub use status::{
-    CheckedCopies, DiskSpace, FirstVote, HistoryCopies, HostWarning, MissingValidator, Outcome,
-    Overview, Peer, Phase, Role, Status, Traffic, VoteRecord,
+    CheckedCopies, DiskSpace, FirstVote, HistoryCopies, HostWarning, Leave, MissingValidator,
+    Outcome, Overview, Peer, Phase, Role, Status, Traffic, VoteRecord,
 };
 pub use transfer::{DropReason, Heights, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate};
 pub use validators::{ChangeAccepted, Handovers, Validators};

@@ -2,7 +2,15 @@
 //!
 //! The routes under `/health` and `kestrel wait` both judge by these, so they never disagree.
 
+use std::time::Duration;
+
+use kestrel_chain::Leaver;
 use kestrel_client::{CheckedCopies, FirstVote, HistoryCopies, Outcome, Role, Status, VoteRecord};
+
+/// A machine that has just been switched off counts in the margin and the copies of others for up to this long.
+const NEWS_ARRIVES: Duration = Duration::from_secs(10);
+/// And for so much longer for each fault that the set bears, since its connections may be quiet for longer.
+const NEWS_PER_FAULT: Duration = Duration::from_millis(100);
 
 /// Nothing, or the reason.
 pub type Verdict = Result<(), String>;
@@ -106,6 +114,32 @@ pub fn safe_to_stop(status: &Status) -> Verdict {
     state_is_elsewhere(status, 1)
 }
 
+/// For how long a node must have been safe to stop, or to wipe, before it may be.
+pub fn notice(status: &Status) -> Duration {
+    NEWS_ARRIVES + NEWS_PER_FAULT * status.max_faulty as u32
+}
+
+/// A follower that stands where the chain is known to have halted has missed no change of the set.
+pub(crate) fn may_stop_in_a_halt(status: &Status, state_copies: Option<usize>) -> bool {
+    let stays_out = status.role == Role::Follower && status.votes_from_height.is_none();
+    stays_out && state_copies.is_some_and(|copies| copies > 0)
+}
+
+/// What is [safe to stop](safe_to_stop) by itself is so too once those `ahead` have stopped.
+pub(crate) fn may_stop_beside(status: &Status, ahead: &[Leaver]) -> Verdict {
+    if status.role != Role::Validator || status.standby {
+        return Ok(());
+    }
+    let validators = || ahead.iter().filter_map(|it| Some((it.index? as u32, it.has_state)));
+    let signers = validators().filter(|(it, _)| !status.missing_validators.contains(it)).count();
+    let copies = validators().filter(|(_, has_state)| *has_state).count();
+    safe_to_stop(&Status {
+        quorum_margin: status.quorum_margin.map(|it| it - signers as i64),
+        other_copies: status.other_copies.map(|it| it.saturating_sub(copies as u64)),
+        ..status.clone()
+    })
+}
+
 /// By what the others say, it could be wiped. That is worth [checking](safe_to_wipe).
 pub fn seems_safe_to_wipe(status: &Status) -> Verdict {
     safe_to_stop(status)?;
@@ -122,7 +156,7 @@ pub fn safe_to_wipe(status: &Status, checked: &CheckedCopies) -> Verdict {
     let needed = status.max_faulty + 1;
     let unread = format!(
         "only {state_copies} other validators have read a sealed copy of the whole state back from \
-         their disks, of {needed} needed"
+         their disks, of {needed} needed; one on an earlier release cannot"
     );
     require(state_copies >= needed, unread)?;
     let others = if status.role == Role::Validator { "validators" } else { "nodes" };
@@ -242,11 +276,26 @@ mod tests {
         (safe_to_stop(&status).is_ok(), safe_to_wipe(&status, &CHECKED).is_ok())
     }
 
-    /// Expected to fail: see `docs/known-issues.md`.
     #[test]
-    #[should_panic(expected = "not in touch with the chain")]
-    fn a_follower_may_stop_during_a_halt() {
-        safe_to_stop(&Status { role: Role::Follower, ready: false, ..joiner(2) }).unwrap();
+    fn a_halt_lets_only_a_follower_stop_that_no_change_names() {
+        let follower = || Status { role: Role::Follower, ready: false, ..joiner(2) };
+        let verdicts = [None, Some(0), Some(1)].map(|it| may_stop_in_a_halt(&follower(), it));
+        assert_eq!(verdicts, [false, false, true]);
+        let others = [joiner(2), Status { votes_from_height: Some(30), ..follower() }];
+        assert!(!others.iter().any(|it| may_stop_in_a_halt(it, Some(1))));
+    }
+
+    #[test]
+    fn a_validator_that_is_about_to_go_counts_in_neither_the_margin_nor_the_copies() {
+        let key = kestrel_ledger::MeshKey([1; 32]);
+        let allows = |status: Status, index| {
+            may_stop_beside(&status, &[Leaver { key, index, has_state: true, wipes: false }])
+                .is_ok()
+        };
+        let wide = |copies| Status { quorum_margin: Some(2), ..joiner(copies) };
+        assert!(!allows(joiner(4), Some(3)) && !allows(wide(1), Some(3)));
+        assert!(allows(joiner(4), None) && allows(wide(2), Some(3)));
+        assert!(allows(Status { missing_validators: vec![3], ..joiner(4) }, Some(3)));
     }
 
     #[test]

@@ -17,6 +17,7 @@ use crate::{
     offers::{Claim, ReadBack, Set, without},
     params::{RECENT, SHORT_GAP, SURVEY_PERIOD},
     shared::{Shared, address},
+    turn::Intent,
     wire::Span,
 };
 
@@ -41,6 +42,7 @@ pub(crate) struct Kept {
     /// Those that it has synced or read back, and is set to keep.
     pub(crate) blocks: Vec<Heights>,
     pub(crate) headers: Vec<Heights>,
+    pub(crate) intent: Option<Intent>,
 }
 
 impl Kept {
@@ -64,6 +66,7 @@ impl Kept {
             archive_read_ms: ms(copies.archive_readings.last_began()),
             blocks,
             headers,
+            intent: copies.turn.lock().intent(Instant::now()),
         }
     }
 
@@ -77,6 +80,10 @@ impl Kept {
         for ranges in [&self.blocks, &self.headers] {
             out.list(ranges.iter().map(|range| Span::from(range.clone()).encode()));
         }
+        if let Some(Intent { ticket, is_leaving, wipes }) = self.intent {
+            out.0.put_u64(ticket);
+            out.0.put_slice(&[is_leaving.into(), wipes.into()]);
+        }
         out.finish()
     }
 
@@ -87,15 +94,24 @@ impl Kept {
             let span = Span::decode(bytes)?;
             (1..=span.top).contains(&span.bottom).then(|| span.heights()).ok_or(Malformed)
         };
-        let kept = Self {
+        let flag = |byte: u8| [false, true].get(usize::from(byte)).copied().ok_or(Malformed);
+        let mut kept = Self {
             key: MeshKey(key),
             keeps: reader.0.try_get_u64()?,
-            has_state: *[false, true].get(usize::from(reader.0.try_get_u8()?)).ok_or(Malformed)?,
+            has_state: flag(reader.0.try_get_u8()?)?,
             state_read_ms: reader.0.try_get_u64()?,
             archive_read_ms: reader.0.try_get_u64()?,
             blocks: reader.list(MAX_RANGES)?.into_iter().map(range).collect::<Result<_, _>>()?,
             headers: reader.list(MAX_RANGES)?.into_iter().map(range).collect::<Result<_, _>>()?,
+            intent: None,
         };
+        if reader.0.has_remaining() {
+            kept.intent = Some(Intent {
+                ticket: reader.0.try_get_u64()?,
+                is_leaving: flag(reader.0.try_get_u8()?)?,
+                wipes: flag(reader.0.try_get_u8()?)?,
+            });
+        }
         reader.end().map(|()| kept)
     }
 
@@ -156,7 +172,10 @@ pub(crate) async fn ask(shared: &Shared, peer: &Peer, wanted: Request) -> Option
     (kept.key != shared.key.mesh_key()).then(|| Claim {
         key: kept.key,
         is_validator: member.and_then(address).as_ref() == Some(peer),
+        is_named: shared.copies.keepers.lock().contains(peer),
         at,
+        intent: kept.intent,
+        top: kept.blocks.iter().map(|it| *it.end()).max(),
         has_state: kept.has_state,
         state_read: read(kept.state_read_ms),
         archive_read: read(kept.archive_read_ms),
@@ -178,6 +197,7 @@ mod tests {
             archive_read_ms: u64::MAX,
             blocks: vec![blocks],
             headers: vec![9..=12, 1..=3],
+            intent: Some(Intent { ticket: 77, is_leaving: true, wipes: false }),
         }
     }
 

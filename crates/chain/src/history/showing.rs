@@ -7,19 +7,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_ledger::{MeshKey, Wire};
+use kestrel_ledger::MeshKey;
 use kestrel_net::{Lane, Peer};
 use tokio::time::{Instant, sleep};
 
-use super::own::{own_blocks, own_headers, rule};
+use super::own::{own_blocks, rule};
 use crate::{
-    archive::{Heights, set_of},
+    archive::Heights,
     framing::decode_list,
     offers::Set,
     params::{BACKFILL_RETRY, CALL_TIMEOUT, SHOWING_REQUESTS, SHOWN_LASTS},
     record::Record,
     shared::Shared,
-    wire::{BLOCKS, HEADERS, MAX_BLOCKS, MAX_HEADERS, Span},
+    wire::{BLOCKS, MAX_BLOCKS, Span},
 };
 
 pub(crate) async fn run(shared: Arc<Shared>) {
@@ -29,7 +29,6 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         if copies.wipe_since().is_none() {
             if wanted.elapsed() > SHOWN_LASTS {
                 copies.offers.lock().shown.clear();
-                copies.offers.lock().shown_headers.clear();
             }
             continue;
         }
@@ -50,45 +49,8 @@ pub(crate) async fn run(shared: Arc<Shared>) {
             }
         }
         failed.clear();
-        show_headers(&shared).await;
         wanted = Instant::now();
     }
-}
-
-/// Has validators on an earlier release send the headers that they seem to have.
-async fn show_headers(shared: &Arc<Shared>) {
-    let (offers, mut tried) = (&shared.copies.offers, Vec::new());
-    let next = |tried: &[Peer]| {
-        let (own, rule) = (own_headers(shared), rule(shared));
-        let above = own.last()?.end() + 1;
-        Some((above, offers.lock().count(rule).next_to_show_headers(own, tried)?))
-    };
-    while let Some((above, (peer, key, mut left))) = next(&tried) {
-        // As for blocks, it need not send each new one.
-        let mut shown = set_of(above..=u64::MAX);
-        while let Some(range) =
-            left.last().cloned().filter(|_| shared.copies.wipe_since().is_some())
-            && let Some(count) = true_headers(shared, &peer, range.clone().into()).await
-        {
-            shown.extend(set_of(range.end() + 1 - count..=*range.end()));
-            left.remove(range.end() + 1 - count.max(1)..=u64::MAX);
-        }
-        offers.lock().shown_headers.entry(key).or_default().extend(shown);
-        tried.push(peer);
-    }
-}
-
-/// How many of this node's own headers the `peer` sends, from the top of the `span`.
-async fn true_headers(shared: &Arc<Shared>, peer: &Peer, span: Span) -> Option<u64> {
-    let call = shared.network.call_within(peer, HEADERS, Lane::Bulk, span.encode(), CALL_TIMEOUT);
-    let (reply, this) = (decode_list(call.await.ok()?, MAX_HEADERS).ok()?, shared.clone());
-    let compare = move || {
-        let own = |height| this.own_header(height).or_else(|| this.archive.header_in_block(height));
-        let is_own =
-            |(height, bytes): &(u64, Bytes)| own(*height).is_some_and(|it| it.to_bytes() == *bytes);
-        span.heights().rev().zip(reply).take_while(is_own).count() as u64
-    };
-    Some(shared.backfill.run(compare).await)
 }
 
 fn note_shown(shared: &Shared, peer: &Peer, key: MeshKey, heights: Heights) {

@@ -11,7 +11,7 @@ use std::{
 use futures::future::join_all;
 use kestrel_net::Peer;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{claim, held::held, kept, lacking, own};
 use crate::{
@@ -32,15 +32,19 @@ async fn refresh(shared: &Shared) {
     let is_awaited = || {
         let lacking = lacking(shared, &kept(shared));
         lacking.is_some_and(|lacking| !shared.copies.offers.lock().knows_of(&lacking))
-            || shared.copies.awaits_readings()
+            || shared.copies.awaits_claims()
     };
     let mut tries = 0;
     loop {
-        shared.caught_up().await;
+        // No node is current during a halt, and a gate must be able to learn of one.
+        let is_current = timeout(BACKFILL_RETRY.start, shared.caught_up()).await.is_ok();
+        if !is_current && !shared.copies.is_at_a_gate() {
+            continue;
+        }
         let (began, tip) = (Instant::now(), shared.height());
         join_all(whom_to_ask(shared).iter().map(|peer| ask_fully(shared, peer))).await;
         let mut validators = shared.peers().into_iter().filter(|it| it.validator && it.connected);
-        {
+        if is_current {
             let mut offers = shared.copies.offers.lock();
             let have_answered = validators.all(|it| offers.by_peer.contains_key(&it.peer));
             tries = if have_answered { 0 } else { tries + 1 };
@@ -122,11 +126,12 @@ impl Needs {
     }
 }
 
-/// The working set and those beyond it that help, or before a wipe all validators. Forgets the others.
+/// The working set and those beyond it that help, or at a gate all validators. Forgets the others.
 fn whom_to_ask(shared: &Shared) -> HashSet<Peer> {
     let near = shared.peers().into_iter().filter(|info| info.connected || info.validator);
     let mut peers = HashSet::from_iter(near.map(|info| info.peer));
-    if shared.copies.awaits_readings() {
+    peers.extend(shared.copies.keepers.lock().iter().cloned());
+    if shared.copies.awaits_claims() {
         let lineage = shared.lineage();
         let others = lineage.latest().iter().filter(|it| it.mesh_key != shared.key.mesh_key());
         peers.extend(others.filter_map(address));

@@ -5,7 +5,13 @@ use crate::archive::{Heights, set_of};
 
 /// A follower's, beside seven validators.
 fn rule() -> Rule {
-    Rule { faults: 2, is_validator: false, now: Instant::now(), read_since: None }
+    Rule {
+        faults: 2,
+        is_validator: false,
+        names_keepers: false,
+        now: Instant::now(),
+        read_since: None,
+    }
 }
 
 /// Keys under 7 are validators'.
@@ -13,7 +19,10 @@ fn claim(key: u8, blocks: impl IntoIterator<Item = Heights>) -> Claim {
     Claim {
         key: MeshKey([key; 32]),
         is_validator: key < 7,
+        is_named: false,
         at: Instant::now(),
+        intent: None,
+        top: Some(40),
         has_state: true,
         state_read: ReadBack::Never,
         archive_read: ReadBack::Never,
@@ -103,27 +112,38 @@ fn a_wipe_counts_only_recent_claims_of_disks_that_were_read_during_the_wait() {
 }
 
 #[test]
-fn the_headers_of_an_earlier_release_count_only_as_far_as_it_has_sent_them() {
+fn a_peer_that_cannot_read_its_disk_back_counts_for_no_wipe() {
     let earlier = |key| Claim {
+        state_read: ReadBack::Unable,
         archive_read: ReadBack::Unable,
         headers: set_of(1..=40),
-        ..claim(key, [39..=40])
+        ..claim(key, [1..=40])
     };
-    let (mut offers, mut tried) = (offers((0..3).map(earlier)), Vec::new());
-    assert!(offers.count(rule()).spare_headers().is_empty());
-    while let Some((peer, key, asked)) =
-        offers.count(rule()).next_to_show_headers(set_of(1..=40), &tried)
-    {
-        offers.shown_headers.insert(key, without(asked, &set_of(7..=9)));
-        tried.push(peer);
-    }
-    assert_eq!(Vec::from_iter(offers.count(rule()).spare_headers()), [1..=6, 10..=40]);
+    let rule = Rule { read_since: Some(Instant::now()), ..rule() };
+    let offers = offers((0..6).map(earlier));
+    assert_eq!(offers.count(rule).state_copies(), 0);
+    assert!(offers.count(rule).beyond_liars(|it| &it.headers).is_empty());
+    assert!(spare_once_shown(offers, rule).is_empty());
+}
+
+#[test]
+fn a_halt_takes_the_word_of_more_validators_than_may_lie_at_the_nodes_own_height() {
+    let stand = |keys: &[u8], tip| keepers(keys).count(rule()).stand_at(tip);
+    assert_eq!([39, 40, 99].map(|tip| stand(&[0, 1, 2], tip)), [false, true, false]);
+    assert!(!stand(&[0, 1, 8, 9], 40));
+}
+
+#[test]
+fn beside_named_keepers_nobody_else_counts_by_showing_blocks() {
+    let named = |key| Claim { is_named: key > 7, ..claim(key, [1..=40]) };
+    let rule = Rule { names_keepers: true, ..rule() };
+    assert!(spare_once_shown(offers([0, 1, 7, 8].map(named)), rule).is_empty());
+    assert_eq!(spare_once_shown(offers([8, 9].map(named)), rule), set_of(1..=40));
 }
 
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "it can never be wiped")]
-fn a_validator_whose_old_blocks_three_followers_keep_can_be_wiped() {
-    let spare = spare_once_shown(keepers(&[7, 8, 9]), Rule { is_validator: true, ..rule() });
-    assert_eq!(spare, set_of(1..=40), "it can never be wiped");
+#[should_panic(expected = "both may delete them")]
+fn blocks_are_not_left_to_two_nodes_that_may_both_lie() {
+    assert!(spare_once_shown(keepers(&[0, 1]), rule()).is_empty(), "both may delete them");
 }

@@ -95,7 +95,7 @@ async fn fewer_keepers_than_may_lie_count_only_once_they_have_shown_every_block(
     others.extend(validators_without(&mut world, 3..13, |it| it <= 10).await);
     hold_the_state(&others);
     let began = Instant::now();
-    let left = || keeper.chain.after_wipe(began.elapsed()).unwrap();
+    let left = || keeper.chain.after_wipe(began.elapsed(), &[]).unwrap();
     eventually(async || {
         assert_ne!(left().scarce_blocks, 0, "nobody else has block 5");
         (left().state_copies, left().scarce_blocks) == (12, 5)

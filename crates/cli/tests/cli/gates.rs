@@ -250,3 +250,69 @@ fn a_wait_takes_no_other_node_at_the_address_of_its_home_for_its_own() {
         fleet.shell.fails(&format!("validator promote --home {home}"), reason);
     }
 }
+
+#[test]
+fn a_wait_goes_by_every_node_of_a_list() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300");
+    fleet.start(0..3);
+    fleet.wait(0, "--height 1");
+    let wait = format!("wait --height 1 --api {},{}", fleet.shell.api(0), fleet.shell.api(3));
+    fleet.shell.fails(&format!("{wait} --timeout 0s"), &fleet.shell.api(3));
+    fleet.start([3]);
+    fleet.shell.ok(&format!("{wait} --timeout 2m"));
+}
+
+/// Waits on both nodes at once. One must pass, and the other must say that it waits for that one.
+fn assert_one_passes(fleet: &Fleet, nodes: [u16; 2], gate: &str) {
+    let log = |node| format!("wait{node}.log");
+    let wait = |node| format!("wait --for {gate} --home {}", home(node));
+    let mut waits = nodes.map(|node| (node, fleet.shell.start(&wait(node), &log(node))));
+    eventually(|| waits.iter_mut().any(|(_, wait)| !wait.is_running()));
+    if waits[0].1.is_running() {
+        waits.reverse();
+    }
+    let [(_, first), (node, mut second)] = waits;
+    assert!(first.wait().success());
+    eventually(|| {
+        let has_waited = fleet.shell.read(&log(node)).contains("another node is about to go");
+        assert!(has_waited || second.is_running(), "both have passed");
+        has_waited
+    });
+}
+
+#[test]
+fn of_two_validators_that_cannot_both_be_spared_one_at_a_time_is_safe_to_stop() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300");
+    fleet.start(0..4);
+    (0..4).for_each(|node| fleet.await_ready(node));
+    assert_one_passes(&fleet, [0, 1], "safe-to-stop");
+}
+
+#[test]
+fn of_three_keepers_one_at_a_time_is_safe_to_wipe() {
+    let mut fleet = with_keepers(3, &[4, 5, 6]);
+    fleet.start(0..7);
+    (4..7).for_each(|node| fleet.wait(node, "--for durable --height 3"));
+    assert_one_passes(&fleet, [4, 5], "safe-to-wipe");
+}
+
+#[test]
+fn a_validator_can_be_wiped_once_it_is_told_which_followers_keep_its_old_blocks() {
+    let mut fleet = with_keepers(2, &[0, 4, 5]);
+    let keepers = [4, 5].map(|node| fleet.alias(node, Duration::ZERO).to_string());
+    fleet.set(0, "keepers", Some(&format!("{keepers:?}")));
+    fleet.start(0..6);
+    fleet.wait(0, "--for safe-to-wipe --height 8");
+}
+
+#[test]
+fn a_follower_may_stop_during_a_halt_but_not_while_it_reaches_too_few_validators() {
+    let mut fleet = Fleet::new(4, 1, "--accounts 300");
+    fleet.start(0..5);
+    fleet.wait(4, "--for complete --height 3");
+    [2, 3].into_iter().for_each(|node| fleet.stop(node));
+    eventually(|| fleet.status(4)["ready"] == false);
+    fleet.wait(4, "--for safe-to-stop");
+    fleet.stop(1);
+    fleet.shell.fails("wait --for safe-to-stop --timeout 0s --home net/node4", "not in touch");
+}

@@ -187,6 +187,13 @@ pub struct CheckedCopies {
     pub scarce_headers: u64,
 }
 
+/// The answer of a node that can be spared so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Leave {
+    /// That has lasted until all peers could hear of it, so the node may go now.
+    pub granted: bool,
+}
+
 /// Something about a node's machine that its operator should change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostWarning {

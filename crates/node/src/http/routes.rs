@@ -9,7 +9,7 @@ use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    Api, accounts, blocks, events, metrics, page, payments, query,
+    Api, accounts, blocks, events, gates, metrics, page, payments, query,
     reply::{JSON, Refusal},
     status, transfers, validators,
 };
@@ -29,7 +29,8 @@ pub(super) fn router(api: Api) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(status::status))
         .routes(routes!(status::overview))
-        .routes(routes!(status::copies))
+        .routes(routes!(gates::copies))
+        .routes(routes!(gates::leave))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::accounts))
         .routes(routes!(transfers::submit))

@@ -4,15 +4,13 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::{Json, extract::State};
 use kestrel_chain::{Chain, Lacking};
-use kestrel_client::{ApiError, CheckedCopies, HistoryCopies, Overview, Peer, Status, schema};
+use kestrel_client::{ApiError, HistoryCopies, Overview, Peer, Status};
 use kestrel_net::Build;
 use kestrel_work::blocking;
-use serde::Deserialize;
-use utoipa::IntoParams;
 
 use super::{
     Api,
-    reply::{Query, Refusal, Reply},
+    reply::{Refusal, Reply},
     sender::Sender,
 };
 use crate::{governance, health};
@@ -78,36 +76,6 @@ fn history_copies(chain: &Chain, fetches: bool) -> Option<HistoryCopies> {
         first_lost_range: shortfall.first_unfound,
         scarce_headers_left: shortfall.headers,
     })
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Waited {
-    /// For how long the asker has been waiting. Only disks that were read back in that time count.
-    #[serde(default)]
-    #[param(value_type = Option<schema::Number>)]
-    waited_ms: u64,
-}
-
-/// What other disks are known to keep of this node's data, for `kestrel wait --for safe-to-wipe`.
-///
-/// While it is called every few seconds, the node has its peers read their disks back and show scarce blocks.
-#[utoipa::path(get, path = "/v1/copies", params(Waited), responses(
-    (status = 200, description = "What is known so far", body = CheckedCopies),
-    (status = 400, description = "A bad query string", body = ApiError),
-    (status = 503, description = "The node is starting", body = ApiError),
-))]
-pub(super) async fn copies(
-    State(api): State<Api>,
-    Query(Waited { waited_ms }): Query<Waited>,
-) -> Reply<Json<CheckedCopies>> {
-    let left = api.node()?.chain.after_wipe(Duration::from_millis(waited_ms));
-    let left = left.ok_or_else(|| Refusal::not_yet("the node has not counted its blocks yet"))?;
-    Ok(Json(CheckedCopies {
-        state_copies: left.state_copies as u64,
-        scarce_blocks: left.scarce_blocks,
-        scarce_headers: left.scarce_headers,
-    }))
 }
 
 /// The node's height, its part in the chain, and how far its join has come.

@@ -1,5 +1,5 @@
-//! What can be learnt from a peer whose release has no service `kept`, so that machines can be replaced
-//! during an upgrade. It cannot say for how long it keeps blocks, nor read its disk on request.
+//! What can be learnt from a peer whose release has no service `kept`. It cannot say for how long it keeps
+//! blocks, nor read its disk on request, so it counts in the status and for no wipe.
 
 use bytes::Bytes;
 use kestrel_net::{Lane, Peer, ServiceId};
@@ -42,5 +42,6 @@ pub(super) async fn ask(shared: &Shared, peer: &Peer) -> Option<Kept> {
         archive_read_ms: u64::MAX,
         blocks: Vec::from_iter(archived),
         headers: Vec::from_iter(has_headers.then_some(1..=tip)),
+        intent: None,
     })
 }

@@ -1,0 +1,104 @@
+//! This node's place among those that operators wait to stop or wipe. No I/O.
+//!
+//! A node says that it is leaving, and may go only after all peers have had time to hear that. So of two
+//! that try at once, one at least counts without the other. Tickets settle who goes first, and no more than
+//! that rests on the clocks. `journal/recovery/bug-two-operators-passed-a-gate.md` has the reasons.
+
+use std::time::Duration;
+
+use kestrel_ledger::MeshKey;
+use tokio::time::Instant;
+
+use crate::params::{CLAIM_LASTS, LEAVE_LASTS};
+
+/// What the peers are told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Intent {
+    /// When it joined the line, by its own clock.
+    pub(crate) ticket: u64,
+    /// It waits for no other node any more.
+    pub(crate) is_leaving: bool,
+    pub(crate) wipes: bool,
+}
+
+impl Intent {
+    /// Whether the node with this intent and `key` goes before the one with the `other` ticket and key.
+    pub(crate) fn is_ahead(self, key: MeshKey, other: (u64, MeshKey)) -> bool {
+        self.is_leaving || (self.ticket, key) < other
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Turn {
+    ticket: u64,
+    wipes: bool,
+    /// When the gate last held, but for the others in the line.
+    held: Option<Instant>,
+    leaving_since: Option<Instant>,
+    granted: Option<Instant>,
+}
+
+impl Turn {
+    pub(crate) fn intent(&self, now: Instant) -> Option<Intent> {
+        let has_leave = self.granted.is_some_and(|at| now - at < LEAVE_LASTS);
+        let is_leaving = has_leave || self.leaving_since.is_some();
+        let intent = Intent { ticket: self.ticket, is_leaving, wipes: self.wipes };
+        (has_leave || self.held.is_some_and(|at| now - at < CLAIM_LASTS)).then_some(intent)
+    }
+
+    /// Joins the line or stays in it, and returns the ticket. Anyone can ask, so a node that has not
+    /// used its turn goes to the back.
+    pub(crate) fn queue(&mut self, wipes: bool, notice: Duration, now: Instant, clock: u64) -> u64 {
+        if self.intent(now).is_none() {
+            *self = Self { ticket: clock, ..Self::default() };
+        } else if self.leaving_since.is_some_and(|since| now - since > notice + LEAVE_LASTS) {
+            (self.ticket, self.leaving_since) = (clock, None);
+        }
+        if wipes && !self.wipes {
+            (self.wipes, self.leaving_since) = (true, None);
+        }
+        self.held = Some(now);
+        self.ticket
+    }
+
+    /// Whether the node may go: it has been `clear` of those ahead of it for the whole `notice`.
+    pub(crate) fn advance(&mut self, is_clear: bool, notice: Duration, now: Instant) -> bool {
+        self.leaving_since = is_clear.then(|| self.leaving_since.unwrap_or(now));
+        let may_go = self.leaving_since.is_some_and(|since| now - since >= notice);
+        if may_go {
+            self.granted = Some(now);
+        }
+        may_go
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Four nodes of which one can be spared are asked without end, and hear of each other 3 s late.
+    #[test]
+    fn each_node_gets_a_turn_and_no_two_have_leave_at_once_whatever_their_clocks_say() {
+        let (start, notice) = (Instant::now(), Duration::from_secs(10));
+        for clocks in [[0; 4], [20, 0, 7, 3]] {
+            let mut turns = <[Turn; 4]>::default();
+            let (mut said, mut last) = (vec![[None::<Intent>; 4]; 3], [None::<Instant>; 4]);
+            for second in 0..400 {
+                let now = start + Duration::from_secs(second);
+                let (heard, key) = (said[second as usize], |node: usize| MeshKey([node as u8; 32]));
+                for (node, turn) in turns.iter_mut().enumerate() {
+                    let own = (turn.queue(false, notice, now, second + clocks[node]), key(node));
+                    let mut others = (0..4).filter(|other| *other != node);
+                    let is_ahead =
+                        |it: usize| heard[it].is_some_and(|its| its.is_ahead(key(it), own));
+                    if turn.advance(!others.clone().any(is_ahead), notice, now) {
+                        assert!(others.all(|it| last[it].is_none_or(|at| now - at >= LEAVE_LASTS)));
+                        last[node] = Some(now);
+                    }
+                }
+                said.push(turns.each_ref().map(|turn| turn.intent(now)));
+            }
+            assert!(last.iter().all(Option::is_some), "{last:?}");
+        }
+    }
+}
