@@ -8,7 +8,7 @@
 
 **Fix.** The books list the addresses that they cover. For a new one, the program reads its proven account, and then blocks
 downwards until the deposits add up to its balance. Those at or below the books' height are credited, in the same write that lists
-the address. Books from the earlier program have no list, and are taken to cover all of their customers.
+the address. Books from the earlier program have no list, and were [wrongly taken](bug-old-books-covered-new-addresses.md) to cover all customers.
 
 Two other ways were weighed, and not built. To read all blocks again for each new customer takes hours, and fails on pruned nodes.
 To credit the balance itself would count money from before the start.

@@ -12,3 +12,5 @@ been simpler, but would also have refused to settle a file that an earlier relea
 
 **Test.** `no_command_pays_or_appoints_an_address_for_which_anyone_can_sign` asserts the status, and the guide's test runs the
 loop.
+
+The loop in `docs/payments.md` had the same fault, with only a sentence below it that said to stop. It now stops too, and the same test runs it.

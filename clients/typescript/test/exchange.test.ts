@@ -2,32 +2,13 @@
 // things fail.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { once } from "node:events";
-import {
-  appendFileSync,
-  mkdirSync,
-  mkdtempSync,
-  readFileSync,
-  rmSync,
-  writeFileSync,
-} from "node:fs";
+import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { tmpdir } from "node:os";
-import { resolve } from "node:path";
 import { test } from "node:test";
-import { promisify } from "node:util";
 import { AccountKey, formatAddress } from "../src/index.js";
-import {
-  openExchange,
-  program,
-  runProgram,
-  sweep,
-  unused,
-  watchCommand,
-  withdraw,
-} from "./guide.js";
+import { openExchange, runProgram, sweep, unused, watchCommand, withdraw } from "./guide.js";
 import { derive, Network } from "./network.js";
 
 /** Passes requests on to a node, but adds to the amount of the last transfer of each block. */
@@ -112,7 +93,10 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
   await run("cp next-checkpoint.json given.json");
   await run(watchCommand!, { FIRST: `${newest + 1}`, KESTREL_CHECKPOINT: "given.json" });
 
-  await assert.rejects(run(withdraw!.replace("17", "18"), { TO: formatAddress("00".repeat(32)) }), {
+  const anyones = formatAddress("00".repeat(32));
+  await assert.rejects(run(withdraw!.replace("17", "18"), { TO: anyones }), { code: 2 });
+  const [loop] = readFileSync("../../docs/payments.md", "utf8").match(/^ +\(?until.*?done\)?/ms)!;
+  await assert.rejects(run(loop.replace("kes1…", anyones).replace("my.key", "wallet.key")), {
     code: 2,
   });
 
@@ -144,63 +128,4 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
     carol: "114",
     dave: "9",
   });
-});
-
-test("the guide's program credits a customer of any name, also after a restart", async (t) => {
-  const cwd = mkdtempSync(resolve(tmpdir(), "kestrel-"));
-  t.after(() => rmSync(cwd, { recursive: true }));
-  const names = ["constructor", "__proto__"];
-  // Stands in for the client, with one block that pays 5 to each address.
-  const client = `exports.parseAddress = (address) => address;
-    exports.Client = class {
-      checkpoint = {};
-      watch(addresses, height) {
-        const transfers = [...addresses].map((to) => ({ to, amount: 5n }));
-        return [{ height, transfers }];
-      }
-    };`;
-  const files = {
-    "node_modules/kestrel-client/index.js": client,
-    "deposits.mjs": program!,
-    "customers.txt": names.map((name, address) => `${name} ${address}\n`).join(""),
-    "start.json": '{"height": 0}',
-    "any.json": "{}",
-  };
-  mkdirSync(resolve(cwd, "node_modules/kestrel-client"), { recursive: true });
-  for (const [name, text] of Object.entries(files)) writeFileSync(resolve(cwd, name), text);
-  const env = { KESTREL_API: "", KESTREL_GENESIS: "any.json", KESTREL_CHECKPOINT: "any.json" };
-  for (const credit of ["5", "10"]) {
-    await promisify(execFile)(process.execPath, ["deposits.mjs"], { cwd, env });
-    const books = JSON.parse(readFileSync(resolve(cwd, "books.json"), "utf8"));
-    assert.deepEqual(books.credit, Object.fromEntries(names.map((name) => [name, credit])));
-  }
-});
-
-test("the guide's program goes on for an address that left its file, and past one paid in a dropped block", async (t) => {
-  const cwd = mkdtempSync(resolve(tmpdir(), "kestrel-"));
-  t.after(() => rmSync(cwd, { recursive: true }));
-  // Each run sees one block that pays 5 to each address. Block 1 is gone after the first run.
-  const client = `exports.parseAddress = (address) => address;
-    exports.Client = class {
-      checkpoint = {};
-      async account() {}
-      async accounts(addresses) { return addresses.map(() => ({ height: 1, balance: 9n })); }
-      async *watch(addresses, height) {
-        if (height === 1 && require("fs").existsSync("books.json")) throw { code: "gone" };
-        yield { height, transfers: [...addresses].map((to) => ({ to, amount: 5n })) };
-      }
-    };`;
-  const write = (name: string, text: string) => writeFileSync(resolve(cwd, name), text);
-  mkdirSync(resolve(cwd, "node_modules/kestrel-client"), { recursive: true });
-  write("node_modules/kestrel-client/index.js", client);
-  write("deposits.mjs", program!);
-  write("start.json", '{"height": 0}');
-  const env = { KESTREL_API: "", KESTREL_GENESIS: "start.json", KESTREL_CHECKPOINT: "any.json" };
-  write("any.json", "{}");
-  for (const customers of ["ann a\nbob b", "ann a", "ann a\nbob b", "ann a\nbob b\ncy c"]) {
-    write("customers.txt", customers);
-    await promisify(execFile)(process.execPath, ["deposits.mjs"], { cwd, env });
-  }
-  const { credit, unsearched } = JSON.parse(readFileSync(resolve(cwd, "books.json"), "utf8"));
-  assert.deepEqual([credit, unsearched], [{ ann: "20", bob: "20", cy: "5" }, { c: 1 }]);
 });

@@ -45,8 +45,10 @@ export async function openExchange(t: TestContext, network: Network, variables: 
   };
   const books = () =>
     existsSync(path("books.json")) && JSON.parse(readFileSync(path("books.json"), "utf8"));
-  const reach = async (height: number) => {
-    for (let waited = 0; !(books().height >= height); await sleep(100)) {
+  const reach = async (least: number) => {
+    const isThere = ({ height = -1, searches = {} }) =>
+      height >= least && Object.keys(searches).length === 0;
+    for (let waited = 0; !isThere(books()); await sleep(100)) {
       assert.ok((waited += 100) < 120_000, complaints);
     }
   };
