@@ -113,9 +113,19 @@ export function verifyBlock(trust: Trust, height: number, answer: BlockAnswer): 
 
 /** The same on the word of the set of that height, retired or not. */
 export function blockByOwnSet(trust: Trust, height: number, answer: BlockAnswer): Block {
+  return readBlock(height, answer, (headers, certificate) =>
+    trust.verifyFinal(headers, certificate),
+  );
+}
+
+/** Takes a block's header from its proof. */
+type HeaderOf = (headers: Hex[], certificate: Hex) => Header;
+
+/** Checks only that the block fits the header which `headerOf` gives. */
+export function readBlock(height: number, answer: BlockAnswer, headerOf: HeaderOf): Block {
   check(Array.isArray(answer?.certificate?.headers) && Array.isArray(answer.transfers), "no block");
   const { encoded, headers } = answer.certificate;
-  const header = trust.verifyFinal([answer.header, ...headers], encoded);
+  const header = headerOf([answer.header, ...headers], encoded);
   check(header.height === height, "the block is of another height");
 
   check(answer.transfers.length <= MAX_TRANSFERS, "the block has too many transfers");
@@ -140,11 +150,7 @@ export function verifyRawBlock(trust: Trust, height: number, answer: Uint8Array)
 }
 
 /** Checks only that the block fits the header which `headerOf` takes from its proof. */
-export function readRawBlock(
-  height: number,
-  answer: Uint8Array,
-  headerOf: (headers: Hex[], certificate: Hex) => Header,
-): RawBlock {
+export function readRawBlock(height: number, answer: Uint8Array, headerOf: HeaderOf): RawBlock {
   return decode(answer, (reader) => {
     const encoded = (read: (reader: Reader) => unknown) => {
       const start = reader.offset;

@@ -264,7 +264,6 @@ export class Settlement {
     check(Number.isSafeInteger(fate.height), "not a height");
     // A retired set could still sign a false block for one of its own heights.
     const isPossible = fate.height > (this.#unusedAt(transfer) ?? 0);
-    if (isPossible && !this.#trust.canVerify(fate.height)) return "unknown";
     const block =
       isPossible && this.#ifUses(transfer, await this.#verifier.block(node, fate.height, signal));
     check(block, "the transfer is not in the block that the node named");
@@ -296,8 +295,6 @@ export class Settlement {
         const found =
           !gap && (await (set === this.#trust.firstHeight ? named : this.#named(transfer)));
         if (found) return found;
-        // If the checkpoint is too new, the caller can turn to an older one, which is quicker.
-        if (error instanceof InputError && transfer === this.#transfers.at(-1)) throw error;
         widen(error);
         height = (await this.#endOfGap(height, usedAt, widen)) - 1;
         continue;
@@ -318,7 +315,6 @@ export class Settlement {
   /** With `isHasty`, each node is asked only once. */
   async #read(height: number, isHasty: boolean): Promise<Block> {
     const signal = this.#signal();
-    this.#verifier.checkVerifiable(height);
     const question = (node: Http) => this.#verifier.block(node, height, signal);
     return this.#nodes.ask(signal, question, () => isHasty);
   }

@@ -2,7 +2,13 @@
 
 import { Ancestors, type Named, PAGE, UNLINKED } from "./ancestors.js";
 import type { Account, AccountAnswer, AccountsAnswer, Block } from "./answers.js";
-import { accountsByOwnSet, blockByOwnSet, readRawBlock, verifyRawBlock } from "./answers.js";
+import {
+  accountsByOwnSet,
+  blockByOwnSet,
+  readBlock,
+  readRawBlock,
+  verifyRawBlock,
+} from "./answers.js";
 import type { Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
 import { UnfinishedError, UnknownSetError, VerificationError } from "./errors.js";
@@ -193,8 +199,18 @@ export class Verifier {
     return accounts;
   }
 
-  /** Callers may share the block, so they must not change it. */
+  /** Whether a block's own set is unknown or has expired. The headers alone then prove it. */
+  #isTooOld(height: number): boolean {
+    this.#trust.checkAge();
+    return height < this.#trust.firstHeight && !this.#trust.canVerify(height);
+  }
+
+  /** A final block of any age. Callers may share it, so they must not change it. */
   async block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
+    if (this.#isTooOld(height)) {
+      const block = readBlock(height, await node.json(`/v1/blocks/${height}`, signal), unproven);
+      return this.ifLinked(node, block, signal);
+    }
     const name = () => `${height} from ${node.url} under ${this.#trust.firstHeight}`;
     const known = () => (this.#trust.canVerify(height) ? this.#blocks.get(name()) : undefined);
     const answer = known() ?? (await node.bytes(`/v1/blocks/${height}`, signal));
@@ -213,14 +229,11 @@ export class Verifier {
     return this.#verifyAt(node, signal, () => verifyRawBlock(this.#trust, height, answer));
   }
 
-  /** A final block of any age. If its own set is unknown or has expired, the headers alone prove it. */
+  /** The same with its transfers as they are encoded. */
   async linkedBlock(node: Http, height: number, signal: AbortSignal) {
-    this.#trust.checkAge();
-    if (this.#trust.canVerify(height))
-      return this.ifLinked(node, await this.rawBlock(node, height, signal), signal);
-    check(height < this.#trust.firstHeight, "the newest set has expired");
-    const answer = await node.bytes(rawPath(height), signal);
-    const block = readRawBlock(height, answer, (headers) => decodeHeader(headers[0]!));
+    const block = this.#isTooOld(height)
+      ? readRawBlock(height, await node.bytes(rawPath(height), signal), unproven)
+      : await this.rawBlock(node, height, signal);
     return this.ifLinked(node, block, signal);
   }
 
@@ -230,6 +243,10 @@ export class Verifier {
     this.#trust.checkAge(height);
     throw new InputError(`block ${height} is older than the checkpoint`, "before_checkpoint");
   }
+}
+
+function unproven(headers: Hex[]) {
+  return decodeHeader(headers[0]!);
 }
 
 function rawPath(height: number): string {

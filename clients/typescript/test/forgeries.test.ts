@@ -151,6 +151,30 @@ test("a retired set's block gives no deposit or receipt unless headers link it t
   await assert.rejects(payer.send({ ...payment, unusedAt: 1 }), unlinked);
 });
 
+test("a payment from before the checkpoint is settled by the block that headers link to that", async () => {
+  const payment = AccountKey.generate().sign(genesis.chain_id, gift);
+  const at2 = (it = gift) => forgeBlock(genesis, it, { ...byFounders, height: 2 });
+  const receipt = at2(payment);
+  const settle = (truth: BlockAnswer, fate: object) => {
+    const { fourth, reply } = chainFrom(truth);
+    const sender = forge(genesis, payment.from, fourth, 1);
+    const fetch = async (url: unknown) => {
+      if (`${url}`.includes("/accounts/")) return Response.json(sender);
+      if (`${url}`.endsWith("/blocks/2")) return Response.json(receipt);
+      return Response.json(reply(`${url}`, sender.proof.headers[0]) ?? fate);
+    };
+    const { checkpoint } = successors;
+    return new Client({ url: "http://a", genesis, checkpoint, fetch }).send({
+      ...payment,
+      unusedAt: 1,
+    });
+  };
+  for (const fate of [{ status: "final", height: 2 }, { status: "dropped" }]) {
+    assert.equal((await settle(receipt, fate)).height, 2);
+    await assert.rejects(settle(at2(), fate), { name: "VerificationError" });
+  }
+});
+
 test("reading old blocks upwards takes each page of headers at most twice", () => {
   const headers = [certify(genesis, { ...byFounders, height: 0 }).header];
   const named = (height: number) => decodeHeader(headers[height]!);

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::select_ok;
 use kestrel_client::{Client, Error, Nodes, Status, Validators, VerifyingClient, retry};
-use kestrel_ledger::{Checkpoint, Genesis, Trust, unix_ms};
+use kestrel_ledger::{Genesis, Trust, unix_ms};
 use kestrel_node::{config::Listen, home};
 use parking_lot::Mutex;
 
@@ -167,13 +167,6 @@ impl Remote {
     pub fn verifying_client(&self) -> Result<VerifyingClient> {
         let trust = unless_expired(self.trust()?, self.accept_expired)?;
         Ok(VerifyingClient::trusting(self.nodes()?, trust))
-    }
-
-    /// A client that starts from an earlier checkpoint, or `None` if that has expired.
-    pub fn earlier_client(&self, checkpoint: &Checkpoint) -> Result<Option<VerifyingClient>> {
-        let trust = Trust::pinned(&self.genesis()?, checkpoint)?;
-        let Ok(trust) = unless_expired(trust, self.accept_expired) else { return Ok(None) };
-        Ok(Some(VerifyingClient::trusting(self.nodes()?, trust)))
     }
 
     /// A verifying client, once some node has answered that it is on the right chain.

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::AlreadySaid;
 
-impl Payer<'_> {
+impl Payer {
     /// Settles the previous command's payments. Fails, once, if the outcome is not the one that its
     /// command reported, or cannot be proven. `rows` are about to be signed.
     pub(super) async fn clear(&mut self, rows: &[(Address, u64)]) -> Result<()> {

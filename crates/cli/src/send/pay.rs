@@ -14,7 +14,7 @@ use super::{
     verdict::{UNPROVEN, Verdict, follow_up},
 };
 
-impl Payer<'_> {
+impl Payer {
     /// The payment with this ticket, or id. Of several with one id, each is answered for once.
     pub(super) fn find(&self, name: TransferId) -> Result<Entry> {
         let entries = || self.record.entries().iter();

@@ -1,19 +1,17 @@
 //! Sending saved payments until the chain has settled them.
 //!
 //! They are saved with the validator set of their time, because the command that settles them may
-//! start from a later set, which cannot verify their blocks, or from an earlier one, whose keys have retired.
+//! start from an earlier set, whose keys have retired.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use kestrel_client::{
     AccountQuery, Error, ErrorCode, ErrorKind, Finding, InvalidPayment, Payment, VerifyingClient,
 };
 use kestrel_ledger::{Checkpoint, Digest};
 
 use super::{Payer, saved::Saved, verdict::Disputed};
-use crate::params::{NEWEST_BLOCKS, RETRY_TIMEOUT};
+use crate::params::NEWEST_BLOCKS;
 
-const OTHER_HISTORY: &str =
-    "a node shows a history that does not lead to the checkpoint: ask another";
 /// Progress is shown after so many payments.
 const PROGRESS_STEP: usize = 2000;
 
@@ -41,7 +39,7 @@ impl Scope {
     pub const OWN: Self = Self { below: u64::MAX, used: 0, deferrable: None };
 }
 
-impl Payer<'_> {
+impl Payer {
     /// Before saved rows are sent: settles those whose nonces are used, and sees that all the others
     /// can apply.
     pub(super) async fn admit(&mut self, saved: &mut Saved) -> Result<()> {
@@ -76,8 +74,8 @@ impl Payer<'_> {
         }
     }
 
-    /// A row stays unsettled only if its nonce is used, in a block that the nodes have dropped or whose
-    /// set is no longer believed, or if `scope` allows it.
+    /// A row stays unsettled only if its nonce is used, in a block that the nodes have dropped, or if
+    /// `scope` allows it.
     pub(super) async fn settle(&mut self, saved: &mut Saved, scope: Scope) -> Result<()> {
         let mut block = saved.block;
         let settled = self.settle_rows(saved, scope, &mut block).await;
@@ -93,18 +91,14 @@ impl Payer<'_> {
     ) -> Result<()> {
         let chain = *self.client.trust().genesis().chain_id();
         let (mut next, knows_successors) = (saved.last_nonce() + 1, saved.knows_successors);
-        let is_older =
-            |it: &Checkpoint| self.client.trust().set_for(it.set.first_epoch()).is_none();
-        let mut untried = saved.checkpoint.clone().filter(is_older);
         let (total, mut open) = (saved.rows().count(), saved.unpaid());
         open.retain(|row| row.outcome().is_none());
         let mut settled = total - open.len();
         open.retain(|row| row.transfer.nonce < below);
-        // `unlinked` is why no client from the older set could be had.
-        let (mut earlier, mut unlinked, mut failure) = (None, None, None);
+        let mut failure = None;
+        let depth = if deferrable.is_none() { u64::MAX } else { NEWEST_BLOCKS };
         loop {
             let payments = Vec::from_iter(open.iter().map(|row| row.payment()));
-            let is_thorough = deferrable.is_none() && untried.is_none();
             let tell = |finding| {
                 match finding {
                     Finding::Settled(outcome, digest) => {
@@ -125,15 +119,11 @@ impl Payer<'_> {
                             eprintln!("{settled} of {total} payments are settled.");
                         }
                     }
-                    Finding::Unproven(_, why @ Error::BeforeCheckpoint(_)) if untried.is_some() => {
-                        return Err(why);
-                    }
                     Finding::Unproven(_, why @ Error::InvalidPayment(_)) => return Err(why),
                     Finding::Unproven(count, why) => {
                         let stuck = open.drain(..count).map(|it| it.transfer.nonce).max();
-                        let why = unlinked.take().unwrap_or(why);
-                        let can_pass =
-                            is_beyond_proof(&why) || (stuck < deferrable && is_unanswered(&why));
+                        let can_pass = why.code() == Some(ErrorCode::Gone)
+                            || (stuck < deferrable && is_unanswered(&why));
                         if !can_pass {
                             failure.get_or_insert(why);
                         }
@@ -143,29 +133,15 @@ impl Payer<'_> {
                 }
                 Ok(None)
             };
-            let client = earlier.as_mut().unwrap_or(&mut self.client);
-            let depth = if is_thorough { u64::MAX } else { NEWEST_BLOCKS };
-            let checkpoint =
-                match (client.send_in_steps(&payments, depth, tell).await, untried.take()) {
-                    (Ok(()), _) => return failure.map_or(Ok(()), |it| Err(it.into())),
-                    (Err(Error::BeforeCheckpoint(_)), Some(checkpoint)) => checkpoint,
-                    // They were signed at a height that the chain has abandoned.
-                    (Err(Error::InvalidPayment(InvalidPayment::UnusedAt)), checkpoint)
-                        if open.iter().any(|it| it.unused_at > 0) =>
-                    {
-                        open.iter_mut().for_each(|it| it.unused_at = 0);
-                        untried = checkpoint;
-                        continue;
-                    }
-                    (Err(error), _) => return Err(error.into()),
-                };
-            if let Some(client) = self.remote.earlier_client(&checkpoint)? {
-                let mut client = client.with_retry_timeout(RETRY_TIMEOUT);
-                match leads_to(&mut client, &self.client).await {
-                    Ok(true) => earlier = Some(client),
-                    Ok(false) => bail!(OTHER_HISTORY),
-                    Err(error) => unlinked = Some(error),
+            match self.client.send_in_steps(&payments, depth, tell).await {
+                Ok(()) => return failure.map_or(Ok(()), |it| Err(it.into())),
+                // They were signed at a height that the chain has abandoned.
+                Err(Error::InvalidPayment(InvalidPayment::UnusedAt))
+                    if open.iter().any(|it| it.unused_at > 0) =>
+                {
+                    open.iter_mut().for_each(|it| it.unused_at = 0);
                 }
+                Err(error) => return Err(error.into()),
             }
         }
     }
@@ -176,12 +152,6 @@ impl Payer<'_> {
         let sender = self.client.account_with(&self.key.address(), query).await?;
         Ok(sender.account.unwrap_or_default().nonce)
     }
-}
-
-/// Whether the block is dropped, or its set no longer believed.
-pub fn is_beyond_proof(error: &Error) -> bool {
-    error.code() == Some(ErrorCode::Gone)
-        || matches!(error, Error::BeforeCheckpoint(_) | Error::Expired(_))
 }
 
 /// Whether no node gave a true answer. A false one says no more than a refusal, but a fork is proven.
@@ -213,19 +183,4 @@ pub async fn reach_set(
     }
     ensure!(is_reached(client) || accept_abandoned, Disputed::Set);
     Ok(is_reached(client))
-}
-
-/// Whether the handovers that `earlier` is shown lead to the newest set of `client`. If so, retired
-/// keys can speak of no block from that set's first on.
-async fn leads_to(earlier: &mut VerifyingClient, client: &VerifyingClient) -> Result<bool, Error> {
-    let newest = client.trust().latest();
-    let first = client.trust().genesis().epochs().first(newest.first_epoch());
-    if let Err(error) = earlier.block(first).await {
-        // Handovers outlast their blocks. A node that lacks them too shows no other history.
-        let _ = earlier.follow_sets().await;
-        if earlier.trust().set_for(newest.first_epoch()) != Some(newest) {
-            return Err(error);
-        }
-    }
-    Ok(earlier.trust().set_for(newest.first_epoch()) == Some(newest))
 }

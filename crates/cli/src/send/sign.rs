@@ -10,7 +10,7 @@ use super::{
     saved::{Row, Saved},
 };
 
-impl Payer<'_> {
+impl Payer {
     /// New payments, which are put in the file of `--once`. `None` if there is such a file already.
     pub(super) async fn sign_new(
         &mut self,

@@ -3,18 +3,17 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kestrel_client::{AccountQuery, Verified};
+use kestrel_client::{AccountQuery, ErrorCode, Verified};
 use kestrel_ledger::{Block, Digest};
 
 use super::{
     Payer, lineage,
     saved::{Row, Saved},
-    settle::is_beyond_proof,
     verdict::{Disputed, Verdict},
 };
 use crate::params::{AWAITED_BLOCKS, RETRY_TIMEOUT};
 
-impl Payer<'_> {
+impl Payer {
     /// The sender's account at `height` or later, unless the chain has abandoned that height.
     ///
     /// A quorum's word that the chain ends lower does not show that, since liars can hide final blocks
@@ -51,8 +50,8 @@ impl Payer<'_> {
                 let stands = match digest {
                     Some(digest) => self.has_block(&sender, (height, digest)).await,
                     // Only the newest block has its digest saved, and by an earlier release none has.
-                    None => match self.client.block(height).await {
-                        Err(error) if is_beyond_proof(&error) => Ok(!has_reopened),
+                    None => match self.client.linked_block(height).await {
+                        Err(error) if error.code() == Some(ErrorCode::Gone) => Ok(!has_reopened),
                         Err(error) => Err(error.into()),
                         Ok(block) if !settles(&block, &mut rows) => Ok(false),
                         Ok(block) => {

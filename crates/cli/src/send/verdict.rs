@@ -15,8 +15,7 @@ use super::{
 
 const NOTHING_NEW: &str = "nothing new was sent";
 pub const UNPROVEN: &str = "its nonce is used, but the nodes have dropped the blocks of that time or do not \
-    give them, or its validators are no longer trusted. Ask a node that keeps the history, and if need be \
-    pass --accept-expired, which takes their word";
+    give them. Ask a node that keeps the history";
 
 /// What a command has found out so far.
 #[derive(Default)]

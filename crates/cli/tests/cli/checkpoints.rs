@@ -71,13 +71,14 @@ fn a_payment_from_before_a_change_of_the_set_is_settled_and_never_blocks_its_key
     shell.ok(&send("record", "10 --once killed"));
     shell.ok(&send("record", "1 --once paid"));
 
-    // Once the payment's own set has expired, its outcome is not believed unasked. That is said once.
-    shell.fails(&send("expired", "1000"), "no longer trusted");
+    // Once the payment's own set has expired, the headers link its block to the newest set.
     copy("expired", "resumed");
+    shell.write("open", shell.json("expired")["payment"].to_string());
+    let paid = shell.ok(&send("record", "10 --once open"));
     shell.ok(&send("expired", "1000"));
     let resume = format!("send --key net/spenders/0.key --record resumed --resume {id}");
-    shell.fails(&resume, "no longer trusted");
-    assert!(shell.ok(&format!("{resume} --accept-expired")).contains("final at"));
+    let receipt = format!("final at {}", shell.json("killed")["paid_at"]);
+    assert!(paid.ends_with(&receipt) && shell.ok(&resume).ends_with(&receipt));
     // A payment with a file of its own needs no word from another command.
     shell.ok(&send("named", "10000"));
     assert!(shell.ok(&balance).starts_with("balance  11111\n"));
@@ -91,9 +92,7 @@ fn add_a_validator(shell: &Shell) {
     eventually(|| !kestrel_chain::saved_handovers(&shell.path("net/node0/data/chain")).is_empty());
 }
 
-/// A known issue (`docs/known-issues.md`): headers could link its block to the newest set.
 #[test]
-#[should_panic(expected = "no longer trusted")]
 fn an_open_payment_whose_own_set_has_expired_is_settled() {
     let (shell, _nodes) = old_chain();
     let friend = shell.ok("keygen friend.key");

@@ -11,7 +11,7 @@ use std::{
     },
 };
 
-use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Payment};
+use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Headers, Payment};
 use kestrel_ledger::{
     Account, Action, Address, Block, FinalProof, Handover, Poll, ProvenBlock, Tip, Transfer, Trust,
     Wire,
@@ -192,7 +192,7 @@ fn a_payments_own_set_is_believed_only_if_it_leads_to_the_checkpoint() {
     tips.iter().for_each(|tip| scene.show(tip));
     scene.reply(HANDOVERS, json!({"handovers": []}));
     let _liar = scene.serve();
-    is_refused(&scene.shell, "--once invoice", "does not lead to the checkpoint");
+    is_refused(&scene.shell, "--once invoice", "does not verify");
 }
 
 #[test]
@@ -462,6 +462,9 @@ fn an_older_payment_does_not_displace_one_whose_outcome_is_unproven() {
     let root = Hash::of_leaf(&Leaf { key: transfer.from.key(), value: used.to_value() });
     let tip = scene.chain.extend(root, vec![transfer], Vec::new());
     scene.show_account(&tip, used);
+    let mut page: Headers = serde_json::from_slice(&scene.replies["/v1/headers/4"]).unwrap();
+    page.headers.insert(0, tip.block.header().clone());
+    scene.reply("/v1/headers/5", page);
     let _node = scene.serve();
     assert!(scene.shell.ok(&send("--record record --once invoice")).contains("final at 1"));
     // Or the next command would accept a nonce as of block 1, and sign this one a second time.

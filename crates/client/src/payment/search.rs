@@ -17,39 +17,33 @@ pub(super) struct Found {
 
 impl VerifyingClient {
     /// Reads these blocks upwards. A node's word only decides which is read first. Above a block that
-    /// cannot be had, it reads only the newest `depth`. `is_alone` says that no later nonce is sought.
+    /// cannot be had, it reads only the newest `depth`.
     pub(super) async fn search(
         &mut self,
         transfer: Transfer,
         heights: RangeInclusive<u64>,
         depth: u64,
-        is_alone: bool,
     ) -> Found {
         if let Some(height) = named_by(self.nodes.best(), transfer.id(), heights.clone()).await
-            && let Ok(block) = self.block(height).await
+            && let Ok(block) = self.linked_block(height).await
             && nonces(&block, transfer).any(|it| it == transfer.nonce)
         {
             return Found { block: Some(block), gap: None };
         }
         let ((mut height, top), mut gap) = (heights.into_inner(), None);
         while height <= top {
-            match self.block(height).await {
+            match self.linked_block(height).await {
                 Ok(block) if nonces(&block, transfer).any(|it| it >= transfer.nonce) => {
                     return Found { block: Some(block), gap };
                 }
                 Ok(_) => height += 1,
                 Err(error) => {
-                    // If the checkpoint is too new, the caller can turn to an older one, which is quicker.
-                    let ends = is_alone && error.kind() == ErrorKind::Mistake;
                     let is_first = gap.is_none();
                     widen(&mut gap, error);
                     if is_first
                         && let block @ Some(_) = self.named(transfer, height..=top, &mut gap).await
                     {
                         return Found { block, gap };
-                    }
-                    if ends {
-                        break;
                     }
                     let missing = height.max(top.saturating_sub(depth));
                     height = self.end_of_gap(missing, top, &mut gap).await;
@@ -70,7 +64,7 @@ impl VerifyingClient {
         let mut hints = JoinSet::from_iter(self.nodes.all().iter().map(ask));
         while let Some(hint) = hints.join_next().await {
             let Ok(Some(height)) = hint else { continue };
-            match self.block(height).await {
+            match self.linked_block(height).await {
                 Ok(block) if nonces(&block, transfer).any(|it| it == transfer.nonce) => {
                     return Some(block);
                 }
@@ -91,7 +85,7 @@ impl VerifyingClient {
                 true => top.min(missing.saturating_add(step)),
                 false => missing.midpoint(kept),
             };
-            match hasty.block(height).await {
+            match hasty.linked_block(height).await {
                 Ok(_) => kept = height,
                 Err(error) => {
                     widen(gap, error);

@@ -149,8 +149,7 @@ impl VerifyingClient {
                 while let used @ 1.. = open.partition_point(|it| it.transfer.nonce < next) {
                     let Payment { transfer, unused_at: saved } = open[0];
                     let heights = unused_at.max(saved).saturating_add(1)..=sender.height;
-                    let Found { block, gap } =
-                        self.search(transfer, heights, depth, used == 1).await;
+                    let Found { block, gap } = self.search(transfer, heights, depth).await;
                     let found = block.iter().flat_map(|it| it.transfers());
                     let mut found = found.filter(|it| it.from == transfer.from).peekable();
                     let missed = match found.peek() {
