@@ -18,6 +18,3 @@ them.
 **Test.** `a_repeated_request_finds_another_connection_and_keeps_the_one_that_answers`, its like in `faults.test.ts`, and
 `proxies.test.ts`. The earlier fix for lists behind a balancer (I9, M8) now has
 `a_list_is_read_though_one_node_behind_the_url_has_dropped_its_height`, in both clients.
-
-**An empty list is no refusal.** CI then failed once in `proxies.test.ts`, where the exchange's program ended with "an unknown validator set signed it". By reading, every try for the handovers
-used one connection, to the node that was cut off. The TypeScript client now gives up the connection with each such request. No test forces that case yet, and the Rust client was not checked for it.

@@ -22,6 +22,8 @@ const QUIET_MS = 2000;
  * a balancer draws from three nodes of which one has the block, two blocks in a million are missed.
  */
 export const POOL_TRIES = 32;
+/** For how long one URL is asked again for handovers, or for a transfer, that another of its nodes may have. */
+export const POOL_MS = 5000;
 /** A block's download may go on for so long, while the other nodes are asked beside it. */
 const MAX_DOWNLOAD_MS = 300_000;
 /** It is given up once nobody has asked any node for it for so long. */
@@ -102,7 +104,7 @@ function reconnecting(send: typeof fetch): typeof fetch {
     const response = await send(url, init);
     // To count this one would close the next connection, which may be the good one.
     if (closes || response.headers.get("connection") === "close") return response;
-    if (response.status === 410) refusals = REFUSALS_A_CONNECTION;
+    if (response.status === 404 || response.status === 410) refusals = REFUSALS_A_CONNECTION;
     if (response.status > 501) refusals++;
     return response;
   };

@@ -15,7 +15,7 @@ import {
   UnfinishedError,
   VerificationError,
 } from "./errors.js";
-import { type Http, MAX_BATCH, sleep } from "./http.js";
+import { type Http, MAX_BATCH, POOL_MS, POOL_TRIES, sleep } from "./http.js";
 import { type Nodes, TURN_MS } from "./nodes.js";
 import { encodeTransfer, isSigned, type Payment, type Transfer } from "./transfer.js";
 import { TRANSFER_BYTES, transferId } from "./transfer.js";
@@ -201,11 +201,14 @@ export class Settlement {
       }
       if (!known) await ask((node) => this.#submit(node, signal));
       const fate = await ask(async (node) => {
-        const fate = await this.#fate(node, transfer, signal);
-        if (fate !== "unknown") return fate;
-        this.#given.delete(node);
-        // With no height to search from, only a node can find it. Another may, if this one cannot.
-        if (this.#unusedAt(transfer) !== undefined) return fate;
+        // With no height to search from, only a node can find it. Another may, also behind this URL.
+        const deadline = performance.now() + POOL_MS;
+        for (let tries = 0; tries < 2 * POOL_TRIES && performance.now() <= deadline; tries++) {
+          const fate = await this.#fate(node, transfer, signal);
+          if (fate !== "unknown") return fate;
+          this.#given.delete(node);
+          if (this.#unusedAt(transfer) !== undefined) return fate;
+        }
         throw new ApiError("stale_nonce", "its nonce was used earlier, perhaps by itself", false);
       });
       if (typeof fate === "object") return fate;

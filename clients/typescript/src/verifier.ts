@@ -13,14 +13,11 @@ import type { Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
 import { UnfinishedError, UnknownSetError, VerificationError } from "./errors.js";
 import { decodeHeader } from "./header.js";
-import { type Http, POOL_TRIES, readJson } from "./http.js";
+import { type Http, POOL_MS, POOL_TRIES, readJson } from "./http.js";
 import type { Handover, Trust } from "./trust.js";
 
 /** So many blocks are kept, since the payments of many senders end in the same ones. */
 const KEPT_BLOCKS = 4;
-
-/** For how long one URL is asked again for the handovers that its answer needs. */
-const POOL_MS = 5000;
 
 /** An account, and the first height of the set that signed it. */
 export interface Signed {

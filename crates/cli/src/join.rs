@@ -129,9 +129,15 @@ impl Args {
         // The set has changed since, or the chain is halted. Only the digest is believed of this walk.
         let alone = Nodes::new(vec![node.clone()])?;
         let mut walk = VerifyingClient::new(alone, &genesis).accept_expired();
-        walk.follow_sets().await?;
-        let found = walk.trust().sets().iter().find_map(|set| self.trust.pin(&genesis, set));
-        found.context("its genesis and validators do not match --trust")
+        for _ in node.repeats() {
+            walk.follow_sets().await?;
+            if let Some(found) =
+                walk.trust().sets().iter().find_map(|set| self.trust.pin(&genesis, set))
+            {
+                return Ok(found);
+            }
+        }
+        Err(anyhow!("its genesis and validators do not match --trust"))
     }
 }
 

@@ -264,7 +264,7 @@ impl Client {
     }
 
     /// One item for each time that a request, first made now, may be repeated to reach another node.
-    pub(crate) fn repeats(&self) -> impl Iterator<Item = usize> + use<> {
+    pub fn repeats(&self) -> impl Iterator<Item = usize> + use<> {
         let deadline = Instant::now() + self.timeout / 2;
         (1..GONE_TRIES).take_while(move |_| Instant::now() <= deadline)
     }
@@ -293,6 +293,8 @@ impl Client {
     /// The first handovers of `from_epoch` or later.
     pub async fn handovers(&self, from_epoch: u64) -> Result<Vec<Handover>, Error> {
         let request = self.get(&format!("/v1/handovers?from_epoch={from_epoch}"));
+        // A node that is behind has no refusal for this, only an empty list.
+        let request = request.header(CONNECTION, "close");
         self.json(request).await.map(|Handovers { handovers }| handovers)
     }
 

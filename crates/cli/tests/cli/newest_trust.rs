@@ -70,6 +70,25 @@ fn a_home_from_an_older_digest_is_given_the_validators_that_have_come_since() {
     assert_eq!(new.peers, [added.advertise.unwrap()]);
 }
 
+#[test]
+fn handovers_are_asked_for_again_at_another_node_than_the_one_that_has_none() {
+    let shell = Shell::with_testnet("--epoch-blocks 4");
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(0));
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator block-limit 5000 --force --home net/node0 {keys}"));
+    eventually(|| shell.validators(0)["current"]["serial"] == 1);
+    let digest = shell.ok("validator checkpoint --digest --home net/node0");
+
+    let cut_off = |path: &str| {
+        ["/v1/handovers", "/v1/validators"].contains(&path).then_some(r#"{"handovers":[]}"#)
+    };
+    let [one, other] = [(); 2].map(|()| Proxy::balancing(cut_off, &shell.api(0)));
+    let who = shell.ok("keygen a.key");
+    shell.ok(&format!("balance {who} --genesis net/genesis.json --api {}", one.url));
+    shell.ok(&format!("join --home new --from {} --trust {digest}", other.url));
+}
+
 /// A known issue (`docs/known-issues.md`): the command waits for a block of the new set.
 #[test]
 #[should_panic(expected = "balance --stale")]

@@ -1,11 +1,14 @@
 //! What may stand between a client and a node: a proxy for HTTPS, or a liar.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use axum::{
     Router,
     body::Bytes,
-    http::{Method, StatusCode, Uri},
+    http::{HeaderMap, Method, StatusCode, Uri},
 };
 use kestrel_client::ApiError;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
@@ -78,6 +81,24 @@ impl Proxy {
             let body = answer(&uri.to_string(), &body).ok_or(StatusCode::NOT_FOUND)?;
             let status = serde_json::from_slice(&body).map_or(200, |it: ApiError| it.code.status());
             Ok::<_, StatusCode>((StatusCode::from_u16(status).unwrap(), body))
+        };
+        runtime.spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
+        Self { url: format!("http://127.0.0.1:{port}"), _runtime: runtime }
+    }
+
+    /// Like a balancer of connections before two nodes. A client gets the `first` one's answers until it
+    /// has given up a connection, and then those of `node`.
+    pub fn balancing(first: fn(&str) -> Option<&'static str>, node: &str) -> Self {
+        let (runtime, listener, port) = listen();
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let (node, has_left) = (node.to_owned(), Arc::new(AtomicBool::new(false)));
+        let reply = async move |uri: Uri, headers: HeaderMap| {
+            let closes = headers.get("connection").is_some_and(|it| it == "close");
+            if let (false, Some(answer)) = (has_left.fetch_or(closes, SeqCst), first(uri.path())) {
+                return (StatusCode::OK, answer.into());
+            }
+            let reply = http.get(format!("{node}{uri}")).send().await.unwrap();
+            (reply.status(), reply.bytes().await.unwrap())
         };
         runtime.spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
         Self { url: format!("http://127.0.0.1:{port}"), _runtime: runtime }
