@@ -166,7 +166,12 @@ impl Remote {
 
     pub fn verifying_client(&self) -> Result<VerifyingClient> {
         let trust = unless_expired(self.trust()?, self.accept_expired)?;
-        Ok(VerifyingClient::trusting(self.nodes()?, trust))
+        let handover = match (self.setting(&self.checkpoint, "KESTREL_CHECKPOINT"), self.home()) {
+            (None, Some(home)) => home::last_handover(&home, trust.genesis())?,
+            _ => None,
+        };
+        let client = VerifyingClient::trusting(self.nodes()?, trust);
+        Ok(handover.iter().fold(client, VerifyingClient::with_own_handover))
     }
 
     /// A verifying client, once some node has answered that it is on the right chain.

@@ -20,12 +20,28 @@ impl Ancestors {
     /// Takes a header that the set from `set_begins` on has certified. Whatever an older set has
     /// vouched for is forgotten.
     pub fn start_at(&mut self, set_begins: u64, header: &Header) {
+        self.turn_to(set_begins);
+        let lowest = self.nearest(set_begins, set_begins);
+        let is_lowest = lowest.is_none_or(|it| header.height < it.0);
+        if set_begins == self.set_begins && header.height >= set_begins && is_lowest {
+            if lowest.is_none() {
+                self.digests.clear();
+            }
+            self.digests.insert(header.height, header.digest());
+        }
+    }
+
+    /// The same with the digest of the block on which that set must build. That counts until it has one of its own.
+    pub fn start_before(&mut self, set_begins: u64, digest: Digest) {
+        self.turn_to(set_begins);
+        if set_begins == self.set_begins {
+            self.digests.insert(set_begins - 1, digest);
+        }
+    }
+
+    fn turn_to(&mut self, set_begins: u64) {
         if set_begins > self.set_begins {
             *self = Self { set_begins, digests: BTreeMap::new() };
-        }
-        let is_lowest = self.nearest(set_begins, set_begins).is_none_or(|it| header.height < it.0);
-        if set_begins == self.set_begins && header.height >= set_begins && is_lowest {
-            self.digests.insert(header.height, header.digest());
         }
     }
 

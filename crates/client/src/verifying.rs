@@ -45,6 +45,8 @@ pub struct VerifyingClient {
     /// verified under it, also by a clone, such as that of a watch.
     height: Arc<Mutex<(u64, u64)>>,
     ancestors: Arc<Mutex<Ancestors>>,
+    /// The height and the digest of [the caller's own handover](Self::with_own_handover).
+    own_handover: Option<(u64, Digest)>,
 }
 
 impl VerifyingClient {
@@ -72,6 +74,7 @@ impl VerifyingClient {
             retry_timeout: Duration::from_secs(15),
             height,
             ancestors: Arc::default(),
+            own_handover: None,
         }
     }
 
@@ -268,7 +271,9 @@ impl VerifyingClient {
         address: &Address,
         query: AccountQuery,
     ) -> Result<Verified, Error> {
-        let least = self.least_height().max(query.min_height.unwrap_or(0));
+        let last = |client: &Self| client.last_known_block().filter(|_| query.stale);
+        let least = last(self).map_or(self.least_height(), |(height, _)| height);
+        let least = least.max(query.min_height.unwrap_or(0));
         let query = AccountQuery { min_height: Some(least), proof: true, ..query };
         let answer = AccountsAnswer::from(node.account(address, query).await?);
         let verified =
@@ -277,7 +282,9 @@ impl VerifyingClient {
             return Err(VerifyError::TooOld { height: verified.height, least }.into());
         }
         // A clone may have learnt meanwhile that its signers have retired.
-        if verified.height < self.set_begins() {
+        if verified.height < self.set_begins()
+            && last(self) != Some((verified.height, verified.block))
+        {
             return Err(ApiError::not_yet("the validator set has changed since").into());
         }
         self.note(verified.height, verified.timestamp)?;

@@ -106,9 +106,7 @@ fn an_open_payment_whose_own_set_has_expired_is_settled() {
     shell.ok(&format!("{send} --once open --checkpoint next.json"));
 }
 
-/// A known issue (`docs/known-issues.md`): the home knows the next set, which has signed no block.
 #[test]
-#[should_panic(expected = "a final payment is not found")]
 fn a_payment_is_found_on_a_chain_that_has_halted_on_the_last_block_of_a_set() {
     let shell = Shell::with_testnet("--followers 1 --epoch-blocks 4");
     // They are a quorum of four, and not of five.

@@ -89,9 +89,7 @@ fn handovers_are_asked_for_again_at_another_node_than_the_one_that_has_none() {
     shell.ok(&format!("join --home new --from {} --trust {digest}", other.url));
 }
 
-/// A known issue (`docs/known-issues.md`): the command waits for a block of the new set.
 #[test]
-#[should_panic(expected = "balance --stale")]
 fn a_stale_balance_is_given_on_a_chain_that_has_halted_on_a_sets_last_block() {
     let shell = crate::shell::Shell::with_testnet("--followers 1 --epoch-blocks 6");
     let _nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));

@@ -9,9 +9,10 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
-use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Headers, Payment};
+use kestrel_client::{AccountAnswer, AccountQuery, ApiError, ErrorCode, Headers, Payment};
 use kestrel_ledger::{
     Account, Action, Address, Block, FinalProof, Handover, Poll, ProvenBlock, Tip, Transfer, Trust,
     Wire,
@@ -179,6 +180,37 @@ fn retired_keys_cannot_make_up_a_receipt_or_a_deposit_in_a_block_of_their_own_ti
             client.watch([FRIEND], 1).next().await
         });
         assert!(deposit.unwrap_err().to_string().contains("no headers link"));
+    }
+}
+
+#[test]
+fn a_callers_own_handover_vouches_only_for_itself_and_its_ancestors() {
+    let mut scene = Scene::new();
+    let own = scene.begin_with(scene.rival());
+    let mut trust = Trust::new(scene.founded.genesis());
+    trust.advance(&own).unwrap();
+    for (transfer, is_true) in [(scene.rival(), true), (scene.transfer, false)] {
+        // This chain ends with the founders' last block.
+        let mut chain = scene.founded.clone();
+        let change = chain.change(Action::Add(candidate(4)));
+        let tips =
+            [chain.extend(scene.root, vec![transfer], vec![change]), chain.step(), chain.step()];
+        scene.replies.clear();
+        let headers = Vec::from_iter(tips.iter().rev().map(|it| it.block.header()));
+        scene.reply("/v1/headers/3", json!({"headers": headers}));
+        scene.show(&tips[0]);
+        scene.show_sender(&tips[2]);
+
+        let halted = scene.serve();
+        let node = kestrel_client::Client::new(&halted.url).unwrap();
+        let client = kestrel_client::VerifyingClient::trusting(node.into(), trust.clone());
+        let mut client = client.with_own_handover(&own).with_retry_timeout(Duration::ZERO);
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let stale = AccountQuery { stale: true, ..AccountQuery::default() };
+            assert_eq!(client.block(1).await.is_ok(), is_true);
+            assert_eq!(client.account_with(&transfer.from, stale).await.is_ok(), is_true);
+            assert!(client.account(&transfer.from).await.is_err());
+        });
     }
 }
 

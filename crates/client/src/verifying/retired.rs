@@ -1,12 +1,24 @@
 //! Believes a block of a retired set only if headers link it to one of the newest set. The retired set's
 //! own certificate shows nothing, since its keys may have leaked.
 
-use kestrel_ledger::{Block, Header, ProvenBlock, unix_ms};
+use kestrel_ledger::{Block, Digest, Handover, Header, ProvenBlock, unix_ms};
 
 use super::VerifyingClient;
 use crate::{ApiError, Client, Error, Headers, VerifyError};
 
 impl VerifyingClient {
+    /// Takes a handover that the caller's own node has seen become final. If the chain has halted there,
+    /// it stands in for the next set's first block. Never pass one that another node has merely shown.
+    pub fn with_own_handover(self, Handover(last): &Handover) -> Self {
+        Self { own_handover: Some((last.header.height, last.header.digest())), ..self }
+    }
+
+    /// That handover, while it leads to the newest set and no block of that has been verified.
+    pub(super) fn last_known_block(&self) -> Option<(u64, Digest)> {
+        let first = self.set_begins();
+        self.own_handover.filter(|it| it.0 + 1 == first && *self.height.lock() < (first, first))
+    }
+
     /// The block at `height`, on its own set's word too if that is still trusted.
     pub(super) async fn accept_linked(
         &mut self,
@@ -60,6 +72,10 @@ impl VerifyingClient {
         let first = self.set_begins();
         let known = self.ancestors.lock().nearest(first, first).map(|(height, _)| height);
         if known.is_some_and(|height| height - first < Headers::PAGE) {
+            return Ok(());
+        }
+        if let Some((_, last)) = self.last_known_block() {
+            self.ancestors.lock().start_before(first, last);
             return Ok(());
         }
         match self.block_from(node, first).await {
