@@ -11,8 +11,8 @@ connections were refused (I8).
 all URLs was rejected by calculation: a poll takes half a second, so 1,000 of them would take 42 s at a node that needs no bound.
 The bound is therefore lifted once an answer comes without a `Server` header.
 
-**Cost.** Any proxy that names itself gets at most 12 requests from one `Client`. Two clients at one address can still exceed 16
-together.
+**Cost.** Any proxy that names itself gets at most 12 requests from one `Client`. Several clients at one address
+[share the 16](bug-two-clients-at-one-address.md).
 
 **Test.** `many calls at once stay within the shipped proxy's limit`, whose mock now names itself as nginx does, and 300 calls
 through a real nginx in `proxies.test.ts`.

@@ -3,11 +3,18 @@
 
 /** `deploy/nginx.conf` allows 16. It may still count a few that the client has given up. */
 const PLACES = 12;
+/** Other clients may share the address, so a refusal halves the places, down to so many. */
+const LEAST_PLACES = 2;
+/** So many answers bring back one place. */
+const ANSWERS_A_PLACE = 32;
+/** A request that a proxy has refused keeps its place for so long. */
+const REFUSED_MS = 500;
 /** If requests wait so long for a place, more calls at once would only make each one slower. */
 const CROWDED_MS = 2000;
 
 export class Gate {
   #open = 0;
+  #places = PLACES;
   /** Until an answer shows otherwise. */
   #isProxy = true;
   #crowdedUntil = 0;
@@ -24,15 +31,28 @@ export class Gate {
     const began = performance.now();
     await this.#turn(line, signal);
     const waited = performance.now() - began;
+    let rests = false;
     try {
       const reply = await request();
       // Proxies name themselves, and a node does not.
-      if (reply[0].ok) this.#isProxy = reply[0].headers.has("server");
+      const { ok, status, headers } = reply[0];
+      if (ok) this.#isProxy = headers.has("server");
+      // A node's own refusals are JSON.
+      const isRefused =
+        (status === 429 || status === 503) && !headers.get("content-type")?.includes("json");
+      rests = isRefused && headers.has("server");
+      this.#places = isRefused
+        ? Math.max(this.#places / 2, LEAST_PLACES)
+        : Math.min(this.#places + 1 / ANSWERS_A_PLACE, PLACES);
       if (waited > CROWDED_MS) this.#crowdedUntil = performance.now() + CROWDED_MS;
       return reply;
     } finally {
-      this.#open--;
-      this.#admit();
+      const leave = () => {
+        this.#open--;
+        this.#admit();
+      };
+      if (rests) setTimeout(leave, REFUSED_MS);
+      else leave();
     }
   }
 
@@ -56,7 +76,7 @@ export class Gate {
 
   #admit(): void {
     for (const [line, waiting] of this.#lines) {
-      if (this.#isProxy && this.#open >= PLACES) return;
+      if (this.#isProxy && this.#open + 1 > this.#places) return;
       const [begin] = waiting;
       this.#lines.delete(line);
       if (!begin) continue;

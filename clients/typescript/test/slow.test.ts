@@ -96,14 +96,15 @@ timed("a block is read past a node that drips handovers", () => {
   return new Client({ url: ["http://a", "http://b"], genesis, fetch }).block(20);
 });
 
-timed("many calls at once stay within the shipped proxy's limit", async () => {
+/** How many requests the shipped proxy refuses, if so many clients at one address make 300 calls each. */
+async function refusalsOf(clients: number): Promise<number> {
   const proxy = readFileSync("../../deploy/nginx.conf", "utf8");
   const limit = Number(proxy.match(/limit_conn kestrel_connections (\d+)/)![1]);
   let [open, refused] = [0, 0];
   const fetch = async () => {
     if (open >= limit) {
       refused++;
-      return new Response("", { status: 503 });
+      return new Response("", { status: 503, headers: { server: "nginx" } });
     }
     open++;
     await sleep(100);
@@ -113,10 +114,24 @@ timed("many calls at once stay within the shipped proxy's limit", async () => {
       { headers: { server: "nginx" } },
     );
   };
-  const client = new Client({ url: "http://a", genesis, fetch });
-  await Promise.all(Array.from({ length: 300 }, () => client.account(customer)));
+  const call = () => {
+    const client = new Client({ url: "http://a", genesis, fetch });
+    return Promise.all(Array.from({ length: 300 }, () => client.account(customer)));
+  };
+  await Promise.all(Array.from({ length: clients }, call));
+  return refused;
+}
+
+timed("many calls at once stay within the shipped proxy's limit", async () => {
+  const refused = await refusalsOf(1);
   assert.equal(refused, 0, `the proxy refused ${refused} requests`);
 });
+
+for (const clients of [2, 6])
+  timed(`${clients} clients at one address come to share the proxy's limit`, async () => {
+    const refused = await refusalsOf(clients);
+    assert.ok(refused < 30 * clients, `the proxy refused ${refused} requests`);
+  });
 
 timed("many accounts are read over a slow link", () => {
   const BYTES_A_MS = 48;
