@@ -87,6 +87,4 @@ All were read, and not run.
 
 | Bug | Idea |
 |---|---|
-| Commands fail on a chain that has halted on a set's last block | Link headers and stale accounts to the home's last saved handover, while the next set has no block |
-| A `--once` payment cannot be verified after its set has expired | Use `linked_block` in `client/payment/search.rs`, and delete the earlier client in `cli/send/settle.rs`. TypeScript's `settle.ts` has the same limit |
 | An earlier `send` drops the record's `earlier` | Keep a copy of the record, and merge it back |
