@@ -1,7 +1,7 @@
 # A sender's later nonces kept its next one out
 
 **Transfers that were sent highest nonce first, again and again, never became final.** A batch that brings a sender's next
-nonce may now exceed that sender's bound, or take the room of its furthest.
+nonce may now exceed that sender's bound. It [no longer evicts](bug-next-nonce-evicted-accepted-transfers.md) as is told here.
 
 **How it showed.** An independent tester (a model) sent 16,385 transfers of one key in that order every 10 s (I4). The batch
 with nonce 0 got `sender_full` in all nine rounds.

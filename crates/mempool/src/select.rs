@@ -28,6 +28,7 @@ impl Accounts {
 }
 
 /// What the transfers that were chosen so far have made of their accounts.
+#[derive(Clone)]
 pub(crate) struct Selection {
     /// The newest protocol's, also before a switch, since no earlier one charges more.
     fees: Tariff,

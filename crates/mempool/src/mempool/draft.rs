@@ -19,6 +19,8 @@ pub struct Draft {
     serial: u64,
     picking: Picking,
     selection: Selection,
+    /// The same as if no transfer had to wait for another height, from the first that has to.
+    unhindered: Option<Selection>,
 }
 
 impl Mempool {
@@ -29,7 +31,7 @@ impl Mempool {
         pool.inbox.rewind();
         let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
         let selection = Selection::new(self.0.genesis.fees());
-        Draft { mempool: self.clone(), serial, picking, selection }
+        Draft { mempool: self.clone(), serial, picking, selection, unhindered: None }
     }
 
     /// Waits for about `most` of the transfers that peers have sent for a coming turn. Each comes once.
@@ -84,11 +86,18 @@ impl Draft {
         tariff: Tariff,
     ) -> Vec<Transfer> {
         let plain = candidates.iter().copied().filter(|it| !tariff.hides_cost(it, parent));
-        let chosen = self.selection.select(&Vec::from_iter(plain), parent);
+        let plain = Vec::from_iter(plain);
+        if plain.len() < candidates.len() {
+            self.unhindered.get_or_insert_with(|| self.selection.clone());
+        }
+        let chosen = self.selection.select(&plain, parent);
+        let valid = self.unhindered.as_mut().map(|it| it.select(candidates, parent));
+        let waiting = self.picking.excuse(&valid.unwrap_or_default(), &chosen);
         let refused = self.picking.on_selected(candidates, &chosen);
-        if !refused.is_empty()
+        if refused.len() + waiting.len() > 0
             && let Some(mut pool) = self.mempool.pool_for(self.serial)
         {
+            pool.inbox.put_off(&waiting);
             pool.inbox.refuse(&refused);
         }
         chosen
@@ -129,6 +138,30 @@ mod tests {
         assert_eq!((taken.len(), draft.select(&taken, &parent, tariff).len()), (1000, 0));
         let room = pool.lock().credit(other, 1000).room();
         assert!(room > 500, "{room}");
+    }
+
+    #[test]
+    fn payments_that_wait_for_another_height_cost_their_peer_turns_only_if_they_are_junk() {
+        for (balance, due) in [(9000, 50), (0, 0)] {
+            let mempool =
+                Mempool::new(Committee::new(4, 100, Hash::EMPTY).genesis(), Config::default());
+            let [payer, other] = [1, 2].map(|it| std::net::IpAddr::from([10, 0, it, 0]));
+            let turn = (Round { epoch: 0, view: 9 }, 200);
+            // The first recipient's account is empty, and the later nonces wait behind that payment.
+            let first = (0..100).map(|nonce| pay(1, if nonce == 0 { 2 } else { 4 }, 1, nonce));
+            let sent = Vec::from_iter(first.chain((0..100).map(|nonce| pay(3, 4, 1, nonce))));
+            mempool.0.pool.lock().add_relayed(payer, turn, &sent);
+            let sent = Vec::from_iter((0..200).map(|nonce| pay(4, 3, 1, nonce)));
+            mempool.0.pool.lock().add_relayed(other, turn, &sent);
+
+            let parent = state([(1, balance, 0), (2, 0, 0), (3, 9000, 0), (4, 9000, 0)]);
+            let (mut draft, tariff) =
+                (mempool.draft(&[]), Fees { transfer: 0, account: 5 }.in_block(1, 1));
+            let taken = draft.take(200);
+            assert_eq!(draft.select(&taken, &parent, tariff).len(), 100);
+            let next = draft.take(100);
+            assert_eq!(next.iter().filter(|it| it.from == sent[0].1.to).count(), due);
+        }
     }
 
     #[test]

@@ -329,6 +329,14 @@ impl Inbox {
         taken
     }
 
+    /// One transfer from each of these sources is valid, but not for this block.
+    pub fn put_off(&mut self, sources: &[Source]) {
+        self.filled = self.filled.saturating_sub(sources.len());
+        for source in sources {
+            self.lanes.entry(*source).and_modify(|it| it.taken = it.taken.saturating_sub(1));
+        }
+    }
+
     /// One transfer from each of these sources did not apply.
     pub fn refuse(&mut self, sources: &[Source]) {
         self.filled = self.filled.saturating_sub(sources.len());

@@ -4,7 +4,7 @@
 //! lately become final of each. So one client's junk stands ahead of nobody else, and earns no weight.
 //!
 //! A transfer leaves only when it is final, when its nonce is used, while it is [parked](parking), that
-//! is, proven not to apply, or when its sender's next nonce needs its [room]. So a flood can have new
+//! is, proven not to apply. So a flood can have new
 //! transfers refused, but cannot push out a valid one. Of *rivals*, which have one sender and one nonce,
 //! only the first leaves this node, since no other node would know which that was.
 
@@ -195,12 +195,10 @@ impl Outbox {
 
     /// Takes on a batch of distinct transfers with good signatures: all of it, or nothing. Those that
     /// `accounts` refute are parked. Returns how many are being forwarded that were not before.
-    /// Those that came with it and were [`claimed`](Self::claim) stay.
     pub fn add(
         &mut self,
         client: Client,
         batch: &[Identified],
-        claimed: &[TransferId],
         accounts: &Accounts,
         history: &History,
     ) -> Result<usize, Full> {
@@ -208,7 +206,7 @@ impl Outbox {
             !history.is_void(transfer) && self.entries.get(id).is_none_or(|held| held.is_parked)
         };
         let batch = Vec::from_iter(batch.iter().filter(is_new));
-        let crowding = self.room_for(client, &batch, claimed, accounts, history)?;
+        let crowded = self.room_for(client, &batch, accounts, history)?;
         let mut queued = 0;
         for (id, transfer) in batch {
             let is_parked = accounts.refutes(transfer);
@@ -222,7 +220,7 @@ impl Outbox {
                 self.wake(&transfer.from, nonce, most);
             }
         }
-        self.evict(crowding);
+        self.evict(crowded);
         Ok(queued)
     }
 

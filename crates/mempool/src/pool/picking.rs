@@ -3,9 +3,9 @@
 //! A sender's nonces may come through different peers, in any order. So a transfer that does not apply
 //! is kept, and is handed out again if the nonce before it is chosen.
 
-use std::collections::VecDeque;
+use std::{cell::LazyCell, collections::VecDeque};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use kestrel_ledger::{Address, Transfer, TransferId};
 
 use super::{
@@ -51,6 +51,13 @@ impl Picking {
             });
         taken.extend(self.again.drain(..self.again.len().min(most - taken.len())));
         taken
+    }
+
+    /// The lanes of those `valid` transfers that were not `chosen`. They will not be charged for a refusal.
+    pub fn excuse(&mut self, valid: &[Transfer], chosen: &[Transfer]) -> Vec<Source> {
+        let chosen = LazyCell::new(|| HashSet::from_iter(chosen.iter().map(Transfer::id)));
+        let left = valid.iter().map(Transfer::id).filter(|id| !chosen.contains(id));
+        left.filter_map(|id| self.taken.get_mut(&id)?.take()).collect()
     }
 
     /// Notes that only the `chosen` of these `candidates` applied. Returns the lanes of the others.

@@ -74,7 +74,7 @@ impl Outbox {
             rest.inspect(|rest| *sender = Some(*rest)).is_some()
         });
         batch.truncate(self.adoption_room(origin));
-        let _ = self.add(Client::Peer(origin), &batch, &[], accounts, history);
+        let _ = self.add(Client::Peer(origin), &batch, accounts, history);
     }
 
     /// A sender's account once its queued transfers have applied, as far as they do.

@@ -1,74 +1,59 @@
 //! Whether a batch fits in the outbox, and what gives way to it.
 //!
-//! Parked transfers give way to any. Queued ones would never leave without their sender's next nonce, so
-//! a batch that brings it may take the sender beyond its bound. If even that is too little, or the pool is
-//! full, the sender's furthest give way. The batch's own never do, since it is answered as accepted.
+//! Parked transfers give way to any, and queued ones to none. Those would never leave without their sender's
+//! next nonce, so a batch that brings it may go beyond each bound by one sender's. Alone, it always fits:
+//! a sender has only one.
 
-use foldhash::{HashMap, HashSet};
-use kestrel_ledger::{Address, Transfer, TransferId};
+use foldhash::HashMap;
+use kestrel_ledger::{Address, Transfer};
 
 use super::{Client, History, Identified, Outbox};
 use crate::{Dropped, Full, params::OF_FREE_ROOM, select::Accounts};
 
-/// A batch with a sender's next nonce may bring it to so many times its bound.
-const BOUNDS_FOR_THE_NEXT: usize = 2;
-
-/// The senders that a batch takes beyond a bound.
-#[derive(Default)]
-pub(super) struct Crowding {
-    /// Each with the number of queued entries that it may keep.
-    queued: Vec<(Address, usize)>,
-    parked: Vec<Address>,
-    /// All of the batch, if any sender is in `queued`.
-    spared: HashSet<TransferId>,
-}
-
 impl Outbox {
-    /// What must be evicted once the batch is in, unless it does not fit.
+    /// The senders that the batch takes beyond their bound, unless it does not fit.
     pub(super) fn room_for(
         &self,
         client: Client,
         batch: &[&Identified],
-        claimed: &[TransferId],
         accounts: &Accounts,
         history: &History,
-    ) -> Result<Crowding, Full> {
-        let (free, most) =
-            (self.config.capacity.saturating_sub(self.queued()), self.config.per_sender);
-        let is_full = batch.len() > free || self.queued_for(client) > OF_FREE_ROOM * free;
+    ) -> Result<Vec<Address>, Full> {
         let mut growth = HashMap::<Address, (usize, &Transfer)>::default();
         for (_, transfer) in batch {
             let (count, lowest) = growth.entry(transfer.from).or_insert((0, transfer));
             *count += 1;
             *lowest = std::cmp::min_by_key(*lowest, transfer, |it| it.nonce);
         }
-        let mut crowding = Crowding::default();
+        let (most, mut crowded) = (self.config.per_sender, Vec::new());
         for (address, (growth, lowest)) in growth {
             let sender = self.senders.get(&address);
             let (held, parked) = sender.map_or((0, 0), |it| (it.by_nonce.len(), it.parked));
-            if is_full || held - parked + growth > most {
+            let fits = |extra: usize| {
+                let free = self.config.capacity.saturating_add(extra).saturating_sub(self.queued());
+                if batch.len() > free || self.queued_for(client) > free.saturating_mul(OF_FREE_ROOM)
+                {
+                    Err(Full::Pool)
+                } else if held - parked + growth > most.saturating_add(extra) {
+                    Err(Full::Sender(address))
+                } else {
+                    Ok(())
+                }
+            };
+            if let Err(full) = fits(0) {
                 let is_awaited = matches!(client, Client::Api(_))
                     && history.next_nonce(&address) == Some(lowest.nonce)
                     && !accounts.refutes(lowest)
                     && self.first_queued(&address).is_some_and(|first| lowest.nonce < first);
-                let full = if is_full { Full::Pool } else { Full::Sender(address) };
                 if !is_awaited {
                     return Err(full);
+                } else if batch.len() > 1 {
+                    fits(most)?;
                 }
-                if crowding.spared.is_empty() {
-                    crowding.spared.extend(batch.iter().map(|(id, _)| id).chain(claimed));
-                }
-                let kept =
-                    if is_full { held - parked } else { most.saturating_mul(BOUNDS_FOR_THE_NEXT) };
-                let excess = (held - parked + growth).saturating_sub(kept);
-                if self.furthest(&address, false, excess, &crowding.spared).len() < excess {
-                    return Err(full);
-                }
-                crowding.queued.push((address, kept));
             }
-            crowding.parked.extend((held + growth > most).then_some(address));
+            crowded.extend((held + growth > most).then_some(address));
         }
-        Ok(crowding)
+        Ok(crowded)
     }
 
     /// The lowest nonce of a sender that is being forwarded.
@@ -78,18 +63,13 @@ impl Outbox {
     }
 
     /// Brings those senders within their bounds, and then the whole outbox, by what was parked longest.
-    pub(super) fn evict(&mut self, crowding: Crowding) {
-        for (address, kept) in crowding.queued {
-            let sender = &self.senders[&address];
-            let excess = (sender.by_nonce.len() - sender.parked).saturating_sub(kept);
-            for id in self.furthest(&address, false, excess, &crowding.spared) {
-                self.discard(id, Dropped::Evicted);
-            }
-        }
-        for address in crowding.parked {
-            let excess =
-                self.senders[&address].by_nonce.len().saturating_sub(self.config.per_sender);
-            for id in self.furthest(&address, true, excess, &HashSet::default()) {
+    pub(super) fn evict(&mut self, crowded: Vec<Address>) {
+        for address in crowded {
+            let held = &self.senders[&address].by_nonce;
+            let parked =
+                held.iter().rev().map(|(_, id)| *id).filter(|id| self.entries[id].is_parked);
+            for id in Vec::from_iter(parked.take(held.len().saturating_sub(self.config.per_sender)))
+            {
                 self.discard(id, Dropped::Evicted);
             }
         }
@@ -98,17 +78,5 @@ impl Outbox {
         {
             self.discard(id, Dropped::Evicted);
         }
-    }
-
-    fn furthest(
-        &self,
-        address: &Address,
-        is_parked: bool,
-        most: usize,
-        spared: &HashSet<TransferId>,
-    ) -> Vec<TransferId> {
-        let ids = self.senders[address].by_nonce.iter().rev().map(|(_, id)| *id);
-        let ids = ids.filter(|id| self.entries[id].is_parked == is_parked && !spared.contains(id));
-        ids.take(most).collect()
     }
 }
