@@ -84,13 +84,23 @@ pub fn write(
     contents: &impl Serialize,
     persist: fn(NamedTempFile, PathBuf) -> Result<File, PersistError>,
 ) -> Result<()> {
+    put(path, contents, persist)?;
+    sync_name(path).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The same, but the name is durable only once its folder is synced.
+pub fn put(
+    path: &Path,
+    contents: &impl Serialize,
+    persist: fn(NamedTempFile, PathBuf) -> Result<File, PersistError>,
+) -> Result<()> {
     let write = || -> Result<()> {
         let mut draft = BufWriter::new(NamedTempFile::new_in(path.with_file_name(""))?);
         serde_json::to_writer(&mut draft, contents)?;
         let draft = draft.into_inner()?;
         draft.as_file().sync_all()?;
         persist(draft, path.into())?;
-        sync_name(path)
+        Ok(())
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -2,6 +2,8 @@
 //!
 //! It holds the payments of the key's last command, and earlier ones about which somebody may yet ask.
 
+mod spare;
+
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
@@ -82,6 +84,11 @@ impl Entry {
             Stage::Settled(Settlement { height, .. }) | Stage::Unproven(height) => Some(height),
             _ => None,
         }
+    }
+
+    /// Whether its caller may yet ask with `--resume`.
+    fn is_awaited(&self) -> bool {
+        self.saved.file.is_none() && self.heard != Heard::Owner
     }
 
     fn is_of(&self, saved: &Saved) -> bool {
@@ -199,7 +206,7 @@ impl Record {
                 lock => locks.push(lock.with_context(cannot_lock)?),
             }
         }
-        Ok(Self { entries: read(&path)?, path, _locks: locks })
+        Ok(Self { entries: spare::restore(&path, read(&path)?)?, path, _locks: locks })
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -218,8 +225,7 @@ impl Record {
 
     /// Whether the caller of another payment may yet ask by this one's id.
     pub fn has_waiting_twin(&self, saved: &Saved) -> bool {
-        let waits = |it: &Entry| it.saved.file.is_none() && it.heard != Heard::Owner;
-        self.entries.iter().any(|it| it.is_twin(saved) && waits(it))
+        self.entries.iter().any(|it| it.is_twin(saved) && it.is_awaited())
     }
 
     /// False only if the file can be read, and would have no command send these payments unasked.
@@ -268,7 +274,7 @@ impl Record {
             entry.saved.checkpoint = None;
         }
         if self.entries.split_last() != Some((&last, &entries)) {
-            write(&self.path, &last, &entries).context("see --record")?;
+            spare::write_both(&self.path, &last, &entries).context("see --record")?;
         }
         entries.push(last);
         self.entries = entries;

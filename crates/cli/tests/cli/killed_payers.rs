@@ -3,7 +3,8 @@
 
 use std::{fs, process::Output};
 
-use kestrel_ledger::{Address, testing::account_key};
+use kestrel_ledger::{Address, Transfer, testing::account_key};
+use serde_json::json;
 
 use crate::{payers_chain::Wallet, shell::Shell, slow_disk::preload};
 
@@ -179,4 +180,36 @@ fn copies_of_a_key_that_do_not_wait_pay_as_often_as_they_succeed() {
         ["my.key", "copy.key"].map(send).iter().filter(|it| it.status.success()).count();
     let paid = wallet.chain().paid_to(to).len();
     assert!(succeeded == paid, "{succeeded} succeeded, and {paid} paid");
+}
+
+#[test]
+fn a_ticket_outlasts_a_payment_by_an_earlier_release() {
+    let mut wallet = Wallet::new();
+    preload(&mut wallet.shell, include_str!("killed_payers.c"));
+    for (step, to) in (1000..).map(|it| account_key(it).address()).enumerate() {
+        let mut caller = Caller::new(Style::Plain, to, 3, "");
+        if caller.go_on(&wallet.shell, Some(step)).status.success() {
+            break;
+        }
+        if caller.name.is_none() {
+            continue;
+        }
+        // As `441817a2` does, which refuses an unsent payment, and otherwise sees it through first.
+        let record = wallet.shell.json("record");
+        if record["stage"] != "unsent" {
+            let left: Transfer =
+                serde_json::from_value(record["payment"]["transfer"].clone()).unwrap();
+            let chain = wallet.founded.genesis().chain_id();
+            let transfer = wallet.key.transfer(chain, Address([7; 32]), 1, left.nonce + 1);
+            wallet.chain().include(&[left, transfer]);
+            let stage = json!({"settled": {"paid": true, "height": wallet.chain().height()}});
+            let payment = json!({"transfer": transfer, "unused_at": 1});
+            wallet.shell.write("record", json!({"payment": payment, "stage": stage}).to_string());
+        }
+        let said = caller.go_on(&wallet.shell, None);
+        if caller.name.is_none() {
+            caller.go_on(&wallet.shell, None);
+        }
+        assert!(caller.is_paid && wallet.chain().paid_to(to) == [3], "step {step}: {said:?}");
+    }
 }
