@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use kestrel_client::{AccountQuery, ErrorCode, Verified};
-use kestrel_ledger::{Block, Digest};
+use kestrel_ledger::{Block, Digest, Header, MAX_TRANSFERS};
 
 use super::{
     Payer, lineage,
@@ -51,8 +52,15 @@ impl Payer {
                     Some(digest) => self.has_block(&sender, (height, digest)).await,
                     // Only the newest block has its digest saved, and by an earlier release none has.
                     None => match self.client.linked_block(height).await {
-                        Err(error) if error.code() == Some(ErrorCode::Gone) => Ok(!has_reopened),
-                        Err(error) => Err(error.into()),
+                        Err(error) => match self.header_speaks(&sender, height, &mut rows).await {
+                            Some(true) => Ok(true),
+                            word if error.code() == Some(ErrorCode::Gone)
+                                && (word.is_none() || has_reopened) =>
+                            {
+                                Ok(!has_reopened)
+                            }
+                            _ => Err(error.into()),
+                        },
                         Ok(block) if !settles(&block, &mut rows) => Ok(false),
                         Ok(block) => {
                             let stands = self.has_block(&sender, (height, block.digest())).await;
@@ -108,6 +116,26 @@ impl Payer {
             }
         }
         saved.follows.is_none_or(|(before, _)| before < height)
+    }
+
+    /// What a block's header says of `rows`. `true` is proven: it holds just them. `false` is only the
+    /// word of all nodes that answer: it holds nothing.
+    async fn header_speaks(&self, head: &Verified, height: u64, rows: &mut [&Row]) -> Option<bool> {
+        rows.sort_by_key(|it| it.transfer.nonce);
+        let own = Vec::from_iter(rows.iter().take(MAX_TRANSFERS).map(|it| it.transfer));
+        let holds =
+            |header: &Header, all: &[_]| Block::seal(header.clone(), all.into()).header() == header;
+        let answers =
+            join_all(self.client.nodes().all().iter().map(|it| it.headers(height, height)));
+        let headers = Vec::from_iter(answers.await.into_iter().filter_map(|it| it.ok()?.pop()));
+        for header in
+            headers.iter().filter(|it| rows.iter().all(|it| it.is_paid()) && holds(it, &own))
+        {
+            if self.has_block(head, (height, header.digest())).await.unwrap_or(false) {
+                return Some(true);
+            }
+        }
+        (!headers.is_empty() && headers.iter().all(|it| holds(it, &[]))).then_some(false)
     }
 
     async fn has_block(&self, head: &Verified, block: (u64, Digest)) -> Result<bool> {

@@ -119,15 +119,39 @@ fn a_new_payment_asks_only_once_for_the_block_of_an_earlier_releases_record() {
     assert_eq!(requests.try_iter().count(), 1);
 }
 
-/// A known issue: such a file has no digest to compare a header with.
-#[test]
-#[should_panic(expected = "final at 2")]
-fn an_earlier_releases_payment_is_not_called_final_once_the_block_in_its_place_is_dropped() {
+fn paid_by_an_earlier_release() -> Wallet {
     let wallet = Wallet::new();
     wallet.shell.ok(&send("--once invoice"));
     let mut invoice = wallet.shell.json("invoice");
     invoice.as_object_mut().unwrap().remove("block");
     wallet.shell.write("invoice", invoice.to_string());
+    wallet
+}
+
+#[test]
+fn an_earlier_releases_payment_that_was_alone_in_its_block_is_confirmed_by_the_header() {
+    let wallet = paid_by_an_earlier_release();
+    wallet.chain().step();
+    wallet.refuse(Some("/v1/blocks/"));
+    assert!(wallet.shell.ok(&send("--once invoice")).ends_with("final at 2"));
+}
+
+#[test]
+fn an_earlier_releases_payment_is_not_called_final_if_an_empty_block_has_taken_its_place() {
+    let wallet = paid_by_an_earlier_release();
+    let rival = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 11, 0);
+    wallet.chain().abandon_above(1);
+    wallet.chain().step();
+    wallet.chain().include(&[rival]);
+    wallet.chain().oldest = 3;
+    wallet.shell.fails(&send("--once invoice"), "may or may not be paid");
+}
+
+/// A known issue: such a file has no digest to compare a header with.
+#[test]
+#[should_panic(expected = "final at 2")]
+fn an_earlier_releases_payment_is_not_called_final_once_the_block_in_its_place_is_dropped() {
+    let wallet = paid_by_an_earlier_release();
     replace_the_payment(&wallet);
     wallet.chain().oldest = 3;
     wallet.failure(&send("--once invoice"));
