@@ -25,7 +25,7 @@ fields and semicolons are never in doubt.
 took amounts in the last column for safe, where `ADDRESS,1,500` under `address,note,amount` paid 500. And it refused
 `52000,40` as a decimal because another row had no hours. A third tester found that the second fix took the first digits of an address for thousands, and let `12,5` pass.
 The third still cut `12,50 EUR`, since it had to let `1500,12 days` pass, and paid 50 for `12,50` under `address,note,amount`. Decimals are now also in doubt
-if a currency's code, sign or common name follows, or if the amount could be the decimals of a number in a column of words. A fourth tester then got `$1,500`, `12,50 sek` and `1,5k` through. So any word of up to three signs counts as a currency, but for units and months, and a sign before a number counts too. `12,5000` and a long name that is not on the list still pass.
+if a currency's code, sign or common name follows, or if the amount could be the decimals of a number in a column of words. A fourth tester then got `$1,500`, `12,50 sek` and `1,5k` through. So any word of up to three signs counts as a currency, but for units and months, and a sign before a number counts too. A long name that is not on [the list](bug-signs-and-dates-passed-for-numbers.md) still passes.
 
 **Cost.** A sound file is refused if an amount below 1,000 could join a number beside it, or one or two digits follow an amount in a column that also has words.
 The message says how to write it.

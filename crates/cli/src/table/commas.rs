@@ -8,12 +8,14 @@ use anyhow::{Result, bail};
 use super::rows::Row;
 
 /// A column with such a word in its name holds text.
-const TEXTS: [&str; 8] =
-    ["note", "memo", "comment", "remark", "descr", "reason", "purpose", "name"];
+const TEXTS: [&str; 10] =
+    ["note", "memo", "comment", "remark", "descr", "reason", "purpose", "name", "date", "currency"];
 
-const CURRENCIES: [&str; 6] = ["euro", "dollar", "pound", "franc", "peso", "kronor"];
 /// Short words after a number that are no currency.
-const UNITS: &str = "% \" ' - / + h hr hrs d day km x of st nd rd th jan feb mar apr may jun jul aug sep oct nov dec";
+const UNITS: &str = "% \" ' - / + h hr min d day wk km kg pc x of st nd rd th jan feb mar apr may jun jul aug sep oct nov dec";
+const CURRENCIES: &str = "euro dollar pound franc franken peso krona kronor krone kroner koruna korun forint \
+    zloty złoty złotych lira lire leva real reais rand rupee rupiah ruble rouble hryvnia yuan baht dong \
+    ringgit dinar dirham riyal shekel shilling naira token coin";
 
 /// What a column beside the amounts is seen to hold.
 #[derive(Default)]
@@ -33,7 +35,7 @@ impl Column {
 
     fn note(&mut self, cell: &str) {
         self.has_numbers |= is_number(cell);
-        self.has_words |= cell.contains(char::is_alphabetic);
+        self.has_words |= is_text(cell);
         self.has_gaps |= cell.is_empty();
     }
 
@@ -85,25 +87,26 @@ impl Commas {
         let is_address_next = from == amount + 2;
         let ([previous, next], is_cut) =
             (beside(row, amount), !is_address_next && has_thousands(row, amount));
+        // Databases write money with four decimals.
+        let is_padded = digits_after(row, amount) == Some(4) && next.get(2..4) == Some("00");
+        let is_decimal = has_decimals(row, amount) || is_padded;
         self.before.note(previous);
         self.after.note(next);
         self.has_own_number_after |= !is_cut;
-        self.has_other_length_after |= next.len() != 3;
+        self.has_other_length_after |=
+            next.len() != 3 || !next.bytes().all(|it| it.is_ascii_digit());
         mark(&mut self.thousands, is_cut);
-        mark(&mut self.decimals, is_number(next) && has_decimals(row, amount));
+        mark(&mut self.decimals, is_number(next) && is_decimal);
         mark(&mut self.tail, amount > 0 && has_thousands(row, amount - 1));
         mark(&mut self.decimal_tail, amount > 0 && has_decimals(row, amount - 1));
-        mark(
-            &mut self.priced,
-            has_decimals(row, amount) && names_currency(&row.fields[amount + 1]),
-        );
+        mark(&mut self.priced, is_decimal && names_currency(&row.fields[amount + 1]));
 
         if from < amount && (amount + 1..row.width()).any(|it| is_number(row.cell(it))) {
             let is_spaced = |place: usize| row.fields[place].starts_with(b" ");
             let is_prose = |place| is_spaced(place + 1) && is_unquoted(row, place);
             mark(&mut self.after_prose, !is_spaced(amount + 1) && (from..amount).any(is_prose));
             mark(&mut self.after_thousands, (from..amount).any(|it| has_thousands(row, it)));
-            mark(&mut self.after_text, previous.contains(char::is_alphabetic));
+            mark(&mut self.after_text, is_text(previous));
         }
     }
 
@@ -139,6 +142,11 @@ fn is_number(cell: &str) -> bool {
     !cell.is_empty() && cell.bytes().all(|it| it.is_ascii_digit() || it == b'.')
 }
 
+/// As words, signs and dates are, in any encoding.
+fn is_text(cell: &str) -> bool {
+    !cell.is_empty() && (!is_number(cell.trim_start_matches('-')) || cell.matches('.').count() > 1)
+}
+
 /// Whether nothing but a comma is written between the field at `place` and the next.
 fn is_unquoted(row: &Row, place: usize) -> bool {
     let pair = [&row.fields[place], &row.fields[place + 1]].join(&b',');
@@ -148,7 +156,14 @@ fn is_unquoted(row: &Row, place: usize) -> bool {
 /// How many digits follow the number at `place` after nothing but a comma.
 fn digits_after(row: &Row, place: usize) -> Option<usize> {
     let digits = row.fields.get(place + 1)?.iter().take_while(|it| it.is_ascii_digit()).count();
-    (digits > 0 && figure(row, place).is_some() && is_unquoted(row, place)).then_some(digits)
+    // A date or a telephone number.
+    let is_grouped = row.fields[place + 1]
+        .split(|it| b"-/".contains(it))
+        .take_while(|it| !it.is_empty() && it.iter().all(u8::is_ascii_digit))
+        .count()
+        > 2;
+    (digits > 0 && !is_grouped && figure(row, place).is_some() && is_unquoted(row, place))
+        .then_some(digits)
 }
 
 /// Whether a number such as `12,50` may begin at `place`.
@@ -169,8 +184,9 @@ fn names_currency(field: &[u8]) -> bool {
 fn is_currency(word: &str) -> bool {
     let word = word.trim_matches(['(', ')']).to_lowercase();
     let is_short = word.chars().count() <= 3 && !word.contains(|it: char| it.is_ascii_digit());
-    (is_short && UNITS.split(' ').all(|it| it != word))
-        || CURRENCIES.iter().any(|it| word.trim_end_matches('s') == *it)
+    let is_in =
+        |list: &str| list.split(' ').any(|it| it == word || it == word.trim_end_matches('s'));
+    (is_short && !is_in(UNITS)) || is_in(CURRENCIES)
 }
 
 /// The digits of a field such as `12`, `$12` or `EUR 12`.

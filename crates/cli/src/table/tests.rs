@@ -105,6 +105,9 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,amount,note\n@,12,50 (sek)\n",
         "address,amount,note\n@,12,50.-\n",
         "address,amount,note\n@,1,5k\n",
+        "address,amount,note\n@,12,5000\n",
+        "address,amount,x\n@,12,5000 EUR\n",
+        "address,amount,note\n@,12,50 rupees\n",
         "address,amount,x\n@,1,500.-\n",
         "address,amount,hours\n@,1,500\n@,900,40\n",
         "address,note,amount\n@,1,500\n",
@@ -118,6 +121,22 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
 }
 
 #[test]
+fn a_cut_amount_is_refused_beside_any_column_that_is_not_of_numbers() {
+    for other in ["£", "2027-01-05", "01/05/2027", "1.5.2027", "Jos\u{e9}", "-"] {
+        for (cut, encode) in
+            ["1,500", "12,50"].into_iter().flat_map(|it| ENCODINGS.map(|to| (it, to)))
+        {
+            for text in [
+                format!("address,amount,x\n@,{cut}\n@,2400,{other}\n"),
+                format!("address,x,amount\n@,{cut}\n@,{other},2400\n"),
+            ] {
+                assert!(rows(&text, encode).expect_err(&text).starts_with("line 2: a comma"));
+            }
+        }
+    }
+}
+
+#[test]
 fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
     for text in [
         "address,amount,hours\n@,750,40\n@,1500,8\n",
@@ -125,6 +144,9 @@ fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
         &format!("amount,address\n750,{}\n1500,@\n", A.to_hex()),
         "address,id,amount\n@,E12,750\n@,May 12,1500\n",
         "address,amount,note\n@,750,40 hrs\n@,1500,12/05/2024\n",
+        "address,amount,phone\n@,750,555-123-4567\n@,1500,555-222-3333\n",
+        "address,amount,bonus\n@,750,2000\n@,1500,\n",
+        "address,amount,note\n@,750,\"May\nreplaces @, lost key\"\n@,1500,\n",
         "address,id,amount\n@,1,750\n@,2,1500\n",
         "address,amount,x\n@,750,\"c/o Bob\nMain St, 12, Berlin\"\n@,1500,\n",
         "address,amount,id\n@,750,101\n@,1500,102\n",
@@ -144,7 +166,7 @@ fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
 
 #[test]
 fn stray_quotation_marks_around_a_mistyped_address_are_refused() {
-    for mistyped in [&A.to_string()[..30], "0x@", "@\u{200b}", "b", ""] {
+    for mistyped in [&A.to_string()[..30], "0x@", "to @", "@\u{200b}", "b", ""] {
         let text = format!("address,note,amount\n@,\",1\n{mistyped},\",2\n");
         let said = rows(&text, String::into_bytes).unwrap_err();
         assert!(said.starts_with("line 2: ") && said.contains("line 3"), "{said}");
