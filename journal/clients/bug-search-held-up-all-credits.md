@@ -3,6 +3,7 @@
 **The guide's program credited nobody while it read backwards for a new address, and began that anew after each kill.** The search now runs beside the watch, and its progress is in the books.
 
 **Who found it.** The author of [the last fix](bug-new-address-stopped-all-credits.md), by reading. For an address that has spent anything, the search reads every block back to the start.
+An independent tester (a model) then showed that it never ended if its block was dropped and one node was down.
 
 **Cause.** The books could say only that an address was covered or not, so the search had to end before the watch could move their height.
 

@@ -10,7 +10,7 @@ import { promisify } from "node:util";
 import { program } from "./guide.js";
 
 /** Each block up to `top` pays 5 to each address. The watch ends there, and with it the program. */
-const CLIENT = `const { top, gone, hung } = JSON.parse(process.env.CHAIN);
+const CLIENT = `const { top, gone, hung, fork = Infinity } = JSON.parse(process.env.CHAIN);
   exports.parseAddress = (address) => address;
   exports.Client = class {
     checkpoint = {};
@@ -23,13 +23,13 @@ const CLIENT = `const { top, gone, hung } = JSON.parse(process.env.CHAIN);
       for (; height <= top; height++) {
         if (height === gone) throw { code: "gone" };
         if (height === hung) await new Promise(() => {});
-        yield { height, transfers };
+        yield { height, hash: height < fork ? "first" : "second", transfers };
         await new Promise(setImmediate);
       }
     }
   };`;
 
-type Chain = { top: number; gone?: number; hung?: number };
+type Chain = { top: number; gone?: number; hung?: number; fork?: number };
 
 /** Gives a function that runs the program once, and returns its books and its complaints. */
 function exchange(t: TestContext, books?: object) {
@@ -87,4 +87,11 @@ test("addresses that are added to an earlier program's books get their earlier d
   await run(customers, { top: 4, gone: 2 });
   const { credit } = await run(customers, { top: 5 });
   assert.deepEqual(credit, { ann: "25", bob: "50", cy: "25", eve: "50" });
+});
+
+test("no start goes on from books whose last block the chain has abandoned", async (t) => {
+  const run = exchange(t);
+  await run("ann a", { top: 3 });
+  for (const top of [3, 5]) await assert.rejects(run("ann a", { top, fork: 3 }), /another block 3/);
+  assert.deepEqual((await run("ann a", { top: 5, fork: 4 })).credit, { ann: "25" });
 });

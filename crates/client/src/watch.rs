@@ -26,7 +26,8 @@ impl VerifyingClient {
     /// That block may be older than the checkpoint.
     ///
     /// To lose none and count none twice, save each block's height in one transaction with what
-    /// its transfers change, and after a restart begin one height above the saved one.
+    /// its transfers change, and after a restart begin one height above the saved one. To notice
+    /// blocks that the operators have abandoned, save the hash too, and read that block again.
     pub fn watch(&self, addresses: impl IntoIterator<Item = Address>, from_height: u64) -> Watch {
         let (client, addresses) = (self.clone(), addresses.into_iter().collect());
         Watch { client, addresses, height: from_height.max(1), parent: None }
