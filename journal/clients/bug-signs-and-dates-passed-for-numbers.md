@@ -6,7 +6,7 @@
 
 **Cause.** [The rule](bug-comma-cut-an-amount.md) took "no letters" for "numbers", and three bytes for three digits. `€` and the sign for an unreadable cell are three bytes, and no letter.
 
-**Also changed.** `12,5000` is in doubt beside text, since databases write money with four decimals, and 33 names of currencies are known, not 6.
+**Also changed.** `12,5000` is in doubt beside text, since databases write money with four decimals, and 39 names of currencies are known, not 6.
 Two sound forms are no longer refused: a telephone number or a date after the amount, and a note of several lines that mentions an address but no number.
 
 **Cost.** A column that mixes small numbers with cells such as `7:30` now puts its rows in doubt. `12,3456` and an unknown, long name of a currency are still the same file as a sound one.

@@ -211,12 +211,14 @@ export class Client {
     all[0] = await this.account(hexes[0]!, options);
     for (let lacked = Infinity; ;) {
       const { height, timestamp } = all[0];
+      // One node's word is enough to move on. Another may be down, and never say so.
+      let isGone = false;
       try {
-        await this.#fill(all, hexes, height, options);
+        await this.#fill(all, hexes, height, options, () => (isGone = true));
         return all.map((it) => ({ ...it!, height, timestamp }));
       } catch (error) {
         const lacks = all.filter((it) => !it).length;
-        if (!(error instanceof ApiError && error.code === "gone" && lacks < lacked)) throw error;
+        if (!isGone || lacks >= lacked) throw error;
         lacked = lacks;
       }
       // What has been read still holds at a later height, unless a block in between names the address.
@@ -227,14 +229,31 @@ export class Client {
     }
   }
 
-  /** Reads the accounts that are missing from `all`. */
-  async #fill(all: (Account | undefined)[], hexes: Hex[], height: number, options: CallOptions) {
+  /** Reads the accounts that are missing from `all`. A caller that can go on at a later height gives `onGone`. */
+  async #fill(
+    all: (Account | undefined)[],
+    hexes: Hex[],
+    height: number,
+    options: CallOptions,
+    onGone?: () => void,
+  ) {
+    let hasRead = false;
     if (height > 0 || this.#trust.firstHeight > 0) this.#verifier.checkVerifiable(height);
     for (const open = [...all.keys()].filter((at) => !all[at]); open.length > 0;) {
       const next = open.slice(0, MAX_ADDRESSES).map((at) => hexes[at]!);
-      const some = await this.#read(options, (node, signal) =>
-        this.#verifier.accountsAt(node, next.slice(0, node.addresses.size), height, signal),
-      );
+      let movesOn = false;
+      const question = (node: Http, signal: AbortSignal) =>
+        this.#verifier
+          .accountsAt(node, next.slice(0, node.addresses.size), height, signal)
+          .catch((error) => {
+            if (onGone && error instanceof ApiError && error.code === "gone") {
+              onGone();
+              movesOn = hasRead;
+            }
+            throw error;
+          });
+      const some = await this.#read(options, question, () => movesOn);
+      hasRead = true;
       open.splice(0, some.length).forEach((place, at) => (all[place] = some[at]));
     }
   }
@@ -265,7 +284,8 @@ export class Client {
    * The blocks may be older than the checkpoint.
    *
    * To lose none and count none twice, save each block's height in one transaction with what its
-   * transfers change, and after a restart begin one height above the saved one.
+   * transfers change, and after a restart begin one height above the saved one. To notice blocks that
+   * the operators have abandoned, save the hash too, and read that block again.
    */
   watch(addresses: Iterable<Address>, fromHeight: number, options: CallOptions = {}): Watch {
     const { signal = new AbortController().signal } = options;

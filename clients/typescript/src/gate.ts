@@ -18,18 +18,23 @@ export class Gate {
   /** Until an answer shows otherwise. */
   #isProxy = true;
   #crowdedUntil = 0;
-  /** The lines take turns. In each, requests go in the order in which they came. */
-  readonly #lines = new Map<string, Set<() => void>>();
+  /** The lines take turns. Each request has the height that it waits for. */
+  readonly #lines = new Map<string, Map<() => void, number>>();
 
   /** Whether the URL answers, and yet requests wait long for it. */
   get isCrowded(): boolean {
     return performance.now() < this.#crowdedUntil;
   }
 
-  /** Makes a request in its turn in a `line`. It fails if the signal ends the wait. */
-  async pass<T>(line: string, signal: AbortSignal, request: () => Promise<readonly [Response, T]>) {
+  /** Makes a request in its turn in a `line`, where the lowest `height` goes first. It fails if the signal ends the wait. */
+  async pass<T>(
+    line: string,
+    signal: AbortSignal,
+    request: () => Promise<readonly [Response, T]>,
+    height = 0,
+  ) {
     const began = performance.now();
-    await this.#turn(line, signal);
+    await this.#turn(line, height, signal);
     const waited = performance.now() - began;
     let rests = false;
     try {
@@ -56,10 +61,10 @@ export class Gate {
     }
   }
 
-  #turn(line: string, signal: AbortSignal): Promise<void> {
+  #turn(line: string, height: number, signal: AbortSignal): Promise<void> {
     return new Promise((resolve, reject) => {
       signal.throwIfAborted();
-      const waiting = this.#lines.get(line) ?? new Set();
+      const waiting = this.#lines.get(line) ?? new Map();
       const leave = () => {
         waiting.delete(begin);
         reject(signal.reason);
@@ -69,7 +74,7 @@ export class Gate {
         resolve();
       };
       signal.addEventListener("abort", leave);
-      this.#lines.set(line, waiting.add(begin));
+      this.#lines.set(line, waiting.set(begin, height));
       this.#admit();
     });
   }
@@ -77,7 +82,8 @@ export class Gate {
   #admit(): void {
     for (const [line, waiting] of this.#lines) {
       if (this.#isProxy && this.#open + 1 > this.#places) return;
-      const [begin] = waiting;
+      let [begin, lowest] = [undefined as (() => void) | undefined, Infinity];
+      for (const [it, height] of waiting) if (height < lowest) [begin, lowest] = [it, height];
       this.#lines.delete(line);
       if (!begin) continue;
       waiting.delete(begin);

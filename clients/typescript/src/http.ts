@@ -14,6 +14,7 @@ const MAX_ANSWER_BYTES = 32 << 20;
 const MAX_VALUES = 1 << 20;
 /** After so many retryable refusals a connection is closed, since a balancer may have a better node. */
 const REFUSALS_A_CONNECTION = 8;
+const FOLLOW_UP_TRIES = 4;
 const ATTEMPT_MS = 10_000;
 /** Once no byte of a block has come in such a part of an attempt, the next node is asked beside it. */
 const QUIET_MS = 2000;
@@ -80,6 +81,22 @@ export class Http {
     } finally {
       if (!goesOn) download.abort();
       if (download.hasEnded && this.#blocks.get(url) === download) this.#blocks.delete(url);
+    }
+  }
+}
+
+/**
+ * Repeats a request that is refused for now, and without which an earlier answer is of no use. If the call
+ * began again, a balancer that takes turns might give it to the same node each time.
+ */
+export async function insist<T>(request: () => Promise<T>): Promise<T> {
+  for (let tries = 1; ; tries++) {
+    try {
+      return await request();
+    } catch (error) {
+      const isRefusal =
+        error instanceof ApiError && error.retryable && error.code !== "unreachable";
+      if (!isRefusal || tries === FOLLOW_UP_TRIES) throw error;
     }
   }
 }
@@ -178,12 +195,18 @@ class Download {
       // And a browser would keep a 410 for ever, unless the node forbids that.
       const init = { signal, redirect: "error", cache: "no-store", ...post } as const;
       // A node holds a request for a height that is still to come, so those must not stand before all others.
-      const line = `${url.match(/\/v1\/\w+|min_height=\d+/g)}`;
+      const line = `${url.match(/\/v1\/\w+|min_height/g)}`;
+      const height = Number(url.match(/min_height=(\d+)/)?.[1] ?? 0);
       const request = () =>
-        gate.pass(line, signal, async () => {
-          const response = await send(url, init);
-          return [response, await read(response, signal, onProgress)] as const;
-        });
+        gate.pass(
+          line,
+          signal,
+          async () => {
+            const response = await send(url, init);
+            return [response, await read(response, signal, onProgress)] as const;
+          },
+          height,
+        );
       let [response, answer] = await request();
       for (let tries = 1; response.status === 410 && tries < POOL_TRIES; tries++) {
         // The request that gives up the connection still reaches the same node, so it is no try.

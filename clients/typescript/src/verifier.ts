@@ -13,7 +13,7 @@ import type { Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
 import { UnfinishedError, UnknownSetError, VerificationError } from "./errors.js";
 import { decodeHeader } from "./header.js";
-import { type Http, POOL_MS, POOL_TRIES, readJson } from "./http.js";
+import { type Http, insist, POOL_MS, POOL_TRIES, readJson } from "./http.js";
 import type { Handover, Trust } from "./trust.js";
 
 /** So many blocks are kept, since the payments of many senders end in the same ones. */
@@ -51,7 +51,7 @@ export class Verifier {
     for (const began = performance.now(); ; this.#checkTurn(began)) {
       const from = this.#trust.checkpoint.set.first_epoch;
       const path = `/v1/handovers?from_epoch=${from}`;
-      const { handovers } = await node.json<{ handovers: Handover[] }>(path, signal);
+      const { handovers } = await insist(() => node.json<{ handovers: Handover[] }>(path, signal));
       check(Array.isArray(handovers), "not a list of handovers");
       if (handovers.length === 0) return;
       for (const handover of handovers) {
@@ -123,7 +123,8 @@ export class Verifier {
       }
       this.#checkTurn(began);
       const path = `/v1/headers/${top.height}?down_to=${height}`;
-      ancestors.descend(top, height, (await node.json<{ headers: Hex[] }>(path, signal)).headers);
+      const { headers } = await insist(() => node.json<{ headers: Hex[] }>(path, signal));
+      ancestors.descend(top, height, headers);
     }
   }
 
@@ -131,11 +132,11 @@ export class Verifier {
   async #findStart(node: Http, signal: AbortSignal): Promise<void> {
     const { set, start } = this.#ancestors;
     if (start && start.height - set < PAGE) return;
-    await this.rawBlock(node, set, signal).catch(async (error) => {
+    await insist(() => this.rawBlock(node, set, signal)).catch(async (error) => {
       if (start) return;
       const { height } = await node.json<{ height: number }>("/v1/status", signal);
       if (!(Number.isSafeInteger(height) && height > set)) throw error;
-      await this.rawBlock(node, height, signal);
+      await insist(() => this.rawBlock(node, height, signal));
     });
   }
 

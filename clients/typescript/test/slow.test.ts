@@ -165,33 +165,38 @@ timed("a batch that comes too slowly is sent in smaller ones", async () => {
   assert.equal(taken.size, payments.length);
 });
 
-timed("a list that outlasts its height is finished at a later one", async () => {
-  // Each block pays the customer 1, and the node keeps each height for one list.
-  let height = 1;
-  const holding = (address?: string) => ({
-    exists: address === customer,
-    balance: `${address === customer ? height : 0}`,
-    nonce: "0",
+for (const url of [["http://a"], ["http://a", "http://down"]])
+  timed(`a list that outlasts its height is finished at a later one, at ${url}`, async () => {
+    // Each block pays the customer 1, and the node keeps each height for one list.
+    let height = 1;
+    const holding = (address?: string) => ({
+      exists: address === customer,
+      balance: `${address === customer ? height : 0}`,
+      nonce: "0",
+    });
+    const fetch = async (url: unknown, request?: RequestInit) => {
+      if (`${url}`.startsWith("http://down")) throw new Error("it is down");
+      const block = `${url}`.match(/blocks\/(\d+)/)?.[1];
+      if (block) return new Response(raw(deposit(), +block).bytes.slice());
+      const query = request?.body && JSON.parse(`${request.body}`);
+      if (query && query.height < height)
+        return Response.json(
+          { code: "gone", message: "dropped", retryable: false },
+          { status: 410 },
+        );
+      const answer = forge(genesis, customer, { set: founders, signers: 4, height }, 0, height);
+      const reply = { ...answer, ...holding(), accounts: query?.addresses.map(holding) };
+      if (query) height++;
+      return Response.json(reply);
+    };
+    const addresses = strangers(21_000);
+    addresses[1] = customer;
+    const all = await new Client({ url, genesis, fetch }).accounts(addresses);
+    assert.deepEqual(
+      all.map((it) => [it.height, it.balance]),
+      addresses.map((it) => [3, it === customer ? 3n : 0n]),
+    );
   });
-  const fetch = async (url: unknown, request?: RequestInit) => {
-    const block = `${url}`.match(/blocks\/(\d+)/)?.[1];
-    if (block) return new Response(raw(deposit(), +block).bytes.slice());
-    const query = request?.body && JSON.parse(`${request.body}`);
-    if (query && query.height < height)
-      return Response.json({ code: "gone", message: "dropped", retryable: false }, { status: 410 });
-    const answer = forge(genesis, customer, { set: founders, signers: 4, height }, 0, height);
-    const reply = { ...answer, ...holding(), accounts: query?.addresses.map(holding) };
-    if (query) height++;
-    return Response.json(reply);
-  };
-  const addresses = strangers(21_000);
-  addresses[1] = customer;
-  const all = await new Client({ url: "http://a", genesis, fetch }).accounts(addresses);
-  assert.deepEqual(
-    all.map((it) => [it.height, it.balance]),
-    addresses.map((it) => [3, it === customer ? 3n : 0n]),
-  );
-});
 
 timed("a watch below its checkpoint takes only the block that headers link to that", async () => {
   const [set, paid] = [{ ...founders, first_epoch: 1 }, deposit()];
@@ -210,6 +215,41 @@ timed("a watch below its checkpoint takes only the block that headers link to th
   assert.equal(await read(old), paid.from);
   for (const lie of [raw(deposit(), 3), first])
     await assert.rejects(read(lie), { name: "VerificationError" });
+});
+
+timed(
+  "an old block is linked though every other request goes to a node that is cut off",
+  async () => {
+    const [set, old] = [{ ...founders, first_epoch: 1 }, raw(deposit(), 3)];
+    const first = raw(deposit(), 4, set, hash(text("kestrel/header/v1"), fromHex(old.header)));
+    let asked = 0;
+    const fetch = async (url: unknown) => {
+      if (asked++ % 2) return Response.json({ code: "not_yet_available" }, { status: 503 });
+      if (`${url}`.includes("/blocks/"))
+        return new Response((`${url}`.includes("/3/") ? old : first).bytes.slice());
+      return Response.json({ height: 5, headers: [first.header, old.header] });
+    };
+    const checkpoint = { chain_id: genesis.chain_id, set };
+    const client = new Client({ url: "http://a", genesis, checkpoint, fetch });
+    const watch = client.watch([customer], 3, { signal: AbortSignal.timeout(30_000) });
+    assert.equal((await watch[Symbol.asyncIterator]().next()).value.height, 3);
+  },
+);
+
+timed("reads that wait for many coming heights hold up no other at a proxy", async () => {
+  const fetch = async (url: unknown) => {
+    const headers = { server: "nginx" };
+    if (`${url}`.endsWith("min_height=0")) return Response.json(held, { headers });
+    await sleep(900);
+    return Response.json({ code: "not_yet_available" }, { status: 503, headers });
+  };
+  const client = new Client({ url: "http://a", genesis, fetch, timeoutMs: 9000 });
+  const waiting = Promise.allSettled(
+    Array.from({ length: 250 }, (_, at) => client.account(customer, { minHeight: 100 + at })),
+  );
+  await sleep(100);
+  await client.account(customer);
+  await waiting;
 });
 
 timed("a node is blamed for an old answer only if another has a newer one", async () => {

@@ -40,7 +40,7 @@ pub use client::{Client, retry};
 pub use error::{Error, ErrorKind, InvalidPayment};
 pub use events::Events;
 pub use kestrel_ledger::{AccountKey, Address, Checkpoint, Fees, Genesis};
-pub use nodes::Nodes;
+pub use nodes::{Nodes, insist};
 pub use payment::{Finding, Payment, Receipt, Sent, Settlement};
 pub use types::*;
 pub use verify::{Verified, VerifyError, verify_account, verify_accounts, verify_block};

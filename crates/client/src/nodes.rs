@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Client, Error, ErrorCode, ErrorKind,
     params::{
-        MAX_BACKOFF, MIN_BACKOFF, PATIENCE, PENALTY, PENALTY_FACTOR, SHORT_PENALTY, SLOW_ANSWER,
+        FOLLOW_UP_TRIES, MAX_BACKOFF, MIN_BACKOFF, PATIENCE, PENALTY, PENALTY_FACTOR,
+        SHORT_PENALTY, SLOW_ANSWER,
     },
 };
 
@@ -121,6 +122,20 @@ impl fmt::Debug for Nodes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_list().entries(self.clients.iter().map(Client::url)).finish()
     }
+}
+
+/// Repeats a request that is refused for now, and without which an earlier answer is of no use. If the call
+/// began again, a balancer that takes turns might give it to the same node each time.
+pub async fn insist<T, F: Future<Output = Result<T, Error>>>(
+    request: impl Fn() -> F,
+) -> Result<T, Error> {
+    for _ in 1..FOLLOW_UP_TRIES {
+        match request().await {
+            Err(Error::Api(refusal)) if refusal.retryable => {}
+            result => return result,
+        }
+    }
+    request().await
 }
 
 /// One question, put to one node after another.

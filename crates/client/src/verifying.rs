@@ -24,7 +24,7 @@ use crate::{
     AccountQuery, AccountsAnswer, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
     ancestors::Ancestors,
     downloads::Downloads,
-    nodes::Call,
+    nodes::{Call, insist},
     params::{BEHIND_BLOCKS, MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
     verify::{accounts_by_own_set, verify_proven},
 };
@@ -360,7 +360,7 @@ impl VerifyingClient {
 
     /// On the word of the block's own set, retired or not.
     async fn block_from(&mut self, node: &Client, height: u64) -> Result<Block, Error> {
-        let proven = node.proven_block(height).await?;
+        let proven = insist(|| node.proven_block(height)).await?;
         self.accept(node, height, proven).await
     }
 
@@ -426,7 +426,7 @@ impl VerifyingClient {
         let turn = self.nodes.turn(node);
         loop {
             let asked = self.trust.latest().first_epoch();
-            let handovers = node.handovers(asked).await?;
+            let handovers = insist(|| node.handovers(asked)).await?;
             if handovers.is_empty() {
                 return Ok(());
             }

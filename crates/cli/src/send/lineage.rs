@@ -3,8 +3,11 @@
 
 use std::{cell::Cell, time::Duration};
 
-use futures::{FutureExt, future::select_ok};
-use kestrel_client::{Client, Error, Headers, Verified, VerifyError};
+use futures::{
+    FutureExt,
+    future::{select_ok, try_join_all},
+};
+use kestrel_client::{Client, Error, Headers, Verified, VerifyError, insist};
 use kestrel_ledger::Digest;
 use tokio::time::{Instant, sleep};
 
@@ -13,6 +16,9 @@ use tokio::time::{Instant, sleep};
 const LONGEST_PROOF: Duration = Duration::from_secs(2);
 /// Each request is for twice as many as the last, until one is slow.
 const FIRST_HEADERS: u64 = 4;
+/// One URL may be several nodes, so its word is taken only if it holds in so many rounds of so many
+/// requests. Those that are made at once have a connection each, among them the one that showed the head.
+const WORDS: (usize, usize) = (4, 8);
 const SLOW: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(250);
 
@@ -31,15 +37,21 @@ pub async fn leads_to(
     let walk = async |node| {
         let known = (head.height, head.block);
         let mut walk = Walk { node, known, wanted, count: FIRST_HEADERS, agrees: None };
-        let mut advanced = began;
+        let (mut advanced, mut doubted) = (began, began);
         while walk.known.0 > wanted.0 {
-            if walk.agrees == Some(true) && !is_denied.get() && began.elapsed() > LONGEST_PROOF {
-                return Ok(true);
+            if walk.agrees == Some(true) && !is_denied.get() && doubted.elapsed() > LONGEST_PROOF {
+                if walk.ask_for_word(WORDS).await.is_ok_and(|agrees| agrees && !is_denied.get()) {
+                    return Ok(true);
+                }
+                doubted = Instant::now();
             }
             match walk.step().await {
                 Ok(()) => advanced = Instant::now(),
                 Err(error) if error.is_retryable() && advanced.elapsed() < patience => {
-                    walk.count = FIRST_HEADERS;
+                    // A refusal does not show that the link is slow.
+                    if !matches!(error, Error::Api(_)) {
+                        walk.count = FIRST_HEADERS;
+                    }
                     sleep(PAUSE).await;
                 }
                 Err(error) => return Err(error),
@@ -64,9 +76,9 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     async fn step(&mut self) -> Result<(), Error> {
-        let (began, top, (height, digest)) = (Instant::now(), self.known.0, self.wanted);
+        let (began, top, height) = (Instant::now(), self.known.0, self.wanted.0);
         let bottom = top.saturating_sub(self.count).max(height) + 1;
-        let mut headers = self.node.headers(top, bottom).await?.into_iter();
+        let mut headers = insist(|| self.node.headers(top, bottom)).await?.into_iter();
         for linked in Headers::page(top, bottom).rev() {
             let header = headers.next().filter(|header| header.digest() == self.known.1);
             self.known = (linked - 1, header.ok_or(VerifyError::Unlinked)?.parent);
@@ -75,9 +87,20 @@ impl Walk<'_> {
             self.count = Headers::PAGE.min(2 * self.count);
         }
         if self.agrees.is_none() && self.known.0 > height {
-            let word = self.node.headers(height, height).await?;
-            self.agrees = Some(word.iter().any(|header| header.digest() == digest));
+            self.ask_for_word((1, 1)).await?;
         }
         Ok(())
+    }
+
+    async fn ask_for_word(&mut self, (rounds, at_once): (usize, usize)) -> Result<bool, Error> {
+        let (height, digest) = self.wanted;
+        for _ in 0..rounds {
+            let words =
+                try_join_all((0..at_once).map(|_| self.node.headers(height, height))).await?;
+            if !words.iter().all(|word| word.iter().any(|header| header.digest() == digest)) {
+                return Ok(*self.agrees.insert(false));
+            }
+        }
+        Ok(*self.agrees.insert(true))
     }
 }

@@ -151,6 +151,15 @@ fn a_list_is_read_though_one_node_behind_the_url_has_dropped_its_height() {
 
 #[test]
 fn a_list_that_outlasts_its_height_is_finished_at_a_later_one() {
+    read_a_long_list(&[]);
+}
+
+#[test]
+fn a_list_that_outlasts_its_height_is_finished_beside_a_node_that_never_answers() {
+    read_a_long_list(&[&Proxy::inventing(|_| refusal(ErrorCode::NotYetAvailable))]);
+}
+
+fn read_a_long_list(others: &[&Proxy]) {
     let (mut chain, payer) = (Committee::new(4, 9, Hash::EMPTY), account_key(0));
     let tips = Vec::from_iter((1..=4).map(|height| {
         let deposit = payer.transfer(chain.genesis().chain_id(), CUSTOMER, 1, height - 1);
@@ -169,11 +178,33 @@ fn a_list_that_outlasts_its_height_is_finished_at_a_later_one() {
     });
     let mut addresses = vec![Address([8; 32]); 2 * MAX_ADDRESSES + 9];
     addresses[1] = CUSTOMER;
-    let mut client = VerifyingClient::new(nodes(&[&node]), chain.genesis());
+    let mut client = VerifyingClient::new(nodes(&[&[&node], others].concat()), chain.genesis());
     let all = run(client.accounts(&addresses)).unwrap();
     assert!(all.iter().all(|it| (it.height, it.state_root) == (3, Hash::of_leaf(&leaf(3)))));
     let balances = addresses.iter().map(|it| (*it == CUSTOMER).then_some(3));
     assert!(all.iter().map(|it| it.account.map(|it| it.balance)).eq(balances));
+}
+
+#[test]
+fn an_old_block_is_linked_though_every_other_request_goes_to_a_node_that_is_cut_off() {
+    let mut chain = Committee::new(4, 4, Hash::EMPTY);
+    let change = chain.change(Action::Add(candidate(4)));
+    let tips = [
+        chain.extend(Hash::EMPTY, Vec::new(), vec![change]),
+        chain.step(),
+        chain.step(),
+        chain.step(),
+    ];
+    let (asked, first) = (Arc::new(AtomicUsize::new(0)), tips[0].block.digest());
+    let pool = Proxy::inventing(move |path| match asked.fetch_add(1, Relaxed) % 2 {
+        0 => history(&tips, path, 9),
+        _ => refusal(ErrorCode::NotYetAvailable),
+    });
+    let mut client = VerifyingClient::new(nodes(&[&pool]), chain.genesis());
+    run(async {
+        client.block(4).await.unwrap();
+        assert_eq!(client.block(1).await.unwrap().digest(), first);
+    });
 }
 
 /// All these blocks are dated long ago.

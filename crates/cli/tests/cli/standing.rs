@@ -1,5 +1,10 @@
 //! `kestrel send` takes a saved block for abandoned, or for standing, only on proof.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
 use kestrel_client::{ApiError, ErrorCode};
 use kestrel_ledger::Address;
 use serde_json::json;
@@ -57,6 +62,26 @@ fn a_node_that_still_has_the_abandoned_block_does_not_vouch_for_it() {
     let old =
         wallet.another_node(move |path, _| header.clone().filter(|_| path.contains("/headers/2")));
     wallet.shell.ok(&send(&format!("--once invoice --api {}", old.url)));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+#[test]
+fn a_node_with_the_abandoned_history_does_not_speak_for_another_behind_its_url() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let header = wallet.chain().answer("/v1/headers/2?down_to=2", &[]);
+    replace_the_payment(&wallet);
+    (0..70).for_each(|_| wallet.chain().step());
+    // The walk outlasts the time for a proof. The old node gets two in three questions about block 2.
+    let asked = Arc::new(AtomicUsize::new(0));
+    let pool = wallet.another_node(move |path, _| {
+        let is_word = path.contains("/headers/2?");
+        if path.contains("/headers/") && !is_word {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        header.clone().filter(|_| is_word && asked.fetch_add(1, Relaxed) % 3 < 2)
+    });
+    wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
 }
 
@@ -155,4 +180,17 @@ fn an_earlier_releases_payment_is_not_called_final_once_the_block_in_its_place_i
     replace_the_payment(&wallet);
     wallet.chain().oldest = 3;
     wallet.failure(&send("--once invoice"));
+}
+
+/// A known issue: the header says nothing of one transfer among others.
+#[test]
+#[should_panic(expected = "may or may not be paid")]
+fn an_earlier_releases_payment_that_shared_its_block_is_confirmed_without_that() {
+    let wallet = paid_by_an_earlier_release();
+    let own = serde_json::from_value(wallet.shell.json("invoice")["transfer"].clone()).unwrap();
+    let other = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 11, 1);
+    wallet.chain().abandon_above(1);
+    wallet.chain().include(&[own, other]);
+    wallet.refuse(Some("/v1/blocks/"));
+    wallet.shell.ok(&send("--once invoice"));
 }

@@ -28,7 +28,9 @@ impl VerifyingClient {
         let (mut all, mut lacked) = (vec![None; addresses.len()], usize::MAX);
         while let Some(place) = all.first_mut() {
             *place = Some(first);
-            let Err(error) = self.fill(&mut all, addresses, first.height).await else { break };
+            let Err(error) = self.fill(&mut all, addresses, first.height, true).await else {
+                break;
+            };
             let lacks = all.iter().filter(|it| it.is_none()).count();
             if error.code() != Some(ErrorCode::Gone) || lacks >= lacked {
                 return Err(error);
@@ -57,28 +59,39 @@ impl VerifyingClient {
         height: u64,
     ) -> Result<Vec<Verified>, Error> {
         let mut all = vec![None; addresses.len()];
-        self.fill(&mut all, addresses, height).await?;
+        self.fill(&mut all, addresses, height, false).await?;
         Ok(all.into_iter().flatten().collect())
     }
 
-    /// Reads the accounts that are missing from `all`.
+    /// Reads the accounts that are missing from `all`. If the caller `can_move` to a later height, one
+    /// node's `gone` counts for all. Another may be down, and never say so.
     async fn fill(
         &mut self,
         all: &mut [Option<Verified>],
         addresses: &[Address],
         height: u64,
+        can_move: bool,
     ) -> Result<(), Error> {
         self.check_verifiable(height)?;
         let (places, open): (Vec<_>, Vec<Address>) =
             all.iter_mut().zip(addresses).filter(|(place, _)| place.is_none()).unzip();
         let mut places = places.into_iter();
         while let rest @ [_, ..] = &open[open.len() - places.len()..] {
-            let mut call = self.nodes.call(self.retry_timeout);
+            let (mut call, mut gone) = (self.nodes.call(self.retry_timeout), None);
             let some = loop {
                 let node = self.next_node(&mut call, height).await?;
                 let result = self.accounts_from(&node, node.portion_of(rest), height).await;
+                if let Err(Error::Api(refusal)) = &result
+                    && can_move
+                    && refusal.code == ErrorCode::Gone
+                {
+                    gone = Some(refusal.clone());
+                    if rest.len() < open.len() {
+                        call.end_after_this_round();
+                    }
+                }
                 if let Some(result) = call.conclude(result) {
-                    break result?;
+                    break result.map_err(|error| gone.map_or(error, Error::Api))?;
                 }
             };
             some.into_iter().zip(&mut places).for_each(|(found, place)| *place = Some(found));

@@ -4,7 +4,7 @@
 use kestrel_ledger::{Block, Digest, Handover, Header, ProvenBlock, unix_ms};
 
 use super::VerifyingClient;
-use crate::{ApiError, Client, Error, Headers, VerifyError};
+use crate::{ApiError, Client, Error, Headers, VerifyError, insist};
 
 impl VerifyingClient {
     /// Takes a handover that the caller's own node has seen become final. If the chain has halted there,
@@ -61,7 +61,7 @@ impl VerifyingClient {
             turn()?;
             let bottom =
                 height.max((top.0 + 1).saturating_sub(node.portions.headers.size() as u64));
-            let headers = node.headers(top.0, bottom).await?;
+            let headers = insist(|| node.headers(top.0, bottom)).await?;
             self.ancestors.lock().descend(top, bottom, &headers)?;
         }
     }
