@@ -23,6 +23,7 @@
 - [The error for an abandoned set gave advice that did not work](bug-advice-for-an-abandoned-set.md). `send` said to pass a later `--checkpoint`, which gave the same error.
 - [An error advised `--resume` with the previous command's payment](bug-advice-named-the-earlier-payment.md). A payment that was never signed could be reported as final.
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
+- [A balancer that takes turns kept an old block from being verified](bug-balancer-in-step-with-a-client.md). Behind a round-robin nginx with one cut-off node, no block of a retired set was ever verified, so `send` never ended and its key stayed locked.
 - [A client stayed on a cut-off node behind a balancer](bug-balancer-pinned-a-client.md). An exchange stopped crediting deposits in silence, because its retries kept one connection busy for ever.
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
 - [Books that fell a trusting period behind could not catch up safely](bug-books-a-trusting-period-behind.md). No new checkpoint helped a `watch` whose next block was of an expired set.
@@ -33,8 +34,11 @@
 - [A corrected payroll said that nothing was sent](bug-corrected-payroll-said-nothing-was-sent.md). `kestrel send` now says how many of a file's payments are paid when it refuses other rows, and no row can hide in the header of a CSV file.
 - [A customer named `constructor` stopped the exchange's program](bug-customer-named-constructor.md). The program in `docs/exchange.md` crashed at that customer's first deposit, and again at each restart.
 - [A node that was cut off called a final transfer pending](bug-cut-off-node-said-pending.md). `pending` and `parked` were said without knowing the newest blocks.
+- [A node that was down kept a long list at its dropped height](bug-dead-node-kept-a-list-at-its-height.md). `accounts` moved on to a later height only if every URL said `gone`.
 - [The exchange missed a deposit to an address that it had not loaded](bug-deposit-before-its-address.md). The guide's program never credited what a new address was paid before its restart.
 - [A node that dripped handovers held a client](bug-dripped-handovers.md). Each true handover came after 9 s, and no other node was asked.
+- [An earlier release's `send` dropped the tickets](bug-earlier-release-dropped-tickets.md). After one payment by `441817a2` with the same key, `--resume TICKET` no longer knew a killed payment.
+- [An empty list of handovers kept a client on the wrong connection](bug-empty-handovers-kept-a-connection.md). Behind a balancer of connections, all 32 tries for the handovers could go to one node that was cut off.
 - [An equal payment replaced the record of an unproven one](bug-equal-payment-took-the-record.md). The record of a payment whose outcome is unproven now gives way only to a later nonce.
 - [The guide for an exchange stopped working after two weeks](bug-expired-exchange-guide.md). Once a chain's genesis had expired, every command of the guide failed, and a payment that was unsettled across a change of the set blocked its key.
 - [An expired genesis was believed at height 0](bug-expired-genesis-at-height-0.md). The TypeScript client now checks the age of its trust for every answer about an account.
@@ -48,6 +52,7 @@
 - [One reply froze the TypeScript client](bug-frozen-client.md). A false path of 1.5 MB held the client's thread for 9 to 12 s.
 - [A node that said it was full held a payroll to a row a block](bug-full-node-throttled-a-payroll.md). One node's `mempool_full` shrank the window for all.
 - [A gap in one node's history blocked a key](bug-gap-blocked-a-key.md). If one of its nodes lacked some old blocks for good, every later `kestrel send` of a key could fail.
+- [A halt on a set's last block hid all payments](bug-halt-at-a-handover.md). `transfer --home` and `balance --stale` failed while the next set had signed no block.
 - [A client left its only healthy node unasked for 70 s](bug-healthy-node-left-unasked.md). A node that had once timed out stayed behind the others for 80 s, even when those were down.
 - [`send` took a hidden final block for an abandoned one](bug-hidden-block-taken-for-abandoned.md). A poll that ends below a payment's block does not prove that the chain has abandoned it, so `send` now waits for the chain to reach that height.
 - [Honest nodes were blamed for a wrong clock](bug-honest-nodes-blamed-for-a-clock.md). `onFault` named every node whenever the newest block's time was 30 s off.
@@ -64,6 +69,7 @@
 - [A payment that had lost its nonce stayed "may or may not be paid"](bug-lost-payment-stayed-in-doubt.md). On nodes that drop old blocks, `send --once FILE` could fail for good after a copy of the key took its nonce.
 - [Retired keys could have a payment made twice](bug-made-up-rival.md). A retired set could show a block in which a transfer that nobody had signed took a payment's nonce.
 - [Many calls at once timed out behind the shipped nginx](bug-many-calls-through-nginx.md). The TypeScript client opened hundreds of connections where the proxy allows 16 requests.
+- [Reads for many coming heights crowded out a payment](bug-many-heights-crowded-a-payment.md). Through nginx, 250 calls that each waited for another height made a `send` beside them time out.
 - [One new address could stop all of an exchange's credits](bug-new-address-stopped-all-credits.md). The guide's program now goes on if a new address's earlier deposits are in dropped blocks, and keeps watching an address that leaves its file.
 - [A key's next command sent a successor whose loss was abandoned](bug-next-command-sent-a-void-successor.md). Only a command's own file was checked against the chain, and not what the key's record held open.
 - [The TypeScript client signed the nonce "10" as 16](bug-nonce-of-another-type.md). It checked the type of an amount, and not that of a nonce.
@@ -71,12 +77,15 @@
 - [With a wrong clock, the command asked only the node that was down](bug-old-answer-kept-a-client-on-a-dead-node.md). A true answer that looked old got its node a liar's penalty of 60 s.
 - [Both clients fell back on an old answer of a retired set](bug-old-answer-of-a-retired-set.md). If no node had a recent answer, `account` returned the newest old one, and did not check again whether its signers had retired.
 - [The command called a balance of any age verified](bug-old-balance.md). A node with no keys could repeat an old answer, and `kestrel balance` printed it as verified.
+- [An earlier program's books passed for covering a new address](bug-old-books-covered-new-addresses.md). The exchange's program never credited the earlier deposits of an address that was added just before its first run on the books of `441817a2`.
+- [An earlier release's paid file needed its block](bug-old-file-needed-its-block.md). Such a file is now confirmed by the header alone if its payments were all that the block held.
 - [One dropped block left every paid row of a payroll open](bug-one-dropped-block-left-all-rows-open.md). When the first row's block was gone, the command and `send_all` gave up all rows with used nonces.
 - [One node's refusal ended `transfer` and a list of accounts](bug-one-no-behind-a-balancer.md). Only requests for blocks were repeated in case another node is behind the URL.
 - [In TypeScript, one old payment left later paid ones open](bug-one-old-payment-left-the-rest-open.md). `sendAll` gave the first error to every payment whose nonce was used, without looking for any.
 - [One reader took all that a node allows for queries](bug-one-reader-took-all-queries.md). Five limits on queries went to whoever came first.
 - [`send --resume ID` gave one receipt to two callers](bug-one-receipt-for-two-callers.md). After two kills, a caller whose payment was never sent got the receipt of an equal one.
 - [Commands with one record and two copies of a key did not take turns](bug-one-record-two-locks.md). The record was locked only for a key that came through a pipe.
+- [One URL showed the head of one history, and vouched for a block of another](bug-one-url-vouched-for-two-histories.md). Behind nginx, `send --once` called an abandoned payment final, with honest nodes only.
 - [A payment that was signed at an abandoned height locked its key](bug-open-payment-at-an-abandoned-height.md). An open payment kept a height of the abandoned history, so the search for it began above its block.
 - [Ordinary files of addresses were refused](bug-ordinary-tables-were-refused.md). Lists and tables go through one reader, which tells them apart by their content.
 - [One false poll held the TypeScript client's thread for seconds](bug-oversized-poll.md). The client hashed a poll of any size.
@@ -86,6 +95,7 @@
 - [Parked payments kept out the one that funds them](bug-parked-payments-kept-their-places.md). Calls of the TypeScript client keep their places at a crowded proxy only while some call ends now and then.
 - [A proxy's password was printed](bug-password-in-warnings.md). With a URL such as `https://bob:secret@host`, warnings and errors showed the password.
 - [One old answer left a payment that nobody could settle](bug-payment-on-an-old-nonce.md). A payment could be signed on an answer of any age, if no other node had a newer one just then.
+- [An open payment could not be settled once its set had expired](bug-payment-outlived-its-set.md). Both clients now prove a payment's block by the headers from the newest set, so a payment of any age is settled from today's checkpoint.
 - [A payment that waited longer than the history could not be proven](bug-payment-that-outwaited-the-history.md). Both clients gave up at the first block that was gone, although a later block held the payment.
 - [A payment that was proven paid became "may or may not be paid"](bug-proven-payment-forgotten.md). Only `send --once` wrote the outcome beside its file.
 - [Through nginx, all 32 tries reached the same pruned node](bug-proxy-hid-a-closed-connection.md). A node closes the connection after `gone`, but that holds for one hop.
@@ -99,19 +109,23 @@
 - [A replayed answer had a funded payment refused](bug-replayed-balance-refused-a-payment.md). Both clients refused a payment for lack of funds on one node's answer, which could be 30 s old.
 - [A reply that stopped in the middle froze the TypeScript client](bug-reply-that-stalls.md). The client's timeout did not reach the body of a reply.
 - [One reply made a client take gigabytes](bug-reply-took-gigabytes.md). A reply of 41 MB of nested lists took 2.5 GB to parse.
+- [A restart hid abandoned blocks from an exchange](bug-restart-hid-a-fork-from-the-books.md). After `--abandon-above`, the guide's program ended once, was restarted, and credited a deposit a second time.
 - [`--resume` gave the receipt of an equal payment](bug-resume-of-an-equal-payment.md). An error about a payment of `--once` advised `kestrel send --resume ID`, which could call it paid although only an equal payment was.
 - [A payment stayed in doubt although the block that used its nonce was kept](bug-rival-beyond-the-newest-blocks.md). Past a dropped block, the clients read only the newest 256.
 - [A saved payroll was sent without the funds for all rows](bug-saved-payroll-sent-without-funds.md). Funds were checked only when rows were signed.
 - [`send` believed retired keys although its own files held their successors](bug-saved-set-was-ignored.md). A command that started from genesis took the founders' word that a payment was final, though the payment had been saved with a later set.
+- [The search for one address held up all of an exchange's credits](bug-search-held-up-all-credits.md). The guide's program credited nobody while it read backwards for a new address, and began that anew after each kill.
 - [The TypeScript client could never settle an old payment](bug-search-never-ends.md). `send` read all blocks since a payment was prepared under one timeout, and began again at each call.
 - [Two kills made `kestrel send` pay twice](bug-second-kill-pays-twice.md). A command that finished the payment of a killed one recorded that before it said so.
 - [What retired keys said of a later height outlasted the news of their handover](bug-signers-judged-by-height.md). Both clients told a retired set's answers from the next set's by their height, which a forger chooses.
+- [A column of signs or dates passed for one of numbers](bug-signs-and-dates-passed-for-numbers.md). `1,500` was paid as 1 or as 500 beside a column of `€`, of dates, or of words that are not in UTF-8.
 - [One slow node used up a payment's time before any other had it](bug-slow-node-used-up-a-payments-time.md). The Rust client checked its deadline before it offered a payment to the other nodes.
 - [The TypeScript client gave up a receipt on one node's word](bug-stale-nonce-on-one-nodes-word.md). For a transfer that the caller had numbered, `send` failed with `stale_nonce` if its first node could not find it.
 - [A stalled upload stopped everyone behind the same proxy](bug-stalled-upload-held-the-turn.md). A body took its address's turn before its first byte had come, and kept it for 10 s.
 - [A client that read steadily was cut off](bug-steady-reader-was-cut-off.md). The node took a socket that was not writable for a client that read nothing.
 - [A node that was stuck in the past kept a receipt back](bug-stuck-node-kept-a-receipt-back.md). The TypeScript client's `send` never got its receipt if one node gave only old answers and the honest one was slow.
 - [A successor can pay twice after blocks are abandoned](bug-successors-outlive-an-abandonment.md). The first of these three cases is open.
+- [Two clients at one address flooded the proxy with refused requests](bug-two-clients-at-one-address.md). Each TypeScript client sent 12 requests at a time, where the shipped nginx allows an address 16.
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [Reads that wait for a height held up payments](bug-waiting-reads-held-up-payments.md). At a proxy, the TypeScript client's requests now take turns by their route and the height that they wait for.

@@ -22,6 +22,7 @@
 - [One stranger's junk kept the room for adoption tiny for every peer](bug-junk-shrank-every-peers-room.md). For one fee an hour, a stranger could hold a follower that depends on a node to 64 transfers in each pass.
 - [One stranger's junk kept saved payments from being settled](bug-junk-used-everyones-allowance.md). The allowance for batches that fail the mempool's sample went to whoever came first.
 - [A sender's later nonces kept its next one out](bug-later-nonces-shut-out-the-next.md). Transfers that were sent highest nonce first, again and again, never became final.
+- [A sender's next nonce evicted transfers that had been accepted](bug-next-nonce-evicted-accepted-transfers.md). In a full pool, or past twice a sender's bound, queued transfers gave way to their sender's next nonce, against P98.
 - [A paid transfer was later called `dropped`](bug-paid-transfer-called-dropped.md). The note that a transfer was evicted outlived the note that it was final.
 - [A later equal payment replaced one that was parked](bug-parked-payment-replaced.md). A parked transfer now keeps its signature if an equal one is sent to the same node.
 - [Clients that resent kept the chain below its load](bug-resending-sustains-a-backlog.md). Behind a backlog, a node looks at only 4,096 more transfers a second, and refuses the rest with 429 before it hashes them.
@@ -29,6 +30,7 @@
 - [Of two transfers with one nonce, the later won half of the time](bug-the-later-rival-won.md). Transfers of one sender with one nonce, which are called rivals, keep their order of arrival, and a node forwards only the first of them.
 - [Junk could pass the sample by using up the reads for it](bug-unread-senders-counted-as-funded.md). A sender whose account was not read counted as funded, also if the junk itself had used up the reads.
 - [Valid transfers stayed parked](bug-valid-transfers-stayed-parked.md). A recheck judges a sender's parked rivals too, and wakes the first that applies.
+- [Payments that waited for another height counted as junk](bug-waiting-payments-counted-as-junk.md). Under protocol 1, a node whose clients paid empty accounts of genesis lost its turns at the leaders, for all its clients.
 - [A few bytes woke all the junk that a node had parked](bug-waking-parked-junk.md). Parked transfers wake a few at a time, and only those that become final wake more.
 
 ## Replaced

@@ -10,7 +10,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | Lead | Basis | To try |
 |---|---|---|
-| An earlier `kestrel send` that rewrites a key's record probably drops `earlier`, and the tickets with it | Read | Kill a payment of this build, pay with `441817a2`, and resume by the ticket |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
 ## Seen, and not explained
@@ -82,9 +81,3 @@ All were read, and not run.
 - A local process that binds 127.0.0.2 can name any client in `Host: for=`.
 - The TypeScript client bounds its requests only at a proxy that sends `Server`, which a browser probably cannot read across origins.
 - `db verify` and `db snapshot` write a seal into a home of `385e602`.
-
-## Fixes that nobody has tried
-
-| Bug | Idea |
-|---|---|
-| An earlier `send` drops the record's `earlier` | Keep a copy of the record, and merge it back |
