@@ -1,0 +1,79 @@
+//! The size of block that this validator asks the leaders to keep to. No I/O.
+//!
+//! Behind a backlog, blocks are as large as a quorum can take, and whoever is slower never votes on time. So a
+//! validator has a *wish* while it is filling or has lately been late. [The leaders](super::holding) decide how far to heed it.
+
+use std::time::Duration;
+
+use super::holding::LEAST_FLOOR;
+use crate::params::Timing;
+
+const FIRST: usize = 2000;
+/// So many late votes in a row are more than a few faulty leaders can cause.
+const LATE_VOTES: usize = 4;
+/// So many on time end a complete validator's wish. Duty takes 30.
+const TIMELY_VOTES: usize = 40;
+/// A vote that takes less of a block time lets the wish grow, and one that takes more than the second shrinks it.
+const QUICK: f64 = 0.4;
+const CLOSE: f64 = 0.6;
+
+#[derive(Debug)]
+pub(crate) struct Wish {
+    timing: Timing,
+    size: usize,
+    /// Each in a row.
+    late: usize,
+    timely: usize,
+    is_behind: bool,
+}
+
+impl Wish {
+    pub fn new(timing: Timing) -> Self {
+        Self { timing, size: FIRST, late: 0, timely: 0, is_behind: false }
+    }
+
+    /// Learns from a notarized block of so many `transfers`, if it arrived, that this node `took` so long over, if it finished.
+    pub fn record(&mut self, transfers: Option<usize>, took: Option<Duration>) {
+        let transfers = transfers.unwrap_or(self.size);
+        let share = took.map_or(1.0, |it| it.div_duration_f64(self.timing.block).min(1.0));
+        let times = |factor: f64| (transfers as f64 * factor) as usize;
+        if share <= CLOSE {
+            // Reading ahead hides a block's cost until it is nearly too high, so a quick vote proves little room.
+            self.size = self.size.max(times(1.0 + (QUICK - share).max(0.0) / 2.0));
+        } else if transfers > LEAST_FLOOR {
+            self.size = self.size.min(times(0.5 / share));
+        }
+        if share < 1.0 {
+            (self.late, self.timely) = (0, self.timely + 1);
+        } else if transfers > LEAST_FLOOR {
+            (self.late, self.timely) = (self.late + 1, 0);
+        }
+        self.is_behind = (self.is_behind || self.late >= LATE_VOTES) && self.timely < TIMELY_VOTES;
+    }
+
+    pub fn size(&self, is_filling: bool) -> Option<usize> {
+        (is_filling || self.is_behind).then_some(self.size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn votes(wish: &mut Wish, count: usize, transfers: usize, millis: u64) -> Option<usize> {
+        (0..count).for_each(|_| wish.record(Some(transfers), Some(Duration::from_millis(millis))));
+        wish.size(false)
+    }
+
+    #[test]
+    fn a_complete_validator_has_a_wish_from_its_fourth_late_vote_until_it_is_on_duty() {
+        let wish = &mut Wish::new(Timing { block: Duration::from_secs(1) });
+        for _ in 0..10 {
+            assert_eq!((votes(wish, 3, 8000, 2000), votes(wish, 1, 8000, 100)), (None, None));
+        }
+        assert_eq!(votes(wish, 10, LEAST_FLOOR, 2000), None, "no smaller block would help");
+        assert_eq!(votes(wish, 4, 8000, 2000), Some(4000));
+        assert_eq!(votes(wish, 30, 4000, 600), Some(4000));
+        assert_eq!(votes(wish, 10, 4000, 600), None);
+    }
+}

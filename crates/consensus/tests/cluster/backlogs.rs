@@ -1,0 +1,34 @@
+//! Behind a backlog that never ends, blocks leave time for a slow validator, but not for ever.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use kestrel_ledger::MAX_TRANSFERS;
+
+use crate::{network::Network, record::Log};
+
+/// Three quick leaders fill every block. The fourth validator finishes only small ones.
+fn overloaded() -> Network {
+    let mut network = Network::new(4, 0, 1000);
+    (0..3).for_each(|node| network.behaviour(node).transfers.store(MAX_TRANSFERS, SeqCst));
+    network.behaviour(3).passes.store(true, SeqCst);
+    network.behaviour(3).executes_at_most.store(1000, SeqCst);
+    network.start(0..4);
+    network
+}
+
+#[tokio::test]
+async fn blocks_shrink_until_a_slow_validator_votes_and_grow_again_though_it_still_asks() {
+    let network = overloaded();
+    network.handle(3).set_filling(true);
+    let votes = |log: &Log| (1..=log.height()).filter(|height| log.voted_at(3, *height)).count();
+    network.until("its votes", |log| votes(log) >= 30).await;
+    let from = network.height();
+    let has_grown =
+        |log: &Log| log.finals.range(from..).any(|(_, (block, _))| block.transfers().len() > 1500);
+    network.until("a larger block", has_grown).await;
+}
+
+#[tokio::test]
+async fn a_complete_validator_that_is_late_gets_smaller_blocks_too() {
+    overloaded().all_vote([3]).await;
+}
