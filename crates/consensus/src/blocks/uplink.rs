@@ -4,7 +4,10 @@
 //! its way than a *window*, which follows from how soon its relays have confirmed earlier slices. In a
 //! large set it leads too seldom for that, so unless a slice has lately been late, it goes by the others' blocks.
 
-use std::{collections::HashSet, time::Instant};
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
 
 use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
@@ -12,8 +15,10 @@ use commonware_cryptography::ed25519::PublicKey;
 use crate::params::Timing;
 
 /// In transfers, which any link carries before a view times out.
-const LEAST_WINDOW: usize = 512;
-const FIRST_WINDOW: usize = 4096;
+const LEAST_WINDOW: usize = 256;
+const FIRST_WINDOW: usize = 512;
+/// A link whose window has been cut below this is thin.
+const THIN: usize = 4096;
 /// For so many blocks a late slice is remembered.
 const WARY_BLOCKS: usize = 32;
 /// A window is at most so many times what has been confirmed in one round trip.
@@ -29,6 +34,10 @@ pub(crate) struct Uplink {
     round: Round,
     confirmed: usize,
     unconfirmed: Vec<Sent>,
+    /// When the link began on those that are not confirmed.
+    busy_since: Option<Instant>,
+    /// Its quickest confirmation.
+    round_trip: Duration,
 }
 
 struct Sent {
@@ -37,8 +46,10 @@ struct Sent {
     at: Instant,
     /// What had been confirmed by then. All that is confirmed since has shared the link with it.
     confirmed: usize,
+    /// When the link began on all that.
+    since: Instant,
     awaited: HashSet<PublicKey>,
-    /// So many need not confirm it. The quickest third shows that this node's own link has carried it.
+    /// So many need not confirm it. A majority shows that the link has carried it, and needs no faulty relay.
     spare: usize,
 }
 
@@ -52,13 +63,15 @@ impl Uplink {
             round: Round::zero(),
             confirmed: 0,
             unconfirmed: Vec::new(),
+            busy_since: None,
+            round_trip: timing.confirmation(),
         }
     }
 
     /// The most transfers that the turn in `round` should have in all by `now`.
     pub fn allows(&mut self, round: Round, now: Instant) -> usize {
         if std::mem::replace(&mut self.round, round) != round {
-            self.confirmed = 0;
+            (self.confirmed, self.round_trip) = (0, self.timing.confirmation());
             if !std::mem::take(&mut self.unconfirmed).is_empty() {
                 (self.window, self.wary_for) = (LEAST_WINDOW, WARY_BLOCKS);
             }
@@ -70,7 +83,7 @@ impl Uplink {
     /// The most transfers that it is worth being sent for a turn. They come by the same link. Where blocks
     /// are large, a late slice was more likely a stall, and the window grows again within the turn.
     pub fn limit(&self) -> usize {
-        let is_thin = self.wary_for > 0 && self.window.max(self.usual) < FIRST_WINDOW;
+        let is_thin = self.wary_for > 0 && self.window.max(self.usual) < THIN;
         if is_thin { self.window } else { usize::MAX }
     }
 
@@ -78,7 +91,7 @@ impl Uplink {
     pub fn saw(&mut self, transfers: usize) {
         (self.wary_for, self.usual) = (self.wary_for.saturating_sub(1), transfers);
         if self.wary_for == 0 {
-            self.window = self.window.max(FIRST_WINDOW).max(2 * transfers);
+            self.window = self.window.max(transfers);
         }
     }
 
@@ -90,12 +103,14 @@ impl Uplink {
         at: Instant,
     ) {
         if round == self.round {
-            let spare = to.len() - to.len().div_ceil(3);
+            let spare = to.len().saturating_sub(1) / 2;
+            self.busy_since.take_if(|_| self.unconfirmed.is_empty());
             self.unconfirmed.push(Sent {
                 number,
                 transfers,
                 at,
                 confirmed: self.confirmed,
+                since: *self.busy_since.get_or_insert(at),
                 awaited: to.into_iter().collect(),
                 spare,
             });
@@ -111,31 +126,80 @@ impl Uplink {
         let Some(sent) = self.unconfirmed.extract_if(.., completes).next() else { return };
         self.confirmed += sent.transfers;
         let (took, carried) = (now - sent.at, self.confirmed - sent.confirmed);
+        (self.round_trip, self.busy_since) = (self.round_trip.min(took), Some(now));
+        // The link may hold what it carries in a round trip, and in the time for which a slice may wait.
+        let times = (self.round_trip + self.timing.pieces()).div_duration_f64(now - sent.since);
+        let fitting = LEAST_WINDOW.max((carried as f64 * times.min(GROWTH)) as usize);
         // A slice that only lost a packet does not show that the link is slow.
         if took > 2 * self.timing.confirmation() {
-            (self.window, self.wary_for) = (LEAST_WINDOW, WARY_BLOCKS);
+            (self.window, self.wary_for) = (fitting, WARY_BLOCKS);
         }
-        // Only a third of the pieces are known to have left.
-        let in_a_block = carried as f64 * self.timing.block.div_duration_f64(3 * took).min(GROWTH);
-        self.window = self.window.max(in_a_block as usize);
+        self.window = self.window.max(fitting);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use commonware_cryptography::{Signer, ed25519::PrivateKey};
     use kestrel_ledger::engine::round;
 
     use super::*;
 
+    const TIMING: Timing = Timing { block: Duration::from_secs(1) };
+
+    fn relays() -> Vec<PublicKey> {
+        (0..3).map(|seed| PrivateKey::from_seed(seed).public_key()).collect()
+    }
+
+    /// A leader behind a backlog, whose link takes so many microseconds to carry a transfer to its three relays.
+    /// Returns the transfers of each of its turns, and the milliseconds until the last had arrived.
+    fn turns(cost: usize, round_trip: usize, validators: u64) -> Vec<(usize, usize)> {
+        let (start, mut link, relays) = (Instant::now(), Uplink::new(TIMING), relays());
+        let turn = |turn| {
+            let view = round(0, turn * validators);
+            let at = |ms| start + Duration::from_millis(turn * validators * 1000 + ms as u64);
+            let (mut sent, mut idle_at, mut confirmations) = (0, 0, Vec::new());
+            for now in 0..20_000 {
+                for (_, number, relay) in confirmations.extract_if(.., |(due, _, _)| *due <= now) {
+                    link.confirm((view, number), relay, at(now));
+                }
+                let more = link.allows(view, at(now)).min(32_000).saturating_sub(sent);
+                if now % 100 == 0 && now <= 700 && more > 0 {
+                    let number = (now / 100) as u8;
+                    link.sent((view, number), more, relays.clone(), at(now));
+                    for relay in &relays {
+                        idle_at = idle_at.max(now) + more * cost / 3000;
+                        confirmations.push((idle_at + round_trip, number, relay));
+                    }
+                    sent += more;
+                }
+            }
+            (1..validators).for_each(|_| link.saw(sent));
+            (sent, idle_at + round_trip / 2)
+        };
+        (1..20).map(turn).collect()
+    }
+
     #[test]
-    fn a_turn_gets_what_a_third_of_the_relays_have_shown_the_link_to_carry() {
-        let (start, mut link) =
-            (Instant::now(), Uplink::new(Timing { block: Duration::from_secs(1) }));
+    fn no_turn_outlasts_its_view_on_a_link_of_3_to_25_mbit_s() {
+        for (cost, validators) in [1152, 432, 138].into_iter().flat_map(|it| [(it, 4), (it, 100)]) {
+            for (_, took) in turns(cost, 50, validators) {
+                assert!((took as u128) < TIMING.leader().as_millis(), "{took} ms at {cost}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_fast_link_soon_carries_full_blocks_however_far_its_relays_are() {
+        for round_trip in [1, 50, 150, 330] {
+            assert!(turns(3, round_trip, 4)[4..].iter().all(|(sent, _)| *sent == 32_000));
+        }
+    }
+
+    #[test]
+    fn a_turn_gets_what_most_relays_have_shown_the_link_to_carry() {
+        let (start, mut link, relays) = (Instant::now(), Uplink::new(TIMING), relays());
         let at = |ms| start + Duration::from_millis(ms);
-        let relays = Vec::from_iter((0..6).map(|seed| PrivateKey::from_seed(seed).public_key()));
         let [first, second, third] = [1, 5, 9].map(|view| round(0, view));
         assert_eq!(link.allows(first, at(0)), FIRST_WINDOW);
 
@@ -144,18 +208,18 @@ mod tests {
             link.confirm((first, 0), &relays[relay], at(100));
             link.allows(first, at(100))
         });
-        assert_eq!(allowed, [FIRST_WINDOW, FIRST_WINDOW, 2000 + 6666]);
+        assert_eq!(allowed, [FIRST_WINDOW, FIRST_WINDOW, 2000 + 6000]);
 
         link.sent((first, 1), 256, relays.clone(), at(100));
         relays.iter().for_each(|relay| link.confirm((first, 1), relay, at(550)));
-        assert_eq!((link.allows(second, at(4000)), link.limit()), (6666, usize::MAX));
+        assert_eq!((link.allows(second, at(4000)), link.limit()), (6000, usize::MAX));
         link.sent((second, 0), 4000, relays.clone(), at(4000));
         assert_eq!(link.allows(second, at(4400)), 0);
-        link.sent((second, 1), 0, relays.clone(), at(4000));
+        link.sent((second, 1), 0, relays.clone(), at(5900));
         for number in [0, 1] {
             relays.iter().for_each(|relay| link.confirm((second, number), relay, at(6000)));
         }
-        assert_eq!((link.allows(third, at(8000)), link.limit()), (666, 666));
+        assert_eq!((link.allows(third, at(8000)), link.limit()), (1000, 1000));
 
         link.sent((third, 0), 2000, relays, at(8000));
         assert_eq!(link.allows(round(0, 13), at(12_000)), LEAST_WINDOW);
@@ -164,6 +228,6 @@ mod tests {
         assert_eq!(link.allows(round(0, 95), at(95_000)), LEAST_WINDOW);
         assert_eq!(link.limit(), usize::MAX);
         link.saw(15_000);
-        assert_eq!((link.allows(round(0, 99), at(99_000)), link.limit()), (30_000, usize::MAX));
+        assert_eq!((link.allows(round(0, 99), at(99_000)), link.limit()), (15_000, usize::MAX));
     }
 }
