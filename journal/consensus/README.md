@@ -57,6 +57,7 @@
 - [During a halt at an epoch's end, nobody was blocked for invalid pieces](bug-invalid-pieces-excused.md). From the first sight of an epoch's last block, every invalid piece was excused.
 - [A lagging leader could stream transfers that no longer applied](bug-lagging-leader-streamed-stale-transfers.md). A leader that could not get one of the blocks above its head drafted as if that block did not exist.
 - [At an epoch's end, a leader could close the next epoch's stream](bug-leader-closed-the-wrong-stream.md). A leader sent its block's header in the wrong turn, so nobody could vote for it.
+- [A leader outran its link](bug-leader-outran-its-link.md). On links of 8 or 3 Mbit/s, a backlog made views fail, with gaps of 9 to 11 s.
 - [A leap outlives its epoch's keys](bug-leap-outlives-its-scheme.md). The store of recent blocks is given one leap at a time, and the validators' keys for that leap are kept until the store has checked it.
 - [A leap to a tip that was only in memory](bug-leap-to-a-tip-in-memory.md). Consensus skips ahead to a tip from peers, which we call a leap, only once the archive has synced that tip.
 - [Leases did not count a suspension](bug-leases-slept-with-the-machine.md). A primary whose machine woke from a suspension still counted on leases that its peers had long let go.

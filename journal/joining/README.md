@@ -34,6 +34,7 @@
 ## Bugs
 
 - [A jump outlived its block in a crash, and the validator could not vote for that block](bug-a-jump-ahead-of-its-block.md). The chain halted although three of four validators were up.
+- [A backlog kept a joiner off duty](bug-backlog-kept-a-joiner-off-duty.md). Behind a halt of 15 s, a joiner on 50 Mbit/s took 16 to 31 s to come on duty, where P19 allows 15.
 - [With no complete peer, a fill fetched the same parts again and again](bug-fill-from-sparse-peers.md). An incomplete peer that has failed at a chunk is asked only for the holes that the asker has.
 - [A race took a peer out of the fill for good](bug-fill-leaks-a-place.md). If a chunk failed just after the store had been complete, the fill counted a request against a peer and never sent it.
 - [The fill's window grew into a queue at one peer, and made a vote late](bug-fill-made-a-vote-late.md). As the fill reached a gigabit, its window opened to 24 MB where the path held 9, and one vote took up to 1.1 s.
@@ -43,6 +44,7 @@
 - [Without a quorum, a joiner never became complete](bug-no-completion-without-a-quorum.md). A node now jumps to the state that its one peer serves, whether or not a quorum is in reach.
 - [Offers that brought nothing kept the sweep from a part of the state](bug-offers-starved-the-sweep.md). While the fill has had no supply for 3 s, a scan of the sweep now drops the queued offers first.
 - [One stranger could stop the fill of every follower](bug-one-stranger-stops-the-fill.md). What validators give a crowd of followers is shared among origins.
+- [An overload kept joiners out](bug-overload-kept-joiners-out.md). On a chain that was offered more than it carried, some joiners never came on duty.
 - [A joiner's vote waited for peers, for paths that were on its own disk](bug-vote-waited-for-its-own-paths.md). With stalled peers, a vote waited up to 2 s for paths in sparse cells.
 
 ## Replaced

@@ -36,7 +36,7 @@ pub(crate) struct Uplink {
     unconfirmed: Vec<Sent>,
     /// When the link began on those that are not confirmed.
     busy_since: Option<Instant>,
-    /// Its quickest confirmation.
+    /// The quickest confirmation since a turn last began with a small slice.
     round_trip: Duration,
 }
 
@@ -71,13 +71,14 @@ impl Uplink {
     /// The most transfers that the turn in `round` should have in all by `now`.
     pub fn allows(&mut self, round: Round, now: Instant) -> usize {
         if std::mem::replace(&mut self.round, round) != round {
-            (self.confirmed, self.round_trip) = (0, self.timing.confirmation());
+            self.confirmed = 0;
             if !std::mem::take(&mut self.unconfirmed).is_empty() {
                 (self.window, self.wary_for) = (LEAST_WINDOW, WARY_BLOCKS);
             }
         }
         let is_behind = self.unconfirmed.iter().any(|it| now - it.at > self.timing.confirmation());
-        if is_behind { 0 } else { self.confirmed + self.window }
+        let usual = if self.wary_for == 0 { self.usual } else { 0 };
+        if is_behind { 0 } else { usual.max(self.confirmed + self.window) }
     }
 
     /// The most transfers that it is worth being sent for a turn. They come by the same link. Where blocks
@@ -90,9 +91,6 @@ impl Uplink {
     /// Another leader's block of so many `transfers` has been notarized.
     pub fn saw(&mut self, transfers: usize) {
         (self.wary_for, self.usual) = (self.wary_for.saturating_sub(1), transfers);
-        if self.wary_for == 0 {
-            self.window = self.window.max(transfers);
-        }
     }
 
     pub fn sent(
@@ -126,6 +124,9 @@ impl Uplink {
         let Some(sent) = self.unconfirmed.extract_if(.., completes).next() else { return };
         self.confirmed += sent.transfers;
         let (took, carried) = (now - sent.at, self.confirmed - sent.confirmed);
+        if number == 0 && sent.transfers <= FIRST_WINDOW {
+            self.round_trip = self.timing.confirmation();
+        }
         (self.round_trip, self.busy_since) = (self.round_trip.min(took), Some(now));
         // The link may hold what it carries in a round trip, and in the time for which a slice may wait.
         let times = (self.round_trip + self.timing.pieces()).div_duration_f64(now - sent.since);
@@ -219,7 +220,7 @@ mod tests {
         for number in [0, 1] {
             relays.iter().for_each(|relay| link.confirm((second, number), relay, at(6000)));
         }
-        assert_eq!((link.allows(third, at(8000)), link.limit()), (1000, 1000));
+        assert_eq!((link.allows(third, at(8000)), link.limit()), (600, 600));
 
         link.sent((third, 0), 2000, relays, at(8000));
         assert_eq!(link.allows(round(0, 13), at(12_000)), LEAST_WINDOW);

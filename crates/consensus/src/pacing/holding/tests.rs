@@ -97,6 +97,15 @@ fn an_overload_that_never_ends_keeps_no_joiner_out() {
     }
 }
 
+/// A known issue. Were blocks held for each wish in turn, liars could hold them for ever.
+#[test]
+#[should_panic(expected = "waits for the next hold")]
+fn a_joiner_is_on_duty_within_15_blocks_behind_a_backlog_that_was_held_for_another() {
+    let mut chain = Chain { waiting: 5_000_000, ..Chain::carrying(3000) };
+    chain.run(HELD, 0);
+    assert!(chain.blocks_to_duty(6000) <= 15, "it waits for the next hold");
+}
+
 #[test]
 fn a_quick_joiner_soon_lets_blocks_reach_the_limit() {
     let mut chain = Chain { waiting: 300_000, ..Chain::carrying(15_000) };
