@@ -40,7 +40,8 @@ pub(super) struct Job<W> {
     sample: Option<Hole>,
     /// Those not yet delivered.
     stripes: Vec<Stripe>,
-    delivered: usize,
+    /// Who brought each of the others.
+    delivered: Vec<PeerId>,
     next_call: u32,
     pieces: Vec<Fragment>,
     /// Peers that disown the root. They are blamed only once another has served it.
@@ -123,7 +124,7 @@ impl<W> Job<W> {
             is_trial: false,
             sample: holes.first().map(sample),
             stripes: Vec::new(),
-            delivered: 0,
+            delivered: Vec::new(),
             next_call: 0,
             pieces: Vec::new(),
             refusers: BTreeSet::new(),
@@ -199,7 +200,7 @@ impl<W> Job<W> {
                 && stripe.calls.len() < MAX_CALLS_A_STRIPE;
             if wanted
                 && now < self.deadline
-                && let Some(choice) = self.next_peer(now, index, index..index + 1, peers)
+                && let Some(choice) = self.next_peer(now, index, peers)
                 && !self.stripes[index].has_recovered(now)
             {
                 self.call(now, index, choice, actions);
@@ -210,6 +211,7 @@ impl<W> Job<W> {
         }
     }
 
+    /// The rival is drawn at random, since any number of liars may be the nearest.
     fn race(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
         self.race_at = Some(now + RACE_EVERY);
         let all = 0..self.stripes.len();
@@ -217,7 +219,8 @@ impl<W> Job<W> {
             matches!(self.stripes[*index].calls[..], [Pending { due: Some(_), .. }])
         };
         if let Some(index) = peers.draw(all.clone().filter(is_awaited))
-            && let Some(choice) = self.next_peer(now, index, all, peers)
+            && let rivals = self.candidates(now, index, all, peers)
+            && let Some(choice) = peers.draw(rivals.into_iter())
             && !self.stripes[index].calls[0].flow.keeps_pace(now)
         {
             self.call(now, index, choice, actions);
@@ -274,6 +277,7 @@ impl<W> Job<W> {
             peers.delivered(now, peer);
         }
         if found.rest.is_empty() {
+            self.delivered.push(peer);
             self.deliver(now, index, call.sent, peers, actions);
         } else if Arc::ptr_eq(&call.holes, &stripe.holes) {
             stripe.holes = found.rest.into();
@@ -324,8 +328,7 @@ impl<W> Job<W> {
             }
         }
         // Half the stripes are in, and show better than any estimate how long one should take.
-        self.delivered += 1;
-        if self.delivered >= self.stripes.len() {
+        if self.delivered.len() >= self.stripes.len() {
             let usual = (now - self.started).mul_f64(1.5) + PATIENCE / 2;
             for call in self.stripes.iter_mut().flat_map(|stripe| &mut stripe.calls) {
                 call.due = call.due.min(Some(call.sent + usual.max(2 * call.choice.round_trip)));
@@ -333,27 +336,36 @@ impl<W> Job<W> {
         }
     }
 
-    /// A peer for one stripe that has no call open for any of the stripes `besides`. With time lost
-    /// already, one that is known to deliver beats one that is only nearer.
-    fn next_peer(
+    /// The peers with the best record for one stripe, of those that have no call open for any of the stripes
+    /// `besides`. A liar passes its trials, so old strikes count too.
+    fn candidates(
         &self,
         now: Instant,
         index: usize,
         besides: ops::Range<usize>,
         peers: &mut Peers,
-    ) -> Option<Choice> {
-        let stripe = &self.stripes[index];
+    ) -> Vec<Choice> {
+        let (stripe, mut free) = (&self.stripes[index], peers.for_lookup(now));
         let open = || self.stripes[besides.clone()].iter().flat_map(|stripe| &stripe.calls);
-        let free = peers.for_lookup(now).into_iter().filter(|choice| {
+        free.retain(|choice| {
             open().all(|call| call.choice.peer != choice.peer)
                 && stripe.failed.get(&choice.peer).is_none_or(|(_, until)| *until <= now)
         });
-        free.min_by_key(|choice| {
+        let record = |choice: &Choice| {
             let failures = stripe.failed.get(&choice.peer).map_or(0, |(times, _)| *times);
             let refused = u32::from(self.refusers.contains(&choice.peer));
             // One that disowns the root can only be asked by hash, which is slow, so it comes last.
-            let rank = choice.rank + 4 * failures + 16 * refused;
-            (rank, !choice.delivers, choice.round_trip.mul_f64(choice.jitter))
+            (choice.rank + 4 * failures + 16 * refused, choice.strikes)
+        };
+        let best = free.iter().map(record).min();
+        free.retain(|choice| Some(record(choice)) == best);
+        free
+    }
+
+    /// With time lost already, a peer that is known to deliver beats one that is only nearer.
+    fn next_peer(&self, now: Instant, index: usize, peers: &mut Peers) -> Option<Choice> {
+        self.candidates(now, index, index..index + 1, peers).into_iter().min_by_key(|it| {
+            (!self.delivered.contains(&it.peer), !it.delivers, it.round_trip.mul_f64(it.jitter))
         })
     }
 

@@ -96,6 +96,7 @@ mod tests {
             peer: PeerId(peer),
             rank: 0,
             delivers: true,
+            strikes: 0,
             partial: false,
             spared: false,
             round_trip: Duration::from_millis(millis),

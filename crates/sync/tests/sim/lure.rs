@@ -20,6 +20,7 @@ const IN_TIME: Duration = Duration::from_millis(800);
 /// A joiner among 15 honest servers that are 50, 100 and 150 ms away, and some liars.
 #[derive(Clone, Copy, Debug)]
 struct Case {
+    seed: u64,
     leaves: usize,
     blocks: usize,
     /// In each block.
@@ -33,6 +34,7 @@ struct Case {
 }
 
 const SMALL: Case = Case {
+    seed: 1,
     leaves: 100_000,
     blocks: 4,
     keys: 30_000,
@@ -43,7 +45,7 @@ const SMALL: Case = Case {
 };
 
 impl Case {
-    /// The sorted times from a proposal to its witness, and the liars' share of the bytes.
+    /// The times from a proposal to its witness, and the liars' share of the bytes.
     async fn run(self) -> (Vec<Duration>, f64) {
         let world = World::new(1, Chain::new(1, self.leaves, 2, 0.0));
         let ample = ServerConfig { bytes_a_second: 400_000_000, ..server_config() };
@@ -56,7 +58,7 @@ impl Case {
         let luring = ServerConfig { misbehave, ..ample };
         let liar = |_| world.serve(&world.chain.store, millis(self.liars_ms), luring.clone());
         let liars: Vec<_> = (0..self.liars).map(liar).collect();
-        let joiner = world.join(config(1, false));
+        let joiner = world.join(config(self.seed, false));
         world.net.host(joiner.host, |host| host.bytes_a_second = self.link);
         sleep(SECOND).await;
 
@@ -72,14 +74,13 @@ impl Case {
             joiner.store.jump(block.height, block.root).unwrap();
             sleep_until(seen + SECOND).await;
         }
-        times.sort_unstable();
         let served: u64 = liars.iter().map(|liar| world.net.host(*liar, |host| host.served)).sum();
         (times, served as f64 / joiner.syncer.stats().witness.received as f64)
     }
 
     fn assert_in_time(self) {
         let (times, _) = simulate(self.run());
-        assert!(times.last() < Some(&IN_TIME), "{times:?}");
+        assert!(times.iter().max() < Some(&IN_TIME), "a witness was late: {times:?}");
     }
 }
 
@@ -99,6 +100,22 @@ fn five_lying_peers_that_are_by_far_the_nearest_make_no_witness_late() {
 }
 
 #[test]
+fn twenty_lying_peers_that_are_by_far_the_nearest_are_found_out() {
+    for seed in 1..4 {
+        let (times, _) = simulate(Case { seed, blocks: 8, liars: 20, liars_ms: 1, ..SMALL }.run());
+        assert!(times[2..].iter().all(|time| *time < IN_TIME), "{times:?}");
+    }
+}
+
+/// An open bug: see `journal/joining/bug-many-near-peers-won-every-race.md`.
+#[test]
+#[should_panic(expected = "a witness was late")]
+fn five_lying_peers_make_no_witness_late_on_a_link_with_little_room() {
+    Case { leaves: 500_000, blocks: 2, liars: 5, liars_ms: 1, link: 12_500_000, ..SMALL }
+        .assert_in_time();
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn figures() {
     let large = Case { leaves: 2_000_000, blocks: 20, ..SMALL };
@@ -112,7 +129,8 @@ fn figures() {
     ];
     std::thread::scope(|scope| {
         for (case, run) in cases.map(|case| (case, scope.spawn(move || simulate(case.run())))) {
-            let (times, share) = run.join().unwrap();
+            let (mut times, share) = run.join().unwrap();
+            times.sort_unstable();
             let late = times.iter().filter(|time| **time >= IN_TIME).count();
             let (median, most) = (times[times.len() / 2], times[times.len() - 1]);
             println!("{case:?}: median {median:?}, most {most:?}, {late} late, share {share:.2}");
