@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 
 use crate::load::Load;
 use crate::runbook::Machine;
-use crate::shell::{Shell, eventually};
+use crate::shell::{Running, Shell, eventually};
 
 fn home(node: usize) -> String {
     format!("net/node{node}")
@@ -93,11 +93,10 @@ fn halt_under_load(shell: &Shell) -> Vec<Block> {
     blocks
 }
 
-#[test]
-fn a_node_that_cannot_replay_the_one_block_that_it_missed_still_holds_what_it_held() {
-    let shell = Shell::with_testnet("--followers 1 --copy-state");
+/// Starts the follower one block behind a halted chain. Returns it, the tip's height, and the share that it holds.
+fn one_block_behind(shell: &Shell) -> (Running, u64, f64) {
     shell.ok("db snapshot --home net/node0 whole");
-    let blocks = halt_under_load(&shell);
+    let blocks = halt_under_load(shell);
     let (tip, earlier) = blocks.split_last().unwrap();
 
     let open = |folder: &str| Store::open(shell.path(folder), Config::default()).unwrap();
@@ -117,16 +116,38 @@ fn a_node_that_cannot_replay_the_one_block_that_it_missed_still_holds_what_it_he
     fs::remove_dir_all(shell.path("net/node0/data/state")).unwrap();
     fetch_all_but(&open("net/node0/data/state"), &whole.head().unwrap(), 2, &[]);
 
-    let _follower = shell.start_node(&home(4), "--fill off");
-    let fill = || shell.get(4, "/v1/status").1["fill"].as_f64().unwrap();
+    let follower = shell.start_node(&home(4), "--fill off");
     shell.await_status(&home(4), |it| it["height"] == tip.height() - 1 && it["opening"] == false);
-    let held = fill();
+    let held = held_by_follower(shell);
     assert!(held > 0.5, "{held}");
+    (follower, tip.height(), held)
+}
 
+fn held_by_follower(shell: &Shell) -> f64 {
+    shell.get(4, "/v1/status").1["fill"].as_f64().unwrap()
+}
+
+#[test]
+fn a_node_that_cannot_replay_the_one_block_that_it_missed_still_holds_what_it_held() {
+    let shell = Shell::with_testnet("--followers 1 --copy-state");
+    let (_follower, tip, held) = one_block_behind(&shell);
     let _peer = shell.start_node(&home(0), "");
-    shell.await_status(&home(4), |it| it["height"] == tip.height());
+    shell.await_status(&home(4), |it| it["height"] == tip);
     assert!(has_said(&shell, 4, "jumping to the head"));
-    assert!(fill() >= held, "it went from holding {held} to {}", fill());
+    let now = held_by_follower(&shell);
+    assert!(now >= held, "it went from holding {held} to {now}");
+}
+
+#[test]
+fn paths_that_come_only_after_a_jump_over_one_block_bring_back_what_was_held() {
+    let shell = Shell::with_testnet("--followers 1 --copy-state");
+    let (_follower, tip, held) = one_block_behind(&shell);
+    let teasing = shell.start_node(&home(0), "--misbehave tease");
+    shell.await_status(&home(4), |it| it["height"] == tip);
+    assert!(held_by_follower(&shell) < held);
+    drop(teasing);
+    let _peer = shell.start_node(&home(0), "");
+    shell.await_status(&home(4), |it| it["fill"].as_f64() >= Some(held));
 }
 
 /// Four stopped validators, and a payment that their heads allow. Their older pieces lack the sender of an

@@ -198,7 +198,7 @@ impl State {
         }
     }
 
-    async fn until_a_jump<T>(&self, load: impl Future<Output = T>) -> Option<T> {
+    pub(super) async fn until_a_jump<T>(&self, load: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
             () = self.jumped.notified() => None,

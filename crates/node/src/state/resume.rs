@@ -1,4 +1,4 @@
-//! Brings an incomplete store back to where the node was before a crash.
+//! Brings an incomplete store back to where the node was before a crash, or over one block that it cannot execute.
 //!
 //! A crash loses the states of the blocks that were waiting to be written. A plain jump over those
 //! would leave nothing counted as held, at a height at which the node had reported more. So it first
@@ -20,7 +20,8 @@ use tracing::{debug, info};
 
 use super::apply::{Stuck, keys_of};
 use super::params::{
-    BARE_LAG, BEYOND_A_CRASH, KEYS_A_LOAD, LOAD_TIME, REPLAY_BATCH, REPLAY_TIME, RESUME_TIME, RETRY,
+    BARE_LAG, BEYOND_A_CRASH, KEYS_A_LOAD, LATE_PATHS_BLOCKS, LOAD_TIME, PATIENCE, REPLAY_BATCH,
+    REPLAY_TIME, RESUME_TIME, RETRY,
 };
 use super::{Failure, State};
 use crate::Error;
@@ -75,12 +76,43 @@ impl State {
         }
     }
 
+    /// Jumps to the child of the head. A peer that has lost the state before that `tip` may still have the tip's
+    /// own paths. With those, all that is held still counts. A halted chain may need this node's vote, so if
+    /// they are slow they are stored after the jump.
+    pub(super) async fn jump_by_one(
+        self: &Arc<Self>,
+        tip: &Arc<Block>,
+        on_final: &impl Fn(&Block),
+    ) -> Result<(), Stuck> {
+        if let Ok(Ok(paths)) = timeout(PATIENCE, self.paths_since(tip.height(), tip)).await {
+            return self.jump(tip, paths, on_final).await;
+        }
+        let held_some = self.store.progress() > 0.0;
+        self.jump(tip, Vec::new(), on_final).await?;
+        if held_some {
+            let (state, tip) = (self.clone(), tip.clone());
+            tokio::spawn(async move { state.until_a_jump(state.store_paths_of(&tip)).await });
+        }
+        Ok(())
+    }
+
+    /// The blocks after `skipped` bring their own paths, and so lead to these.
+    async fn store_paths_of(&self, skipped: &Block) {
+        while !self.store.is_complete() && self.tip_height() <= skipped.height() + LATE_PATHS_BLOCKS
+        {
+            if let Ok(paths) = self.paths_since(skipped.height(), skipped).await {
+                let store = self.store.clone();
+                match blocking(move || store.import(&paths)).await {
+                    Ok(()) => return,
+                    Err(error) => debug!(%error, "cannot keep the paths of a skipped block yet"),
+                }
+            }
+            sleep(PATIENCE).await;
+        }
+    }
+
     /// The paths under `tip` of all keys that the blocks `from` that height on have changed.
-    pub(super) async fn paths_since(
-        &self,
-        from: u64,
-        tip: &Block,
-    ) -> Result<Vec<Arc<Fragment>>, Stuck> {
+    async fn paths_since(&self, from: u64, tip: &Block) -> Result<Vec<Arc<Fragment>>, Stuck> {
         let blocks = self.chain.fetch(from..=tip.height()).await.map_err(|_| Stuck::NoBlocks)?;
         let keys = blocking(move || keys_of(&blocks)).await;
         let version = self.store.bare(tip.height(), tip.header().state_root);
