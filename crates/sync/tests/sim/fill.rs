@@ -383,3 +383,26 @@ fn a_stalled_fill_that_jumps_fetches_little_twice() {
     let share = simulate(fetched_across_a_stall_and_a_jump());
     assert!(share < 1.08, "it fetched {share:.2} times the state");
 }
+
+/// Whether a fill that gets 20 KB a second ends in 300 s, on a node that jumps to the tip every 4 s while the chain
+/// `moves`.
+async fn a_starved_fill_ends(moves: bool) -> bool {
+    let world = world(50_000, 3);
+    let joiner = join(&world, 20_000);
+    for _ in 0..75 {
+        (0..4).filter(|_| moves).for_each(|_| _ = world.chain.grow(400));
+        joiner.step().await.unwrap();
+        if timeout(4 * SECOND, joiner.syncer.completed()).await.is_ok() {
+            return true;
+        }
+    }
+    false
+}
+
+/// An open bug: see `journal/joining/bug-starved-fill-never-ends.md`.
+#[test]
+#[should_panic(expected = "the fill never ends")]
+fn a_starved_fill_ends_although_its_node_keeps_jumping() {
+    assert!(simulate(a_starved_fill_ends(false)));
+    assert!(simulate(a_starved_fill_ends(true)), "the fill never ends");
+}
