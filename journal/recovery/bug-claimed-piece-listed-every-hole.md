@@ -10,6 +10,13 @@
 
 **Cost.** A roll of over 16,384 holes reads its blocks at least once more. That was not timed.
 
-On release builds and a busy machine, the tester's case then peaked at 232 MiB in one run, which is over its bound, and at 196 in another, against 168 without the liar. Two later runs each peaked at 199 MiB, within the bound, against 189 and 166. What is left is not explained.
+On release builds and a busy machine, the tester's case then peaked at 232 MiB in one run, which is over its bound, and at 196 in another, against 168 without the liar. Two later runs each peaked at 199 MiB, within the bound, against 189 and 166.
+
+**What was left.** Most of it was not the liar's doing. In six later runs without it, the peak rose by 33 to 50 MiB, and in two with rolling taken out of the build by 42 and 61. In seven with the liar it rose by 30 to 67.
+We then logged the memory around each list. The roll waited 30 s for the busy peer, and went on through all 900,000 holes in 56 lists. The first few added 16 and 44 MiB in two runs, and the rest nothing.
+
+So a roll now makes a long list only once some peer has answered a request for a piece. That costs it one more call. A liar that shows a true path still causes those lists, as an honest peer with one piece does. Their memory does not grow with the number of holes.
+
+On a development build, the tester's case then peaked at 207 and 219 MiB, against 213 without the liar.
 
 **Test.** `a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes`, with a busy liar and one that shows a true path.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use kestrel_trie::{Fragment, Hash, NodeId, Position};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
@@ -52,11 +53,19 @@ impl<'a> Sources<'a> {
             || !self.survey(heights).await.is_empty()
     }
 
-    /// Whether some disk has a piece up to `height` of keys that its own node lacks.
+    /// Whether some disk has a piece up to `height` of keys that its own node lacks. To be busy does not count.
     pub async fn may_fill_holes(&self, height: u64) -> bool {
         let request = Pieces { tip: 0, ..self.any(0..=height) };
-        !self.read_locally(request, Scope::Unheld).await.is_empty()
-            || !self.peers.get_or_init(|| self.survey(0..=height)).await.is_empty()
+        if !self.read_locally(request, Scope::Unheld).await.is_empty() {
+            return true;
+        }
+        let answers = async |peer: &Peer| {
+            let found = self.ask(peer, &self.any(0..=height)).await;
+            peer.cost.lock().take_if(|_| found.is_none());
+            found.is_some()
+        };
+        let peers = self.peers.get_or_init(|| self.survey(0..=height)).await;
+        FuturesUnordered::from_iter(peers.iter().map(answers)).any(std::future::ready).await
     }
 
     fn any(&self, heights: RangeInclusive<u64>) -> Pieces {

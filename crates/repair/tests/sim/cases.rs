@@ -531,7 +531,7 @@ fn a_roll_stops_with_the_chunk_that_uses_up_its_room() {
 /// A roll asks for the keys of all the holes that it has listed.
 #[test]
 fn a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes() {
-    for seed in [6, 10] {
+    let [teasing, busy] = [6, 10].map(|seed| {
         simulate(async {
             let mut run = Run::new(Setup { seed, nodes: 2, liars: 1, ..FOUR }, 0);
             let (disk, state) = (MemoryDisk::new(), run.world.ledger.lock().state(0));
@@ -541,10 +541,12 @@ fn a_peer_that_only_claims_pieces_makes_no_node_list_all_its_holes() {
             sparse.import(&[state.prove(Position::ROOT, &keys).unwrap()]).unwrap();
             sparse.flush().unwrap();
             run.world.machine(0).disk = disk.synced_copy();
-            run.wait(30 * SECOND).await;
-            assert!(run.world.machine(0).first_asked_for.unwrap().depth() >= 2);
-        });
-    }
+            run.wait(60 * SECOND).await;
+            run.world.machine(0).first_asked_for
+        })
+    });
+    assert!(teasing.unwrap().depth() >= 2);
+    assert_eq!(busy, None);
 }
 
 #[test]
