@@ -41,10 +41,12 @@
 - [A jump over one block counted nothing as held](bug-jump-over-one-block.md). An incomplete node that could not execute the one block that it had missed jumped to it, and its `fill` fell to 0.
 - [Leaders that waste their turns keep a joiner off duty](bug-leaders-that-waste-their-turns.md). A leader whose slices have come to nothing is not read ahead, and has little relayed until it proposes.
 - [Near liars kept a fill from an honest peer for ever](bug-liars-stall-the-fill.md). Peers that hung up on each chunk, or repeated one true reply, were asked again and again while an honest, complete peer was never tried.
+- [Many near liars got every stripe and every race](bug-many-near-peers-won-every-race.md). Twenty near peers that sent right data late made every large witness take over a second.
 - [Without a quorum, a joiner never became complete](bug-no-completion-without-a-quorum.md). A node now jumps to the state that its one peer serves, whether or not a quorum is in reach.
 - [Offers that brought nothing kept the sweep from a part of the state](bug-offers-starved-the-sweep.md). While the fill has had no supply for 3 s, a scan of the sweep now drops the queued offers first.
 - [One stranger could stop the fill of every follower](bug-one-stranger-stops-the-fill.md). What validators give a crowd of followers is shared among origins.
 - [An overload kept joiners out](bug-overload-kept-joiners-out.md). On a chain that was offered more than it carried, some joiners never came on duty.
+- [A starved fill may never end](bug-starved-fill-never-ends.md). With a fifteenth of a core, a joiner fetched 1 to 3 MB in 240 s, and each jump set it back.
 - [A joiner's vote waited for peers, for paths that were on its own disk](bug-vote-waited-for-its-own-paths.md). With stalled peers, a vote waited up to 2 s for paths in sparse cells.
 
 ## Replaced

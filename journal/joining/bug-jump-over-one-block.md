@@ -25,3 +25,12 @@ checker see a jump that lowers no `fill`, so it would report a later rewind as o
 **The test** is `a_node_that_cannot_replay_the_one_block_that_it_missed_still_holds_what_it_held`. Without the fix, and
 with the planted bug `bare-jump-over-one-block`, the node goes from 75% to none.
 The drawn run passed when it was run once more on the fix, but node 4 made no such jump in it, so only the test shows the fix.
+
+## Paths that come late
+
+A review of this entry pointed out that the old fault remained whenever the paths took over 2 s. We showed it on real processes, with a peer that serves only single keys at first: the node's `fill` fell, and with the fill off it stayed down.
+
+The jump cannot wait longer, since a halted chain may need the vote. Nor can anything count as held without the paths, since only they lead from the new root to it. So the node jumps, and goes on asking for them for 64 blocks, or
+until it jumps again or is complete. Once they are stored, all counts again. The cost is those requests, with pauses of 2 s.
+
+The test is `paths_that_come_only_after_a_jump_over_one_block_bring_back_what_was_held`, with the planted bug `late-paths-never-fetched`.
