@@ -14,7 +14,7 @@ use commonware_cryptography::ed25519::PublicKey;
 
 use crate::params::Timing;
 
-/// In transfers, which any link carries before a view times out.
+/// In transfers, which a link of 3 Mbit/s carries before a view times out.
 const LEAST_WINDOW: usize = 256;
 const FIRST_WINDOW: usize = 512;
 /// A link whose window has been cut below this is thin.
@@ -188,6 +188,14 @@ mod tests {
                 assert!((took as u128) < TIMING.leader().as_millis(), "{took} ms at {cost}");
             }
         }
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "a view fails")]
+    fn no_turn_outlasts_its_view_on_a_link_of_1_mbit_s() {
+        let longest = turns(3456, 50, 4).into_iter().map(|(_, took)| took as u128).max();
+        assert!(longest < Some(TIMING.leader().as_millis()), "a view fails");
     }
 
     #[test]

@@ -135,7 +135,7 @@ impl Builder {
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = schedule.lock().due(parent.height(), asked);
         let cut = due.checked_sub(schedule.lock().head_start()).map_or(asked, |cut| cut.max(asked));
-        let (limit, wished) = (self.reviews.block_limit(&roster), wishes.limit());
+        let (limit, wished) = (self.reviews.block_limit(&roster), wishes.clone());
         let (relay, round, sent) = (blocks.relay.clone(), context.round, outgoing.sent.len());
         let ((slices, chosen), named) = (unbounded_channel(), context.parent);
         let slot = Slot {
@@ -147,13 +147,13 @@ impl Builder {
             cut,
             deadline: cut.max(timing.deadline(asked, due)),
             slices,
-            allowed: Box::new(move || relay.allows(round).saturating_sub(sent)),
+            allowed: Box::new(move || relay.allows(round).min(wished.limit()).saturating_sub(sent)),
         };
         let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
         let send = outgoing.send_all(chosen, named, timing.slices()).map(Ok);
         let (Built { block, transition, is_cut_short }, ()) =
             tokio::try_join!(propose.map(|it| it.ok_or(())), send).ok()?;
-        let ending = Ending::of(block.transfers().len(), is_cut_short, wished);
+        let ending = Ending::of(block.transfers().len(), is_cut_short, wishes.limit());
         tracing::debug!(target: "turn", ?ending, "built");
         let built = Instant::now();
         let block = blocks.encode(block, &roster.set).await;

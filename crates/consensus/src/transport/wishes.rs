@@ -13,10 +13,11 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::IoBuf;
+use kestrel_safety::Connection;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Connected, channel::Outlet};
+use super::channel::Outlet;
 use crate::{
     pacing::{
         holding::{Ending, Holding},
@@ -90,11 +91,11 @@ impl Wishes {
         }
     }
 
-    /// Tells each peer as it connects, when the wish changes, and before it would lapse.
+    /// Tells each new connection, and all of them when the wish changes or before it would lapse.
     pub(super) async fn tell(
         &self,
         me: PublicKey,
-        peers: Connected,
+        links: impl Fn() -> Vec<(PublicKey, Connection)>,
         status: &Status,
     ) -> Infallible {
         let (mut said, mut since, mut told) = (NO_WISH, Instant::now(), HashSet::new());
@@ -104,14 +105,14 @@ impl Wishes {
                 (since, told) = (Instant::now(), HashSet::new());
                 self.wishes.lock().insert(me.clone(), (wish, since));
             }
-            let to =
-                Vec::from_iter(peers.borrow().iter().filter(|it| !told.contains(*it)).cloned());
-            if wish.min(said) != NO_WISH && !to.is_empty() {
-                told.extend(self.outlet.clone().send(
-                    Recipients::Some(to),
+            if wish.min(said) != NO_WISH {
+                let to =
+                    links().into_iter().filter(|(_, it)| told.insert(it.id)).map(|(peer, _)| peer);
+                self.outlet.clone().send(
+                    Recipients::Some(to.collect()),
                     (WISH, wish).encode(),
                     true,
-                ));
+                );
             }
             said = wish;
             sleep(SLOW_TICK).await;
