@@ -21,11 +21,14 @@
 | `c242aed4` | 0.50, 8.7 s | 0.54, 10.6 s |
 | A majority, and a first window of 512 | 0.73, 7.0 s | 0.40, 11.4 s |
 | The rate over the whole time, and a least window of 256 | 1.00, 1.9 s | 0.96, 1.6 s |
-THIN
+| All rules as they are now, beside four other networks on six cores | 1.00, 1.4 s | 0.76, 5.1 s |
 
 **The wrong guess** was that judging by the quorum would do. The log showed the third rule: a header that was sent late and confirmed just behind 2,038 transfers credited them all to its 0.25 s, and the next turn sent 4,525.
 The test's model then showed that the round trip cannot be measured anew in each turn: behind a backlog every slice queues, and a turn took 1.7 s.
 
 **The cost.** The first block of a burst on an idle chain is smaller, since the window has to grow from 512.
+
+**What remains.** On 3 Mbit/s five of the first 53 views still failed in the last run. We suspect the transfers that the next leader is sent, which are bounded only after a slice of its own was late.
+On 1 Mbit/s the first window alone outlasts a view. A smaller one would slow every burst on sound links. The expected failure is `no_turn_outlasts_its_view_on_a_link_of_1_mbit_s`.
 
 **The test** is `no_turn_outlasts_its_view_on_a_link_of_3_to_25_mbit_s`. The test of the old rules' figures was rewritten for the new ones, step for step.

@@ -12,7 +12,7 @@ The joiner cast its first vote after 15 s, and was on duty after 31. [Earlier at
 
 It brings back a smaller [flow control](../consensus/flow-control.md). That had held a large chain at its floor for good, since every validator had a window, and aimed at votes of 0.35 s.
 
-- **Few have a wish:** a validator that is incomplete, and one whose last four votes were late, until 40 are on time. A vote of under 0.4 s lets the wish grow by up to a fifth, and one of over 0.6 s shrinks it.
+- **Few have a wish:** a validator that is incomplete, and one whose last four votes were late, until 40 are on time. Votes of under 0.4 s let the wish grow by up to a fifth, and one of over 0.6 s shrinks it.
 - **The floor** is 1.25 times the upper tercile of the last 45 blocks. Each leader says whether it left transfers behind, and such a block is no sample, so a backlog does not raise the floor.
 - **A backlog is held for 60 blocks,** and then not for 90, unless it ends first. The count is of all wishes together, since a hundred liars could take turns at one for each.
 
@@ -20,13 +20,17 @@ Both messages go with the keepalives, where `441817a2` ignores what it does not 
 
 ## The runs
 
-`scenarios/join-behind-a-backlog.toml`, once for each row, on six shared cores. The first is a release build.
+`scenarios/join-behind-a-backlog.toml`, on six shared cores. Half of the sets of four ran over QUIC. The first row is a release build.
 
 | Build | First vote, s | Duty, s | The backlog is gone, s |
 |---|--:|--:|--:|
 | `c242aed4` | 15.1 | 31.4 | 7.5 |
 | A wish that grows by up to 30% | 2.2 | 13.1 | 14.8 |
-| By up to 20%, and less the slower the vote | 1.6 | 1.6 | 19.0 |
+| By up to 20%, and less the slower the vote | 1.6, 2.1 | 1.6, 9.2 | 19.0 in the first |
+| A wish goes to each new connection, and counts in the middle of a turn | 1.2 to 3.3 | 7.2, 8.1, 22.0, 9.1 | |
+| Growth goes by the slowest of the latest votes | 1.5 to 3.7 | 3.9, 2.1, 2.2, 1.5 | 22 to 28 |
+
+In the run of 9.2 s one leader sent 25,000 transfers, three seconds after the joiner's start. The log does not say why it lacked the wish, so the next row closes both ways that we could think of.
 
 ## Wrong guesses
 

@@ -39,6 +39,7 @@
 - [The API served heads of over 64 KiB](bug-heads-over-the-limit.md). Requests with heads of 70 and 100 KB got 200, though the API's limit is 64 KiB.
 - [Idle connections crashed a validator that had a low limit on files](bug-idle-connections.md). The API and the state port may each use a quarter of the limit on open files, and handshakes at the mesh port a sixteenth.
 - [Polls do not pass a long line of followers](bug-long-line-of-followers.md). The fifth follower in a line cannot answer a client's poll, and the sixth is never current.
+- [Lost packets on plain TCP kept a joiner out](bug-lossy-tcp-kept-a-joiner-out.md). With UDP blocked, no BBR and 1% of packets lost, a chain carried 2.6% of its load, and a joiner never came on duty.
 - [The mesh never found a path that drops large packets](bug-mesh-never-found-a-narrow-path.md). The mesh now reports its stalled connections too, from either end.
 - [A name stuck to the machine that it had left](bug-name-stuck-to-the-wrong-node.md). A connection looks its name up again every 15 s, and ends if the address is gone or the wrong node answers.
 - [Where UDP passed a handshake but not a block, the chain all but stopped](bug-no-way-back-from-bad-udp.md). A QUIC connection that does not deliver is ended, and if its replacement fails too, that path is left to TCP for a while.
