@@ -35,6 +35,7 @@
 - [A customer named `constructor` stopped the exchange's program](bug-customer-named-constructor.md). The program in `docs/exchange.md` crashed at that customer's first deposit, and again at each restart.
 - [A node that was cut off called a final transfer pending](bug-cut-off-node-said-pending.md). `pending` and `parked` were said without knowing the newest blocks.
 - [A node that was down kept a long list at its dropped height](bug-dead-node-kept-a-list-at-its-height.md). `accounts` moved on to a later height only if every URL said `gone`.
+- [A node that was down kept an earlier release's paid file in doubt](bug-dead-node-kept-an-old-file-in-doubt.md). Such a file failed as "may or may not be paid" if its block was dropped and any one URL was down.
 - [The exchange missed a deposit to an address that it had not loaded](bug-deposit-before-its-address.md). The guide's program never credited what a new address was paid before its restart.
 - [A node that dripped handovers held a client](bug-dripped-handovers.md). Each true handover came after 9 s, and no other node was asked.
 - [An earlier release's `send` dropped the tickets](bug-earlier-release-dropped-tickets.md). After one payment by `441817a2` with the same key, `--resume TICKET` no longer knew a killed payment.
@@ -106,6 +107,7 @@
 - [The TypeScript client took a receipt from a set that it knew to be retired](bug-receipt-from-a-retired-set.md). Once `send` asked several nodes at a time, an answer could arrive after the client had learnt that its signers had retired.
 - [A key's record vouched for a nonce whose block was abandoned](bug-record-vouched-for-an-abandoned-nonce.md). A successor skips the nonces that the record saw go to other payments, and nothing checked that those still stood.
 - [A refusal passed for proof that a block still stands](bug-refusal-passed-for-a-standing-block.md). `send` now follows headers down from a current block to see whether a saved one stands, and takes no silence for a yes.
+- [A refused shortcut ended the walk through the headers](bug-refused-word-ended-the-walk.md). Behind a round-robin nginx with one cut-off node, a paid `--once` file that was 520 blocks old was not confirmed.
 - [A replayed answer had a funded payment refused](bug-replayed-balance-refused-a-payment.md). Both clients refused a payment for lack of funds on one node's answer, which could be 30 s old.
 - [A reply that stopped in the middle froze the TypeScript client](bug-reply-that-stalls.md). The client's timeout did not reach the body of a reply.
 - [One reply made a client take gigabytes](bug-reply-took-gigabytes.md). A reply of 41 MB of nested lists took 2.5 GB to parse.

@@ -87,7 +87,8 @@ impl Walk<'_> {
             self.count = Headers::PAGE.min(2 * self.count);
         }
         if self.agrees.is_none() && self.known.0 > height {
-            self.ask_for_word((1, 1)).await?;
+            // The walk needs no word, and asks again after its next step.
+            let _ = self.ask_for_word((1, 1)).await;
         }
         Ok(())
     }

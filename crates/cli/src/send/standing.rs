@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use kestrel_client::{AccountQuery, ErrorCode, Verified};
+use kestrel_client::{AccountQuery, Error, ErrorCode, Verified};
 use kestrel_ledger::{Block, Digest, Header, MAX_TRANSFERS};
 
 use super::{
@@ -54,8 +54,9 @@ impl Payer {
                     None => match self.client.linked_block(height).await {
                         Err(error) => match self.header_speaks(&sender, height, &mut rows).await {
                             Some(true) => Ok(true),
-                            word if error.code() == Some(ErrorCode::Gone)
-                                && (word.is_none() || has_reopened) =>
+                            word if (word.is_none() || has_reopened)
+                                && (error.code() == Some(ErrorCode::Gone)
+                                    || self.is_dropped(height).await) =>
                             {
                                 Ok(!has_reopened)
                             }
@@ -136,6 +137,19 @@ impl Payer {
             }
         }
         (!headers.is_empty() && headers.iter().all(|it| holds(it, &[]))).then_some(false)
+    }
+
+    /// Whether all nodes that are up say that they have dropped a block.
+    async fn is_dropped(&self, height: u64) -> bool {
+        let answers = join_all(self.client.nodes().all().iter().map(|it| it.raw_block(height)));
+        let mut refusals = Vec::from_iter(answers.await.into_iter().map(Result::err));
+        // The second is the code of a proxy's errors.
+        let is_down = |it: &Error| {
+            matches!(it, Error::Transport(_)) || it.code() == Some(ErrorCode::Internal)
+        };
+        refusals.retain(|it| !it.as_ref().is_some_and(is_down));
+        !refusals.is_empty()
+            && refusals.iter().all(|it| it.as_ref().and_then(Error::code) == Some(ErrorCode::Gone))
     }
 
     async fn has_block(&self, head: &Verified, block: (u64, Digest)) -> Result<bool> {

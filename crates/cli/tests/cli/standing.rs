@@ -129,6 +129,15 @@ fn a_paid_file_is_confirmed_without_all_headers_since_if_those_come_slowly() {
 }
 
 #[test]
+fn a_paid_file_is_confirmed_though_each_question_about_its_own_header_is_refused() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    (0..20).for_each(|_| wallet.chain().step());
+    wallet.refuse(Some("/v1/headers/2?"));
+    assert!(wallet.shell.ok(&send("--once invoice")).ends_with("final at 2"));
+}
+
+#[test]
 fn a_new_payment_asks_only_once_for_the_block_of_an_earlier_releases_record() {
     let wallet = Wallet::new();
     wallet.shell.ok(&send("--record record"));
@@ -182,15 +191,29 @@ fn an_earlier_releases_payment_is_not_called_final_once_the_block_in_its_place_i
     wallet.failure(&send("--once invoice"));
 }
 
-/// A known issue: the header says nothing of one transfer among others.
-#[test]
-#[should_panic(expected = "may or may not be paid")]
-fn an_earlier_releases_payment_that_shared_its_block_is_confirmed_without_that() {
+fn paid_beside_another_by_an_earlier_release() -> Wallet {
     let wallet = paid_by_an_earlier_release();
     let own = serde_json::from_value(wallet.shell.json("invoice")["transfer"].clone()).unwrap();
     let other = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 11, 1);
     wallet.chain().abandon_above(1);
     wallet.chain().include(&[own, other]);
+    wallet
+}
+
+#[test]
+fn a_node_that_is_down_leaves_no_earlier_releases_payment_in_doubt() {
+    let wallet = paid_beside_another_by_an_earlier_release();
+    wallet.chain().oldest = 3;
+    let gateway = json!(ApiError::new(ErrorCode::Internal, "bad gateway")).to_string();
+    let down = wallet.another_node(move |_, _| Some(gateway.clone().into()));
+    wallet.shell.ok(&send(&format!("--once invoice --api {},{}", wallet.node.url, down.url)));
+}
+
+/// A known issue: the header says nothing of one transfer among others.
+#[test]
+#[should_panic(expected = "may or may not be paid")]
+fn an_earlier_releases_payment_that_shared_its_block_is_confirmed_without_that() {
+    let wallet = paid_beside_another_by_an_earlier_release();
     wallet.refuse(Some("/v1/blocks/"));
     wallet.shell.ok(&send("--once invoice"));
 }
