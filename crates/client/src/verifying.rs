@@ -47,6 +47,7 @@ pub struct VerifyingClient {
     ancestors: Arc<Mutex<Ancestors>>,
     /// The height and the digest of [the caller's own handover](Self::with_own_handover).
     own_handover: Option<(u64, Digest)>,
+    abandoned: Vec<Digest>,
 }
 
 impl VerifyingClient {
@@ -75,6 +76,7 @@ impl VerifyingClient {
             height,
             ancestors: Arc::default(),
             own_handover: None,
+            abandoned: Vec::new(),
         }
     }
 
@@ -456,52 +458,4 @@ impl VerifyingClient {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::io::{BufRead, BufReader};
-
-    use kestrel_ledger::{
-        Action, Trusting,
-        testing::{Committee, candidate},
-    };
-    use kestrel_trie::Hash;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_client_that_has_outlived_a_retired_set_by_the_period_takes_no_block_of_it() {
-        let trusting = Trusting { period_s: 86_400, since_ms: 0 };
-        let mut chain = Committee::new(4, 2, Hash([0; 32])).with_trusting(trusting);
-        let change = chain.change(Action::Add(candidate(4)));
-        let handover = chain.extend(Hash([0; 32]), Vec::new(), vec![change]).handover().unwrap();
-        let mut trust = Trust::new(chain.genesis());
-        trust.advance(&handover).unwrap();
-        trust.renew(2, unix_ms());
-
-        let nobody = Client::new("http://127.0.0.1:1").unwrap();
-        let mut client =
-            VerifyingClient::trusting(nobody.into(), trust).with_retry_timeout(Duration::ZERO);
-        assert!(matches!(client.block(1).await, Err(Error::Expired(_))));
-        assert!(!matches!(client.block(2).await, Err(Error::Expired(_))));
-    }
-
-    #[tokio::test]
-    async fn a_client_asks_for_no_height_of_a_retired_set() {
-        let mut chain = Committee::new(4, 2, Hash([0; 32]));
-        let change = chain.change(Action::Add(candidate(4)));
-        let handover = chain.extend(Hash([0; 32]), Vec::new(), vec![change]).handover().unwrap();
-        let mut trust = Trust::new(chain.genesis());
-        trust.advance(&handover).unwrap();
-        trust.renew(2, unix_ms());
-
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let node = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
-        let request = std::thread::spawn(move || {
-            BufReader::new(listener.accept().unwrap().0).lines().next().unwrap().unwrap()
-        });
-        let mut client =
-            VerifyingClient::trusting(node.into(), trust).with_retry_timeout(Duration::ZERO);
-        assert!(client.account(&Address([1; 32])).await.is_err());
-        let request = request.join().unwrap();
-        assert!(request.split(['?', '&', ' ']).any(|it| it == "min_height=2"), "{request}");
-    }
-}
+mod tests;

@@ -7,7 +7,7 @@ use futures::{
     FutureExt,
     future::{select_ok, try_join_all},
 };
-use kestrel_client::{Client, Error, Headers, Verified, VerifyError, insist};
+use kestrel_client::{Client, Error, Headers, VerifyError, insist};
 use kestrel_ledger::Digest;
 use tokio::time::{Instant, sleep};
 
@@ -23,20 +23,19 @@ const SLOW: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(250);
 
 /// A height and a digest.
-type Named = (u64, Digest);
+pub type Named = (u64, Digest);
 
 /// Whether `head` descends from the block `wanted`, by the first of the `nodes` that can show it.
 /// Each is asked again until it has brought nothing new for so long.
 pub async fn leads_to(
     nodes: &[Client],
-    head: &Verified,
+    head: Named,
     wanted: Named,
     patience: Duration,
 ) -> Result<bool, Error> {
     let (began, is_denied) = (Instant::now(), Cell::new(false));
     let walk = async |node| {
-        let known = (head.height, head.block);
-        let mut walk = Walk { node, known, wanted, count: FIRST_HEADERS, agrees: None };
+        let mut walk = Walk { node, known: head, wanted, count: FIRST_HEADERS, agrees: None };
         let (mut advanced, mut doubted) = (began, began);
         while walk.known.0 > wanted.0 {
             if walk.agrees == Some(true) && !is_denied.get() && doubted.elapsed() > LONGEST_PROOF {

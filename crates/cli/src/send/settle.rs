@@ -77,17 +77,25 @@ impl Payer {
     /// A row stays unsettled only if its nonce is used, in a block that the nodes have dropped, or if
     /// `scope` allows it.
     pub(super) async fn settle(&mut self, saved: &mut Saved, scope: Scope) -> Result<()> {
-        let mut block = saved.block;
-        let settled = self.settle_rows(saved, scope, &mut block).await;
-        saved.block = block;
-        settled
+        loop {
+            let (before, mut blocks) = (saved.clone(), Vec::new());
+            let settled = self.settle_rows(saved, scope, &mut blocks).await;
+            blocks.sort_unstable();
+            blocks.dedup();
+            let Some(abandoned) = self.abandoned_among(&blocks).await else {
+                saved.block = saved.block.max(blocks.pop());
+                return settled;
+            };
+            self.client.rule_out(abandoned);
+            *saved = before;
+        }
     }
 
     async fn settle_rows(
         &mut self,
         saved: &mut Saved,
         Scope { below, mut used, deferrable }: Scope,
-        block: &mut Option<(u64, Digest)>,
+        blocks: &mut Vec<(u64, Digest)>,
     ) -> Result<()> {
         let chain = *self.client.trust().genesis().chain_id();
         let (mut next, knows_successors) = (saved.last_nonce() + 1, saved.knows_successors);
@@ -103,7 +111,7 @@ impl Payer {
                 match finding {
                     Finding::Settled(outcome, digest) => {
                         let Some(row) = open.pop_front() else { return Ok(None) };
-                        *block = Some((outcome.height, digest)).max(*block);
+                        blocks.push((outcome.height, digest));
                         if !outcome.paid
                             && next < used
                             && (knows_successors || !outcome.has_same_id)

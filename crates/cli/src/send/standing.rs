@@ -12,7 +12,7 @@ use super::{
     saved::{Row, Saved},
     verdict::{Disputed, Verdict},
 };
-use crate::params::{AWAITED_BLOCKS, RETRY_TIMEOUT};
+use crate::params::{AWAITED_BLOCKS, DOUBT_TIMEOUT, RETRY_TIMEOUT};
 
 impl Payer {
     /// The sender's account at `height` or later, unless the chain has abandoned that height.
@@ -77,6 +77,8 @@ impl Payer {
                 }
             }
             saved.rows_mut().filter(|it| height_of(it) == Some(height)).for_each(Row::reopen);
+            // A block above the chain's end may only be hidden.
+            digest.filter(|_| height <= sender.height).inspect(|it| self.client.rule_out(*it));
             (saved.block, has_reopened) = (None, true);
         }
         if has_reopened {
@@ -90,6 +92,21 @@ impl Payer {
             (saved.no_successor_from, saved.follows) = (Some(saved.first.transfer.nonce), None);
         }
         Ok(has_reopened)
+    }
+
+    /// One of these certified `blocks`, whose heights rise, that the chain is shown not to have.
+    pub(super) async fn abandoned_among(&self, blocks: &[lineage::Named]) -> Option<Digest> {
+        blocks.first()?;
+        let mut hasty = self.client.clone().with_retry_timeout(DOUBT_TIMEOUT);
+        let sender = hasty.account(&self.key.address()).await.ok()?;
+        let (nodes, mut head) = (self.client.nodes().all(), (sender.height, sender.block));
+        for &block in blocks.iter().rev() {
+            if !lineage::leads_to(nodes, head, block, DOUBT_TIMEOUT).await.ok()? {
+                return Some(block.1);
+            }
+            head = block;
+        }
+        None
     }
 
     /// Whether the chain still has the blocks that an earlier command's payments rest on.
@@ -112,7 +129,10 @@ impl Payer {
         }
         for block in saved.block.into_iter().chain(saved.follows) {
             let nodes = self.client.nodes().all();
-            if !lineage::leads_to(nodes, head, block, Duration::ZERO).await.unwrap_or(false) {
+            if !lineage::leads_to(nodes, (head.height, head.block), block, Duration::ZERO)
+                .await
+                .unwrap_or(false)
+            {
                 return false;
             }
         }
@@ -153,7 +173,13 @@ impl Payer {
     }
 
     async fn has_block(&self, head: &Verified, block: (u64, Digest)) -> Result<bool> {
-        Ok(lineage::leads_to(self.client.nodes().all(), head, block, RETRY_TIMEOUT).await?)
+        Ok(lineage::leads_to(
+            self.client.nodes().all(),
+            (head.height, head.block),
+            block,
+            RETRY_TIMEOUT,
+        )
+        .await?)
     }
 }
 

@@ -5,11 +5,11 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use kestrel_client::{ApiError, ErrorCode};
+use kestrel_client::{ApiError, Client, ErrorCode, Payment, VerifyingClient};
 use kestrel_ledger::Address;
 use serde_json::json;
 
-use crate::payers_chain::Wallet;
+use crate::{payers_chain::Wallet, proxy::Proxy};
 
 const FRIEND: Address = Address([7; 32]);
 
@@ -83,6 +83,42 @@ fn a_node_with_the_abandoned_history_does_not_speak_for_another_behind_its_url()
     });
     wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+/// Leaves a payment open whose block is then abandoned. The node gives that block at every other request for it.
+fn half_abandoned(wallet: &Wallet) -> Proxy {
+    wallet.shell.ok(&send("--record record --no-wait"));
+    wallet.shell.write("invoice", wallet.shell.json("record")["payment"].to_string());
+    wallet.chain().step();
+    let (block, asked) =
+        (wallet.chain().answer("/v1/blocks/2", &[]), Arc::new(AtomicUsize::new(0)));
+    replace_the_payment(wallet);
+    wallet.another_node(move |path, _| {
+        block
+            .clone()
+            .filter(|_| path.contains("/blocks/2/") && asked.fetch_add(1, Relaxed) % 2 == 0)
+    })
+}
+
+#[test]
+fn an_open_payment_is_not_settled_by_an_abandoned_block_that_a_node_still_has() {
+    let wallet = Wallet::new();
+    let pool = half_abandoned(&wallet);
+    wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+/// A known issue: for the libraries, a certificate makes a block final.
+#[test]
+#[should_panic(expected = "height: 2")]
+fn the_library_gives_no_receipt_from_an_abandoned_block() {
+    let wallet = Wallet::new();
+    let (pool, invoice) = (half_abandoned(&wallet), wallet.shell.json("invoice"));
+    let transfer = serde_json::from_value(invoice["transfer"].clone()).unwrap();
+    let mut client =
+        VerifyingClient::new(Client::new(&pool.url).unwrap(), wallet.founded.genesis());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(client.send(&Payment { transfer, unused_at: 1 })).unwrap_err();
 }
 
 #[test]

@@ -1,0 +1,18 @@
+# An abandoned block settled a payment again
+
+**`send` noticed that its block was abandoned, searched anew, and took the same block from a node that still had it.** It now follows headers down to each block that settles a payment.
+
+**How it showed.** We reran the script of an independent tester (a model) after [the first fix](bug-one-url-vouched-for-two-histories.md). The command warned of the abandonment, and still printed `final at 5`.
+That fix's mock had kept only the old header, and not the old block.
+
+**Cause.** An abandoned block keeps its certificate, and the search asked for no more. By reading, an abandoned rival could as well have had a payment made twice.
+
+**Fix.** If the headers from the sender's current block lead to another block at that height, the outcomes are dropped. The client then refuses that block and its child, and searches again.
+If no node gives headers for 3 s, the certificate stands. To fail then would put payments in doubt on chains that never abandoned anything.
+
+**What stays open.** The two libraries give a receipt on a certificate alone. The check is bounded only by taking a node's word after 2 s, which they never do, and without that a year's headers are 10 GB.
+So stop every node that has the abandoned history, or take it out of the clients' lists.
+
+**Cost.** One more query of the account for each payment, and headers if the chain has moved on.
+
+**Tests.** `an_open_payment_is_not_settled_by_an_abandoned_block_that_a_node_still_has`. `the_library_gives_no_receipt_from_an_abandoned_block` is expected to fail.
