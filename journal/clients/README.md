@@ -17,6 +17,7 @@
 
 ## Bugs
 
+- [An abandoned block settled a payment again](bug-abandoned-block-settled-a-payment.md). `send` noticed that its block was abandoned, searched anew, and took the same block from a node that still had it.
 - [`send --once` called a payment final whose block was abandoned](bug-abandoned-payment-called-final.md). After `db restore --abandon-above`, a payer's file still spoke for a block that the chain had taken back.
 - [The lower rows of an abandoned payroll were called paid](bug-abandoned-rows-were-called-paid.md). Once a payroll's newest block is shown to be abandoned, a lower one stands only if it is proven to.
 - [An abandoned change of the set locked a key, and its payment was called paid](bug-abandoned-set-locked-a-key.md). The command failed on the saved validator set before it looked at the saved block, and its error said `was paid`.
@@ -95,6 +96,7 @@
 - [`send --once` paid twice through a symbolic link](bug-paid-twice-through-a-link.md). When a payment had lost its nonce, the command replaced the link and not the file.
 - [Parked payments kept out the one that funds them](bug-parked-payments-kept-their-places.md). Calls of the TypeScript client keep their places at a crowded proxy only while some call ends now and then.
 - [A proxy's password was printed](bug-password-in-warnings.md). With a URL such as `https://bob:secret@host`, warnings and errors showed the password.
+- [One paused node behind a balancer timed out most payments](bug-paused-node-behind-a-balancer.md). Through nginx with one of three nodes paused, 81 of 100 payments of the TypeScript client timed out.
 - [One old answer left a payment that nobody could settle](bug-payment-on-an-old-nonce.md). A payment could be signed on an answer of any age, if no other node had a newer one just then.
 - [An open payment could not be settled once its set had expired](bug-payment-outlived-its-set.md). Both clients now prove a payment's block by the headers from the newest set, so a payment of any age is settled from today's checkpoint.
 - [A payment that waited longer than the history could not be proven](bug-payment-that-outwaited-the-history.md). Both clients gave up at the first block that was gone, although a later block held the payment.

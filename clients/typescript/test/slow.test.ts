@@ -252,6 +252,18 @@ timed("reads that wait for many coming heights hold up no other at a proxy", asy
   await waiting;
 });
 
+timed("calls get on though a proxy gives every third request to a node that hangs", () => {
+  let asked = 0;
+  const fetch = async (_: unknown, request?: RequestInit) => {
+    await sleep(++asked % 3 ? 50 : 60_000, request!.signal!);
+    request!.signal!.throwIfAborted();
+    const answer = { ...held, height: 0, proof: { path: held.proof.path, headers: [] } };
+    return Response.json(answer, { headers: { server: "nginx" } });
+  };
+  const client = new Client({ url: "http://a", genesis, fetch });
+  return Promise.all(Array.from({ length: 150 }, () => client.account(customer)));
+});
+
 timed("a node is blamed for an old answer only if another has a newer one", async () => {
   const fetch = async (url: unknown) => {
     const height = `${url}`.includes("stuck") ? 2 : 60;
