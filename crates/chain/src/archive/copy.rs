@@ -83,12 +83,7 @@ impl BlockFolder {
         }
         // A writer adds a record, then its slot, and then its header.
         let header = headers.newest(|it| Header::at_start_of(&it)).map(|it| it.height);
-        // So the headers can vouch that a damaged slot was unused, which nothing else could mend.
-        let unvouched = Vec::from_iter(headers.claimed_above(top).map(|(height, _)| height));
-        let is_unused = |height| header == Some(top) && !unvouched.contains(&height);
-        let claimed =
-            blocks.claimed_above(top).filter(|(it, is_sound)| *is_sound || !is_unused(*it));
-        let mut signs = claimed.map(|(height, _)| height).chain(header.filter(|it| *it > top));
+        let mut signs = blocks.claimed_above(top).chain(header.filter(|it| *it > top));
         signs.all(|it| self.record(it).is_some()).then_some(()).ok_or(CopyError::Unread(top))
     }
 

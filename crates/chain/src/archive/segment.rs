@@ -5,7 +5,12 @@
 //! and a CRC-32 of the height and the record (4). All zeros means absent. Nothing read is believed
 //! until the checksum holds, so a torn write needs no recovery: it reads as damage.
 
-use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use kestrel_disk::{File, SECTOR_BYTES};
@@ -172,18 +177,46 @@ impl<'a> Segment<'a> {
     /// those whose slots were wiped. The file's last record is left out, as after a crash it may never
     /// have had a slot. Only records in the encoding of protocol 1 are found.
     pub(super) fn unnamed(&self, table: &Table) -> Vec<u64> {
-        let (len, mut heights) = (self.size().unwrap_or(0), Vec::new());
-        let named = || table.0.iter().flatten().filter(|slot| !slot.is_empty());
+        let named = Vec::from_iter(table.0.iter().flatten().copied());
+        let unnamed = self.records_between(&named).0.into_iter();
+        let len = self.size().unwrap_or(0);
+        unnamed.filter(|(_, place)| place.end < len).map(|(height, _)| height).collect()
+    }
+
+    /// Those of the file's `heights` above `top` of which it has, or may have had, a block. Rot in a
+    /// slot that was never used is told by the records: they fill the file, and none is for that slot.
+    pub(super) fn used_above(&self, heights: RangeInclusive<u64>, top: u64) -> Vec<u64> {
+        let table = self.table();
+        let filled = heights.filter(|it| !table.slot(*it).is_some_and(Slot::is_empty));
+        let (mut used, mut doubtful): (Vec<_>, Vec<_>) =
+            filled.partition(|it| *it <= top || self.entry(*it, &table).is_some());
+        if !doubtful.is_empty() {
+            let named = Vec::from_iter(used.iter().filter_map(|it| table.slot(*it)));
+            let (unnamed, is_all) = self.records_between(&named);
+            doubtful.retain(|height| {
+                let offset = table.slot(*height).map(|slot| slot.offset);
+                !is_all || unnamed.iter().any(|it| it.0 == *height || Some(it.1.start) == offset)
+            });
+        }
+        used.retain(|it| *it > top);
+        [used, doubtful].concat()
+    }
+
+    /// The height and the place of each block that is not `named`, and whether the file has nothing else.
+    fn records_between(&self, named: &[Slot]) -> (Vec<(u64, Range<u64>)>, bool) {
+        let (len, mut found, mut is_all) = (self.size(), Vec::new(), true);
+        let named = || named.iter().filter(|slot| !slot.is_empty());
         let starts: BTreeSet<_> = named().map(|slot| slot.offset).collect();
         for mut offset in named().map(|slot| slot.end()).chain([TABLE_SIZE]) {
             while !starts.contains(&offset)
                 && let Some(record) = self.block_at(offset)
             {
-                offset += record.bytes().len() as u64;
-                heights.extend((offset < len).then_some(record.height()));
+                let end = offset + record.bytes().len() as u64;
+                found.push((record.height(), std::mem::replace(&mut offset, end)..end));
             }
+            is_all &= starts.contains(&offset) || len.is_some_and(|len| offset >= len);
         }
-        heights
+        (found, is_all)
     }
 
     /// The record of a block is two fields, each after its length.

@@ -258,15 +258,12 @@ impl Shelf {
         })
     }
 
-    /// The heights above `top` whose slots are not known to be empty, and whether each slot is sound.
-    pub(super) fn claimed_above(&self, top: u64) -> impl Iterator<Item = (u64, bool)> {
+    /// The heights above `top` whose slots are not known to be unused.
+    pub(super) fn claimed_above(&self, top: u64) -> impl Iterator<Item = u64> {
         let numbers = self.numbers().into_iter().filter(move |it| *heights_of(*it).end() > top);
-        numbers.flat_map(move |number| {
-            let table = self.segment(&self.name(number)).map(|it| it.table()).unwrap_or_default();
-            let slots = heights_of(number).map(move |it| (it, table.slot(it)));
-            slots
-                .filter(move |(it, slot)| *it > top && !slot.is_some_and(Slot::is_empty))
-                .map(|(it, slot)| (it, slot.is_some()))
+        numbers.flat_map(move |number| match self.segment(&self.name(number)) {
+            Some(segment) => segment.used_above(heights_of(number), top),
+            None => heights_of(number).filter(|it| *it > top).collect(),
         })
     }
 

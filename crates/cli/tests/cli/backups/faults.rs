@@ -148,18 +148,17 @@ fn a_backup_fails_while_the_newest_blocks_cannot_be_read() {
 #[test]
 fn rot_in_the_slots_of_blocks_fails_a_backup_only_if_they_may_have_been_used() {
     let (shell, _, top) = halted_chain();
-    let rot = |file, first_slot: u64| {
+    let rot = |file, first_slot: u64, bytes: &[u8]| {
         let file = fs::File::options().write(true).open(shell.path(file)).unwrap();
-        file.write_all_at(&[0xa5; 512], 16 * first_slot).unwrap();
+        file.write_all_at(bytes, 16 * first_slot).unwrap();
     };
-    rot(BLOCKS, 512);
+    rot(BLOCKS, 512, &[0xa5; 512]);
+    rot(BLOCKS, 600, &0x0101_u128.to_be_bytes());
+    rot(HEADERS, 512, &[0xa5; 512]);
     shell.ok(BACK_UP);
     assert_eq!(height_of(&shell, "kept"), Some(top));
-    let headers = fs::read(shell.path(HEADERS)).unwrap();
-    rot(HEADERS, 512);
-    fails(&shell, BACK_UP, "damaged or cannot be read");
-    fs::write(shell.path(HEADERS), headers).unwrap();
-    rot(BLOCKS, top);
+    rot(BLOCKS, top, &[0xa5; 512]);
+    rot(HEADERS, top, &[0; 512]);
     fails(&shell, "db backup --home net/node0 other", "damaged or cannot be read");
 }
 
