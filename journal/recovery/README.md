@@ -27,6 +27,7 @@
 - [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
 - [Blocks that were about to be dropped counted as copies](bug-doomed-blocks-were-copies.md). On a young chain `safe-to-wipe` passed on the only keeper, and its first blocks were lost.
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
+- [A node that had met damage said `durable` on a rotten piece](bug-durable-on-a-rotten-piece.md). After a refill, a node called itself durable while only a quarter of its state had a sound copy.
 - [Peers on `441817a2` counted by their word](bug-earlier-peers-counted-by-their-word.md). During an upgrade, `safe-to-wipe` let the only keeper of the history go.
 - [The headers of a peer on `441817a2` were guessed](bug-earlier-peers-headers-were-guessed.md). `safe-to-wipe` took such a peer to have every header if it gave the first.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.

@@ -70,10 +70,11 @@ pub(crate) async fn keep(shared: &Shared, wanted: &Wanted) -> Infallible {
         let floor = needs_blocks_above(store, config.fill);
         blocks.keep_above(floor);
 
+        let is_known = !store.is_opening() && !store.doubts_its_pieces();
         let durability = Durability::of(shared).await;
         let ahead = store.head().map_or(0, |head| head.height()) + 1..=blocks.synced_height();
         let reaches_tip = blocks.highest_lacking(ahead).await.is_none();
-        report.lock().durable = !store.is_opening() && durability.is_durable() && reaches_tip;
+        report.lock().durable = is_known && durability.is_durable() && reaches_tip;
         if store.is_complete() && !durability.is_durable() {
             store.seal_from(durability.useful_from());
         }

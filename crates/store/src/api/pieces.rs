@@ -18,6 +18,7 @@ use crate::seal::{self, pages};
 use crate::share::Share;
 use crate::shelf::schedule::{complete_keys, is_worth_sealing};
 use crate::shelf::{Sealed, Shelved};
+use crate::tree::Snapshot;
 
 impl Store {
     /// Its pieces that overlap `within`, newest first. They are there while it opens, and without a head.
@@ -28,6 +29,20 @@ impl Store {
     /// What its pieces come to. While it opens, only their heights are known.
     pub fn sealed(&self) -> Sealed {
         self.0.shelf.lock().sealed
+    }
+
+    /// Whether some piece may be less sound than [`Self::sealed`] says, and is about to be checked.
+    pub fn doubts_its_pieces(&self) -> bool {
+        self.is_suspect() || self.0.shelf.lock().pieces(Position::ROOT).any(Piece::is_doubted)
+    }
+
+    /// What a check has found is not saved. But if the head lacks keys that a piece has, it may
+    /// have lost them to damage in that piece's files. With no head, that goes for every piece.
+    pub(super) fn doubt_pieces_beyond(&self, head: Option<&Snapshot>) {
+        for piece in self.pieces(Position::ROOT) {
+            let held = head.map(|it| complete_keys(it, piece.position())).unwrap_or_default();
+            piece.doubt_for(&without(&piece.claimed(), &held));
+        }
     }
 
     /// The first subtrees of which no piece is known to have a sound copy.

@@ -189,9 +189,13 @@ impl Store {
     pub(super) fn search_for_damage(&self) -> bool {
         let (cells, mut lap) = (&self.0.cells, self.0.scrub.lap.lock());
         let Some(head) = self.snapshot().filter(|_| self.is_suspect()) else { return false };
-        let Lap { damaged_before, next } = lap.take().unwrap_or_else(|| Lap {
-            damaged_before: cells.damaged_reads.load(Relaxed),
-            next: Position::ROOT.first_key(),
+        let Lap { damaged_before, next } = lap.take().unwrap_or_else(|| {
+            // They keep files that the head no longer reads. One that is known to be damaged is left
+            // out, since each check of it would begin another lap.
+            let pieces = self.pieces(Position::ROOT);
+            pieces.iter().filter(|it| it.sound() == it.claimed()).for_each(Piece::doubt);
+            let damaged_before = cells.damaged_reads.load(Relaxed);
+            Lap { damaged_before, next: Position::ROOT.first_key() }
         });
         match audit(cells, &head, next, SCRUB_SLICE_BYTES, &mut Report::default()) {
             Some(next) => *lap = Some(Lap { damaged_before, next }),

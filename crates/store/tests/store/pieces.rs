@@ -28,6 +28,19 @@ fn a_load_and_a_fill_give_every_account_back_without_the_log_and_the_outlines() 
 }
 
 #[test]
+fn a_rotten_piece_stops_counting_though_no_head_is_left_to_read_it() {
+    let mut owner = Owner::joiner();
+    let (name, at) = owner.place_of("heap", 7777);
+    owner.disk.rot(&name, at);
+    owner.names("log").iter().for_each(|name| owner.disk.remove(name).unwrap());
+    for _ in 0..2 {
+        owner.restart();
+        maintain(&owner.store);
+        assert_eq!(owner.store.sealed().whole_from, None);
+    }
+}
+
+#[test]
 fn one_step_of_the_scrub_notices_a_deleted_file_of_any_piece() {
     for is_seal in [false, true] {
         let owner = Owner::founder();
