@@ -90,11 +90,18 @@ pub struct World {
 }
 
 /// A connection at that port. While it is open, the kernel gives the port to no other test, even with no listener.
-fn hold(port: &std::net::TcpListener) -> (std::net::TcpStream, Option<std::net::TcpStream>) {
-    // If this times out, the queue is full of others to accept.
-    let own =
-        std::net::TcpStream::connect_timeout(&port.local_addr().unwrap(), Duration::from_secs(1));
-    (port.accept().unwrap().0, own.ok())
+fn hold(port: &std::net::TcpListener) -> [std::net::TcpStream; 2] {
+    let (address, patience) = (port.local_addr().unwrap(), Duration::from_secs(1));
+    loop {
+        // Those of others may have been reset, and then hold nothing. They can also fill the queue.
+        port.set_nonblocking(true).unwrap();
+        while port.accept().is_ok() {}
+        port.set_nonblocking(false).unwrap();
+        if let Ok(own) = std::net::TcpStream::connect_timeout(&address, patience) {
+            let is_own = |it: &std::net::TcpStream| it.peer_addr().ok() == own.local_addr().ok();
+            return [port.incoming().flatten().find(is_own).unwrap(), own];
+        }
+    }
 }
 
 impl World {

@@ -56,11 +56,15 @@ fn a_first_backup_is_made_over_a_bad_sector_in_each_seal() {
 fn a_snapshot_is_copied_where_there_are_no_hard_links() {
     let mut shell = Shell::with_testnet("--copy-state");
     fs::remove_dir_all(shell.path("net/node1/data/state")).unwrap();
-    shell.ok("keygen net/node0/data/state/mine.key");
+    let files = fs::read_dir(shell.path("net/node0/data/state")).unwrap().flatten();
+    let run =
+        files.map(|it| it.path()).find(|it| it.extension().is_some_and(|it| it == "run")).unwrap();
+    fs::set_permissions(&run, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
     preload(&mut shell, "#include <errno.h>\nint linkat() { return errno = EPERM, -1; }");
     shell.ok("db snapshot --home net/node0 net/node1/data/state");
     let mode = |node| {
-        shell.path(&format!("net/node{node}/data/state/mine.key")).metadata().unwrap().permissions()
+        let folder = shell.path(&format!("net/node{node}/data/state"));
+        folder.join(run.file_name().unwrap()).metadata().unwrap().permissions()
     };
     assert_eq!(mode(0), mode(1));
     assert!(shell.ok("db verify --home net/node1").contains("accounts  300\nholes     0\n"));
