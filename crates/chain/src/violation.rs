@@ -3,51 +3,90 @@
 //! What showed the violation may have been the word of peers, which a new process has not heard. The
 //! *mark* is an empty file whose name holds the conflict. So it cannot be torn, and needs no free block
 //! of the disk. Only the operator deletes it.
+//!
+//! It lies beside the blocks, or in a spare folder if their disk refuses it. In the first case the spare
+//! folder has a copy, which counts only if the folder of the blocks is lost.
 
-use std::{io, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 use kestrel_disk::Disk;
 use parking_lot::Mutex;
 
-use crate::error::Conflict;
+use crate::{error::Conflict, folders::Subfolder};
 
 const PREFIX: &str = "safety-violation-";
+const COPY: &str = "copy-of-";
 
 pub(crate) struct Mark {
     disk: Arc<dyn Disk>,
+    spare: Option<Arc<dyn Disk>>,
     /// Held while the file is made.
     is_set: Mutex<bool>,
 }
 
 impl Mark {
     /// Also returns the conflict over which an earlier process has stopped.
-    pub(crate) fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Option<Conflict>)> {
-        let mut found = None;
-        for file in disk.list()? {
-            if let Some(conflict) = parse(&file) {
-                tracing::error!(
-                    file,
-                    "this node has stopped over a safety violation, and stays down while this \
-                     file is in data/chain; see the runbook"
-                );
-                found = Some(conflict);
-            }
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        spare: Option<Arc<dyn Disk>>,
+    ) -> io::Result<(Self, Option<Conflict>)> {
+        let mut found = find(&disk.list()?, "data/chain");
+        if let Some(spare) = &spare {
+            // A node can do without that folder.
+            let files = spare.list().unwrap_or_default();
+            let _ = match found {
+                Some(conflict) => create(&**spare, &format!("{COPY}{}", name(conflict))),
+                None => copies(&files).try_for_each(|(copy, _)| spare.remove(copy)),
+            };
+            found = found.or(find(&files, "trust/"));
         }
-        Ok((Self { disk, is_set: Mutex::new(found.is_some()) }, found))
+        Ok((Self { disk, spare, is_set: Mutex::new(found.is_some()) }, found))
     }
 
-    /// Blocks on the disk, unless the mark is there already. False if the disk refuses it.
+    /// Blocks on the disk, unless the mark is there already. False if both folders refuse it.
     pub(crate) fn set(&self, conflict: Conflict) -> bool {
-        let mut is_set = self.is_set.lock();
+        let (mut is_set, name) = (self.is_set.lock(), name(conflict));
         if *is_set {
             return true;
         }
-        match self.disk.create(&name(conflict)).and_then(|_| self.disk.sync()) {
+        let mut made = create(&*self.disk, &name);
+        if let Some(spare) = &self.spare {
+            let prefix = if made.is_ok() { COPY } else { "" };
+            made = create(&**spare, &format!("{prefix}{name}")).or(made);
+        }
+        match made {
             Ok(()) => *is_set = true,
             Err(error) => tracing::error!(%error, "cannot mark the violation; do not start again"),
         }
         *is_set
     }
+}
+
+/// Makes a mark of any copy in the `spare` folder. Call it before the folder of the blocks is given up.
+pub fn keep_marks_of_violations(spare: &Path) -> io::Result<()> {
+    let spare = Subfolder::new(spare.into());
+    copies(&spare.list().unwrap_or_default())
+        .try_for_each(|(copy, mark)| spare.rename(copy, mark).and_then(|()| spare.sync()))
+}
+
+/// Each with the name of its mark.
+fn copies(files: &[String]) -> impl Iterator<Item = (&str, &str)> {
+    let named = files.iter().filter_map(|it| Some((it.as_str(), it.strip_prefix(COPY)?)));
+    named.filter(|(_, mark)| parse(mark).is_some())
+}
+
+fn find(files: &[String], folder: &str) -> Option<Conflict> {
+    let (file, conflict) = files.iter().find_map(|file| Some((file, parse(file)?)))?;
+    tracing::error!(
+        file,
+        "this node has stopped over a safety violation, and stays down while this file is in \
+         {folder}; see the runbook"
+    );
+    Some(conflict)
+}
+
+fn create(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.create(name).and_then(|_| disk.sync())
 }
 
 fn name(Conflict { height, held, other }: Conflict) -> String {
@@ -72,11 +111,27 @@ mod tests {
     #[should_panic(expected = "it is forgotten")]
     fn a_mark_that_the_disk_never_took_stops_the_next_start() {
         let disk = Arc::new(kestrel_disk::MemoryDisk::new());
-        let (mark, _) = Mark::open(disk.clone()).unwrap();
+        let (mark, _) = Mark::open(disk.clone(), Some(disk.clone())).unwrap();
         disk.fail_after(Some(0));
         mark.set(Conflict { height: 14, held: Digest([1; 32]), other: None });
         disk.fail_after(None);
-        assert!(Mark::open(disk).unwrap().1.is_some(), "it is forgotten");
+        assert!(Mark::open(disk.clone(), Some(disk)).unwrap().1.is_some(), "it is forgotten");
+    }
+
+    #[test]
+    fn the_spare_folder_stops_a_start_only_if_the_other_has_refused_the_mark() {
+        for refuses in [true, false] {
+            let [disk, spare] = [(); 2].map(|()| Arc::new(kestrel_disk::MemoryDisk::new()));
+            let open = || Mark::open(disk.clone(), Some(spare.clone())).unwrap();
+            let (mark, conflict) =
+                (open().0, Conflict { height: 14, held: Digest([1; 32]), other: None });
+            disk.fail_after(refuses.then_some(0));
+            assert!(mark.set(conflict));
+            disk.fail_after(None);
+            disk.remove(&name(conflict)).unwrap();
+            assert_eq!(open().1.is_some(), refuses);
+            assert_eq!(spare.list().unwrap().len(), usize::from(refuses));
+        }
     }
 
     #[test]
@@ -85,11 +140,11 @@ mod tests {
         for (other, end) in [(None, String::new()), (Some(Digest([2; 32])), format!("-{other}"))] {
             let disk = Arc::new(kestrel_disk::MemoryDisk::new());
             let conflict = Conflict { height: 14, held: Digest([1; 32]), other };
-            let (mark, earlier) = Mark::open(disk.clone()).unwrap();
+            let (mark, earlier) = Mark::open(disk.clone(), None).unwrap();
             assert_eq!(earlier, None);
             mark.set(conflict);
             assert_eq!(disk.list().unwrap(), [format!("safety-violation-14-{held}{end}")]);
-            assert_eq!(Mark::open(disk.clone()).unwrap().1, Some(conflict));
+            assert_eq!(Mark::open(disk.clone(), None).unwrap().1, Some(conflict));
         }
     }
 }

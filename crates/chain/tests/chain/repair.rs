@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::FileExt, path::Path, pin::pin, sync::Arc, task::Poll
 
 use futures::FutureExt;
 use kestrel_chain::{Folders, verify_archive};
-use kestrel_disk::MemoryDisk;
+use kestrel_disk::{Disk, MemoryDisk};
 use kestrel_ledger::{Action, Checkpoint, testing};
 
 use crate::{
@@ -365,6 +365,31 @@ async fn validators_that_all_start_while_no_read_works_go_on_once_that_has_passe
 #[tokio::test]
 async fn so_do_validators_that_then_begin_at_their_own_checkpoints() {
     start_while_no_read_works(true).await;
+}
+
+/// The disk has every handover, and its blocks end in the time of a retired set.
+#[tokio::test(flavor = "multi_thread")]
+async fn read_errors_at_a_start_make_no_block_below_the_checkpoint_the_tip() {
+    let mut world = World::new();
+    world.grow(2);
+    let disk = Arc::new(MemoryDisk::new());
+    let folders = Some(Folders { voted: Arc::new(disk.folder("voted")), archive: disk.clone() });
+    let node = world.start(FOLLOWER, Options { folders: folders.clone(), ..Options::default() });
+    node.add(&world.tips).await;
+    drop(node);
+    world.hand_over(&[], 1);
+    world.grow(3);
+    let newer = world.start_full(FOLLOWER).await.stop();
+    let handovers = fs::read(newer.path().join("handovers-v1")).unwrap();
+    disk.create("handovers-v1").unwrap().write(0, &handovers).unwrap();
+
+    let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    disk.fail_reads(1.0, 0);
+    let node = world.start(FOLLOWER, Options { folders, checkpoint, ..Options::default() });
+    disk.fail_reads(0.0, 0);
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_eq!(node.height(), 0);
 }
 
 async fn start_while_no_read_works(has_checkpoint: bool) {

@@ -91,11 +91,16 @@ fn check(store: &Store) -> Result<()> {
         say!("damaged   {file}");
     }
     ensure!(
-        report.is_sound() && !was_suspect,
+        report.is_sound(),
         "{} cells and {} files are damaged: check the disk, and start the node to fetch what is \
          lost from peers",
         report.damaged_cells,
         report.damaged_files.len()
+    );
+    ensure!(
+        !was_suspect,
+        "a file of the state is missing or damaged: check the disk, and start the node to fetch what \
+         is lost from peers"
     );
     Ok(())
 }

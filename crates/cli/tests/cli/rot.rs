@@ -149,6 +149,27 @@ fn a_lost_folder_that_cannot_be_renamed_ends_no_start() {
     await_duty(&shell, &mut node);
 }
 
+#[test]
+fn the_mark_of_a_safety_violation_outlasts_a_lost_folder() {
+    for folder in ["data", "data/chain"] {
+        let mut shell = Shell::with_testnet("");
+        let home = shell.path(HOME);
+        fs::create_dir_all(home.join("data/chain")).unwrap();
+        shell.write(&format!("{HOME}/data/chain/safety-violation-14-{}", "ab".repeat(32)), "");
+        assert_eq!(shell.start_node(HOME, "").wait().code(), Some(3));
+        shell
+            .variables
+            .push(("BAD_FOLDER", home.join(folder).metadata().unwrap().ino().to_string()));
+        let mut node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
+        eventually(|| {
+            assert!(!shell.read("net/node0.log").contains("started"), "the mark is forgotten");
+            !node.is_running()
+        });
+        assert_eq!(node.wait().code(), Some(3));
+        assert!(home.join(format!("{folder}.damaged1")).exists());
+    }
+}
+
 /// The chain's genesis has expired and its set has changed, so the node needs all that it has saved.
 fn damage_every_kind(damage: Damage) {
     let mut shell =

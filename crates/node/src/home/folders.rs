@@ -13,7 +13,7 @@ use std::time::Duration;
 use kestrel_chain::durable;
 use kestrel_consensus::{MARKS_FOLDER, mark_damaged};
 
-use super::{DATA_DIR, Home, HomeError, KEY_FILE, data_folders};
+use super::{DATA_DIR, Home, HomeError, KEY_FILE, TRUST_DIR, data_folders};
 
 /// A folder is lost only if so many tries in a row fail, this far apart.
 pub(super) const TRIES: usize = 20;
@@ -28,6 +28,7 @@ impl Home {
         let is_alone = running.as_ref().is_some_and(|it| it.try_lock().is_ok());
         data_folders(&data).filter(|_| is_alone).for_each(|it| finish_renewal(&it));
         if is_alone && key_file.exists() && is_lost(&data) {
+            keep_marks(path)?;
             set_aside(&data)?;
         }
         Ok(Self { _running: running, ..Self::open(path)? })
@@ -38,6 +39,9 @@ impl Home {
         let (chain, consensus) = (self.chain_dir(), self.consensus_dir());
         for folder in [chain.join("voted"), chain, self.state_dir(), self.index_dir()] {
             if is_lost(&folder) {
+                if folder == self.chain_dir() {
+                    keep_marks(self.path())?;
+                }
                 set_aside(&folder)?;
             }
         }
@@ -52,6 +56,12 @@ impl Home {
         }
         Ok(())
     }
+}
+
+/// The mark of a safety violation must not go with a lost folder.
+fn keep_marks(home: &Path) -> Result<(), HomeError> {
+    let trust = home.join(TRUST_DIR);
+    kestrel_chain::keep_marks_of_violations(&trust).map_err(HomeError::io(&trust))
 }
 
 /// The start of the name of a subfolder with data that an operator has set aside.
