@@ -80,15 +80,24 @@ impl Folder {
 
 /// Waits up to half a minute while the process or the system has no descriptor left.
 pub fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    let is_shortage =
-        |error: &_| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
+    outlast(&[Errno::MFILE, Errno::NFILE], open)
+}
+
+/// Waits up to half a minute while the device refuses to make or list files. It is for those whom that would
+/// end, and never for a sync, whose second try can succeed although the bytes are lost.
+pub fn through_an_outage<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    outlast(&[Errno::IO], call)
+}
+
+fn outlast<T>(errors: &[Errno], call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let may_pass = |error: &_| Errno::from_io_error(error).is_some_and(|it| errors.contains(&it));
     for _ in 0..600 {
-        match open() {
-            Err(error) if is_shortage(&error) => std::thread::sleep(Duration::from_millis(50)),
-            opened => return opened,
+        match call() {
+            Err(error) if may_pass(&error) => std::thread::sleep(Duration::from_millis(50)),
+            done => return done,
         }
     }
-    open()
+    call()
 }
 
 fn is_tmpfs(folder: &fs::File) -> bool {

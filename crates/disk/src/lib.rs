@@ -19,7 +19,7 @@ mod parallel;
 pub mod stamp;
 mod traits;
 
-pub use folder::{Folder, with_a_descriptor};
+pub use folder::{Folder, through_an_outage, with_a_descriptor};
 pub use impatient::Impatient;
 #[cfg(feature = "sim")]
 pub use memory::MemoryDisk;

@@ -185,7 +185,7 @@ impl Files {
     }
 
     pub fn create(&self, name: Name) -> Result<Arc<dyn File>> {
-        let handle = self.disk.create(&name.to_string())?;
+        let handle = kestrel_disk::through_an_outage(|| self.disk.create(&name.to_string()))?;
         self.has_new_names.store(true, Relaxed);
         Ok(handle)
     }
@@ -283,7 +283,8 @@ impl Files {
     pub fn note_synced(&self, sequence: u64) -> Result<()> {
         let name = Name::Synced(sequence);
         let is_noted = self.list.lock().synced.contains(&name);
-        let noted = if is_noted { Ok(()) } else { self.disk.create(&name.to_string()).map(drop) };
+        let create = || self.disk.create(&name.to_string()).map(drop);
+        let noted = if is_noted { Ok(()) } else { kestrel_disk::through_an_outage(create) };
         match self.disk.sync().and(noted).map_err(Error::from) {
             // Deleting is what makes room, so it must go on.
             Err(Error::DiskFull) => return Ok(()),

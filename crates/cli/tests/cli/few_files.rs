@@ -84,6 +84,16 @@ fn a_passing_shortage_of_descriptors_neither_ends_a_validator_nor_makes_it_spin(
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "the node has ended")]
+fn a_validator_outlasts_a_disk_whose_syncs_fail() {
+    outlasts(
+        r#"#include <errno.h>
+        #include <unistd.h>
+        int fsync(int file) { return access("shortage", F_OK) ? 0 : (errno = EIO, -1); }
+        int fdatasync(int file) { return fsync(file); }"#,
+    );
+}
+
+#[test]
 fn a_validator_outlasts_a_disk_that_refuses_new_files() {
     outlasts(&SHORTAGE.replace("ENFILE", "EIO"));
 }

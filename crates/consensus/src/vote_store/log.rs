@@ -38,11 +38,12 @@ pub(super) struct Log {
 impl Log {
     /// Begins a log with this record, and then deletes all others. Durable on return.
     pub fn replace(disk: &dyn Disk, record: &[u8]) -> io::Result<Self> {
-        let old = disk.list()?;
+        let create = |name: &str| kestrel_disk::through_an_outage(|| disk.create(name));
+        let old = kestrel_disk::through_an_outage(|| disk.list())?;
         let generation =
             1 + old.iter().filter_map(|it| parse(it)).map(|(number, _)| number).max().unwrap_or(0);
         let drafts = COPIES.map(|copy| name(generation, &format!("{copy}-draft")));
-        let files = [disk.create(&drafts[0])?, disk.create(&drafts[1])?];
+        let files = [create(&drafts[0])?, create(&drafts[1])?];
         let log =
             Self { generation, files, length: 0, limit: LONG + 2 * sectors_for(record.len()) };
         let log = log
@@ -53,7 +54,7 @@ impl Log {
             .zip(COPIES)
             .try_for_each(|(draft, copy)| disk.rename(draft, &name(generation, copy)))?;
         disk.sync()?;
-        disk.create(&log.end())?;
+        create(&log.end())?;
         // A file whose inode is unreadable cannot be deleted, and does no harm.
         old.iter().filter(|it| parse(it).is_some()).for_each(|it| drop(disk.remove(it)));
         Ok(log)

@@ -139,12 +139,10 @@ impl Marks {
     pub fn raise(&self, round: Round) -> io::Result<()> {
         let mut highest = self.highest.lock();
         if Some(round) > *highest {
-            let lower = self
-                .disk
-                .list()?
+            let lower = kestrel_disk::through_an_outage(|| self.disk.list())?
                 .into_iter()
                 .filter(|it| round_of(it).is_some_and(|it| it < round));
-            self.disk.create(&hex::encode(round.encode()))?;
+            kestrel_disk::through_an_outage(|| self.disk.create(&hex::encode(round.encode())))?;
             self.disk.sync()?;
             lower.for_each(|name| drop(self.disk.remove(&name)));
             *highest = Some(round);

@@ -36,7 +36,7 @@ impl Files {
             // One that is still open keeps its sectors, so that the next does not get the same bad one.
             let mut refused = Vec::new();
             while refused.len() < DRAFTS_A_FILE {
-                let handle = self.disk.create(&draft)?;
+                let handle = kestrel_disk::through_an_outage(|| self.disk.create(&draft))?;
                 self.write(&*handle, 0, bytes)?;
                 handle.sync()?;
                 if trust == Trust::Sync || self.reads_back(&draft, bytes) {
