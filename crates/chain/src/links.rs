@@ -4,7 +4,7 @@
 //! Until that set has certified any, the handover to it counts too. Nothing else that a retired set
 //! has signed does, since its keys may have leaked.
 //!
-//! Nothing here is saved. Each process follows the hashes anew, so no file can make it believe a block.
+//! Nothing here is saved. Each process follows the hashes anew, from its tip or a [waymark](crate::waymarks) below that.
 
 use std::collections::BTreeMap;
 
@@ -137,7 +137,7 @@ impl Links {
 
     fn highest_proven(&self, top: u64, range: &Linked) -> Option<u64> {
         let named = [&self.pins, &self.handover].map(|it| it.range(range.bottom..=top));
-        let named = named.into_iter().flatten().filter(|(_, it)| it.is_in_a_range);
+        let named = named.into_iter().filter_map(|mut all| all.rfind(|(_, it)| it.is_in_a_range));
         named.map(|(&height, _)| height).max().max(range.certified)
     }
 

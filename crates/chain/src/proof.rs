@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use kestrel_ledger::{FinalProof, MAX_PROOF_HEADERS};
 
-use crate::{error::Absent, shared::Shared};
+use crate::{error::Absent, history::shortcut, shared::Shared};
 
 pub(crate) async fn of(shared: &Arc<Shared>, height: u64) -> Result<FinalProof, Absent> {
     let mut headers = Vec::new();
     for height in (height..=u64::MAX).take(MAX_PROOF_HEADERS) {
+        shortcut::prove(shared, height..=height).await;
         match shared.record_to_prove(height).await {
             Ok(record) => {
                 headers.push(record.block.header().clone());

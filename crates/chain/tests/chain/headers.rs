@@ -30,9 +30,8 @@ async fn assert_serves(node: &Node, world: &World, heights: RangeInclusive<u64>)
     }
 }
 
-/// A known issue. On this one thread, the walk over the headers has not begun when the block is asked for.
+/// On this one thread, the walk over the headers has not begun when the block is asked for.
 #[tokio::test]
-#[should_panic(expected = "the block is refused after a start")]
 async fn a_retired_sets_block_that_was_proven_is_served_at_once_after_a_start() {
     let mut world = World::new();
     world.hand_over(&[], 1);
@@ -42,6 +41,32 @@ async fn a_retired_sets_block_that_was_proven_is_served_at_once_after_a_start() 
     let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), ..Options::default() });
     node.chain.close();
     assert!(node.chain.block(1).await.is_ok(), "the block is refused after a start");
+}
+
+/// In each history, the blocks of the retired set lie in two files.
+#[tokio::test]
+async fn waymarks_prove_every_file_and_only_for_their_own_key_and_history() {
+    let mut worlds = [World::new(), World::new()];
+    let mut dirs = Vec::new();
+    for (root, world) in (0..).zip(&mut worlds) {
+        world.tips.push(world.committee.extend(Hash([root; 32]), Vec::new(), Vec::new()));
+        world.grow(1100);
+        world.hand_over(&[], 1);
+        world.grow(300);
+        dirs.push(world.start_full(FOLLOWER).await.stop());
+    }
+    let [world, _] = &mut worlds;
+    let mut serves = async |key| {
+        let node = world.start(key, Options { dir: Some(dirs[0].clone()), ..Options::default() });
+        node.chain.close();
+        let served = join_all([1, 1023, 1024].map(|height| node.chain.block(height))).await;
+        served.iter().flatten().count()
+    };
+    assert_eq!([serves(FOLLOWER).await, serves(FOLLOWER + 1).await], [3, 0]);
+    for file in ["waymarks-v1", FIRST_HEADERS, "0000000000.blocks-v1"] {
+        fs::copy(dirs[1].path().join(file), dirs[0].path().join(file)).unwrap();
+    }
+    assert_eq!(serves(FOLLOWER).await, 0);
 }
 
 /// One validator keeps the history, and no other is up.
@@ -253,6 +278,17 @@ async fn a_node_that_has_missed_a_change_of_the_set_serves_its_own_blocks_before
 #[tokio::test]
 async fn a_node_that_jumps_past_a_change_of_the_set_finds_its_old_transfers_without_the_bulk_lane()
 {
+    finds_its_old_transfer_after_a_jump(true).await;
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[tokio::test]
+#[should_panic(expected = "the lookup is refused")]
+async fn a_node_that_is_cut_off_just_after_a_missed_change_of_the_set_finds_its_old_transfers() {
+    finds_its_old_transfer_after_a_jump(false).await;
+}
+
+async fn finds_its_old_transfer_after_a_jump(gets_headers: bool) {
     let (mut world, key) = (World::new(), testing::account_key(0));
     let transfer = key.transfer(world.genesis().chain_id(), key.address(), 1, 0);
     world.tips.push(world.committee.extend(Hash([1; 32]), vec![transfer], Vec::new()));
@@ -279,6 +315,10 @@ async fn a_node_that_jumps_past_a_change_of_the_set_finds_its_old_transfers_with
     tokio::spawn(index.clone().run(tokio::runtime::Handle::current()));
     let patience = Duration::from_secs(90);
     index.catch_up(patience).await;
+    if !gets_headers {
+        let search = index.find(transfer.id(), Duration::from_millis(200)).await;
+        return assert_eq!(search, Search::Found(1), "the lookup is refused");
+    }
     let turn = tokio::sync::Mutex::new(());
     let mut search = std::pin::pin!(index.find_in_turns(transfer.id(), patience, || turn.lock()));
     assert!(timeout(Duration::from_millis(200), &mut search).await.is_err());
