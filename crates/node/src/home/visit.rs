@@ -1,0 +1,47 @@
+//! Lets a command look at the state of a build that knew no seals, and may yet run on it again.
+//!
+//! That build deletes the files that a seal needs, which then pass for lost.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use kestrel_chain::durable::sync_folder;
+
+use super::{Home, data, folders::list};
+
+/// When dropped, deletes the seals that such a state has gained. Close the store first.
+pub struct Visit<'a> {
+    home: &'a Home,
+    /// An opening turns this into seals, which are then all that keeps the state from before a jump.
+    had_anchor: bool,
+}
+
+impl Home {
+    /// `None` if the state needs no such care.
+    pub fn visit_state(&self) -> Option<Visit<'_>> {
+        let has = |ending| Some(!ending_in(&self.state_dir(), ending)?.is_empty());
+        let had_anchor = has("anchor")?;
+        (data::has_oldest_format(&self.data) && !has("seal")?)
+            .then(|| Visit { home: self, had_anchor })
+    }
+}
+
+impl Drop for Visit<'_> {
+    fn drop(&mut self) {
+        let (data, state) = (&self.home.data, self.home.state_dir());
+        let seals = ending_in(&state, "seal").unwrap_or_default();
+        if !self.had_anchor {
+            seals.iter().for_each(|seal| drop(fs::remove_file(seal)));
+        } else if !seals.is_empty() && data::raise_format(data).is_ok() {
+            let _ = sync_folder(data);
+        }
+    }
+}
+
+fn ending_in(folder: &Path, ending: &str) -> Option<Vec<PathBuf>> {
+    let mut files = list(folder).ok()?;
+    files.retain(|it| it.extension().is_some_and(|it| it == ending));
+    Some(files)
+}
