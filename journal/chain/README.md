@@ -42,11 +42,14 @@
 - [A height whose state was kept was called `gone`](bug-kept-height-called-gone.md). Its proof needs a certificate, which went with the block when `history_blocks` was below `retain_blocks`.
 - [Anyone could sign for the address of all zeros](bug-keys-of-small-order.md). One fixed signature holds for each of 14 addresses, so a stranger could spend from them, or govern as one.
 - [Five strangers stopped a follower's download of old blocks](bug-liars-in-turn.md). Five followers that sent junk in turn kept a follower from ever asking a validator for old blocks.
+- [A lost folder took the mark of a safety violation with it](bug-lost-folder-took-the-mark.md). A node that set aside a `data/` or `data/chain` that it could not list started again, although it had stopped over a violation.
 - [A node from a checkpoint said that there were no earlier handovers](bug-no-earlier-handovers.md). It answered with an empty list, so a client with an older checkpoint could verify none of its answers and called it a liar.
 - [A node answered as current after a suspension](bug-old-answer-after-suspension.md). Its lease was counted on a clock that stops with the machine.
+- [A retired set's blocks were refused after each start](bug-old-blocks-refused-after-a-start.md). They were a 503 until the walk through the headers reached them, which takes 5 to 7 minutes for a year.
 - [Two seconds of read errors hid every block of the newest file](bug-outage-emptied-the-archive.md). A write that met a read error copied the file's readable blocks to a new file, and in an outage there were none.
 - [A slow fetch of the past handovers started again from nothing](bug-past-handovers-start-again.md). A node that starts from a checkpoint threw away the earlier handovers that it had verified, every 30 s and whenever a call failed.
 - [`history_blocks` deleted blocks that a power cut made the state need again](bug-pruned-before-the-state-was-synced.md). A node kept the blocks above its state as written, and not as synced.
+- [Read errors at a start gave a tip below the checkpoint](bug-read-errors-gave-a-tip-below-the-checkpoint.md). Once its disk worked again, a node took its newest block for the tip, although only a retired set had signed it.
 - [A change that was final was reported as refused](bug-refused-change-was-final.md). The command took `invalid_change` as proof that no node had the change.
 - [A refused mark let the next start serve a forgery](bug-refused-mark-of-a-violation.md). If the disk refused the mark of a safety violation, the node exited, and whatever restarted it had it serve the false blocks again.
 - [`history_blocks` never deleted a replaced file of blocks](bug-replaced-files-never-pruned.md). A file of 1,024 blocks that had a bad sector stayed on the disk for ever, however short the history was.

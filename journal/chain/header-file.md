@@ -33,7 +33,7 @@ true blocks. All five needed a header that had gone with its block.
   The price is that after a start, a retired set's block is a 503 until the walk has reached it. On 30,000
   blocks it covered 75,000 to 101,000 a second in three runs, which is five to seven minutes for a year of them. From an
   archive without headers it covered 32,000 to 39,000. That was a build for tests on three cores, with a warm page cache.
-  `a_retired_sets_block_that_was_proven_is_served_at_once_after_a_start` shows that price, and is expected to fail.
+  [Waymarks](bug-old-blocks-refused-after-a-start.md) have since removed that price.
 - **A joiner fetches old headers only once it is on duty.** At first that held for every node. So one that had been away
   over a change of the set refused its own older blocks for up to 20 s, and `voters-away` and `stranded-vote` broke `fates`.
   Such a node now fetches the headers between at once.

@@ -30,6 +30,8 @@
 - [One bad sector in the node's state ended a backup](bug-bad-sector-ended-a-backup.md). A read error in a piece ended `db backup`, although the folder's own pieces would have done.
 - [A log that nobody read froze a validator](bug-blocked-log.md). One thread writes the log from a queue of 4 MiB, which drops and counts what does not fit.
 - [Calling off a switch printed a false height](bug-called-off-switch-had-a-height.md). `kestrel validator switch` said "in effect from epoch 5000" of a change that called a switch off.
+- [A check failed with "0 cells and 0 files are damaged"](bug-check-counted-no-damage.md). `db verify` said that if a log of the state was gone.
+- [A check left a seal in a home of `385e602`](bug-check-left-a-seal.md). That build later deleted the seal's run, and this one then reported a damaged file on a sound disk.
 - [A chain that halted at a change of the set could not be restarted with a checkpoint](bug-checkpoint-at-a-handover.md). A checkpoint could name a set that had signed nothing, and a node that was given it never voted.
 - [`validator remove` counted validators that were cut off](bug-cut-off-validators-counted.md). A removal passed its check and halted the chain.
 - [One damaged byte in a small file ended every start](bug-damaged-small-files.md). A flipped bit in `identity.json` or in a node's own checkpoint ended every start, and the error advised removing the data.
@@ -44,6 +46,7 @@
 - [A folder that could not be listed ended every start](bug-folder-that-cannot-be-listed.md). One damaged byte in the list of names of `data/chain`, `data/state` or `data/consensus` ended every start.
 - [An upgraded follower kept the old format's number](bug-follower-kept-the-old-format.md). So `385e602` still ran on data that it misreads.
 - [A follower's `safe-to-stop` failed during a halt](bug-follower-may-not-stop-in-a-halt.md). The wait ran to its timeout, and said that the node was not in touch.
+- [A snapshot of an abandoned history was blamed on the build](bug-foreign-snapshot-blamed-the-build.md). The node ended with "final block 2 is invalid here", and advised checking its build.
 - [Two founders could share an address](bug-founders-shared-an-address.md). `kestrel genesis` now refuses two candidates that name the same host and port.
 - [Founders with another limit or protocol were never told](bug-founders-with-other-settings.md). Genesis files that differed only in `block_limit` or `protocol` had one chain id, and nothing said why their validators did not meet.
 - [`kestrel validator` used only one of its nodes](bug-governing-through-one-node.md). Changes, `list` and `checkpoint` went through whichever node answered first.
@@ -68,6 +71,7 @@
 - [A start during an outage dropped a linked disk for good](bug-outage-dropped-a-linked-disk.md). A node that started while a linked disk failed all reads gave that disk up, and did not use it again.
 - [A panic when consensus found no file left](bug-panic-with-no-file-left.md). A node that cannot open the files that consensus needs to start now exits with 1, and says which limit to raise.
 - [Quotas gave no warning](bug-quotas-gave-no-warning.md). Under a quota of its user or group, a node ran out of room with no warning, and its downloads were not rationed.
+- [One refused file ended a node](bug-refused-file-ended-a-node.md). If the disk gave an error of input or output for a new file of the state or the votes, the node exited.
 - [`validator remove` passed beside a broken link](bug-removal-beside-a-broken-link.md). With two validators unable to reach each other, the command could remove one that their quorum needed.
 - [The recipes that renamed `data/` could delete the live data](bug-renaming-data-deleted-it.md). With a mount point or a link in `data/`, "Replace a disk" and "Restore a backup" ended by deleting the files that the node used.
 - [A reset on a full disk, and a snapshot in the wrong folder](bug-reset-on-a-full-disk.md). `kestrel db reset` now writes no file unless the format changes, and no other `db` command makes `data/state`.

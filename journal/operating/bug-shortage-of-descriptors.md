@@ -9,6 +9,6 @@
 **Cost.** A read or a write can take that long during a shortage. `a_refused_open_is_not_taken_for_damage` now refuses for lack of memory, since its old error no longer reaches the votes.
 
 **What stays.** A node still ends after a longer shortage, or [one just as consensus starts](bug-panic-with-no-file-left.md). If its own limit is the cause, only that frees any.
-It also ends if the disk refuses its votes. Writing them again was rejected, since a sync that has failed says nothing of what the disk has, and a start finds that out. The expected failure is `a_validator_outlasts_a_disk_that_refuses_new_files`.
+It also ends if [a write of its votes fails](bug-refused-file-ended-a-node.md).
 
 **Test.** `a_passing_shortage_of_descriptors_neither_ends_a_validator_nor_makes_it_spin`.

@@ -63,7 +63,8 @@ A node that hears of a handover stops believing the retired set's blocks until h
 | Go on believing those blocks meanwhile | Not built. A4 would allow it, but no block of a retired set is to be believed on its word |
 
 We had blamed the lane alone. In the failed run the tip itself came 0.8 s after the lookup, and the headers within 0.5 s more.
-A node that is cut off between the handover and the headers still refuses.
+A node that is cut off between the handover and the headers still refuses. Its blocks may be a forgery by the retired keys, which looks the same until the headers come, so any answer could be wrong.
+The expected failure is `a_node_that_is_cut_off_just_after_a_missed_change_of_the_set_finds_its_old_transfers`.
 
 ## The full disk on which a node went on
 

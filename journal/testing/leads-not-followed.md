@@ -20,8 +20,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | In `restarted_peer_forgets_its_lease.py`, the twin that nobody can dial once took 14 s to sign, and once had not signed after 40 s | Not traced |
 | One storm of damage missed its limit of 240 s, with its best node at a fill of 0.65 | Overloaded, and not repeated. A slow roll is followed by a rest ten times as long |
 | With the exchange guide's renewed checkpoint, TypeScript's `accounts` failed 8 times at a named height that was seconds old, with "older than the checkpoint" | One tester's record, before the fixes of trust |
-| A snapshot from an abandoned fork ends the node, with an error that blames the build | Not followed up |
-| With a log of the state removed, `db verify` fails with "0 cells and 0 files are damaged" | Not followed up |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
 | With the seeds 101 and 102 of the drawn disaster, a paused node vanished with no line in its log | Both within seconds of the end of the shell that had started them. Each passed twice later |
 | A wiped standby in a half upgraded network took 20 s to become ready | Not followed up |
@@ -48,8 +46,6 @@ These are older. A later pass explains none of them.
 - A roll of 1.5 billion accounts is calculated at 25 minutes or more, and never ran.
 - On a host with a load of 560, the 22 validators of `byzantine-collectors` lost most of their links for 200 s, and logged 306 times that the network drops large packets. Overload may pass for a narrow path, whose small packets then add to it.
 - In one run of three, near height 1,050, a partial node on a full disk kept its old file of blocks through three starts, with no warning. The log was not kept. Probably it kept the newest 240 blocks for the proofs of its states.
-- Setting a lost `data/` aside drops its links to sound disks, and so any mark of a safety violation behind them. This was read, and not run.
-- After read errors at a start, `regain_tip` may take a tip from below the checkpoint. This was read, and not run.
 - Among 22 validators on three busy cores, three new blocks took 19 to 36 s after twelve were killed or paused, four times. No run on idle cores was made.
 - A request of about 3 MB gives a client a broken pipe, and no readable 413.
 
@@ -80,4 +76,3 @@ All were read, and not run.
 - A slow run of 410s may shrink a client's portions, which never grow while replies take over 2.5 s. Three long lists from nodes of `441817a2` passed a tester's time limits.
 - A local process that binds 127.0.0.2 can name any client in `Host: for=`.
 - The TypeScript client bounds its requests only at a proxy that sends `Server`, which a browser probably cannot read across origins.
-- `db verify` and `db snapshot` write a seal into a home of `385e602`.

@@ -1,0 +1,17 @@
+# One refused file ended a node
+
+**If the disk gave an error of input or output for a new file of the state or the votes, the node exited.** It now tries again for 30 s, as it does [without descriptors](bug-shortage-of-descriptors.md).
+
+**How it showed.** The work on that shortage left it as an expected failure.
+
+**Cause.** Every error of a write was treated like that of a sync. But a file that was never made leaves nothing in doubt.
+
+**Attempts.** The first covered the logs, and the node still ended: its scrub could not open a file, and had it replaced by a merge. The second covered merges, and it ended again. The third added the note of the last sync.
+The wait is not in the layer of the disk itself, since the probe of the device and the mark of a violation must hear of an error at once.
+
+**Cost.** A start or a command on such a disk takes 30 s to fail.
+
+**What stays open.** A failed write or sync still ends the node. The kernel may have dropped those bytes, so a second sync can succeed without them. Only the recovery of a start finds out what the disk has,
+and to run that in the same process would be a restart by another name. The expected failure is `a_validator_outlasts_a_disk_whose_syncs_fail`.
+
+**Test.** `a_validator_outlasts_a_disk_that_refuses_new_files` fails without the fix.
