@@ -12,3 +12,5 @@ If some of them lie, the follower may have missed its addition. It then signs no
 **Cost.** While a gate is waited for, the node asks its peers although it is not current. With fewer than f + 1 validators in reach, the gate stays shut.
 
 **Test.** `a_follower_may_stop_during_a_halt_but_not_while_it_reaches_too_few_validators` fails without the fix. It replaces an expected failure that gave the node no such evidence.
+
+**The attack on the fix.** An independent tester (a model) found the gate still shut beside validators on `441817a2`, whose state counted only while they were in touch. A node that is not current now goes by their height.

@@ -55,66 +55,65 @@ fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
 }
 
 impl Args {
+    /// All nodes must pass in one round, since the operator then acts on all of them.
     pub async fn run(self) -> Result<()> {
-        let clients = self.remote.nodes_that_may_be_meant()?;
-        let waits = clients.iter().map(async |(client, resident)| {
-            match self.wait_on(client, resident.as_ref()).await {
-                Err(error) if clients.len() > 1 => Err(error.context(format!(
-                    "the condition must hold on each node that is named, and one is {}",
-                    client.url()
-                ))),
-                outcome => outcome,
-            }
-        });
-        try_join_all(waits).await.map(drop)
-    }
-
-    async fn wait_on(&self, client: &Client, resident: Option<&Resident>) -> Result<()> {
+        let nodes = self.remote.nodes_that_may_be_meant()?;
         let (began, mut reported, mut holds_since) = (Instant::now(), Instant::now(), None);
         loop {
-            // A wait outlives a restart of the node.
-            let overview =
-                client.overview().await.map_err(|it| format!("{:#}", explain(client, it)));
-            let overview = overview.and_then(|it| {
-                resident.map_or(Ok(()), |resident| resident.has_given(&it.status)).map(|()| it)
-            });
-            let must_last = match &overview {
-                Ok(it) if self.is_a_gate() => health::notice(&it.status),
-                _ => Duration::ZERO,
-            };
             let held = holds_since.map_or(Duration::ZERO, |it: Instant| it.elapsed());
-            let verdict = match overview.and_then(|it| self.judge(&it).map(|()| it.status)) {
-                Ok(status) if self.is_a_gate() => {
-                    match self.ask_leave(client, &status, began).await? {
-                        Ok(false) if held > 3 * must_last => Err("it has granted no leave".into()),
-                        verdict => verdict,
+            let looks = nodes.iter().map(async |(client, resident)| {
+                let name =
+                    |why| if nodes.len() > 1 { format!("{}: {why}", client.url()) } else { why };
+                anyhow::Ok(self.look(client, resident.as_ref(), began, held).await?.map_err(name))
+            });
+            match Result::<Vec<_>, _>::from_iter(try_join_all(looks).await?) {
+                Ok(passed) if !passed.contains(&false) => return Ok(()),
+                Ok(_) => holds_since = holds_since.or(Some(Instant::now())),
+                Err(reason) if began.elapsed() >= self.timeout => {
+                    bail!("gave up after {} s: {reason}", began.elapsed().as_secs())
+                }
+                Err(reason) => {
+                    holds_since = None;
+                    if reported.elapsed() >= REPORT_EVERY {
+                        eprintln!("waiting: {reason}");
+                        reported = Instant::now();
                     }
                 }
-                Ok(status)
-                    if matches!(self.condition, Some(Condition::Voting))
-                        && may_rely_on_others(&status) =>
-                {
-                    check_readings(client).await.map(|()| true)
-                }
-                verdict => verdict.map(|_| true),
-            };
-            let is_granted = verdict == Ok(true);
-            if let Err(reason) = verdict {
-                holds_since = None;
-                if began.elapsed() >= self.timeout {
-                    bail!("gave up after {} s: {reason}", began.elapsed().as_secs());
-                }
-                if reported.elapsed() >= REPORT_EVERY {
-                    eprintln!("waiting: {reason}");
-                    reported = Instant::now();
-                }
-            } else if holds_since.get_or_insert_with(Instant::now).elapsed() >= must_last
-                && is_granted
-            {
-                return Ok(());
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Whether the condition has `held` for long enough on one node, or else why it does not hold.
+    async fn look(
+        &self,
+        client: &Client,
+        resident: Option<&Resident>,
+        began: Instant,
+        held: Duration,
+    ) -> Result<Result<bool, String>> {
+        // A wait outlives a restart of the node.
+        let overview = client.overview().await.map_err(|it| format!("{:#}", explain(client, it)));
+        let status = overview.and_then(|it| {
+            resident.map_or(Ok(()), |resident| resident.has_given(&it.status))?;
+            self.judge(&it).map(|()| it.status)
+        });
+        Ok(match status {
+            Ok(status) if self.is_a_gate() => {
+                let notice = health::notice(&status);
+                match self.ask_leave(client, &status, began).await? {
+                    Ok(false) if held > 3 * notice => Err("it has granted no leave".into()),
+                    verdict => verdict.map(|is_granted| is_granted && held >= notice),
+                }
+            }
+            Ok(status)
+                if matches!(self.condition, Some(Condition::Voting))
+                    && may_rely_on_others(&status) =>
+            {
+                check_readings(client).await.map(|()| true)
+            }
+            verdict => verdict.map(|_| true),
+        })
     }
 
     fn is_a_gate(&self) -> bool {

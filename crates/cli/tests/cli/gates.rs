@@ -316,3 +316,20 @@ fn a_follower_may_stop_during_a_halt_but_not_while_it_reaches_too_few_validators
     fleet.stop(1);
     fleet.shell.fails("wait --for safe-to-stop --timeout 0s --home net/node4", "not in touch");
 }
+
+/// The first has passed by itself long before the second is up.
+#[test]
+fn a_wait_on_two_nodes_ends_only_if_the_condition_holds_on_both_at_once() {
+    let mut fleet = Fleet::new(4, 2, "--accounts 300");
+    fleet.start(0..5);
+    fleet.wait(4, "--height 1");
+    let wait = format!("wait --height 1 --api {},{}", fleet.shell.api(4), fleet.shell.api(5));
+    let mut wait = fleet.shell.start(&wait, "wait.log");
+    eventually(|| fleet.shell.read("wait.log").contains(&fleet.shell.api(5)));
+    fleet.stop(4);
+    fleet.start([5]);
+    fleet.wait(5, &format!("--height {}", fleet.height(0) + 3));
+    assert!(wait.is_running(), "it has passed with a node down");
+    fleet.start([4]);
+    assert!(wait.wait().success());
+}

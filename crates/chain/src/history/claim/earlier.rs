@@ -29,6 +29,8 @@ pub(super) async fn ask(shared: &Shared, peer: &Peer) -> Option<Kept> {
     );
     let (report, [_, archived]) = (serde_json::from_slice::<Value>(&report.ok()?).ok()?, held?);
     let is_recent = report["height"].as_u64()? >= tip.saturating_sub(RECENT as u64);
+    // During a halt nobody is, and then only its height can speak for it.
+    let is_in_touch = report["following"] == true || !shared.is_current();
     // Headers are fetched from the top down, each by the hash in the one above.
     let has_headers = tip > 0 && !decode_list(first_header.ok()?, 1).ok()?.is_empty();
     // All that shows of its setting is whether it has dropped a block that this node still has.
@@ -37,7 +39,7 @@ pub(super) async fn ask(shared: &Shared, peer: &Peer) -> Option<Kept> {
     Some(Kept {
         key: serde_json::from_value(report["key"].clone()).ok()?,
         keeps: if has_as_many { u64::MAX } else { 0 },
-        has_state: report["complete"] == true && report["following"] == true && is_recent,
+        has_state: report["complete"] == true && is_in_touch && is_recent,
         state_read_ms: u64::MAX,
         archive_read_ms: u64::MAX,
         blocks: Vec::from_iter(archived),
