@@ -29,6 +29,7 @@ The drawn run passed when it was run once more on the fix, but node 4 made no su
 ## Paths that come late
 
 A review of this entry pointed out that the old fault remained whenever the paths took over 2 s. We showed it on real processes, with a peer that serves only single keys at first: the node's `fill` fell, and with the fill off it stayed down.
+Our first test passed without the fix, which its planted bug showed: the request from before the jump runs for 5 s, and what it brings was always stored. So only later paths were lost.
 
 The jump cannot wait longer, since a halted chain may need the vote. Nor can anything count as held without the paths, since only they lead from the new root to it. So the node jumps, and goes on asking for them for 64 blocks, or
 until it jumps again or is complete. Once they are stored, all counts again. The cost is those requests, with pauses of 2 s.

@@ -144,6 +144,8 @@ fn paths_that_come_only_after_a_jump_over_one_block_bring_back_what_was_held() {
     let (_follower, tip, held) = one_block_behind(&shell);
     let teasing = shell.start_node(&home(0), "--misbehave tease");
     shell.await_status(&home(4), |it| it["height"] == tip);
+    // What was asked before the jump goes on for 3 s after it.
+    std::thread::sleep(std::time::Duration::from_secs(5));
     assert!(held_by_follower(&shell) < held);
     drop(teasing);
     let _peer = shell.start_node(&home(0), "");
