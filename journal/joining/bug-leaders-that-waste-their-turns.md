@@ -2,7 +2,7 @@
 
 - **Decision.** A leader whose slices have come to nothing [is not read ahead](#with-slices), and [has little relayed until it proposes](#relays-hold-back).
   Neither skipping such leaders nor ignoring their hints had put the joiner on duty.
-- **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s. It now takes 8 s with one seed, and still fails with another.
+- **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s. It now takes 8 s with two seeds, and 37 s with a third, against a limit of 15.
 - **Status.** [The rest](#what-remains) is still among [the known issues](../../docs/known-issues.md#known-issues).
   The first runs had hints, which have since given way to [slices](../consensus/streaming.md).
 
@@ -82,6 +82,8 @@ We had meant to try one window of bytes over all requests for paths. The log sho
 those had up to 11,900 transfers.
 
 On a development build and a busy machine, seed 1 was on duty after 12.9 s while relays still answered the joiner at once, and after 8.1 s with the whole rule. **Seed 2 still fails,** with 60% of votes on time. Each is one run.
+With that seed the two leaders follow each other, and the next block has about 9,000 transfers where the others have 2,000. Once leaders held blocks back for a joiner (`38098724`), it had at most 4,900. Seed 2 then took 36.8 s, as two
+more votes took 1.2 and 1.3 s after its first blocks, and seed 3 took 7.9 s. Three other networks shared their cores.
 
 **The cost.** An honest leader in debt has most of a large block relayed after its proposal, so its votes come later by a hop and the time for those bytes. That was not measured. Blocks of under 4,096 transfers, as on thin links, are not held.
 No message changes. Relays on an earlier build pass on everything.
