@@ -11,6 +11,6 @@ so the end of the trusting period is looked for every second, and no poll counts
 
 We read the clock through the C library, as `Instant` does. `rustix` goes past that, and so past the lab's slowed time. The wall clock was not used, since setting it would then refuse queries or end a node.
 
-**Cost.** One timer a second. **What is left:** a virtual machine whose host hides a pause from all its clocks, which no program in it can notice. No real suspension was tried.
+**Cost.** One timer a second. **What is left:** a virtual machine whose host [hides a pause](bug-old-answer-after-a-hidden-pause.md) from all its clocks, which no program in it can notice. No real suspension was tried.
 
 **Tests.** Both of `crates/cli/tests/cli/suspension.rs` fail without the fix.

@@ -14,4 +14,4 @@ A refused connection must still be accepted and closed.
 
 **Cost.** During such a flood, a validator's first call from an address that is not its listed one can be refused. It calls again, and is also dialled.
 
-**Test.** `strangers_share_one_rate_however_many_they_are_and_keep_no_validator_out`.
+**Test.** `strangers_share_one_rate_however_many_they_are_and_keep_no_validator_out` fails with the refusal taken out.

@@ -12,7 +12,8 @@ sixth refused all queries. With round trips of 150 ms, the fourth refused four o
 **Why it is open.** The bound keeps a liar from padding answers without end, so some bound must stay. A higher one would not help across long links, where the time runs out
 first. The documents had not named it, and now do.
 
-We later read the code for a bound of eight, and did not build it. Nodes and the TypeScript client of `441817a2` refuse six levels. A follower that passed on more would
+We later built a bound of eight, and ran nine followers in a line with no delay between them. The fifth then served ten polls of ten, the sixth three, the seventh two, and the rest none.
+From the sixth on, none was ready: a relay polls twice a second, so the lease runs out. That gains one step, and we took it out again for its price. Nodes and the TypeScript client of `441817a2` refuse six levels. A follower that passed on more would
 stay with a liar that pads its answers, and all such callers behind it would fail. A higher bound must therefore wait until callers say how many they take.
 
 **The test** is `answers_pass_through_a_line_of_six_relays`, which is expected to fail.

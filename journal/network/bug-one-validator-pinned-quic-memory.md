@@ -14,9 +14,10 @@ The mesh and urgent replies get 8 MiB, and bulk replies 4 MiB, as on TCP.
 **Cost.** A connection carries at most its window in a round trip. That was not measured at full size.
 
 **What remains.** The bound is for each validator, so a hundred faulty ones get a hundred times that. So it is with the mesh's queues, where
-a third of 300 can tie up 1.5 GB. We considered three totals, and built none:
+a third of 300 can tie up 1.5 GB. We considered three totals, and built the first:
 
-- Windows from one pool: idle honest connections would use it up, and faulty ones could take it first.
+- Windows from one pool of 256 MiB. In a trial of the rooms alone, 50 idle honest validators of 300 used it up, with three connections each. The rest would stay on TCP, which all but stops under loss.
+  Fifteen faulty ones could take it all, so we took it out again.
 - Closing the connection that holds most: quinn does not say what it holds behind a gap, and an estimate from its counters drifts with every repeated packet.
 - Smaller shares on the mesh: any validator may have to send a whole block.
 

@@ -344,9 +344,8 @@ fn votes_that_name_no_key_count_only_for_the_one_that_signed_them() {
     run_for_a_while(&shell);
 }
 
-/// A power cut would undo that note, and a snapshot without the vote would pass.
-#[test]
-fn no_vote_leaves_before_its_note_on_another_disk_is_durable() {
+/// Three validators. The `trust/` of node 0 is on another disk, which is slow, and hangs while there is a file `gate`.
+fn with_a_home_apart() -> (Shell, [crate::shell::Running; 3]) {
     const HOME_APART: &str = r#"
         #include <linux/stat.h>
         #include <stdio.h>
@@ -362,14 +361,27 @@ fn no_vote_leaves_before_its_note_on_another_disk_is_durable() {
             char link[32], path[4096] = {0};
             sprintf(link, "/proc/self/fd/%d", file);
             int length = readlink(link, path, sizeof path - 1);
-            while (length > 6 && !strcmp(path + length - 6, "/trust") && !access("gate", F_OK))
-                usleep(10000);
+            if (length > 6 && !strcmp(path + length - 6, "/trust"))
+                do usleep(60000); while (!access("gate", F_OK));
             return syscall(SYS_fsync, file);
         }"#;
     let mut shell = Shell::with_testnet("--copy-state");
-    let _others = [1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
-    let _node = start_with(&mut shell, HOME_APART, "net/node0", "");
+    let [one, two] = [1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let node = start_with(&mut shell, HOME_APART, "net/node0", "");
     shell.await_status("net/node1", |it| it["height"].as_u64() > Some(2));
+    (shell, [node, one, two])
+}
+
+#[test]
+fn a_node_warns_if_its_votes_wait_for_a_slow_disk_under_its_home() {
+    let (shell, _nodes) = with_a_home_apart();
+    crate::shell::eventually(|| shell.read("net/node0.log").contains("slow_home"));
+}
+
+/// A power cut would undo that note, and a snapshot without the vote would pass.
+#[test]
+fn no_vote_leaves_before_its_note_on_another_disk_is_durable() {
+    let (shell, _nodes) = with_a_home_apart();
     shell.write("gate", "");
     let limit = shell.get(1, "/v1/status").1["height"].as_u64().map(|it| it + 8);
     shell.await_status("net/node1", |it| {
@@ -378,4 +390,38 @@ fn no_vote_leaves_before_its_note_on_another_disk_is_durable() {
     });
     std::fs::remove_file(shell.path("gate")).unwrap();
     shell.await_status("net/node1", |it| it["height"].as_u64() > limit);
+}
+
+#[test]
+fn a_disk_that_has_voted_and_shows_neither_a_key_nor_a_vote_counts_as_lost() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    in_homes(&shell, [3], "rm data/*/key-* data/consensus/votes.*");
+    assert!(start_says_restored(&shell, 3));
+}
+
+/// The steps are those of such a start, in their order. Node 0 gets no further than the first.
+#[test]
+fn a_start_with_a_wrong_key_costs_nothing_wherever_it_is_killed() {
+    const STEPS: [&str; 4] = [
+        "cd data/consensus && key=$(ls -d key-*[!s]) && mkdir -p $key.votes && touch $key.votes/sound",
+        "touch marks/626c616e6b",
+        "touch ../chain/blank",
+        "mv votes.*.a $key.votes",
+    ];
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    let earlier = format!("rm -r data/*/key-* && touch data/consensus/key-{}", "0".repeat(64));
+    for origin in ["true", &earlier] {
+        for node in 0..4 {
+            in_homes(&shell, [node], &[&[origin], &STEPS[..=node.into()]].concat().join(" && "));
+            start_says_restored(&shell, node);
+            in_homes(
+                &shell,
+                [node],
+                "! ls data/chain data/consensus/marks | grep -e blank -e 626c",
+            );
+        }
+    }
+    run_for_a_while(&shell);
 }

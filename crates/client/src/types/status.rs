@@ -197,7 +197,7 @@ pub struct Leave {
 /// Something about a node's machine that its operator should change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostWarning {
-    /// Stable: `no_bbr`, `small_buffers`, `few_files`, `wrong_clock`, `slow_sync`, `slow_writes`,
+    /// Stable: `no_bbr`, `small_buffers`, `few_files`, `wrong_clock`, `slow_sync`, `slow_home`, `slow_writes`,
     /// `slow_reads`, `wrong_vote_key` or `closed_state_port`. Later versions may add others.
     pub code: String,
     /// What is wrong, and what to do.

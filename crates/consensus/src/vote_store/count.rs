@@ -12,13 +12,16 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use kestrel_disk::{Disk, Folder};
+use parking_lot::Mutex;
 
 use super::{
     log::{self, Reach, side_by_side},
-    marks::has_a_round,
+    marks::highest_in,
 };
 
 /// The low bits of a note, which have the log's reach.
@@ -29,13 +32,19 @@ const REACH_BITS: u32 = Reach::BITS;
 pub struct VoteCount {
     disk: Number,
     note: Number,
+    sync_time: Arc<Mutex<Duration>>,
 }
 
 impl VoteCount {
     /// The note lies in the folder `notes`, and has its number `between` these two.
     pub fn new(votes: PathBuf, notes: PathBuf, between: [String; 2]) -> Self {
         let disk = Number { folder: votes, between: ["voted-".into(), String::new()] };
-        Self { disk, note: Number { folder: notes, between } }
+        Self { disk, note: Number { folder: notes, between }, sync_time: Arc::default() }
+    }
+
+    /// How long the last vote waited for the sync of its note. Clones share this.
+    pub(crate) fn sync_time(&self) -> Duration {
+        *self.sync_time.lock()
     }
 
     /// Whether the disk has been used and lacks later votes, or has had older files copied over it.
@@ -43,7 +52,7 @@ impl VoteCount {
         let counts = self.disk.all()?;
         let count = counts.first().copied().unwrap_or(0);
         let is_behind = match self.noted()? {
-            Some(noted) if has_a_round(&self.disk.folder)? => {
+            Some(noted) if highest_in(&self.disk.folder)?.is_some() => {
                 // The store itself notices a log that is gone.
                 place(count, log::furthest(&self.disk.folder)?.unwrap_or(Reach::MAX)) < noted
             }
@@ -63,7 +72,12 @@ impl VoteCount {
         self.note.set(place)?;
         // A snapshot of one file system has the note too, so there it is not worth a sync.
         let device = |it: &Number| fs::metadata(&it.folder).map(|it| it.dev()).ok();
-        if device(&self.note) == device(&self.disk) { Ok(()) } else { self.note.sync() }
+        if device(&self.note) != device(&self.disk) {
+            let began = Instant::now();
+            self.note.sync()?;
+            *self.sync_time.lock() = began.elapsed();
+        }
+        Ok(())
     }
 
     /// The node has noted nothing in a folder that it may not list.
@@ -167,7 +181,7 @@ impl Number {
 
 #[cfg(test)]
 mod tests {
-    use std::{process::Command, sync::Arc};
+    use std::process::Command;
 
     use commonware_consensus::types::{Epoch, Round, View};
     use tempfile::TempDir;

@@ -44,8 +44,13 @@ pub fn mark_last_vote(directory: &Path, last: Option<&Certificate>) -> io::Resul
     create_in(directory, &[&hex::encode(last.map_or(Round::zero(), round).encode())])
 }
 
-/// Whether any round is marked there. If not, the disk is blank.
-pub(super) fn has_a_round(directory: &Path) -> io::Result<bool> {
+/// Whether its marks say that a vote may have been sent from it.
+pub fn has_voted(directory: &Path) -> io::Result<bool> {
+    Ok(highest_in(directory)? > Some(Round::zero()))
+}
+
+/// If no round is marked there, the disk is blank.
+pub(super) fn highest_in(directory: &Path) -> io::Result<Option<Round>> {
     let names = match Folder::unlocked(&directory.join(MARKS_FOLDER)).and_then(|it| it.list()) {
         Err(error)
             if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
@@ -54,7 +59,7 @@ pub(super) fn has_a_round(directory: &Path) -> io::Result<bool> {
         }
         names => names?,
     };
-    Ok(names.iter().any(|it| round_of(it).is_some()))
+    Ok(names.iter().filter_map(|it| round_of(it)).max())
 }
 
 fn create_in(directory: &Path, names: &[&str]) -> io::Result<()> {

@@ -49,8 +49,8 @@ impl Home {
                 "this data was copied or restored, or was another key's, so a validator counts as \
                  having lost its disk until it has voted again"
             );
-            kestrel_chain::mark_restored(&chain).map_err(HomeError::io(&chain))?;
             kestrel_consensus::mark_restored(&votes).map_err(HomeError::io(&votes))?;
+            kestrel_chain::mark_restored(&chain).map_err(HomeError::io(&chain))?;
             durable::sync_folder(&self.data).map_err(HomeError::io(&self.data))?;
             let _ = fs::remove_file(self.data.join(RESTORED_FILE));
         }
@@ -72,6 +72,7 @@ impl Home {
     }
 
     fn is_restored(&self) -> io::Result<bool> {
+        self.ensure_owner_shows()?;
         let chain = self.chain_dir();
         let is_declared = self.data.join(RESTORED_FILE).try_exists()?;
         // The state of genesis alone would make a founder of it.

@@ -55,6 +55,7 @@ pub struct Participation(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     own_votes: OwnVotes,
+    home_sync_time: Duration,
     /// Who is signing, unless it is too early to say, and when that was worked out.
     signers: Option<(Signers, Instant)>,
     source: Source,
@@ -157,6 +158,11 @@ impl Participation {
         own.is_signing(tip_height) && !own.is_unable(members)
     }
 
+    /// See [`Handle::home_sync_time`].
+    pub fn home_sync_time(&self) -> Duration {
+        self.0.lock().home_sync_time
+    }
+
     /// Whether so many others are signing that this validator would complete a quorum.
     pub fn others_suffice(&self) -> bool {
         self.0.lock().others_suffice
@@ -248,6 +254,7 @@ impl Participation {
             state.reports.retain(|report| now - report.at < REPORT_LASTS);
             state.calls.retain(|key, _| set.index_of(key).is_some());
             state.own_votes.is_stalled = consensus.is_some_and(Handle::stalled);
+            state.home_sync_time = consensus.map(Handle::home_sync_time).unwrap_or_default();
             let links = consensus.and_then(Handle::peers_signing).unwrap_or_default();
             state.links = links.into_iter().map(|(key, _)| key).chain([own]).collect();
             let reports = state.reports_on(&set);
