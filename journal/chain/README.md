@@ -44,6 +44,7 @@
 - [Five strangers stopped a follower's download of old blocks](bug-liars-in-turn.md). Five followers that sent junk in turn kept a follower from ever asking a validator for old blocks.
 - [A lost folder took the mark of a safety violation with it](bug-lost-folder-took-the-mark.md). A node that set aside a `data/` or `data/chain` that it could not list started again, although it had stopped over a violation.
 - [A node from a checkpoint said that there were no earlier handovers](bug-no-earlier-handovers.md). It answered with an empty list, so a client with an older checkpoint could verify none of its answers and called it a liar.
+- [A node answers from an old height after a pause that no clock shows](bug-old-answer-after-a-hidden-pause.md). Open.
 - [A node answered as current after a suspension](bug-old-answer-after-suspension.md). Its lease was counted on a clock that stops with the machine.
 - [A retired set's blocks were refused after each start](bug-old-blocks-refused-after-a-start.md). They were a 503 until the walk through the headers reached them, which takes 5 to 7 minutes for a year.
 - [Two seconds of read errors hid every block of the newest file](bug-outage-emptied-the-archive.md). A write that met a read error copied the file's readable blocks to a new file, and in an outage there were none.

@@ -41,6 +41,7 @@
 - [A running validator's copy, put back in place, forked the chain](bug-copy-of-a-running-node.md). A backup of a running node had the same stamp as its data, so copying it back changed nothing that a start looks at.
 - [One validator's disk vouched for another's votes](bug-disk-of-another-key.md). Nothing in `data/` said whose votes it had, so a retired validator's home passed for a good disk of any key.
 - [A home of an earlier release vouched for any key](bug-earlier-home-took-any-key.md). Such data names no key, and was believed at its first start.
+- [An earlier release's home without its votes vouched for any key](bug-earlier-home-without-a-log.md). Its signatures tell whose it is, and with none it was believed.
 - [One start on an empty disk hid an old snapshot](bug-empty-start-dropped-the-note.md). A start deleted the home's note of its last vote if its disk lacked that vote.
 - [A power cut just after an epoch was marked halted the chain](bug-epoch-marked-early.md). A validator marks an epoch, and starts its engine, only once the last block of the epoch before is synced in its archive.
 - [A failed `stat` hid that data was copied](bug-failed-stat-hid-a-copy.md). An error counted as "no stamp", and the same start then replaced the evidence.
@@ -55,6 +56,7 @@
 - [A halt went on for minutes after the congestion that caused it](bug-halt-outlasts-congestion.md). In a long halt each validator pings the others.
 - [A liar that showed a final header and kept its block halted the chain](bug-header-without-its-block.md). When a node has verified a final header and its block has not come within a second, it gives the certificate to the engine, which fetches the block from its voters.
 - [During a halt at an epoch's end, nobody was blocked for invalid pieces](bug-invalid-pieces-excused.md). From the first sight of an epoch's last block, every invalid piece was excused.
+- [A killed start with a wrong key cost a sound disk](bug-killed-start-with-a-wrong-key.md). A key got its disk back only if the other had got as far as naming it.
 - [A lagging leader could stream transfers that no longer applied](bug-lagging-leader-streamed-stale-transfers.md). A leader that could not get one of the blocks above its head drafted as if that block did not exist.
 - [At an epoch's end, a leader could close the next epoch's stream](bug-leader-closed-the-wrong-stream.md). A leader sent its block's header in the wrong turn, so nobody could vote for it.
 - [A leader outran its link](bug-leader-outran-its-link.md). On links of 8 or 3 Mbit/s, a backlog made views fail, with gaps of 9 to 11 s.
@@ -76,6 +78,7 @@
 - [A peer that restarted gave a second lease](bug-restarted-peer-forgot-its-lease.md). A validator forgot its leases at a restart, and at once helped another process with that key to tenure.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
 - [After three failovers at once, nothing said why the chain stood](bug-silent-halt-after-failovers.md). The halt was right, but the warning by which the runbook finds its recipe never came.
+- [A slow disk under the home slowed the chain in silence](bug-slow-home-unwarned.md). Since votes wait for their note, the home's disk matters too, and nothing timed it.
 - [A validator was slow to return to a long halt](bug-slow-return-to-a-halt.md). It fetched each missed view's certificate in a message of its own, at 16 a second from each peer.
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.
 - [Old votes passed beside a current home](bug-snapshot-beside-a-current-home.md). The note in `trust/` had only the number of a start, and was held only against the blocks.

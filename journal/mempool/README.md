@@ -19,6 +19,7 @@
 - [A later transfer replaces an earlier one that lacks funds](bug-correction-replaces-an-overdraft.md). At one node, a transfer that lacks funds loses its nonce to a later one that has them, against P24.
 - [Bug: a block that came early ended the turn before its own](bug-early-block-ended-the-turn-before.md). The pool ignores a valid block for a later round than the first whose proposal is still to come.
 - [A peer could have its signatures checked without end](bug-forged-batches-checked-for-free.md). Signatures that a peer makes a node check in vain now count against the allowance for junk, and beyond that the peer is refused until the next final block.
+- [Junk from hundreds of addresses, or from a client's own, delays it](bug-junk-from-many-addresses.md). Open, against P42.
 - [One stranger's junk kept the room for adoption tiny for every peer](bug-junk-shrank-every-peers-room.md). For one fee an hour, a stranger could hold a follower that depends on a node to 64 transfers in each pass.
 - [One stranger's junk kept saved payments from being settled](bug-junk-used-everyones-allowance.md). The allowance for batches that fail the mempool's sample went to whoever came first.
 - [A sender's later nonces kept its next one out](bug-later-nonces-shut-out-the-next.md). Transfers that were sent highest nonce first, again and again, never became final.

@@ -32,6 +32,7 @@
 - [A validator's datagrams had no rate](bug-datagrams-had-no-rate.md). An address may now send 5,000 datagrams a second, and one more for each 512 bytes that its connections read or write.
 - [One stranger could make a validator dial it until it crashed](bug-dialling-without-end.md). A node greets at most four learned addresses a second, in equal parts by who named them.
 - [The stream of events said nothing of the blocks that a node skipped](bug-events-silent-on-a-jump.md). After a jump, `/v1/events` went on at the new height with no sign.
+- [A primary with a fast clock shut its standby out of the mesh](bug-fast-clock-shut-out-a-standby.md). A node remembered 1,024 greetings of each key, and refused any older one.
 - [A follower behind a follower swallowed transfers](bug-follower-behind-a-follower.md). A node that cannot reach the leaders hands its outbox to its peers, one after another.
 - [Nobody was charged for forged handshakes](bug-forged-handshakes-were-free.md). All strangers together now get 2,048 handshakes a second at the mesh port, which is what each subnet had.
 - [Strangers could take a whole core with frames that nobody counted](bug-frames-that-nobody-counted.md). A node hangs up on a peer that keeps changing its HTTP/2 settings, and on a dialled peer that sends more than it was asked for.
@@ -45,6 +46,7 @@
 - [Where UDP passed a handshake but not a block, the chain all but stopped](bug-no-way-back-from-bad-udp.md). A QUIC connection that does not deliver is ended, and if its replacement fails too, that path is left to TCP for a while.
 - [Nobody fetched from a standby](bug-nobody-fetched-from-a-standby.md). If a standby had the last copy of the state or of the blocks, no validator ever got it.
 - [One validator's QUIC connections could pin 680 MB](bug-one-validator-pinned-quic-memory.md). The connections that one validator opens now have room for 25.5 MiB of unread bytes, where they had 272.
+- [Overload was blamed on the MTU](bug-overload-blamed-on-the-mtu.md). An overloaded peer passes for a path that drops large packets.
 - [A wrong clock cost a validator its passes for a minute](bug-pass-outlasted-a-wrong-clock.md). A pass is signed anew when the clock jumps, and one that does not fit the clock is looked at again.
 - [A validator whose port dropped calls was slow to get its links](bug-port-that-drops-calls.md). Its last link came after a median of 15.2 s, and at most 31.2 s.
 - [A standby fetched nothing from its primary](bug-standby-never-called-its-primary.md). A node greets its own advertised address if that is a validator's, and uses it if another process answers.

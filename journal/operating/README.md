@@ -64,6 +64,7 @@
 - [One lost height cost a copy every block below it](bug-lost-height-cost-all-below.md). If a block and its header were both damaged, `db restore --force` and `db backup` left out all lower blocks.
 - [`quorum_margin` could be wrong in three ways](bug-margin-could-be-wrong.md). It was slow to miss a closed port among 300, believed two liars on a follower, and could leave out a sound validator in a halt.
 - [The margin counted validators that could sign only timeouts](bug-margin-counted-timeouts.md). While no block was proposed, a validator passed for signing however many views went by.
+- [The margin counts a liar, so a stop can halt the chain](bug-margin-counts-a-liar.md). Open, and no gate can close it.
 - [A node with declared losses was never durable](bug-never-durable-with-lost-blocks.md). With `lost_blocks`, `kestrel wait --for durable` never passed, so "Replace a disk" could not end.
 - [A whole state from long ago counted as a copy](bug-old-state-counted-as-a-copy.md). `validator remove` and `replace` counted every validator that said `complete`, at whatever height.
 - [`validator list --ask` called an old state complete](bug-old-state-listed-as-complete.md). If the node that it asks is out of touch, the command now compares each state with the highest that any validator reports, and says that no data should be deleted on its word.

@@ -16,8 +16,8 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | What was seen | What is known |
 |---|---|
-| After a primary's machine vanished, 3 of 25 promotions took 10 to 18 s | The host was overloaded |
-| In `restarted_peer_forgets_its_lease.py`, the twin that nobody can dial once took 14 s to sign, and once had not signed after 40 s | Not traced |
+| After a primary's machine vanished, 3 of 25 promotions took 10 to 18 s | The host was overloaded. [26 later ones](../network/bug-port-that-drops-calls.md) took at most 6 s |
+| In `restarted_peer_forgets_its_lease.py`, the twin that nobody can dial once took 14 s to sign, and once had not signed after 40 s | Not traced. 15 later changes took at most 7.1 s |
 | One storm of damage missed its limit of 240 s, with its best node at a fill of 0.65 | Overloaded, and not repeated. A slow roll is followed by a rest ten times as long |
 | With the exchange guide's renewed checkpoint, TypeScript's `accounts` failed 8 times at a named height that was seconds old, with "older than the checkpoint" | One tester's record, before the fixes of trust |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
@@ -44,7 +44,6 @@ These are older. A later pass explains none of them.
 - `SECURITY.md` reckons with full blocks of 5.8 MB, but the largest limit on blocks makes them 9.4 MB.
 - quinn closes a connection with over 1,024 gaps in a stream, which scattered loss on a long, fast link might reach.
 - A roll of 1.5 billion accounts is calculated at 25 minutes or more, and never ran.
-- On a host with a load of 560, the 22 validators of `byzantine-collectors` lost most of their links for 200 s, and logged 306 times that the network drops large packets. Overload may pass for a narrow path, whose small packets then add to it.
 - In one run of three, near height 1,050, a partial node on a full disk kept its old file of blocks through three starts, with no warning. The log was not kept. Probably it kept the newest 240 blocks for the proofs of its states.
 - Among 22 validators on three busy cores, three new blocks took 19 to 36 s after twelve were killed or paused, four times. No run on idle cores was made.
 - A request of about 3 MB gives a client a broken pipe, and no readable 413.
@@ -71,7 +70,6 @@ All were read, and not run.
 
 ## From the limits and the clients' fixes
 
-- Twenty minutes of failing handshakes from a fast clock may shut out that key's standby. A try of 8.5 minutes did not.
 - About 600 validators behind one address may exceed its rate of datagrams.
 - A slow run of 410s may shrink a client's portions, which never grow while replies take over 2.5 s. Three long lists from nodes of `441817a2` passed a tester's time limits.
 - A local process that binds 127.0.0.2 can name any client in `Host: for=`.
