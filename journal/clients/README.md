@@ -130,6 +130,7 @@
 - [A node that was stuck in the past kept a receipt back](bug-stuck-node-kept-a-receipt-back.md). The TypeScript client's `send` never got its receipt if one node gave only old answers and the honest one was slow.
 - [A successor can pay twice after blocks are abandoned](bug-successors-outlive-an-abandonment.md). The first of these three cases is open.
 - [Two clients at one address flooded the proxy with refused requests](bug-two-clients-at-one-address.md). Each TypeScript client sent 12 requests at a time, where the shipped nginx allows an address 16.
+- [Two clients fell into step at a balancer, and one always drew the cut-off node](bug-two-clients-fell-into-step.md). `proxies.test.ts` failed now and then, since `send` drew the cut-off node for 30 s on end.
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [Reads that wait for a height held up payments](bug-waiting-reads-held-up-payments.md). At a proxy, the TypeScript client's requests now take turns by their route and the height that they wait for.

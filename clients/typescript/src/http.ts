@@ -14,6 +14,8 @@ const MAX_ANSWER_BYTES = 32 << 20;
 const MAX_VALUES = 1 << 20;
 /** After so many retryable refusals a connection is closed, since a balancer may have a better node. */
 const REFUSALS_A_CONNECTION = 8;
+/** So it is after two in a row that each took so long, as at a node that waits to be in touch. */
+const HELD_REFUSAL_MS = 500;
 const FOLLOW_UP_TRIES = 4;
 /** A little longer than a node holds a request for a coming height. */
 const OVERTAKEN_MS = 1200;
@@ -114,17 +116,24 @@ function withLogin(send: typeof fetch, login: string): typeof fetch {
 
 /** Gives up a connection that brings refusals. A browser leaves that header out. */
 function reconnecting(send: typeof fetch): typeof fetch {
-  let refusals = 0;
+  let [refusals, wasHeld, refused] = [0, false, ""];
   return async (url, init) => {
     // A node that is behind has no refusal for handovers, only an empty list.
     const closes = refusals >= REFUSALS_A_CONNECTION || `${url}`.includes("/v1/handovers");
     if (closes)
       [refusals, init] = [0, { ...init, headers: { ...init?.headers, connection: "close" } }];
+    const began = performance.now();
     const response = await send(url, init);
+    const isHeld = response.status > 501 && !closes && performance.now() - began >= HELD_REFUSAL_MS;
+    const isStuck = isHeld && wasHeld;
+    wasHeld = isHeld;
     // To count this one would close the next connection, which may be the good one.
     if (closes || response.headers.get("connection") === "close") return response;
-    if (response.status === 404 || response.status === 410) refusals = REFUSALS_A_CONNECTION;
-    if (response.status > 501) refusals++;
+    if (isStuck || response.status === 404 || response.status === 410)
+      refusals = REFUSALS_A_CONNECTION;
+    if (response.status > 501) [refusals, refused] = [refusals + 1, `${url}`];
+    // It was only asked too early.
+    if (response.ok && `${url}` === refused) [refusals, refused] = [0, ""];
     return response;
   };
 }

@@ -6,6 +6,7 @@ import { createServer } from "node:http";
 import type { AddressInfo, Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { hash, join, list, text, uint } from "../src/bytes.js";
+import { Http } from "../src/http.js";
 import { AccountKey, Client, Trust } from "../src/index.js";
 import { encodeGovernance } from "../src/validators.js";
 import { certify, forge, forgeBlock, forgeGenesis } from "./forge.js";
@@ -60,4 +61,16 @@ test("a transfer with no height to search from is looked up past a node that has
     return path.includes("/accounts/") ? sender : block;
   });
   assert.equal((await client.send(transfer)).height, 2);
+});
+
+test("a client that waits for each block keeps its connection", async () => {
+  let [asked, closed] = [0, 0];
+  const fetch = async (_: unknown, init?: RequestInit) => {
+    if (new Headers(init?.headers).get("connection") === "close") closed++;
+    return Response.json({}, { status: ++asked % 6 ? 503 : 200 });
+  };
+  const [node, { signal }] = [new Http("http://a", fetch, new Map()), new AbortController()];
+  for (let height = 1; height < 9;)
+    if (await node.json(`/v1/blocks/${height}`, signal).catch(() => {})) height++;
+  assert.equal(closed, 0);
 });

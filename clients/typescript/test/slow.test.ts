@@ -264,6 +264,18 @@ timed("calls get on though a proxy gives every third request to a node that hang
   return Promise.all(Array.from({ length: 150 }, () => client.account(customer)));
 });
 
+timed("a connection to a node that is cut off is given up after three requests", async () => {
+  let [refused, isLeft] = [0, false];
+  const fetch = async (_: unknown, request?: RequestInit) => {
+    if (isLeft) return Response.json(held);
+    [refused, isLeft] = [refused + 1, new Headers(request?.headers).get("connection") === "close"];
+    await sleep(900);
+    return Response.json({ code: "not_yet_available" }, { status: 503 });
+  };
+  await new Client({ url: "http://a", genesis, fetch }).account(customer);
+  assert.equal(refused, 3);
+});
+
 timed("a node is blamed for an old answer only if another has a newer one", async () => {
   const fetch = async (url: unknown) => {
     const height = `${url}`.includes("stuck") ? 2 : 60;

@@ -5,7 +5,7 @@ use std::{
     fmt,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -13,6 +13,7 @@ use std::{
 use kestrel_ledger::{
     Address, Block, Change, Digest, Handover, Poll, ProvenBlock, Transfer, TransferId, Wire,
 };
+use parking_lot::Mutex;
 use reqwest::{
     Certificate, RequestBuilder, Response, Url,
     header::{CONNECTION, CONTENT_TYPE},
@@ -27,7 +28,8 @@ use crate::{
     Submitted, TransferFate, Validators,
     json::parse,
     params::{
-        GONE_TRIES, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF, REFUSALS_A_CONNECTION,
+        GONE_TRIES, HELD_REFUSAL, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF,
+        REFUSALS_A_CONNECTION,
     },
     portion::Portions,
 };
@@ -45,6 +47,10 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// The refusals since a connection was last given up.
     refusals: Arc<AtomicUsize>,
+    /// Whether the last reply was a refusal that the node had held back.
+    was_held: Arc<AtomicBool>,
+    /// What was last refused for now.
+    refused: Arc<Mutex<Option<Url>>>,
     pub(crate) portions: Arc<Portions>,
 }
 
@@ -95,6 +101,8 @@ impl Client {
             shown,
             timeout: Duration::from_secs(10),
             refusals: Arc::default(),
+            was_held: Arc::default(),
+            refused: Arc::default(),
             portions: Arc::default(),
         })
     }
@@ -343,11 +351,21 @@ impl Client {
         if closes {
             request = request.header(CONNECTION, "close");
         }
-        let response = request.send().await?;
-        let weight = match response.status().as_u16() {
+        let (began, response) = (Instant::now(), request.send().await?);
+        let status = response.status().as_u16();
+        let is_held = status >= 502 && !closes && began.elapsed() >= HELD_REFUSAL;
+        let was_held = self.was_held.swap(is_held, Relaxed);
+        if status >= 502 {
+            *self.refused.lock() = Some(response.url().clone());
+        } else if status < 300 && self.refused.lock().take_if(|it| it == response.url()).is_some() {
+            // It was only asked too early.
+            self.refusals.store(0, Relaxed);
+        }
+        let weight = match status {
             // To count this one would close the next connection, which may be the good one.
             _ if closes || response.headers().get(CONNECTION).is_some_and(|it| it == "close") => 0,
             404 | 410 => REFUSALS_A_CONNECTION,
+            502.. if is_held && was_held => REFUSALS_A_CONNECTION,
             502.. => 1,
             _ => return succeeded(response).await,
         };

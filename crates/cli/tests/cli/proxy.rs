@@ -87,15 +87,22 @@ impl Proxy {
     }
 
     /// Like a balancer of connections before two nodes. A client gets the `first` one's answers until it
-    /// has given up a connection, and then those of `node`.
-    pub fn balancing(first: fn(&str) -> Option<&'static str>, node: &str) -> Self {
+    /// has given up a connection, and then those of `node`. Like any node, the first holds a request before it refuses.
+    pub fn balancing(
+        first: impl Fn(&str) -> Option<&'static str> + Clone + Send + Sync + 'static,
+        node: &str,
+    ) -> Self {
         let (runtime, listener, port) = listen();
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let (node, has_left) = (node.to_owned(), Arc::new(AtomicBool::new(false)));
         let reply = async move |uri: Uri, headers: HeaderMap| {
             let closes = headers.get("connection").is_some_and(|it| it == "close");
             if let (false, Some(answer)) = (has_left.fetch_or(closes, SeqCst), first(uri.path())) {
-                return (StatusCode::OK, answer.into());
+                let Ok(refusal) = serde_json::from_str::<ApiError>(answer) else {
+                    return (StatusCode::OK, answer.into());
+                };
+                tokio::time::sleep(std::time::Duration::from_millis(900)).await;
+                return (StatusCode::from_u16(refusal.code.status()).unwrap(), answer.into());
             }
             let reply = http.get(format!("{node}{uri}")).send().await.unwrap();
             (reply.status(), reply.bytes().await.unwrap())

@@ -207,6 +207,36 @@ fn an_old_block_is_linked_though_every_other_request_goes_to_a_node_that_is_cut_
     });
 }
 
+#[test]
+fn a_connection_to_a_node_that_is_cut_off_is_given_up_after_three_requests() {
+    static ASKED: AtomicUsize = AtomicUsize::new(0);
+    let wallet = Wallet::new();
+    let cut_off = |_: &str| {
+        ASKED.fetch_add(1, Relaxed);
+        Some(r#"{"code":"not_yet_available","message":"cut off","retryable":true}"#)
+    };
+    let pool = Proxy::balancing(cut_off, &wallet.node.url);
+    let client = VerifyingClient::new(nodes(&[&pool]), wallet.founded.genesis());
+    run(client.with_retry_timeout(Duration::from_mins(5)).account(&wallet.key.address())).unwrap();
+    assert_eq!(ASKED.load(Relaxed), 4);
+}
+
+#[test]
+fn a_client_that_waits_for_each_answer_keeps_its_connection() {
+    static ASKED: AtomicUsize = AtomicUsize::new(0);
+    let early = r#"{"code":"not_yet_available","message":"too early","retryable":true}"#;
+    let other = Proxy::inventing(|_| None);
+    let pool =
+        Proxy::balancing(move |_| Some([early, ""][ASKED.fetch_add(1, Relaxed) % 2]), &other.url);
+    let client = Client::new(&pool.url).unwrap();
+    run(async {
+        for _ in 0..9 {
+            client.ready().await.unwrap_err();
+            client.ready().await.unwrap();
+        }
+    });
+}
+
 /// All these blocks are dated long ago.
 #[test]
 fn a_node_is_blamed_for_an_old_answer_only_if_another_has_a_newer_one() {
