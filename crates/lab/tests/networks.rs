@@ -1,7 +1,7 @@
 //! Real `kestrel` processes under load, through the scenarios in `scenarios/tests`.
 //!
 //! A scenario passes only if its waits end, every valid transfer becomes final, and every answer,
-//! vote, block and state root agrees with the lab's own replay. None that passes limits a time.
+//! vote, block and state root agrees with the lab's own replay. None of them limits a time.
 #![expect(clippy::unwrap_used, reason = "all of this is a test")]
 
 use std::{
@@ -129,9 +129,10 @@ fn the_blocks_of_a_burst_grow_by_steps_while_a_validator_is_incomplete() {
 
 /// A known issue.
 #[test]
-#[should_panic(expected = "FAILED: finality_p50_ms is")]
+#[should_panic(expected = "payments wait")]
 fn lost_packets_delay_no_payments_without_udp_and_bbr() {
-    run("lossy-tcp");
+    let median = run("lossy-tcp").report["windows"][0]["finality_ms"]["p50"].as_f64().unwrap();
+    assert!(median < 3000.0, "payments wait {median} ms");
 }
 
 #[test]

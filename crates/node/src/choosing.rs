@@ -148,7 +148,10 @@ impl Choosing<'_> {
                 (keys(&candidates), candidates)
             })
             .await;
-            self.has_more.store(candidates.len() == most, Relaxed);
+            // A link that allows none shows nothing of the mempool.
+            if most > 0 {
+                self.has_more.store(candidates.len() == most, Relaxed);
+            }
             let has_more = room > 0 && candidates.len() == most;
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {

@@ -14,7 +14,7 @@ const FREE: usize = 90;
 const SAMPLES: usize = 45;
 /// So many blocks in a row that leave nothing behind are the end of a backlog. With fewer, a load that has
 /// risen would never become the usual one.
-const CALM: usize = SAMPLES / 3 + 1;
+pub(crate) const CALM: usize = SAMPLES / 3 + 1;
 pub(super) const LEAST_FLOOR: usize = 500;
 
 /// Why a block holds no more, by its leader's word.
@@ -74,6 +74,16 @@ impl Holding {
             _ if self.free + 1 == FREE || is_gone => (0, 0),
             held => (held, self.free + 1),
         };
+    }
+
+    /// Whether blocks are being held by what only a few have shown of the load.
+    pub fn lacks_samples(&self) -> bool {
+        self.held > 0 && self.loads.len() + CALM <= SAMPLES
+    }
+
+    /// Learns from a block that is older than all the others.
+    pub fn recall(&mut self, transfers: usize) {
+        self.loads.push_back(transfers);
     }
 
     /// The most transfers for a block that is begun now, if the least wish is `wish`.

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use super::channel::Outlet;
 use crate::{
     pacing::{
-        holding::{Ending, Holding},
+        holding::{CALM, Ending, Holding},
         wish::Wish,
     },
     params::{SLOW_TICK, Timing},
@@ -76,6 +76,19 @@ impl Wishes {
         let said = self.endings.lock().get(roster.leader(round)).copied();
         let ending = said.filter(|(of, _)| *of == round).map_or(Ending::Drained, |(_, it)| it);
         self.record(roster, transfers, ending);
+    }
+
+    /// Behind the backlog of a restart no block shows the usual load. So the blocks up to the `tip` of the
+    /// start are read, should they be needed.
+    pub async fn recall(&self, tip: u64, transfers_in: impl AsyncFn(u64) -> Option<usize>) {
+        while !self.holding.lock().lacks_samples() {
+            sleep(SLOW_TICK).await;
+        }
+        for height in (1..=tip).rev().take(CALM) {
+            if let Some(transfers) = transfers_in(height).await {
+                self.holding.lock().recall(transfers);
+            }
+        }
     }
 
     fn record(&self, Roster { set, .. }: &Roster, transfers: usize, ending: Ending) {

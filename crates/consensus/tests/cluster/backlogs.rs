@@ -32,3 +32,25 @@ async fn blocks_shrink_until_a_slow_validator_votes_and_grow_again_though_it_sti
 async fn a_complete_validator_that_is_late_gets_smaller_blocks_too() {
     overloaded().all_vote([3]).await;
 }
+
+#[tokio::test]
+async fn leaders_that_restart_behind_a_backlog_still_know_the_usual_load() {
+    const USUAL: usize = 3000;
+    let mut network = Network::new(4, 0, 1000);
+    let offer = |network: &Network, load| {
+        (0..3).for_each(|node| network.behaviour(node).transfers.store(load, SeqCst));
+    };
+    offer(&network, USUAL);
+    network.start(0..3);
+    let usual =
+        |log: &Log| log.finals.values().filter(|it| it.0.transfers().len() == USUAL).count();
+    network.until("a usual load", |log| usual(log) >= 16).await;
+    network.kill(0..3).await;
+
+    offer(&network, MAX_TRANSFERS);
+    network.behaviour(3).passes.store(true, SeqCst);
+    network.behaviour(3).executes_at_most.store(1000, SeqCst);
+    network.start(0..4);
+    network.handle(3).set_filling(true);
+    network.until("a block at the floor", |log| log.limits.contains(&(USUAL * 5 / 4))).await;
+}
