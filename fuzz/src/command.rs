@@ -1,14 +1,12 @@
 //! What the command reads from its user. It is no library, so its files are compiled here again.
 
 #[allow(dead_code)]
-#[path = "../../crates/cli/src/send/files.rs"]
-mod files;
-#[allow(dead_code)]
-#[path = "../../crates/cli/src/send/record.rs"]
-mod record;
-#[allow(dead_code)]
-#[path = "../../crates/cli/src/send/saved.rs"]
-mod saved;
+#[path = "../../crates/cli/src/send"]
+mod send {
+    pub mod files;
+    pub mod record;
+    pub mod saved;
+}
 #[path = "../../crates/cli/src"]
 mod cli {
     pub mod table;
@@ -16,6 +14,7 @@ mod cli {
 #[path = "../../crates/cli/src/trust_digest.rs"]
 mod trust_digest;
 
+use self::send::{files, record};
 use std::{env, fs, path::PathBuf};
 
 use kestrel_ledger::Trust;
