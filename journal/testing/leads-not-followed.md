@@ -36,6 +36,7 @@ These are older. A later pass explains none of them.
 ## May cost time
 
 - `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
+- `kestrel validator remove` still counts a validator that has just passed `safe-to-stop`, so a removal and a stop together may halt the chain. This was read, and not run.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.
 - How fast a closed port shows in the margin of 300 validators [was not measured](../operating/bug-margin-could-be-wrong.md).
 - The store logs no warning of write errors that it survives.
