@@ -11,8 +11,6 @@ const ANSWERS_A_PLACE = 32;
 const REFUSED_MS = 500;
 /** If requests wait so long for a place, more calls at once would only make each one slower. */
 const CROWDED_MS = 2000;
-const QUICK_MS = 600;
-const STAYS_QUICK_MS = 2400;
 
 export class Gate {
   #open = 0;
@@ -20,18 +18,12 @@ export class Gate {
   /** Until an answer shows otherwise. */
   #isProxy = true;
   #crowdedUntil = 0;
-  #quickUntil = 0;
   /** The lines take turns. Each request has the height that it waits for. */
   readonly #lines = new Map<string, Map<() => void, number>>();
 
   /** Whether the URL answers, and yet requests wait long for it. */
   get isCrowded(): boolean {
     return performance.now() < this.#crowdedUntil;
-  }
-
-  /** Whether the URL has lately given a quick answer. */
-  get isQuick(): boolean {
-    return performance.now() < this.#quickUntil;
   }
 
   /** Makes a request in its turn in a `line`, where the lowest `height` goes first. It fails if the signal ends the wait. */
@@ -49,8 +41,6 @@ export class Gate {
       const reply = await request();
       // Proxies name themselves, and a node does not.
       const { ok, status, headers } = reply[0];
-      if (ok && performance.now() - began - waited < QUICK_MS)
-        this.#quickUntil = performance.now() + STAYS_QUICK_MS;
       if (ok) this.#isProxy = headers.has("server");
       // A node's own refusals are JSON.
       const isRefused =

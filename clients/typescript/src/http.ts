@@ -17,8 +17,6 @@ const REFUSALS_A_CONNECTION = 8;
 /** So it is after two in a row that each took so long, as at a node that waits to be in touch. */
 const HELD_REFUSAL_MS = 500;
 const FOLLOW_UP_TRIES = 4;
-/** A little longer than a node holds a request for a coming height. */
-const OVERTAKEN_MS = 1200;
 const ATTEMPT_MS = 10_000;
 /** Once no byte of a block has come in such a part of an attempt, the next node is asked beside it. */
 const QUIET_MS = 2000;
@@ -208,13 +206,12 @@ class Download {
       // A node holds a request for a height that is still to come, so those must not stand before all others.
       const line = `${url.match(/\/v1\/\w+|min_height/g)}`;
       const height = Number(url.match(/min_height=(\d+)/)?.[1] ?? 0);
-      const isSmall = (body?.length ?? 0) < 1024 && !url.includes("/v1/poll");
       const request = () =>
         gate.pass(
           line,
           signal,
           async () => {
-            const response = await (isSmall ? pastHung(send, gate, url, init) : send(url, init));
+            const response = await send(url, init);
             return [response, await read(response, signal, onProgress)] as const;
           },
           height,
@@ -238,26 +235,6 @@ class Download {
       throw new ApiError("unreachable", `${(error as Error).cause ?? error}`, true);
     }
   }
-}
-
-/** Begins a small request anew if others overtake it, since a balancer may have given it to a node that hangs. */
-async function pastHung(send: typeof fetch, gate: Gate, url: string, init: RequestInit) {
-  for (let tries = 1; tries < FOLLOW_UP_TRIES; tries++) {
-    const own = new AbortController();
-    init.signal!.throwIfAborted();
-    const abort = () => own.abort();
-    init.signal!.addEventListener("abort", abort);
-    const timer = setTimeout(() => gate.isQuick && abort(), OVERTAKEN_MS);
-    try {
-      return await send(url, { ...init, signal: own.signal });
-    } catch (error) {
-      if (!own.signal.aborted) throw error;
-    } finally {
-      clearTimeout(timer);
-      init.signal!.removeEventListener("abort", abort);
-    }
-  }
-  return send(url, init);
 }
 
 async function read(
