@@ -137,20 +137,9 @@ impl<const N: usize> Header<N> {
                 && !cell.iter().any(u8::is_ascii_alphabetic)
         };
         let has_amount = self.columns.get(1).and_then(|it| cells.get(*it)).is_some_and(is_amount);
-        (has_address(line) && !is_prose(&cells) && cells.len() >= self.width.min(2))
+        (has_address(line) && cells.len() >= self.width.min(2))
             || (has_amount && cells.len() >= self.width)
     }
-}
-
-/// Whether words lead up to each address, and nothing else could be an amount.
-fn is_prose(cells: &[&[u8]]) -> bool {
-    cells.iter().all(|cell| {
-        let mut words = cell.trim_ascii().split(|it| *it == b' ').enumerate();
-        words.all(|(place, word)| match has_address(word) {
-            true => place > 0 && word.iter().all(u8::is_ascii_alphanumeric),
-            false => !word.iter().any(u8::is_ascii_digit),
-        })
-    })
 }
 
 fn has_address(line: &[u8]) -> bool {

@@ -8,8 +8,8 @@ use anyhow::{Result, bail};
 use super::rows::Row;
 
 /// A column with such a word in its name holds text.
-const TEXTS: [&str; 10] =
-    ["note", "memo", "comment", "remark", "descr", "reason", "purpose", "name", "date", "currency"];
+const TEXTS: [&str; 8] =
+    ["note", "memo", "comment", "remark", "descr", "reason", "purpose", "name"];
 
 /// Short words after a number that are no currency.
 const UNITS: &str = "% \" ' - / + h hr min d day wk km kg pc x of st nd rd th jan feb mar apr may jun jul aug sep oct nov dec";
@@ -24,13 +24,20 @@ struct Column {
     /// By its name, or in some row.
     has_words: bool,
     has_gaps: bool,
+    is_currency: bool,
 }
 
 impl Column {
     fn named(name: &str) -> Self {
         let name = name.to_lowercase();
         let has_words = name.is_empty() || TEXTS.iter().any(|it| name.contains(it));
-        Self { has_words, ..Self::default() }
+        let has = |word| name.split(|it: char| !it.is_alphabetic()).any(|it| it == word);
+        let is_currency = name == "currency";
+        Self {
+            has_words: has_words || has("date") || has("currency"),
+            is_currency,
+            ..Self::default()
+        }
     }
 
     fn note(&mut self, cell: &str) {
@@ -96,6 +103,8 @@ impl Commas {
         self.has_other_length_after |=
             next.len() != 3 || !next.bytes().all(|it| it.is_ascii_digit());
         mark(&mut self.thousands, is_cut);
+        mark(&mut self.priced, self.after.is_currency && is_decimal);
+        mark(&mut self.priced, self.before.is_currency && digits_after(row, amount - 1).is_some());
         mark(&mut self.decimals, is_number(next) && is_decimal);
         mark(&mut self.tail, amount > 0 && has_thousands(row, amount - 1));
         mark(&mut self.decimal_tail, amount > 0 && has_decimals(row, amount - 1));
@@ -182,7 +191,7 @@ fn names_currency(field: &[u8]) -> bool {
 
 /// As `EUR`, `(sek)`, `$`, `.-` and `euros` are.
 fn is_currency(word: &str) -> bool {
-    let word = word.trim_matches(['(', ')']).to_lowercase();
+    let word = word.trim_matches(['(', ')']).trim_end_matches('.').to_lowercase();
     let is_short = word.chars().count() <= 3 && !word.contains(|it: char| it.is_ascii_digit());
     let is_in =
         |list: &str| list.split(' ').any(|it| it == word || it == word.trim_end_matches('s'));

@@ -50,6 +50,7 @@ fn forms_that_spreadsheets_save_give_the_same_amounts_with_their_lines() {
 fn whatever_could_be_misread_is_refused_with_its_line() {
     for (text, cause) in [
         ("n,address,amount\n\",@,1\r\",@,2\n", "is never closed"),
+        ("address,amount,note\n@,7,\"a\nBob @,ten,b\"\n", "takes in line 3"),
         ("@,7\n", "must name the columns"),
         ("@,7\naddress,amount\n@,5\n", "line 1: a row is above"),
         ("address,amount,Amount\n@,7,5\n", "line 1: two columns"),
@@ -107,6 +108,9 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,amount,note\n@,1,5k\n",
         "address,amount,note\n@,12,5000\n",
         "address,amount,x\n@,12,5000 EUR\n",
+        "address,currency,amount\n@,12,5000\n",
+        "address,amount,currency\n@,12,50 USDT\n",
+        "address,amount,note\n@,12,50 EUR.\n",
         "address,amount,note\n@,12,50 rupees\n",
         "address,amount,x\n@,1,500.-\n",
         "address,amount,hours\n@,1,500\n@,900,40\n",
@@ -145,8 +149,8 @@ fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
         "address,id,amount\n@,E12,750\n@,May 12,1500\n",
         "address,amount,note\n@,750,40 hrs\n@,1500,12/05/2024\n",
         "address,amount,phone\n@,750,555-123-4567\n@,1500,555-222-3333\n",
+        "address,amount,mandate\n@,750,12\n@,1500,13\n",
         "address,amount,bonus\n@,750,2000\n@,1500,\n",
-        "address,amount,note\n@,750,\"May\nreplaces @, lost key\"\n@,1500,\n",
         "address,id,amount\n@,1,750\n@,2,1500\n",
         "address,amount,x\n@,750,\"c/o Bob\nMain St, 12, Berlin\"\n@,1500,\n",
         "address,amount,id\n@,750,101\n@,1500,102\n",

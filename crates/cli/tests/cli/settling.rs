@@ -224,7 +224,7 @@ fn a_payments_own_set_is_believed_only_if_it_leads_to_the_checkpoint() {
     tips.iter().for_each(|tip| scene.show(tip));
     scene.reply(HANDOVERS, json!({"handovers": []}));
     let _liar = scene.serve();
-    is_refused(&scene.shell, "--once invoice", "does not verify");
+    is_refused(&scene.shell, "--once invoice", "no headers link");
 }
 
 #[test]
