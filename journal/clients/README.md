@@ -96,7 +96,7 @@
 - [`send --once` paid twice through a symbolic link](bug-paid-twice-through-a-link.md). When a payment had lost its nonce, the command replaced the link and not the file.
 - [Parked payments kept out the one that funds them](bug-parked-payments-kept-their-places.md). Calls of the TypeScript client keep their places at a crowded proxy only while some call ends now and then.
 - [A proxy's password was printed](bug-password-in-warnings.md). With a URL such as `https://bob:secret@host`, warnings and errors showed the password.
-- [One paused node behind a balancer timed out most payments](bug-paused-node-behind-a-balancer.md). Through nginx with one of three nodes paused, 81 of 100 payments of the TypeScript client timed out.
+- [One paused node behind a balancer times out most payments](bug-paused-node-behind-a-balancer.md). Through nginx with one of three nodes paused, 81 of 100 payments of the TypeScript client timed out.
 - [One old answer left a payment that nobody could settle](bug-payment-on-an-old-nonce.md). A payment could be signed on an answer of any age, if no other node had a newer one just then.
 - [An open payment could not be settled once its set had expired](bug-payment-outlived-its-set.md). Both clients now prove a payment's block by the headers from the newest set, so a payment of any age is settled from today's checkpoint.
 - [A payment that waited longer than the history could not be proven](bug-payment-that-outwaited-the-history.md). Both clients gave up at the first block that was gone, although a later block held the payment.

@@ -11,3 +11,6 @@
 **Cost.** One more block at each start. Books of an earlier program have no hash until their next block.
 
 **Test.** `no start goes on from books whose last block the chain has abandoned`, in `clients/typescript/test/books.test.ts`.
+
+**Two gaps,** which another tester (a model) found. The search for a new address took each block alone, and so credited abandoned ones from a stale node. Each must now lead to the books' hash, which doubles the search's downloads.
+And the earlier program moves the height but not the hash, so after a rollback no start went on. The hash now has a height of its own. The next two tests show these.
