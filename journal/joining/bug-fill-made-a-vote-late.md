@@ -1,7 +1,7 @@
 # The fill's window grew into a queue at one peer, and made a vote late
 
 **As the fill reached a gigabit, its window opened to 24 MB where the path held 9, and one vote took up to 1.1 s.** The window now reaches a new
-height only while it is used, and while chunks wait little longer than before. In three short joins its peak was then 10 to 14 MB.
+height only while it is used, and while its chunks wait in no queue at their peer. In three short joins its peak was then 11 to 16 MB. **Where packets are lost, it opens more slowly.**
 
 **How it showed.** [Two benchmarks at the real size](../runs/joins-of-the-faster-node.md#a-slow-vote-as-the-fill-reaches-its-speed) were on duty after 9.0 and 11.3 s, against 3.
 A smaller join has the same slow vote in most runs: 400 million computed accounts, 6,000 to 12,000 transfers a second, and all nodes on seven cores of a busy machine.
@@ -33,8 +33,12 @@ Each column has three joins of 15 s at 10,000 transfers a second, on development
 | Cold query at p99, ms | 141, 147, 151 | 137, 111, 104 | 105, 100, 103 |
 | Fetched in 15 s, MB | 606, 951, 858 | 859, 843, 1,044 | 1,014, 1,042, 987 |
 
-**The cost.** None showed here. On 10 Gbit/s the window may take longer to open, which was not measured.
+**That form starved a lossy link.** With 3% of packets lost, a fill of 25 s made 11.6 MB a second, against 55.7 before. The waits of chunks vary so much there that they were mostly above their least.
+So the first bound now holds only if the last probe of the chunk's own peer waited over 15 ms too. Three more joins on the clean link then had windows of up to 13.5, 16.1 and 11.3 MB, queues of up to 42, 43 and 45 ms, and no vote of over 360 ms while filling.
+
+**The cost.** The lossy fill now made 30.4 MB a second, in one run. Its window reached the same 25 MB, about 6 s later. Two pairs that shared their cores made 6.6 and 7.3, against 10.9 and 14.9 before.
+So such a fill's first 25 s bring about half as much. A whole lossy fill, and one on 10 Gbit/s, were not measured.
 
 **What we left.** Step 3 stays: without that rule a thin link's queue would stay long. So other traffic that keeps a queue of over 50 ms still slows witnesses.
 
-**The tests** are `the_window_does_not_grow_into_a_queue_at_one_peer`, with a planted bug, and `a_peer_that_is_always_slow_does_not_keep_the_window_shut`.
+**The tests** are `the_window_does_not_grow_into_a_queue_at_one_peer`, with a planted bug, and two beside it in which slow peers and lost packets must not keep the window shut.

@@ -94,6 +94,7 @@ No message changes. Relays on an earlier build pass on everything.
   under a high load it would never pay its debt off. Debts also differ from node to node. And the leader could send valid transfers of its own, which no rule tells from load.
 - **The block after a failed turn holds the load of both,** and is sent at once. In `split-slices.toml`, which had once taken 77 s, the two slices fail most of that leader's turns, and the next block had up to 32,000 transfers. Three of the four slowest votes after
   duty were on those. In one run of the unfixed `c242aed4`, with 5 million accounts, they took up to 671 ms and duty 5.95 s, so we did not reproduce that miss.
+  As written, one run of `b58fc4c0` on seven busy cores was on duty after 3.8 s. **It still failed:** one vote of 99, on such a block, took 1.1 s.
 
 ## The tests
 

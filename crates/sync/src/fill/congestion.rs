@@ -9,9 +9,9 @@
 //!   not do, since it also waits for lost packets and for its connection's congestion window.
 //!   A chunk takes up the bytes that it is expected to have, and is split if those are too many.
 //!   A queue that others keep full still leaves the fill [`LEAST_SHARE`] of what arrives.
-//! - **Other limits on the way.** Chunks that wait at one peer's link, disk or connection show in no median of probes,
-//!   and flood this node's link once that limit gives way. So the window reaches a new height only while chunks
-//!   wait little longer than they did before. A wait that stays, as for lost packets, becomes the usual one.
+//! - **A peer's link.** A queue there shows in no median of probes, and moves to this node's link once others serve
+//!   too. So a chunk takes the window to no new height if it waited longer than usual, and its peer's probe did too.
+//!   Lost packets delay only the chunk.
 //! - **Cores and disk.** Chunks that have come take turns in the fill's [`Job`]. No more are asked
 //!   for while too many are waiting for theirs.
 
@@ -52,6 +52,8 @@ pub(super) struct Congestion {
     wait: Duration,
     /// The least of that, which creeps up, and as of when.
     usual_wait: Option<(Duration, Instant)>,
+    /// Whether the last chunk waited in a queue on its own path.
+    piles_up: bool,
     queued: VecDeque<Duration>,
     next_send: Option<Instant>,
     next_probe: Option<Instant>,
@@ -75,6 +77,7 @@ impl Congestion {
             latency: FIRST_LATENCY,
             wait: FIRST_LATENCY,
             usual_wait: None,
+            piles_up: false,
             queued: VecDeque::new(),
             next_send: None,
             next_probe: None,
@@ -162,11 +165,13 @@ impl Congestion {
         self.queued.push_back(queued);
     }
 
-    /// A chunk took so much longer than its peer's best round trip.
-    pub fn waited(&mut self, now: Instant, wait: Duration) {
+    /// A chunk took so much longer than its peer's best round trip, and that peer's last probe was so long `queued`.
+    pub fn waited(&mut self, now: Instant, wait: Duration, queued: Duration) {
         self.wait = (7 * self.wait + wait.min(self.patience())) / 8;
         let crept = |(usual, at): (Duration, Instant)| usual + (now - at).mul_f64(USUAL_WAIT_GROWS);
-        self.usual_wait = Some((self.usual_wait.map_or(self.wait, crept).min(self.wait), now));
+        let usual = self.usual_wait.map_or(self.wait, crept).min(self.wait);
+        self.usual_wait = Some((usual, now));
+        self.piles_up = (self.wait - usual).min(queued) > TARGET_QUEUE;
     }
 
     /// A chunk came after `latency`. It was `expected` to have so many bytes, and had `bytes`.
@@ -194,8 +199,7 @@ impl Congestion {
 
     /// A window that is unused, or whose chunks wait elsewhere, has shown nothing of this link.
     fn ceiling(&self) -> f64 {
-        let piles_up = self.usual_wait.is_some_and(|(usual, _)| self.wait > usual + TARGET_QUEUE);
-        let tried = self.last_full.filter(|_| !piles_up).map_or(0.0, |(_, bytes)| bytes);
+        let tried = self.last_full.filter(|_| !self.piles_up).map_or(0.0, |(_, bytes)| bytes);
         (tried / FULL).clamp(self.largest_window, MAX_WINDOW)
     }
 
