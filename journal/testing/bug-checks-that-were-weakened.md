@@ -16,5 +16,4 @@ A review of the code listed twenty checks that were loosened between `385e602` a
 | The lab computed no roots beside the filler, so nothing checked them independently at the real size | With `watch.last_root` it hashes the whole replayed state once, for the last block. `scenarios/tests/computed.toml` does so in the gate. A trie of the top hashes, updated in every block, was not built: it would need the same first pass, and a wrong account stays in every later root unless a later block puts it right. The lab shares the trie's hashing with the node, but not its store, its witnesses or its ledger |
 | `power-cut-and-rot` waits before its audit, and so hid the known gap in P7 | The wait stays: without it the run broke P7 in only 3 of 32 tries. `a_node_does_not_say_complete_over_rot_that_it_has_not_read` shows the gap every time, as an expected failure. No fix is possible, since a sector can rot between the last read and the reply |
 | Two tests demanded that a validator stay on duty with an archive that refuses some blocks | The node [is meant to stop](../consensus/bug-old-block-holds-back-the-next-epoch.md#what-remains), as P35 says of a full disk. That it ends is a known issue, with an expected failure |
-
-Six scenarios still lower the limit on blocks, and so hide a slow join behind a backlog.
+| Six scenarios lowered the limit on blocks, and so hid a slow join behind a backlog | [They have the default again](../joining/bug-backlog-kept-a-joiner-off-duty.md) |

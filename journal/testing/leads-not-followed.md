@@ -22,7 +22,9 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | With the exchange guide's renewed checkpoint, TypeScript's `accounts` failed 8 times at a named height that was seconds old, with "older than the checkpoint" | One tester's record, before the fixes of trust |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
 | With the seeds 101 and 102 of the drawn disaster, a paused node vanished with no line in its log | Both within seconds of the end of the shell that had started them. Each passed twice later |
-| A wiped standby in a half upgraded network took 20 s to become ready | Not followed up |
+| Four validators under load made no block after the 32nd, before any fault | One control of `restarted_leaders_hold_blocks.py`, which kept no logs. The host was overloaded at times, and 23 more runs did not repeat it |
+| Beside a complete liar that dripped its data, nodes sat at 42% for 200 s, and did not roll from their backups | Once. Two other rebuilds took about 100 s on shared cores, and one halted the chain for 93 s |
+| On a host that had run out of threads, two starts ended with tokio's panic "Cannot drop a runtime" | The others named the cause |
 
 These are older. A later pass explains none of them.
 
@@ -35,6 +37,8 @@ These are older. A later pass explains none of them.
 
 ## May cost time
 
+- A blank standby begins its fill only after 20 s, probably since `node/src/duty.rs` waits for votes that it never casts.
+- Among 300, a round of probes of state ports takes 150 s. Two validators that are cut off from each other only there might both pass a gate.
 - `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
 - `kestrel validator remove` still counts a validator that has just passed `safe-to-stop`, so a removal and a stop together may halt the chain. This was read, and not run.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.
@@ -54,8 +58,7 @@ These are older. A later pass explains none of them.
 - **The core:** protocol 1 with empty accounts, XFS, a file system without birth times, a whole disk that fails its reads for a while, and sets of over 20 under damage.
 - **Failovers** in sets of over four, or from a primary on `441817a2` to a standby of this build.
 - **Operation:** real systemd, Docker and Kubernetes, and the alert rules in Prometheus.
-- **The last check of a record against the promises** left out P9 to P11, P22, P37, P38 and P41 to P46. Of the manual's other statements, it left out most of those on
-  rolls and scrubs, the ports' limits, HTTP/2, browsers, load balancers, backups, the recipes for disasters and upgrades.
+- **The last check of a record against the promises** left out P33 and P45, and P4 but for power cuts. It checked P9 to P11 and P38 to P46 only in part, or at a smaller size, and about half of the manual's other statements.
 
 ## Causes that a review expects to breed more bugs
 
@@ -63,11 +66,6 @@ These are older. A later pass explains none of them.
 - **Work done ahead shares one slot with the real work:** `Relay::coming` and the mempool's round. Each was safe while "ahead" meant the next view of the same epoch.
 - **Constants hide whole paths from small runs:** `SPARSE_CELL_DEPTH`, `MANY_TRANSFERS` and `RECENT_BLOCKS`.
 - **Tests check overflow and `debug_assert`, and a release does neither.**
-
-## From the last fixes
-
-All were read, and not run.
-
 
 ## From the limits and the clients' fixes
 

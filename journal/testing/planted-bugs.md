@@ -76,7 +76,7 @@ All 349 were planted at `c8a741eb`, in three streams at low priority on a busy m
 
 | Bug | Outcome | Cause, and what we did |
 |---|---|---|
-| `answer-before-catching-up`, `stale-after-partition` | Did not compile | An import had left their file. They now name the type in full |
+| `answer-before-catching-up`, `stale-after-partition` | Did not compile | An import had left their file. They now name the type in full, and are caught |
 | `block-one-is-enough` | Survived | The test's gap of 8 blocks lay within the newest 12, which we think peers give whatever their history. With a gap of 24 it is caught |
 | `liars-take-turns` | Survived | The test's liars offered no old blocks, and so were asked last anyway. They now offer all, and it is caught |
 | `lost-handovers-blank-the-disk` | Survived | A node now starts from its own checkpoint, so losing the handovers no longer reached that code. The test deletes the checkpoint too, and it is caught |
