@@ -9,3 +9,9 @@
 **Cost.** Votes that cannot be read for half a second, in the first start after an upgrade, make the disk blank until it has voted again.
 
 **Test.** `a_disk_that_has_voted_and_shows_neither_a_key_nor_a_vote_counts_as_lost` fails without the fix.
+
+## What the fix broke
+
+An independent tester (a model) restored four validators with `--abandon-above` of `441817a2`, and upgraded them before they had voted. All counted as lost, and the chain stayed halted.
+That restore leaves a mark of a round, no vote and no key, just as a deleted log does. We keep the fix, since the fork was worse, and the changelog says to let such a chain make a block first.
+The expected failure is `a_home_that_an_earlier_release_restored_as_the_whole_chain_has_lost_no_vote`.

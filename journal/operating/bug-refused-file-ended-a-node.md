@@ -15,3 +15,5 @@ The wait is not in the layer of the disk itself, since the probe of the device a
 and to run that in the same process would be a restart by another name. The expected failure is `a_validator_outlasts_a_disk_whose_syncs_fail`.
 
 **Test.** `a_validator_outlasts_a_disk_that_refuses_new_files` fails without the fix.
+
+**A gap in the first fix.** An independent tester (a model) failed renamings too, and the validator ended within 5 s. The log of votes now tries those again as well. The test is `a_validator_outlasts_a_disk_that_refuses_new_names_too`.

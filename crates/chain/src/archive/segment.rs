@@ -194,8 +194,11 @@ impl<'a> Segment<'a> {
             let named = Vec::from_iter(used.iter().filter_map(|it| table.slot(*it)));
             let (unnamed, is_all) = self.records_between(&named);
             doubtful.retain(|height| {
-                let offset = table.slot(*height).map(|slot| slot.offset);
-                !is_all || unnamed.iter().any(|it| it.0 == *height || Some(it.1.start) == offset)
+                let offset = self.slot(*height).map(|slot| slot.offset);
+                let was_cut_off = offset.is_some() && offset == self.size();
+                !is_all
+                    || was_cut_off
+                    || unnamed.iter().any(|it| it.0 == *height || Some(it.1.start) == offset)
             });
         }
         used.retain(|it| *it > top);

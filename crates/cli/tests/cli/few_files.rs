@@ -118,3 +118,14 @@ fn outlasts(fault: &str) {
     drop(three);
     await_blocks();
 }
+
+#[test]
+fn a_validator_outlasts_a_disk_that_refuses_new_names_too() {
+    const RENAME: &str = r#"
+        #include <stdio.h>
+        int rename(const char *from, const char *to) {
+            if (!access("shortage", F_OK)) return errno = EIO, -1;
+            return renameat(-100, from, -100, to);
+        }"#;
+    outlasts(&(SHORTAGE.replace("ENFILE", "EIO") + RENAME));
+}

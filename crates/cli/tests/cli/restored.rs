@@ -400,6 +400,19 @@ fn a_disk_that_has_voted_and_shows_neither_a_key_nor_a_vote_counts_as_lost() {
     assert!(start_says_restored(&shell, 3));
 }
 
+/// Expected to fail: see `docs/known-issues.md`. An earlier release named no key.
+#[test]
+#[should_panic(expected = "it counts as lost")]
+fn a_home_that_an_earlier_release_restored_as_the_whole_chain_has_lost_no_vote() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    let chain = kestrel_chain::BlockFolder::open(&shell.path("net/node3/data/chain")).unwrap();
+    let (last, votes) = (chain.certificate(chain.height()), shell.path("net/node3/data/consensus"));
+    in_homes(&shell, [3], "rm -r data/*/key-* data/consensus/votes.* data/consensus/marks");
+    kestrel_consensus::mark_last_vote(&votes, last.as_ref()).unwrap();
+    assert!(!start_says_restored(&shell, 3), "it counts as lost");
+}
+
 /// The steps are those of such a start, in their order. Node 0 gets no further than the first.
 #[test]
 fn a_start_with_a_wrong_key_costs_nothing_wherever_it_is_killed() {

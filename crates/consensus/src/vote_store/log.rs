@@ -49,10 +49,9 @@ impl Log {
         let log = log
             .write(record)
             .inspect_err(|_| drafts.iter().for_each(|it| drop(disk.remove(it))))?;
-        drafts
-            .iter()
-            .zip(COPIES)
-            .try_for_each(|(draft, copy)| disk.rename(draft, &name(generation, copy)))?;
+        drafts.iter().zip(COPIES).try_for_each(|(draft, copy)| {
+            kestrel_disk::through_an_outage(|| disk.rename(draft, &name(generation, copy)))
+        })?;
         disk.sync()?;
         create(&log.end())?;
         // A file whose inode is unreadable cannot be deleted, and does no harm.
@@ -63,7 +62,9 @@ impl Log {
     /// Durable in both files on return.
     pub fn append(self, disk: &dyn Disk, record: &[u8]) -> io::Result<Self> {
         let (before, log) = (self.end(), self.write(record)?);
-        disk.rename(&before, &log.end()).or_else(|_| disk.create(&log.end()).map(drop))?;
+        kestrel_disk::through_an_outage(|| {
+            disk.rename(&before, &log.end()).or_else(|_| disk.create(&log.end()).map(drop))
+        })?;
         Ok(log)
     }
 

@@ -149,8 +149,7 @@ fn a_backup_fails_while_the_newest_blocks_cannot_be_read() {
 fn rot_in_the_slots_of_blocks_fails_a_backup_only_if_they_may_have_been_used() {
     let (shell, _, top) = halted_chain();
     let rot = |file, first_slot: u64, bytes: &[u8]| {
-        let file = fs::File::options().write(true).open(shell.path(file)).unwrap();
-        file.write_all_at(bytes, 16 * first_slot).unwrap();
+        open(&shell, file).write_all_at(bytes, 16 * first_slot).unwrap();
     };
     rot(BLOCKS, 512, &[0xa5; 512]);
     rot(BLOCKS, 600, &0x0101_u128.to_be_bytes());
@@ -160,6 +159,31 @@ fn rot_in_the_slots_of_blocks_fails_a_backup_only_if_they_may_have_been_used() {
     rot(BLOCKS, top, &[0xa5; 512]);
     rot(HEADERS, top, &[0; 512]);
     fails(&shell, "db backup --home net/node0 other", "damaged or cannot be read");
+}
+
+#[test]
+fn a_backup_fails_if_the_newest_block_has_been_cut_off_its_file() {
+    let (shell, _, top) = halted_chain();
+    let (file, mut slot) = (open(&shell, BLOCKS), [0; 8]);
+    file.read_exact_at(&mut slot, 16 * top).unwrap();
+    file.set_len(u64::from_be_bytes(slot) >> 8).unwrap();
+    open(&shell, HEADERS).write_all_at(&[0; 512], 16 * top).unwrap();
+    fails(&shell, BACK_UP, "damaged or cannot be read");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the backup has succeeded")]
+fn a_backup_fails_if_the_newest_slots_of_both_files_are_zeros() {
+    let (shell, kept, _) = halted_chain();
+    for file in [BLOCKS, HEADERS] {
+        open(&shell, file).write_all_at(&[0; 4096], 16 * (kept + 1)).unwrap();
+    }
+    assert!(!shell.output(BACK_UP).status.success(), "the backup has succeeded");
+}
+
+fn open(shell: &Shell, file: &str) -> fs::File {
+    fs::File::options().read(true).write(true).open(shell.path(file)).unwrap()
 }
 
 #[test]
