@@ -12,6 +12,8 @@ A telephone number or a date after the amount is no longer refused.
 **Two regressions,** which another tester (a model) found. We also let a note of several lines mention an address, and stray quotation marks then swallowed `Bob ADDRESS,ten,b` in silence. That is undone.
 And `date` matched a column named `mandate`. That tester also got `12,50 EUR.` and numbers in a column `currency` through, which are now refused, and `Jan 5,2027` before the amount, which is not.
 
+Of 66 other ways to save a small table, none was misread. One showed a third regression, now mended: a date such as `05.01.2027` after the amount was refused.
+
 **Cost.** A column that mixes small numbers with cells such as `7:30` now puts its rows in doubt. `12,3456` and an unknown, long name of a currency are still the same file as a sound one.
 
 **Tests.** `a_cut_amount_is_refused_beside_any_column_that_is_not_of_numbers`, and new cases in the tests around it.

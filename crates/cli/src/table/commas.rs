@@ -167,7 +167,7 @@ fn digits_after(row: &Row, place: usize) -> Option<usize> {
     let digits = row.fields.get(place + 1)?.iter().take_while(|it| it.is_ascii_digit()).count();
     // A date or a telephone number.
     let is_grouped = row.fields[place + 1]
-        .split(|it| b"-/".contains(it))
+        .split(|it| b"-/.".contains(it))
         .take_while(|it| !it.is_empty() && it.iter().all(u8::is_ascii_digit))
         .count()
         > 2;

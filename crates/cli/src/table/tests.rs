@@ -150,6 +150,7 @@ fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
         "address,amount,note\n@,750,40 hrs\n@,1500,12/05/2024\n",
         "address,amount,phone\n@,750,555-123-4567\n@,1500,555-222-3333\n",
         "address,amount,mandate\n@,750,12\n@,1500,13\n",
+        "address,amount,date\n@,750,05.01.2027\n@,1500,6.1.27\n",
         "address,amount,bonus\n@,750,2000\n@,1500,\n",
         "address,id,amount\n@,1,750\n@,2,1500\n",
         "address,amount,x\n@,750,\"c/o Bob\nMain St, 12, Berlin\"\n@,1500,\n",
