@@ -41,6 +41,7 @@
 - [A node that dripped handovers held a client](bug-dripped-handovers.md). Each true handover came after 9 s, and no other node was asked.
 - [An earlier release's `send` dropped the tickets](bug-earlier-release-dropped-tickets.md). After one payment by `441817a2` with the same key, `--resume TICKET` no longer knew a killed payment.
 - [An empty list of handovers kept a client on the wrong connection](bug-empty-handovers-kept-a-connection.md). Behind a balancer of connections, all 32 tries for the handovers could go to one node that was cut off.
+- [Requests whose time ended together each opened a connection](bug-ended-requests-opened-connections.md). On starved cores, one TypeScript client passed the shipped limit of 32 connections.
 - [An equal payment replaced the record of an unproven one](bug-equal-payment-took-the-record.md). The record of a payment whose outcome is unproven now gives way only to a later nonce.
 - [The guide for an exchange stopped working after two weeks](bug-expired-exchange-guide.md). Once a chain's genesis had expired, every command of the guide failed, and a payment that was unsettled across a change of the set blocked its key.
 - [An expired genesis was believed at height 0](bug-expired-genesis-at-height-0.md). The TypeScript client now checks the age of its trust for every answer about an account.

@@ -15,6 +15,8 @@ caller has named is still refused, since no other will do.
 To have the node hold a height while it is being read was rejected: a store reclaims nothing past its oldest version, so any
 stranger could have made it grow.
 
+At a named height, a client could read later and undo the transfers since. That was not built: a block of protocol 1 does not say who paid an account fee, nor whether an empty account existed.
+
 **Cost.** Such a read downloads the blocks between. `balance --no-verify` has no proven blocks, and still fails.
 
 **Test.** `a_list_that_outlasts_its_height_is_finished_at_a_later_one`, and its like in TypeScript, in which an account changes

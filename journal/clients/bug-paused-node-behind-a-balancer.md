@@ -9,5 +9,6 @@
 **The attempt.** A small request with no reply after 1.2 s was given up and repeated, if the URL had just answered another quickly. All 100 were then paid, in 24 s.
 But on busy cores, 4 of 24 runs of `proxies.test.ts` then passed the shipped limit of 32 connections, with a healthy node. A client that is itself slow cannot tell that from a node that hangs, and each
 repeat opens a connection. The bug costs only time, and a balancer's health checks or a list of URLs avoid it, so we undid the fix.
+That failure then turned out to have [another cause](bug-ended-requests-opened-connections.md) too, so the attempt may be worth a second try.
 
 **Test.** `calls get on though a proxy gives every third request to a node that hangs`, in `clients/typescript/test/slow.test.ts`, is expected to fail.

@@ -7,7 +7,7 @@ const PLACES = 12;
 const LEAST_PLACES = 2;
 /** So many answers bring back one place. */
 const ANSWERS_A_PLACE = 32;
-/** A request that a proxy has refused keeps its place for so long. */
+/** A request that a proxy has refused, or that was given up, keeps its place for so long. */
 const REFUSED_MS = 500;
 /** If requests wait so long for a place, more calls at once would only make each one slower. */
 const CROWDED_MS = 2000;
@@ -56,7 +56,7 @@ export class Gate {
         this.#open--;
         this.#admit();
       };
-      if (rests) setTimeout(leave, REFUSED_MS);
+      if (rests || signal.aborted) setTimeout(leave, REFUSED_MS);
       else leave();
     }
   }

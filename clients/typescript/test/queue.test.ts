@@ -27,3 +27,22 @@ test("a request does not wait behind all those of another line", async () => {
   await Promise.all([...new Array<string>(250).fill("held"), "payment"].map(pass));
   assert.equal(order.indexOf("payment"), 13);
 });
+
+test("requests whose time ends together do not each open a connection first", async () => {
+  const [gate, ends] = [new Gate(), Array.from({ length: 100 }, () => new AbortController())];
+  let begun = 0;
+  const requests = ends.map(({ signal }) =>
+    gate
+      .pass("any", signal, () => {
+        begun++;
+        signal.throwIfAborted();
+        return new Promise<never>((_, reject) => signal.addEventListener("abort", reject));
+      })
+      .catch(() => {}),
+  );
+  for (const [at, end] of ends.entries()) {
+    end.abort();
+    await requests[at];
+  }
+  assert.equal(begun, 12);
+});
