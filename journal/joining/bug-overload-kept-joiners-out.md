@@ -15,6 +15,7 @@ And the drain after a hold could itself pass for an overload, and bring the next
 **The runs.** `scenarios/join-overloaded.toml` offers 12,000 transfers a second to four validators on 25 Mbit/s. At `c242aed4` the joiner first voted after 62 s, and was not on duty after 330 s.
 With the fix it voted after 9 s and was on duty after 36 s. The chain carried 2,900 a second meanwhile, against 3,850. Each ran once.
 The scenario was new, and its last wait of 100 s could not drain what it had offered: that run ended with 560,000 transfers waiting. It now waits 360 s.
+With the finished rules it passed, with duty after 9.3 s. In the model of ten slow validators, three joiners behind a backlog of 260,000 were on duty within 2.3 s. That backlog did not drain, and no earlier build ran for comparison.
 
 **The cost.** While a validator has a wish, an overloaded chain can lose up to two fifths of its throughput. A liar can cause that, and can so prolong an overload at a load of over about half of what the chain carries.
 
