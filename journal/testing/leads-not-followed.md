@@ -10,6 +10,8 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | Lead | Basis | To try |
 |---|---|---|
+| If `data/chain` is missing, and not just unreadable, the copy of a violation's mark is deleted and the node starts | Seen once | Decide whether that is a wipe or a loss |
+| `send` takes a settling block on its certificate if it is above the height of the sender's account | Read | Abandon blocks, and pay beside a stale node before the new chain passes them |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
 ## Seen, and not explained
@@ -39,6 +41,10 @@ These are older. A later pass explains none of them.
 
 - A blank standby begins its fill only after 20 s, probably since `node/src/duty.rs` waits for votes that it never casts.
 - Among 300, a round of probes of state ports takes 150 s. Two validators that are cut off from each other only there might both pass a gate.
+- SIGTERM during a lasting outage of the disk took 26 to 28 s, and the unit allows 30.
+- `halt-under-load` missed its 3 s at p99 with 3.65 s, once, on shared cores. The leader's window now starts smaller.
+- Behind nginx with a paused node, one `send --once` ran for over 200 s. Beside a follower with an abandoned history, six paid files ended in doubt over `unused_at`.
+- A start with a wrong key, followed by a rollback to `441817a2`, leaves the disk blank.
 - `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
 - `kestrel validator remove` still counts a validator that has just passed `safe-to-stop`, so a removal and a stop together may halt the chain. This was read, and not run.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.

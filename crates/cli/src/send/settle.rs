@@ -82,12 +82,12 @@ impl Payer {
             let settled = self.settle_rows(saved, scope, &mut blocks).await;
             blocks.sort_unstable();
             blocks.dedup();
-            let Some(abandoned) = self.abandoned_among(&blocks).await else {
+            let Some(abandoned) = self.abandoned_among(&blocks).await.transpose() else {
                 saved.block = saved.block.max(blocks.pop());
                 return settled;
             };
-            self.client.rule_out(abandoned);
             *saved = before;
+            self.client.rule_out(abandoned?);
         }
     }
 

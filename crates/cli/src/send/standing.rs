@@ -12,7 +12,7 @@ use super::{
     saved::{Row, Saved},
     verdict::{Disputed, Verdict},
 };
-use crate::params::{AWAITED_BLOCKS, DOUBT_TIMEOUT, RETRY_TIMEOUT};
+use crate::params::{AWAITED_BLOCKS, RETRY_TIMEOUT};
 
 impl Payer {
     /// The sender's account at `height` or later, unless the chain has abandoned that height.
@@ -95,18 +95,24 @@ impl Payer {
     }
 
     /// One of these certified `blocks`, whose heights rise, that the chain is shown not to have.
-    pub(super) async fn abandoned_among(&self, blocks: &[lineage::Named]) -> Option<Digest> {
-        blocks.first()?;
-        let mut hasty = self.client.clone().with_retry_timeout(DOUBT_TIMEOUT);
-        let sender = hasty.account(&self.key.address()).await.ok()?;
+    /// It fails unless that, or the opposite, is shown.
+    pub(super) async fn abandoned_among(
+        &self,
+        blocks: &[lineage::Named],
+    ) -> Result<Option<Digest>> {
+        let Some(&(newest, _)) = blocks.last() else { return Ok(None) };
+        let sender = self.client.clone().account(&self.key.address()).await;
+        let sender = sender.context(Disputed::Block(newest))?;
         let (nodes, mut head) = (self.client.nodes().all(), (sender.height, sender.block));
-        for &block in blocks.iter().rev() {
-            if !lineage::leads_to(nodes, head, block, DOUBT_TIMEOUT).await.ok()? {
-                return Some(block.1);
+        // The chain's end is not known, so nothing speaks against a block above this answer.
+        for &block in blocks.iter().rev().filter(|it| it.0 <= sender.height) {
+            let stands = lineage::leads_to(nodes, head, block, RETRY_TIMEOUT).await;
+            if !stands.context(Disputed::Block(block.0))? {
+                return Ok(Some(block.1));
             }
             head = block;
         }
-        None
+        Ok(None)
     }
 
     /// Whether the chain still has the blocks that an earlier command's payments rest on.

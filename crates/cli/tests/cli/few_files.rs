@@ -127,5 +127,8 @@ fn a_validator_outlasts_a_disk_that_refuses_new_names_too() {
             if (!access("shortage", F_OK)) return errno = EIO, -1;
             return renameat(-100, from, -100, to);
         }"#;
-    outlasts(&(SHORTAGE.replace("ENFILE", "EIO") + RENAME));
+    // Any other file would hold the vote up before it reaches its log.
+    let ends =
+        SHORTAGE.replace("return access(", "return !__builtin_strstr(path, \".to-\") || access(");
+    outlasts(&(ends.replace("ENFILE", "EIO") + RENAME));
 }

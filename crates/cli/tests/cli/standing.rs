@@ -108,6 +108,30 @@ fn an_open_payment_is_not_settled_by_an_abandoned_block_that_a_node_still_has() 
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
 }
 
+#[test]
+fn an_abandoned_block_settles_no_payment_however_late_the_headers_come() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--record record --no-wait"));
+    wallet.shell.write("invoice", wallet.shell.json("record")["payment"].to_string());
+    wallet.chain().step();
+    let (block, first) =
+        (wallet.chain().answer("/v1/blocks/2", &[]), Arc::new(std::sync::OnceLock::new()));
+    replace_the_payment(&wallet);
+    let asked = Arc::new(AtomicUsize::new(0));
+    let pool = wallet.another_node(move |path, _| {
+        if path.contains("/headers/")
+            && first.get_or_init(std::time::Instant::now).elapsed().as_secs() < 6
+        {
+            return serde_json::to_vec(&ApiError::not_yet("cut off")).ok();
+        }
+        block
+            .clone()
+            .filter(|_| path.contains("/blocks/2/") && asked.fetch_add(1, Relaxed) % 2 == 0)
+    });
+    wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
 /// A known issue: for the libraries, a certificate makes a block final.
 #[test]
 #[should_panic(expected = "height: 2")]
