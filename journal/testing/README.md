@@ -26,7 +26,7 @@
 - [The checker called a proved answer early](bug-false-final-height.md). A verified certificate in a proof shows that its block was final when the proof arrived.
 - [The fuzzing in the test suite failed by chance](bug-fuzzing-failed-by-chance.md). `cargo xtask test` let libFuzzer search for 3 s a target, and so tried other inputs each time.
 - [The gate never ran the program that users run](bug-gate-never-ran-what-ships.md). `cargo xtask test` now runs the faults that need no liar on a release build with the default features, half of all faults over QUIC, and a third with both fees.
-- [A port that a test held was given away](bug-held-port-was-not-held.md). A chain test failed with "address already in use", although it kept a connection at that port.
+- [A chain test could not bind the port that it held](bug-held-port-was-not-held.md). Chain tests failed with "address already in use" just after closing their placeholder.
 - [The index said that it had caught up just after it had lost a table](bug-index-caught-up-early.md). A search then refused at once, where it should have waited for the table to be made again.
 - [One seed of the store's interleavings never ended](bug-interleavings-feed-themselves.md). The test inserts no steps beyond 1,000 blocks, and forces the case in which merging falls behind.
 - [The checker blamed the nodes when the machine's clock jumped](bug-machine-clock-jumps.md). It compares blocks' timestamps with monotonic times, and took the machine's clock for steady.

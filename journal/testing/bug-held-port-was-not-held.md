@@ -1,9 +1,11 @@
-# A port that a test held was given away
+# A chain test could not bind the port that it held
 
-**A chain test failed with "address already in use", although it kept a connection at that port.** It now keeps its own connection, and no other.
+**Chain tests failed with "address already in use" just after closing their placeholder.** They now wait until the port is free.
 
-**How it showed.** CI failed once on a busy machine, in a test of 49 validators.
+**How it showed.** CI failed twice on a busy machine, each time in another test.
 
-**Cause,** by reading. Between closing its placeholder and starting the node, the test accepted one connection to keep the port. That could be an earlier node's, which had been reset and so held nothing.
+**A wrong guess.** The test keeps its port by one accepted connection, which could have been another node's, and reset. It now keeps its own, but the second failure came after that.
 
-**Fix.** It accepts until it has its own. No test forces the race, which needs the kernel to draw that very port.
+**Cause,** not proven. A child process that another test is starting has a copy of every listener until it calls `exec`.
+
+**Fix.** The node's start tries again for up to 30 s. No test forces the race.

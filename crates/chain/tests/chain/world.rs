@@ -104,6 +104,19 @@ fn hold(port: &std::net::TcpListener) -> [std::net::TcpStream; 2] {
     }
 }
 
+/// A closed placeholder can outlive its closing, as in a child process that has yet to call `exec`.
+fn bind_once_free(config: kestrel_net::Config) -> Network {
+    for _ in 0..3000 {
+        match Network::bind(config.clone()) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+                std::thread::sleep(Duration::from_millis(10))
+            }
+            bound => return bound.unwrap(),
+        }
+    }
+    panic!("{} stays in use", config.listen)
+}
+
 impl World {
     pub fn new() -> Self {
         Self::of(4)
@@ -136,7 +149,7 @@ impl World {
         let network_id = self.genesis().chain_id().0;
         let config =
             kestrel_net::Config { network_id, listen, advertise: None, seeds: options.seeds };
-        let network = Network::bind(config).unwrap();
+        let network = bind_once_free(config);
         let dir = options.dir.unwrap_or_else(|| Arc::new(TempDir::new().unwrap()));
         let config = Config {
             dir: dir.path().into(),

@@ -124,9 +124,9 @@ fn an_abandoned_block_settles_no_payment_however_late_the_headers_come() {
         {
             return serde_json::to_vec(&ApiError::not_yet("cut off")).ok();
         }
-        block
-            .clone()
-            .filter(|_| path.contains("/blocks/2/") && asked.fetch_add(1, Relaxed) % 2 == 0)
+        block.clone().filter(|_| {
+            path.contains("/blocks/2/") && asked.fetch_add(1, Relaxed).is_multiple_of(2)
+        })
     });
     wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
