@@ -28,6 +28,19 @@ Four of the ten still had a vote of over 0.5 s, where the median is 0.17. We did
 Two runs of the old build and three of the new failed the limit of 98% for transfers that became final in the window, with 97.6 to 97.9%. That limit was set for 120 s, and one block is 2.2% of 45.
 One of each also missed 1,600 ms at p99.
 
+## With the mend for lossy links
+
+The same join, three times each, with new seeds.
+
+| | `441817a2` | `ff385ec5` |
+|---|---|---|
+| Clean links, duty in s | | 1.99, 1.93, 2.00 |
+| With 1% of packets lost, duty in s | 2.18, 1.91, 2.13 | 1.95, 2.02, 2.13 |
+| There, the fill in MB/s | 85, 84, 86 | 83, 86, 85 |
+| There, finality at p99 in ms | 1,562, 1,493, 1,499 | 1,484, 1,468, 1,476 |
+
+Three of the six runs of `ff385ec5` failed that limit of 98%, and none of the other three did.
+
 ## Before and after the limits on QUIC
 
 These had five million accounts, and compare `441817a2` with the build that [judges a path by what it delivers](../network/bug-no-way-back-from-bad-udp.md) and limits datagrams, near `3244eefa`.
