@@ -1,7 +1,8 @@
 """Four validators carry a steady 2,000 transfers a second. One has a link of 1.5 Mbit/s, and is
 always late. The other three are killed and started again. Blocks are then held at 500 for a
 minute, and payments wait. --control: the same restart with no thin link. --no-restart: only the
-thin link. --far: no restart, but a second validator is 400 ms away (round trip).
+thin link. --far: no restart, but a second validator is 400 ms away (round trip). --lull: nobody
+pays for 18 s before the restart.
 """
 
 import sys
@@ -46,6 +47,7 @@ def test():
     if FAR:
         sound[2].delay = 0.2
     load(25)
+    "--lull" in sys.argv and time.sleep(18)
     if not FAR and "--no-restart" not in sys.argv:
         [n.kill() for n in sound], [n.start() for n in sound]
     worst = load(SECONDS)

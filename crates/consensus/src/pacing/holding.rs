@@ -14,7 +14,7 @@ const FREE: usize = 90;
 const SAMPLES: usize = 45;
 /// So many blocks in a row that leave nothing behind are the end of a backlog. With fewer, a load that has
 /// risen would never become the usual one.
-pub(crate) const CALM: usize = SAMPLES / 3 + 1;
+const CALM: usize = SAMPLES / 3 + 1;
 pub(super) const LEAST_FLOOR: usize = 500;
 
 /// Why a block holds no more, by its leader's word.
@@ -55,7 +55,9 @@ impl Holding {
     /// Learns from a block in a set of which so many may be `faulty`.
     pub fn record(&mut self, transfers: usize, ending: Ending, faulty: usize) {
         let (is_drained, is_held) = (ending == Ending::Drained, ending == Ending::Held);
-        if let Some(load) = if is_drained { Some(transfers) } else { self.usual() } {
+        // Full blocks must not fill the places of those that are yet to be recalled.
+        let repeated = self.usual().filter(|_| is_held || self.loads.len() >= SAMPLES);
+        if let Some(load) = if is_drained { Some(transfers) } else { repeated } {
             self.loads.truncate(SAMPLES - 1);
             self.loads.push_front(load);
         }
@@ -76,9 +78,9 @@ impl Holding {
         };
     }
 
-    /// Whether blocks are being held by what only a few have shown of the load.
-    pub fn lacks_samples(&self) -> bool {
-        self.held > 0 && self.loads.len() + CALM <= SAMPLES
+    /// How many older blocks to [recall](Self::recall), so that a restart does not lower the floor. None until one is held.
+    pub fn to_recall(&self) -> usize {
+        if self.held > 0 { SAMPLES.saturating_sub(self.loads.len()) } else { 0 }
     }
 
     /// Learns from a block that is older than all the others.

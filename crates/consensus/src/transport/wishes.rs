@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use super::channel::Outlet;
 use crate::{
     pacing::{
-        holding::{CALM, Ending, Holding},
+        holding::{Ending, Holding},
         wish::Wish,
     },
     params::{SLOW_TICK, Timing},
@@ -81,10 +81,11 @@ impl Wishes {
     /// Behind the backlog of a restart no block shows the usual load. So the blocks up to the `tip` of the
     /// start are read, should they be needed.
     pub async fn recall(&self, tip: u64, transfers_in: impl AsyncFn(u64) -> Option<usize>) {
-        while !self.holding.lock().lacks_samples() {
+        while self.holding.lock().to_recall() == 0 {
             sleep(SLOW_TICK).await;
         }
-        for height in (1..=tip).rev().take(CALM) {
+        let blocks = self.holding.lock().to_recall();
+        for height in (1..=tip).rev().take(blocks) {
             if let Some(transfers) = transfers_in(height).await {
                 self.holding.lock().recall(transfers);
             }
