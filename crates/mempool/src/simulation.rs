@@ -412,12 +412,23 @@ fn behind_a_backlog_no_transfer_loses_its_place_for_a_nonce_that_waits_at_anothe
     assert!(run(case).worst_ms < 30_000);
 }
 
+fn worst_ms_beside(liars: u8) -> u64 {
+    let case = Case { block_limit: 1000, busiest_entries: 1, senders: 30, ..plain(50, 700, 15) };
+    run(Case { liars, ..case }).worst_ms
+}
+
 #[test]
 fn backlogs_that_are_claimed_and_never_sent_do_not_hold_back_a_busy_node() {
-    let case = Case { block_limit: 1000, busiest_entries: 1, senders: 30, ..plain(50, 700, 15) };
     for (liars, worst_ms) in [(1, 2500), (16, 3000)] {
-        assert!(run(Case { liars, ..case }).worst_ms < worst_ms);
+        assert!(worst_ms_beside(liars) < worst_ms);
     }
+}
+
+/// A known issue: a true backlog must first earn its credit.
+#[test]
+#[should_panic(expected = "liars lengthen the wait")]
+fn backlogs_that_are_claimed_and_never_sent_make_no_payment_miss_a_block() {
+    assert!(worst_ms_beside(16) < worst_ms_beside(0) + 500, "liars lengthen the wait");
 }
 
 #[test]

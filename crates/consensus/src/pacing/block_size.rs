@@ -192,6 +192,15 @@ mod tests {
         }
     }
 
+    /// A known issue. The time in flight counts against each block, so that room to spare goes unused.
+    #[test]
+    #[should_panic(expected = "the backlog never drains")]
+    fn machines_that_execute_a_fifth_more_than_the_load_drain_a_backlog() {
+        let mut chain = Chain::costing(55);
+        chain.drain(100);
+        assert!(chain.limit() > 15_000, "the backlog never drains");
+    }
+
     #[test]
     fn a_faulty_leaders_quick_empty_blocks_do_not_keep_the_others_too_large() {
         let mut chain = Chain::costing(1000);

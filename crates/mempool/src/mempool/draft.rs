@@ -114,7 +114,7 @@ impl Drop for Draft {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::{Fees, testing::Committee};
+    use kestrel_ledger::{Fees, execute, testing::Committee};
     use kestrel_trie::Hash;
 
     use super::*;
@@ -162,6 +162,36 @@ mod tests {
             let next = draft.take(100);
             assert_eq!(next.iter().filter(|it| it.from == sent[0].1.to).count(), due);
         }
+    }
+
+    /// Drafts a block of protocol 1 from a valid payment of 1 to an empty account, with an account fee of 5.
+    fn assert_pays_an_empty_account(balance: u64, height: u64) {
+        let fees = Fees { transfer: 0, account: 5 };
+        let (parent, paid) = (state([(1, balance, 0), (2, 0, 0)]), [pay(1, 2, 1, 0).1]);
+        let tariff = fees.in_block(1, height);
+        assert!(execute(parent.clone(), &paid, tariff).is_ok());
+        let genesis = Committee::new(4, 100, Hash::EMPTY).genesis().clone().with_fees(fees);
+        let mut draft = Mempool::new(&genesis, Config::default()).draft(&[]);
+        assert_eq!(draft.select(&paid, &parent, tariff), paid, "left out at height {height}");
+    }
+
+    #[test]
+    fn an_empty_account_is_paid_at_every_seventh_height_of_protocol_1() {
+        assert_pays_an_empty_account(6, 7);
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "left out at height 7")]
+    fn paying_an_empty_account_under_protocol_1_needs_no_fee_in_hand() {
+        assert_pays_an_empty_account(1, 7);
+    }
+
+    /// A known issue: only the height tells later what such a payment cost.
+    #[test]
+    #[should_panic(expected = "left out at height 8")]
+    fn paying_an_empty_account_under_protocol_1_waits_for_no_height() {
+        assert_pays_an_empty_account(6, 8);
     }
 
     #[test]

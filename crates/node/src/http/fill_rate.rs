@@ -91,6 +91,15 @@ mod tests {
         }
     }
 
+    /// A known issue: the estimate goes by the average speed so far.
+    #[test]
+    #[should_panic(expected = "the time left is off")]
+    fn the_time_left_of_a_short_fill_that_gains_speed_is_right_within_a_fifth() {
+        let seen = observe((0..=10).map(|second| f64::from(second) / 210.0));
+        let said = seen[10].1.as_ref().unwrap().seconds_left;
+        assert!((said / 10.0 - 1.0).abs() < 0.2, "the time left is off: {said} s");
+    }
+
     #[test]
     fn a_fill_that_passes_its_start_between_two_looks_is_not_judged_by_that_start() {
         let growth = [&[0.002; 20][..], &[0.04, 0.02], &[0.03; 29]].concat();

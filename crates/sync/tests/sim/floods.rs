@@ -94,6 +94,18 @@ async fn a_validator_is_stopped_for_its_use_of_the_disk_but_others_are_served() 
     assert!(ask("honest", 1).await);
 }
 
+/// A known issue: the server cannot tell that its disk has nothing else to do.
+#[tokio::test]
+#[should_panic(expected = "the joiner is refused")]
+async fn a_slow_disk_that_is_idle_serves_all_queries_of_a_busy_joiner() {
+    let chain = Chain::new(3, 100_000, 4, 0.0);
+    let server = slow_server(&chain, 3);
+    for _ in 0..10 {
+        let reply = server.handle("joiner", paths(&chain, Purpose::Query, 2000)).await;
+        assert!(is_served(reply), "the joiner is refused");
+    }
+}
+
 #[tokio::test]
 async fn a_search_by_hash_is_stopped_for_its_use_of_the_disk() {
     let chain = Chain::new(3, 100_000, 4, 0.0);
