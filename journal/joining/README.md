@@ -38,6 +38,7 @@
 - [With no complete peer, a fill fetched the same parts again and again](bug-fill-from-sparse-peers.md). An incomplete peer that has failed at a chunk is asked only for the holes that the asker has.
 - [A race took a peer out of the fill for good](bug-fill-leaks-a-place.md). If a chunk failed just after the store had been complete, the fill counted a request against a peer and never sent it.
 - [The fill's window grew into a queue at one peer, and made a vote late](bug-fill-made-a-vote-late.md). As the fill reached a gigabit, its window opened to 24 MB where the path held 9, and one vote took up to 1.1 s.
+- [Blocks that are held back break P43](bug-held-blocks-break-p43.md). While a validator has a wish, 60 blocks behind a backlog do not fill the limit, and a liar can cause that.
 - [A jump over one block counted nothing as held](bug-jump-over-one-block.md). An incomplete node that could not execute the one block that it had missed jumped to it, and its `fill` fell to 0.
 - [Leaders that waste their turns keep a joiner off duty](bug-leaders-that-waste-their-turns.md). A leader whose slices have come to nothing is not read ahead, and has little relayed until it proposes.
 - [Near liars kept a fill from an honest peer for ever](bug-liars-stall-the-fill.md). Peers that hung up on each chunk, or repeated one true reply, were asked again and again while an honest, complete peer was never tried.

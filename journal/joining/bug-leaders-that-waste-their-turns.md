@@ -96,7 +96,22 @@ No message changes. Relays on an earlier build pass on everything.
   duty were on those. In one run of the unfixed `c242aed4`, with 5 million accounts, they took up to 671 ms and duty 5.95 s, so we did not reproduce that miss.
   As written, one run of `b58fc4c0` on seven busy cores was on duty after 3.8 s. **It still failed:** one vote of 99, on such a block, took 1.1 s.
 
+## The block after a failed turn
+
+At `c3895d9d`, seeds 1 and 2 of `leaders-waste.toml` passed, with duty after 11.3 and 10.4 s. Each ran once, on four busy cores. The worst late votes of each kind were on the joiner's first blocks, which were held at about 3,100 transfers.
+So wishes do bound that block, but only for a while. Each failed turn leaves a small backlog, and all of those count towards the same 60 held blocks, since no 16 calm ones come between.
+In the tests' model, with one failing leader of seven, view 148 then has the load of two turns, and the joiner's vote is late. `split-slices.toml` needs more cores, and was not run again.
+
+We tried to start that count anew whenever such a backlog has gone:
+
+| The count starts anew after | The late vote | Beside liars |
+|---|---|---|
+| Any block that leaves nothing behind | Gone | Three tests fail: their empty blocks have a backlog held for ever |
+| f + 1 such blocks in a row | Gone | All tests pass. But if one liar of four is next to an honest leader that no transfers reach, a fourfold rise of the load leaves 11 million waiting after 3,000 blocks, against 105,000 |
+
+A leader's word that it left nothing behind does not show that a backlog is gone, even if it is true. Both rules trade a late vote for a hold with no end, so neither was kept.
+
 ## The tests
 
 `a_leader_whose_slices_came_to_nothing_is_not_read_again`, `the_reads_for_a_view_that_fails_are_cancelled` and `a_joiner_is_spared_the_floods_of_a_leader_that_the_others_know`, in `consensus/tests/cluster/slices.rs`. Each has a planted bug.
-`scenarios/tests/split-slices.toml` has both attacks on real processes, with no limit on time. `a_leader_in_debt_cannot_fill_every_link_by_proposing_its_junk` is expected to fail.
+`scenarios/tests/split-slices.toml` has both attacks on real processes, with no limit on time. `a_leader_in_debt_cannot_fill_every_link_by_proposing_its_junk` and `a_leader_whose_turns_all_fail_makes_no_vote_of_a_joiner_late` are expected to fail.

@@ -30,15 +30,27 @@ async fn assert_serves(node: &Node, world: &World, heights: RangeInclusive<u64>)
     }
 }
 
-/// On this one thread, the walk over the headers has not begun when the block is asked for.
 #[tokio::test]
 async fn a_retired_sets_block_that_was_proven_is_served_at_once_after_a_start() {
+    serves_a_retired_sets_block_at_once(FOLLOWER).await;
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[tokio::test]
+#[should_panic(expected = "the block is refused after a start")]
+async fn a_retired_sets_block_is_served_at_once_after_a_start_with_a_new_key() {
+    serves_a_retired_sets_block_at_once(FOLLOWER + 1).await;
+}
+
+/// On this one thread, the walk over the headers has not begun when the block is asked for.
+async fn serves_a_retired_sets_block_at_once(key_after_the_start: usize) {
     let mut world = World::new();
     world.hand_over(&[], 1);
     world.grow(300);
     let node = world.start_full(FOLLOWER).await;
     assert_serves(&node, &world, 1..=1).await;
-    let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), ..Options::default() });
+    let options = Options { dir: Some(node.stop()), ..Options::default() };
+    let node = world.start(key_after_the_start, options);
     node.chain.close();
     assert!(node.chain.block(1).await.is_ok(), "the block is refused after a start");
 }
