@@ -2,6 +2,7 @@
 //!
 //! Money moves by these files, so a row is either read as it was meant or refused with its line.
 
+mod amount;
 mod commas;
 mod rows;
 #[cfg(test)]
@@ -9,6 +10,7 @@ mod tests;
 
 use std::{cmp::Reverse, fs::File, io::Read, path::Path};
 
+pub use amount::number;
 use anyhow::{Context, Result, bail, ensure};
 use commas::Commas;
 use encoding_rs_io::DecodeReaderBytes;
@@ -26,13 +28,6 @@ pub fn addresses(path: &Path) -> Result<Vec<Address>> {
     let mut all = Vec::new();
     read(path, ["address"], |_, [it]| Ok(it.parse().map(|it| all.push(it))?))?;
     Ok(all)
-}
-
-/// An amount of money. Separators are refused, since `1.000` is one in some countries and a thousand in others.
-pub fn number(field: &str) -> Result<u64> {
-    field.parse().ok().with_context(|| {
-        format!("{field:?} is not a whole number below 2^64: write digits only, such as 1500")
-    })
 }
 
 /// Calls `each` with every row's last line and its fields in the columns `names`: that of the

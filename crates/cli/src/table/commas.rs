@@ -5,7 +5,10 @@
 
 use anyhow::{Result, bail};
 
-use super::rows::Row;
+use super::{
+    amount::{is_wide, value},
+    rows::Row,
+};
 
 /// A column with such a word in its name holds text.
 const TEXTS: [&str; 8] =
@@ -70,6 +73,8 @@ pub struct Commas {
     /// As decimals after a number, or as the head of decimals that a currency follows.
     decimal_tail: Option<u64>,
     priced: Option<u64>,
+    /// It has more than digits and points, as `1 500` has, and digits adjoin it.
+    spelt: Option<u64>,
     /// A later field could be the amount, and before the amount there is: a comma as in prose, one
     /// as in thousands, or text.
     after_prose: Option<u64>,
@@ -109,8 +114,14 @@ impl Commas {
         mark(&mut self.tail, amount > 0 && has_thousands(row, amount - 1));
         mark(&mut self.decimal_tail, amount > 0 && has_decimals(row, amount - 1));
         mark(&mut self.priced, is_decimal && names_currency(&row.fields[amount + 1]));
+        if !is_number(row.cell(amount)) && value(row.cell(amount)).is_some() {
+            let digits = next.chars().take_while(|it| it.is_numeric()).count();
+            let goes_on = matches!(digits, 1..=3) && !is_address_next && is_unquoted(row, amount);
+            mark(&mut self.spelt, goes_on || previous.ends_with(is_wide));
+        }
 
-        if from < amount && (amount + 1..row.width()).any(|it| is_number(row.cell(it))) {
+        let is_amount = |cell| is_number(cell) || value(cell).is_some();
+        if from < amount && (amount + 1..row.width()).any(|it| is_amount(row.cell(it))) {
             let is_spaced = |place: usize| row.fields[place].starts_with(b" ");
             let is_prose = |place| is_spaced(place + 1) && is_unquoted(row, place);
             mark(&mut self.after_prose, !is_spaced(amount + 1) && (from..amount).any(is_prose));
@@ -129,6 +140,7 @@ impl Commas {
             self.tail.filter(|_| !self.before.is_numeric()),
             self.decimal_tail.filter(|_| self.before.has_words),
             self.priced,
+            self.spelt,
             self.after_prose,
             self.after_thousands.filter(|_| may_end_early),
             self.after_text.filter(|_| may_end_early && self.before.has_numbers),

@@ -66,6 +66,31 @@ fn whatever_could_be_misread_is_refused_with_its_line() {
 }
 
 #[test]
+fn an_amount_is_read_in_any_spelling_that_has_one_meaning() {
+    for spelt in [
+        "1507.0",
+        "1507,00",
+        "1 507",
+        "1\u{a0}507",
+        "1'507.00",
+        "1,507.00",
+        "1.507,00",
+        "1.507E+03",
+        "１５０７",
+    ] {
+        let text = format!("id,amount,date,address\n1,\"{spelt}\",2027-01-14,@\n");
+        let text = if spelt.contains(',') { text } else { text.replace('"', "") };
+        assert_eq!(rows(&text, String::into_bytes), Ok(vec![(2, 1507)]), "{spelt}");
+    }
+    assert_eq!(["1,507,000", "1.507.000"].map(|it| number(it).unwrap()), [1_507_000; 2]);
+    let unclear = "1,507|1.000|1507.000|1507.5|1.507.00|1,507,00|15 07|0 507|1507 000|1 507.000|1,507.000|\
+                   1.5E+03|1.5075E+03|1E3|.0|-1 507|1 +07|$1507|1-507|18 446 744 073 709 551 616";
+    for spelt in unclear.split('|') {
+        assert!(number(spelt).is_err(), "{spelt}");
+    }
+}
+
+#[test]
 fn stray_quotation_marks_never_drop_a_row() {
     const NOTES: [&str; 4] = ["x", "\"", "\" ", "\"x"];
     for layout in ["@,7,#", "#,@,7", "7,#,@"] {
@@ -115,6 +140,11 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,amount,x\n@,1,500.-\n",
         "address,amount,hours\n@,1,500\n@,900,40\n",
         "address,note,amount\n@,1,500\n",
+        "address,note,amount\n@,1,500.00\n",
+        "address,amount,note\n@,1 500,50\n",
+        "address,amount,note\n@,１,５００\n",
+        "address,note,amount\n@,１,５００\n",
+        "address,name,hours,amount,x\n@,Doe, John,40,1 500\n",
         "address,name,hours,amount,x\n@,Doe, John,40,1500\n",
         "address,name,hours,amount,x\n@,Doe,John,40,1500\n@,Ann,38,1400,\n",
         "address,rate,amount,x\n@,1,200,48000\n@,900,36000,\n",
