@@ -11,9 +11,8 @@ That fix's mock had kept only the old header, and not the old block.
 At first the certificate stood if no node gave headers for 3 s, since we did not want to put payments in doubt on chains that never abandoned anything.
 Another tester gave a cut-off follower two of nginx's three turns, and 7 of 36 payments were then made twice. Now the payment stays open unless the check ends.
 
-**What stays open.** The two libraries give a receipt on a certificate alone. The check is bounded only by taking a node's word after 2 s, which they never do, and without that a year's headers are 10 GB.
-So stop every node that has the abandoned history, or take it out of the clients' lists.
+The check has since [moved into the libraries](bug-libraries-believed-an-abandoned-block.md).
 
-**Cost.** A payment whose nodes fail just after giving its block is left open, and the next run confirms it. One more query of the account for each payment, and headers if the chain has moved on.
+**Cost.** A payment whose nodes fail just after giving its block is left open, and the next run confirms it. It takes headers if the chain has moved on.
 
-**Tests.** `an_abandoned_block_settles_no_payment_however_late_the_headers_come` and `an_open_payment_is_not_settled_by_an_abandoned_block_that_a_node_still_has`. `the_library_gives_no_receipt_from_an_abandoned_block` is expected to fail.
+**Tests.** `an_abandoned_block_settles_no_payment_however_late_the_headers_come` and `an_open_payment_is_not_settled_by_an_abandoned_block_that_a_node_still_has`.

@@ -17,6 +17,9 @@ stranger could have made it grow.
 
 At a named height, a client could read later and undo the transfers since. That was not built: a block of protocol 1 does not say who paid an account fee, nor whether an empty account existed.
 
+A tester's record also had lists at a named height, seconds old, that failed with "older than the checkpoint". That is the documented refusal, and no wrong answer: a checkpoint that is saved just after a handover
+lacks the set of the heights just before. The exchange's program names no height.
+
 **Cost.** Such a read downloads the blocks between. `balance --no-verify` has no proven blocks, and still fails.
 
 **Test.** `a_list_that_outlasts_its_height_is_finished_at_a_later_one`, and its like in TypeScript, in which an account changes

@@ -12,6 +12,6 @@ One other digest has the walk go to its end, and one refusal puts the belief off
 Never to take a word would be safe. But a year's headers are 10 GB, for each run of an old, paid file.
 
 **Cost.** 32 small requests, if the walk takes over 2 s. A balancer that gives the good node only a few requests in a hundred can still hide it.
-While one node behind the URL refuses, no word is taken, and the whole walk is made. A tester (a model) saw 83 s for 170 blocks at a second a request, against 8.6 s before.
+While one node behind the URL refuses, no word is taken, and the whole walk is made. [A node that merely lags](bug-lagging-node-voided-a-word.md) no longer counts for that.
 
 **Test.** `a_node_with_the_abandoned_history_does_not_speak_for_another_behind_its_url`.

@@ -10,7 +10,7 @@ copy both pay, 600 for 300, since the key's record vouched for nonces that had b
 
 **A wrong first idea** was to demand the verified block. But an abandoned block keeps its certificate, so a node that still has it can prove it final.
 
-**Fix.** `cli/send/lineage.rs` starts at the block of the sender's verified account, and follows parents down. No answer is an error for the payment's own command, and means that
+**Fix.** `client/lineage.rs` starts at the block of the sender's verified account, and follows parents down. No answer is an error for the payment's own command, and means that
 no nonce is skipped for any other. After 2 s, a node that has shown the current header is believed if it agrees with the saved digest and no other denies it, since a year's headers are 10 GB. A denial is always followed to its end.
 An equal payment that its command never reported is checked so too, before it is called paid.
 

@@ -11,7 +11,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | Lead | Basis | To try |
 |---|---|---|
 | If `data/chain` is missing, and not just unreadable, the copy of a violation's mark is deleted and the node starts | Seen once | Decide whether that is a wipe or a loss |
-| `send` takes a settling block on its certificate if it is above the height of the sender's account | Read | Abandon blocks, and pay beside a stale node before the new chain passes them |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
 ## Seen, and not explained
@@ -21,7 +20,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | After a primary's machine vanished, 3 of 25 promotions took 10 to 18 s | The host was overloaded. [26 later ones](../network/bug-port-that-drops-calls.md) took at most 6 s |
 | In `restarted_peer_forgets_its_lease.py`, the twin that nobody can dial once took 14 s to sign, and once had not signed after 40 s | Not traced. 15 later changes took at most 7.1 s |
 | One storm of damage missed its limit of 240 s, with its best node at a fill of 0.65 | Overloaded, and not repeated. A slow roll is followed by a rest ten times as long |
-| With the exchange guide's renewed checkpoint, TypeScript's `accounts` failed 8 times at a named height that was seconds old, with "older than the checkpoint" | One tester's record, before the fixes of trust |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
 | With the seeds 101 and 102 of the drawn disaster, a paused node vanished with no line in its log | Both within seconds of the end of the shell that had started them. Each passed twice later |
 | Four validators under load made no block after the 32nd, before any fault | One control of `restarted_leaders_hold_blocks.py`, which kept no logs. The host was overloaded at times, and 23 more runs did not repeat it |
@@ -43,7 +41,7 @@ These are older. A later pass explains none of them.
 - Among 300, a round of probes of state ports takes 150 s. Two validators that are cut off from each other only there might both pass a gate.
 - SIGTERM during a lasting outage of the disk took 26 to 28 s, and the unit allows 30.
 - `halt-under-load` missed its 3 s at p99 with 3.65 s, once, on shared cores. The leader's window now starts smaller.
-- Behind nginx with a paused node, one `send --once` ran for over 200 s. Beside a follower with an abandoned history, six paid files ended in doubt over `unused_at`.
+- Behind nginx with a paused node, one `send --once` ran for over 200 s.
 - A start with a wrong key, followed by a rollback to `441817a2`, leaves the disk blank.
 - `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
 - `kestrel validator remove` still counts a validator that has just passed `safe-to-stop`, so a removal and a stop together may halt the chain. This was read, and not run.

@@ -13,11 +13,9 @@ import { Queue } from "./queue.js";
 import { bySender, type Outcome, type Receipt, Settlement } from "./settle.js";
 import { type AccountKey, checkAmount, flawsOf, type Payment, type Transfer } from "./transfer.js";
 import { type Checkpoint, Trust } from "./trust.js";
-import { type Signed, Verifier } from "./verifier.js";
+import { isOfAboutNow, type Signed, Verifier } from "./verifier.js";
 import { Watch } from "./watch.js";
 
-/** If an answer's block is so old, the other nodes are asked for a newer one. */
-const OLD_MS = 30_000;
 /** A node is blamed for such an answer if it lacks the blocks of so long, at the chain's usual pace. */
 const BEHIND_MS = 5000;
 const BLOCK_MS = 1000;
@@ -448,10 +446,6 @@ export class Client {
   #signal({ signal }: CallOptions): AbortSignal {
     return signal ?? AbortSignal.timeout(this.#timeoutMs);
   }
-}
-
-function isOfAboutNow({ timestamp }: Account): boolean {
-  return Math.abs(Date.now() - timestamp) < OLD_MS;
 }
 
 /** Has the error for one of many say which it is. */

@@ -15,12 +15,13 @@ import {
   UnfinishedError,
   VerificationError,
 } from "./errors.js";
-import { type Http, MAX_BATCH, POOL_MS, POOL_TRIES, sleep } from "./http.js";
+import { type Http, insist, MAX_BATCH, POOL_MS, POOL_TRIES, sleep } from "./http.js";
+import { LONGEST_PROOF_MS } from "./lineage.js";
 import { type Nodes, TURN_MS } from "./nodes.js";
 import { encodeTransfer, isSigned, type Payment, type Transfer } from "./transfer.js";
 import { TRANSFER_BYTES, transferId } from "./transfer.js";
 import type { Trust } from "./trust.js";
-import type { Verifier } from "./verifier.js";
+import { isOfAboutNow, type Verifier } from "./verifier.js";
 
 const POLL_MS = 200;
 /** The most transfers that a node holds for one sender. */
@@ -75,6 +76,12 @@ export class Settlement {
   #batch = MAX_BATCH;
   /** A search has read all blocks to be had, and none used an open nonce below this one. */
   #missingBelow = 0n;
+  /** The certified blocks that the chain is shown not to have. */
+  readonly #abandoned = new Set<Hex>();
+  /** Whether a node is seen to keep such blocks. A search then checks each block, and not just its last. */
+  #hasTwoHistories = false;
+  #sought?: Promise<void>;
+  #proofMs = LONGEST_PROOF_MS;
 
   /** The transfers are well signed, of one sender, and their nonces rise. */
   constructor(
@@ -93,7 +100,10 @@ export class Settlement {
     for (let transfer; (transfer = this.#transfers[this.#outcomes.length]);) {
       const first = this.#outcomes.length;
       try {
-        this.#settle(await this.#blockOf(transfer, this.#signal()));
+        const block = await this.#blockOf(transfer, this.#signal());
+        if (block && (await this.#stands(block))) this.#settle(block);
+        // That too may have been of the abandoned history.
+        else if (this.#sightings[0]!.nonce > transfer.nonce) this.#sightings.length = 0;
       } catch (error) {
         const open = { status: "open", error: leavingOpen(error, ADVICE) } as const;
         const end = this.#firstWithHope(transfer, error);
@@ -159,12 +169,53 @@ export class Settlement {
     return heights.length > 0 ? Math.max(...heights) : undefined;
   }
 
-  #sender(node: Http, signal: AbortSignal) {
-    return this.#verifier.account(node, this.#from, 0, signal);
+  #sender(node: Http, signal: AbortSignal, minHeight = 0) {
+    return this.#verifier.account(node, this.#from, minHeight, signal);
   }
 
-  /** The final block that uses the nonce of the first open transfer. */
-  async #blockOf(transfer: Transfer, signal: AbortSignal): Promise<Block> {
+  #hasReached(height: number): boolean {
+    return height <= (this.#verifier.head?.height ?? 0);
+  }
+
+  /** Whether the chain still has a certified block. As a last resort, the operators can abandon those. */
+  async #stands({ header }: Block): Promise<boolean> {
+    const [verifier, nodes] = [this.#verifier, this.#nodes];
+    if (verifier.head && !isOfAboutNow(verifier.head))
+      await (this.#sought ??= this.#seekNewerHead());
+    while (!this.#hasReached(header.height))
+      await nodes.askAny(this.#signal(), (node, signal) =>
+        this.#sender(node, signal, header.height),
+      );
+    const [{ lineage, head }, began] = [verifier, performance.now()];
+    const stands = await lineage.leadsTo(nodes, head!, header, this.#signal, this.#proofMs);
+    // The next blocks are hardly nearer.
+    if (stands && performance.now() - began > LONGEST_PROOF_MS) this.#proofMs = 0;
+    if (!stands) this.#abandoned.add(header.digest);
+    this.#hasTwoHistories ||= !stands;
+    return stands;
+  }
+
+  /** Asks all nodes, for one turn at most, since they may hang and this clock may be wrong. */
+  async #seekNewerHead(): Promise<void> {
+    const overs = new Map(this.#nodes.all().map((node) => [node, new AbortController()]));
+    const end = () => overs.forEach((it) => it.abort());
+    const timer = setTimeout(end, TURN_MS);
+    const ask = async ([node, { signal }]: [Http, AbortController]) =>
+      isOfAboutNow((await this.#sender(node, signal)).account) && end();
+    await Promise.allSettled([...overs].map(ask));
+    clearTimeout(timer);
+  }
+
+  /** A block that is not known to be abandoned. */
+  async #block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
+    const block = await this.#verifier.block(node, height, signal);
+    if (!this.#abandoned.has(block.header.digest)) return block;
+    this.#verifier.forgetBlocks();
+    throw new ApiError("not_yet_available", "the node has a history that was abandoned", true);
+  }
+
+  /** The final block that uses the nonce of the first open transfer. None if abandoned blocks have hidden it. */
+  async #blockOf(transfer: Transfer, signal: AbortSignal): Promise<Block | undefined> {
     if (this.#sightings.length === 0) {
       // An old answer is true too. To ask every node for a newer one, as `Client.account` does,
       // could use up the call's time, and would at each call if this clock is wrong.
@@ -266,15 +317,20 @@ export class Settlement {
     if (fate.status !== "final") return "unknown";
     check(Number.isSafeInteger(fate.height), "not a height");
     // A retired set could still sign a false block for one of its own heights.
-    const isPossible = fate.height > (this.#unusedAt(transfer) ?? 0);
-    const block =
-      isPossible && this.#ifUses(transfer, await this.#verifier.block(node, fate.height, signal));
-    check(block, "the transfer is not in the block that the node named");
-    return block;
+    const complaint = "the transfer is not in the block that the node named";
+    check(fate.height > (this.#unusedAt(transfer) ?? 0), complaint);
+    // An abandoned block may be above the chain's end, and no answer is taken from below one that was read.
+    await insist(
+      async () => this.#hasReached(fate.height) || this.#sender(node, signal, fate.height),
+    );
+    const block = this.#ifUses(transfer, await this.#block(node, fate.height, signal));
+    // Behind a balancer, the height may be of one history and the block of another.
+    if (!block) this.#nodes.blame(node, new VerificationError(complaint));
+    return block ?? "unknown";
   }
 
   /** Finds which block up to `usedAt` used the transfer's nonce. */
-  async #search(transfer: Transfer, usedAt: number): Promise<Block> {
+  async #search(transfer: Transfer, usedAt: number): Promise<Block | undefined> {
     const [set, named] = [this.#trust.firstHeight, this.#named(transfer)];
     // A node that hangs holds up the search for one turn at most.
     const waited = new AbortController();
@@ -288,6 +344,8 @@ export class Settlement {
       const isWorse = isRetryable(error) || error instanceof VerificationError;
       if (!gap || (isWorse && !isRetryable(gap) && !(gap instanceof InputError))) gap = error;
     };
+    const checksEach = this.#hasTwoHistories;
+    let last: Block | undefined;
     for (let height = this.#unusedAt(transfer)! + 1; height <= usedAt; height++) {
       let block: Block;
       try {
@@ -302,7 +360,16 @@ export class Settlement {
         height = (await this.#endOfGap(height, usedAt, widen)) - 1;
         continue;
       }
+      if (checksEach && !(await this.#stands(block))) {
+        height--;
+        continue;
+      }
       if (this.#ifUses(transfer, block)) return block;
+      const isSplit =
+        last?.header.height === height - 1 && last.header.digest !== block.header.parent;
+      this.#hasTwoHistories ||= isSplit;
+      if (isSplit && !checksEach) return undefined;
+      last = block;
       const nonce = block.transfers.find((it) => it.from === this.#from)?.nonce ?? -1n;
       if (nonce < transfer.nonce) continue;
       if (!gap) break;
@@ -310,6 +377,7 @@ export class Settlement {
       this.#missingBelow = nonce;
       throw gap;
     }
+    if (!gap && !checksEach && last && !(await this.#stands(last))) return undefined;
     if (!gap) throw new InputError("the payment's nonce was used at or before its `unusedAt`");
     this.#missingBelow = this.#sightings[0]!.nonce;
     throw gap;
@@ -318,7 +386,7 @@ export class Settlement {
   /** With `isHasty`, each node is asked only once. */
   async #read(height: number, isHasty: boolean): Promise<Block> {
     const signal = this.#signal();
-    const question = (node: Http) => this.#verifier.block(node, height, signal);
+    const question = (node: Http) => this.#block(node, height, signal);
     return this.#nodes.ask(signal, question, () => isHasty);
   }
 

@@ -12,12 +12,19 @@ import {
 import type { Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
 import { UnfinishedError, UnknownSetError, VerificationError } from "./errors.js";
-import { decodeHeader } from "./header.js";
+import { decodeHeader, type Header } from "./header.js";
 import { type Http, insist, POOL_MS, POOL_TRIES, readJson } from "./http.js";
+import { Lineage } from "./lineage.js";
 import type { Handover, Trust } from "./trust.js";
 
 /** So many blocks are kept, since the payments of many senders end in the same ones. */
 const KEPT_BLOCKS = 4;
+/** If an answer's block is so old, the other nodes are asked for a newer one. */
+const OLD_MS = 30_000;
+
+export function isOfAboutNow({ timestamp }: { timestamp: number }): boolean {
+  return Math.abs(Date.now() - timestamp) < OLD_MS;
+}
 
 /** An account, and the first height of the set that signed it. */
 export interface Signed {
@@ -26,6 +33,7 @@ export interface Signed {
 }
 
 export class Verifier {
+  readonly lineage = new Lineage();
   readonly #trust: Trust;
   readonly #blocks = new Map<string, Block>();
   /**
@@ -35,11 +43,22 @@ export class Verifier {
    */
   #proven = { height: 0, set: 0 };
   #linked = new Ancestors(0);
+  #head?: { header: Header; set: number };
   readonly #turnMs: number;
 
   /** One node may lead a walk through handovers or headers for `turnMs` at a time. */
   constructor(trust: Trust, turnMs: number) {
     [this.#trust, this.#turnMs] = [trust, turnMs];
+  }
+
+  /** The highest block of the newest set that a node has called current. */
+  get head(): Header | undefined {
+    return this.#head?.set === this.#trust.firstHeight ? this.#head.header : undefined;
+  }
+
+  /** The next node behind the same URL may have another block at that height. */
+  forgetBlocks(): void {
+    this.#blocks.clear();
   }
 
   /** Throws once the turn that `began` then is over. Each step may be true, and yet small and late. */
@@ -169,7 +188,12 @@ export class Verifier {
     if (account.height < set || set !== this.#trust.firstHeight)
       throw new ApiError("not_yet_available", "the validator set has changed since", true);
     this.#raiseFloor(account.height);
-    if (account.height > 0) this.#ancestors.startAt(decodeHeader(answer.proof.headers[0]!));
+    if (account.height > 0) {
+      const header = decodeHeader(answer.proof.headers[0]!);
+      this.#ancestors.startAt(header);
+      this.lineage.learn(header);
+      if (header.height >= (this.head?.height ?? 0)) this.#head = { header, set };
+    }
     // A set need not vote on the block after its last, so its word that there is none shows nothing.
     const isLast = (account.height + 1) % this.#trust.genesis.epoch_blocks === 0;
     if (skipsHandover && isLast && decodeHeader(answer.proof.headers[0]!).changes.length > 0) {

@@ -9,7 +9,7 @@ import { hash, join, list, text, uint } from "../src/bytes.js";
 import { Http } from "../src/http.js";
 import { AccountKey, Client, Trust } from "../src/index.js";
 import { encodeGovernance } from "../src/validators.js";
-import { certify, forge, forgeBlock, forgeGenesis } from "./forge.js";
+import { certify, forge, forgeChain, forgeGenesis } from "./forge.js";
 
 const [genesis, to] = [forgeGenesis(86_400), hash(text("customer"))];
 const byFounders = { set: new Trust(genesis).checkpoint.set, signers: 4 };
@@ -54,11 +54,10 @@ test("handovers are asked for again at another node than the one that has none",
 
 test("a transfer with no height to search from is looked up past a node that has forgotten it", async (t) => {
   const transfer = AccountKey.generate().sign(genesis.chain_id, { to, amount: 1n, nonce: 0n });
-  const sender = forge(genesis, transfer.from, { ...byFounders, height: 3 }, 1);
-  const block = forgeBlock(genesis, transfer, { ...byFounders, height: 2 });
+  const chain = forgeChain(genesis, transfer.from, [transfer], { ...byFounders, height: 2 });
   const client = await clientOf(t, (path, isWorse) => {
     if (path.includes("/transfers/")) return isWorse ? undefined : { status: "final", height: 2 };
-    return path.includes("/accounts/") ? sender : block;
+    return chain(path);
   });
   assert.equal((await client.send(transfer)).height, 2);
 });

@@ -7,15 +7,23 @@ import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { hash, text } from "../src/bytes.js";
 import { type Downloads, Http } from "../src/http.js";
-import { AccountKey, Client, Trust } from "../src/index.js";
+import { AccountKey, Client, type Transfer, Trust } from "../src/index.js";
 import { verifyPoll } from "../src/poll.js";
-import { attest, forge, forgeBlock, forgeGenesis } from "./forge.js";
+import { attest, forge, forgeBlock, forgeChain, forgeGenesis } from "./forge.js";
 
 const genesis = forgeGenesis(86_400);
 const signed = { set: new Trust(genesis).checkpoint.set, signers: 4 };
 const [key, to] = [AccountKey.generate(), hash(text("customer"))];
 const never = new AbortController().signal;
 const turn = () => new Promise(setImmediate);
+
+const strangers = AccountKey.generate().sign(genesis.chain_id, { to, amount: 1n, nonce: 7n });
+
+/** Blocks 1 to `newest`, which hold the key's transfers at these heights. */
+function chainOf(own: Record<number, Transfer>, newest: number, ageMs = 0) {
+  const held = Array.from({ length: newest }, (_, at) => own[at + 1] ?? strangers);
+  return forgeChain(genesis, Object.values(own)[0]!.from, held, { ...signed, height: 1, ageMs });
+}
 
 function clientOf(reply: (url: string) => Response) {
   const fetch = async (url: unknown) => reply(`${url}`);
@@ -123,11 +131,9 @@ test("no payment is prepared on an old answer without a quorum's word", async ()
 
 test("a node that cannot search yet does not keep another from proving a transfer final", async (t) => {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const chain = chainOf({ 2: transfer }, 9);
   const client = clientOf((url) => {
-    if (url.includes("/blocks/"))
-      return Response.json(forgeBlock(genesis, transfer, { ...signed, height: 2 }));
-    if (url.includes("/accounts/"))
-      return Response.json(forge(genesis, transfer.from, { ...signed, height: 9 }, 1));
+    if (chain(url)) return Response.json(chain(url));
     if (url.endsWith("/transfers")) return Response.json({});
     if (url.startsWith("http://b")) return Response.json({ status: "final", height: 2 });
     const refusal = { code: "not_yet_available", retryable: true, searched: [{ from: 9, to: 9 }] };
@@ -165,19 +171,15 @@ test("a poll that is larger than any node makes is refused unread", () => {
   }
 });
 
-const strangers = AccountKey.generate().sign(genesis.chain_id, { to, amount: 1n, nonce: 7n });
-
 /** A payment from height 0 whose nonce went to `paid` in block 4. Blocks 1 and 2 are dropped. */
 function sendLate(paid: bigint, newest: number, namer?: string) {
   const pay = (amount: bigint) => key.sign(genesis.chain_id, { to, amount, nonce: 0n });
+  const chain = chainOf({ 4: pay(paid) }, newest);
   const client = clientOf((url) => {
     const height = Number(url.match(/blocks\/(\d+)/)?.[1]);
     if (height < 3) return Response.json({ code: "gone", retryable: false }, { status: 410 });
     assert.ok(!height || height < 10, "a search from the newest block would not reach it");
-    const held = height === 4 ? pay(paid) : strangers;
-    if (height) return Response.json(forgeBlock(genesis, held, { ...signed, height }));
-    if (url.includes("/accounts/"))
-      return Response.json(forge(genesis, pay(1n).from, { ...signed, height: newest }, 1));
+    if (chain(url)) return Response.json(chain(url));
     const isNamed = namer && url.startsWith(namer);
     return Response.json(isNamed ? { status: "final", height: 4 } : { status: "dropped" });
   });
@@ -204,13 +206,11 @@ test("payments in kept blocks are paid, though the blocks of earlier ones are go
     ...key.sign(genesis.chain_id, { to, amount: 1n, nonce }),
     unusedAt: 0,
   }));
+  const chain = chainOf(Object.fromEntries(heights.map((it, at) => [it, payments[at]!])), 9);
   const client = clientOf((url) => {
     const height = Number(url.match(/blocks\/(\d+)/)?.[1]);
     if (height < 4) return Response.json({ code: "gone", retryable: false }, { status: 410 });
-    const held = payments[heights.indexOf(height)] ?? strangers;
-    if (height) return Response.json(forgeBlock(genesis, held, { ...signed, height }));
-    if (!url.includes("/accounts/")) return Response.json({ status: "dropped" });
-    return Response.json(forge(genesis, payments[0]!.from, { ...signed, height: 9 }, 4));
+    return Response.json(chain(url) ?? { status: "dropped" });
   });
   const outcomes = await client.sendAll(payments, { signal: never });
   const results = outcomes.map((it) => (it.status === "paid" ? it.height : it.status));
@@ -281,22 +281,20 @@ test("a payment whose nonce is used is settled without room at any node", async 
     key.sign(genesis.chain_id, { to, amount: 1n, nonce: 0n }),
     new AbortController(),
   ];
+  const chain = chainOf({ 1: paid }, 2);
   const client = clientOf((url) => {
     if (url.endsWith("/transfers")) {
       ended.abort();
       return Response.json({ code: "mempool_full", retryable: true }, { status: 429 });
     }
-    if (url.includes("/blocks/"))
-      return Response.json(forgeBlock(genesis, paid, { ...signed, height: 1 }));
-    if (!url.includes("/accounts/")) return Response.json({ status: "dropped" });
-    return Response.json(forge(genesis, paid.from, { ...signed, height: 2 }, 1));
+    return Response.json(chain(url) ?? { status: "dropped" });
   });
   assert.equal((await client.send({ ...paid, unusedAt: 0 }, ended)).height, 1);
 });
 
 test("with a wrong clock, nodes that hang do not use up a payment's time", async (t) => {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
-  const [old, timeout] = [{ ...signed, ageMs: 600_000 }, new AbortController()];
+  const [chain, timeout] = [chainOf({ 3: transfer }, 3, 600_000), new AbortController()];
   let isSent = false;
   const fetch = async (asked: unknown) => {
     const url = `${asked}`;
@@ -305,10 +303,8 @@ test("with a wrong clock, nodes that hang do not use up a payment's time", async
       if (url.startsWith("http://d")) timeout.abort();
       throw new Error("no answer");
     }
-    if (url.includes("/blocks/"))
-      return Response.json(forgeBlock(genesis, transfer, { ...old, height: 3 }));
-    if (url.includes("/accounts/"))
-      return Response.json(forge(genesis, transfer.from, { ...old, height: 2 }));
+    const answer = chain(url, isSent ? 3 : 2);
+    if (answer) return Response.json(answer);
     isSent ||= url.endsWith("/transfers");
     return Response.json(isSent ? { status: "final", height: 3 } : {});
   };
@@ -344,17 +340,16 @@ test("a proxy's password is sent as a header and never shown", async () => {
 function sendPastStuckNode(t: TestContext, paid: bigint, stuckSays: string) {
   const pay = (amount: bigint) => key.sign(genesis.chain_id, { to, amount, nonce: 0n });
   const old = forge(genesis, pay(1n).from, { ...signed, height: 3, ageMs: 600_000 });
-  const [recent, timeout] = [{ ...signed, height: 4 }, new AbortController()];
+  const [chain, timeout] = [chainOf({ 4: pay(paid) }, 4), new AbortController()];
   let now = 0;
   t.mock.method(performance, "now", () => now);
   const client = clientOf((url) => {
     const isStuck = url.startsWith("http://a");
     now += isStuck ? 200 : 300;
     if (now > 30_000) timeout.abort();
-    if (url.includes("/accounts/"))
-      return Response.json(isStuck ? old : forge(genesis, pay(1n).from, recent, 1));
+    if (url.includes("/accounts/")) return Response.json(isStuck ? old : chain(url));
     if (isStuck) return Response.json({ status: stuckSays });
-    if (url.includes("/blocks/")) return Response.json(forgeBlock(genesis, pay(paid), recent));
+    if (url.includes("/blocks/")) return Response.json(chain(url));
     return Response.json(paid === 10n ? { status: "final", height: 4 } : { status: "dropped" });
   });
   return client.send({ ...pay(10n), unusedAt: 3 }, timeout);
@@ -377,17 +372,15 @@ test("a password with a slash that is not escaped is refused, and not shown", ()
 /** Sends through nodes of which only `a` answers, and slowly. The call has 30 s on a mock clock. */
 async function sendPastHungNodes(t: TestContext, nodes: string) {
   const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
-  const [old, timeout] = [{ ...signed, ageMs: 600_000 }, new AbortController()];
+  const [chain, timeout] = [chainOf({ 3: transfer }, 3, 600_000), new AbortController()];
   let [now, isSent, isOver] = [0, false, false];
   t.mock.timers.enable({ apis: ["setTimeout"] });
   t.mock.method(performance, "now", () => now);
   const fetch = async (asked: unknown) => {
     const url = `${asked}`;
     await new Promise((resolve) => url.startsWith("http://a") && setTimeout(resolve, 300));
-    if (url.includes("/blocks/"))
-      return Response.json(forgeBlock(genesis, transfer, { ...old, height: 3 }));
-    if (url.includes("/accounts/"))
-      return Response.json(forge(genesis, transfer.from, { ...old, height: 2 }));
+    const answer = chain(url, isSent ? 3 : 2);
+    if (answer) return Response.json(answer);
     isSent ||= url.endsWith("/transfers");
     return Response.json(isSent ? { status: "final", height: 3 } : { status: "dropped" });
   };

@@ -11,6 +11,7 @@ import { encodeGovernance, encodeValidator, setDigest } from "../src/validators.
 import { derive } from "./network.js";
 
 const scheme = bls.shortSignatures;
+const zeros = (length: number) => new Uint8Array(length);
 
 const secrets = new Map(
   [0, 1, 2, 3, 4].map((node) => {
@@ -60,18 +61,54 @@ export function forge(
   nonce = 0,
   balance = 127,
 ): AccountAnswer {
+  const leaf = leafOf(address, nonce, balance);
+  return leaf.answer(forgery.height, certify(genesis, forgery, leaf.root));
+}
+
+type Certified = { header: string; certificate: string };
+
+function leafOf(address: string, nonce: number, balance: number) {
   const [key, value] = [hash(fromHex(address)), toHex(Uint8Array.of(balance, nonce))];
   const root = hash(fromHex(`00${key}${value}`));
-  const { header, certificate } = certify(genesis, forgery, root, hash());
-  const proof = { path: `40${key}02${value}`, headers: [header], certificate };
-  const { height } = forgery;
-  return {
+  const answer = (height: number, { header, certificate }: Certified): AccountAnswer => ({
     height,
     state_root: root,
     exists: true,
     balance: `${balance}`,
     nonce: `${nonce}`,
-    proof,
+    proof: { path: `40${key}02${value}`, headers: [header], certificate },
+  });
+  return { root, answer };
+}
+
+/**
+ * A chain from the height of `first` on, with a block for each of `transfers`. It answers a request for a
+ * block, for headers, or for the account of `sender`, which is as of `newest`.
+ */
+export function forgeChain(
+  genesis: Genesis,
+  sender: string,
+  transfers: Transfer[],
+  first: Forgery,
+) {
+  let [forgery, nonce] = [first, 0];
+  const links = transfers.map((transfer) => {
+    const leaf = leafOf(sender, (nonce += Number(transfer.from === sender)), 127);
+    const [own, header] = [forgery, headerOf(genesis, forgery, leaf.root, bodyOf(transfer))];
+    forgery = { ...own, height: own.height + 1, parent: hash(text("kestrel/header/v1"), header) };
+    let signed: Certified | undefined;
+    const certified = () => (signed ??= sign(genesis, own, header));
+    return { leaf, transfer, header: toHex(header), certified };
+  });
+  const at = (height: number) => links[height - first.height]!;
+  return (url: string, newest = forgery.height - 1) => {
+    const [, route, height] = url.match(/\/v1\/(\w+)\/(\d*)/) ?? [];
+    const top = Number(height);
+    if (route === "accounts") return at(newest).leaf.answer(newest, at(newest).certified());
+    if (route === "blocks") return blockOf(at(top).transfer, at(top).certified());
+    if (route !== "headers") return undefined;
+    const length = top - Math.max(Number(url.split("down_to=")[1]), first.height) + 1;
+    return { headers: Array.from({ length }, (_, below) => at(top - below).header) };
   };
 }
 
@@ -91,26 +128,38 @@ export function attest(
 
 /** A block that holds `transfer`. */
 export function forgeBlock(genesis: Genesis, transfer: Transfer, forgery: Forgery): BlockAnswer {
-  const body = hash(text("kestrel/body/v1"), encodeTransfer(transfer));
-  const { header, certificate } = certify(genesis, forgery, hash(), body);
+  return blockOf(transfer, certify(genesis, forgery, hash(), bodyOf(transfer)));
+}
+
+function bodyOf(transfer: Transfer): string {
+  return hash(text("kestrel/body/v1"), encodeTransfer(transfer));
+}
+
+function blockOf(transfer: Transfer, { header, certificate }: Certified): BlockAnswer {
   const transfers = [{ ...transfer, amount: `${transfer.amount}`, nonce: `${transfer.nonce}` }];
   return { header, certificate: { encoded: certificate, headers: [] }, transfers };
 }
 
-export function certify(
+export function certify(genesis: Genesis, forgery: Forgery, root = hash(), body = hash()) {
+  return sign(genesis, forgery, headerOf(genesis, forgery, root, body));
+}
+
+function headerOf(
   genesis: Genesis,
-  { height, set, signers, ageMs = 0, parent = "00".repeat(32), changes = list([]) }: Forgery,
-  root = hash(),
-  body = hash(),
+  { height, set, ageMs = 0, parent = "00".repeat(32), changes = list([]) }: Forgery,
+  root: string,
+  body: string,
 ) {
   const epoch = Math.floor(height / genesis.epoch_blocks);
-  const zeros = (length: number) => new Uint8Array(length);
-  const header = join(
+  return join(
     ...[uint(8, height), fromHex(parent), uint(8, Date.now() - ageMs)],
     ...[fromHex(root), fromHex(body)],
     ...[fromHex(setDigest(set)), uint(8, epoch), zeros(148), changes],
   );
+}
 
+function sign(genesis: Genesis, { height, set, signers }: Forgery, header: Uint8Array): Certified {
+  const epoch = Math.floor(height / genesis.epoch_blocks);
   const digest = fromHex(hash(text("kestrel/header/v1"), header));
   const varint = epoch < 128 ? [epoch] : [epoch | 128, epoch >> 7];
   const proposal = join(Uint8Array.of(...varint, 1, 0), digest, zeros(68));

@@ -11,7 +11,7 @@ import { type BlockAnswer, verifyAccount, verifyBlock } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
 import { lookUp } from "../src/trie.js";
 import { encodeGovernance } from "../src/validators.js";
-import { attest, certify, forge, forgeBlock, forgeGenesis } from "./forge.js";
+import { attest, certify, forge, forgeBlock, forgeChain, forgeGenesis } from "./forge.js";
 
 const DAY_MS = 86_400_000;
 const genesis = forgeGenesis(DAY_MS / 1000);
@@ -58,7 +58,8 @@ function chainFrom(second: BlockAnswer) {
   const fourth = { ...bySuccessors, height: 4, parent: digest(third) };
   const block = forgeBlock(genesis, gift, fourth);
   const reply = (url: string, top = block.header) => {
-    if (url.includes("/headers/")) return { headers: [top, third.header, second.header] };
+    if (url.includes("/headers/"))
+      return { headers: [top, third.header, second.header].slice(url.includes("/3?") ? 1 : 0) };
     if (url.includes("/blocks/4")) return raw(block);
     if (url.includes("/blocks/")) return url.includes("/raw") ? raw(second) : second;
   };
@@ -261,13 +262,12 @@ test("a height that retired keys made up holds back no answer once their handove
 
 test("a height that retired keys made up hides no payment in a lower block", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
+  const chain = forgeChain(genesis, payment.from, [payment], { ...bySuccessors, height: 9 });
   const client: Client = unaware(async (url) => {
-    if (url.includes("/accounts/"))
+    if (url.endsWith("min_height=0"))
       return forge(genesis, payment.from, { ...byFounders, height: 90 });
-    if (url.includes("/blocks/"))
-      return forgeBlock(genesis, payment, { ...bySuccessors, height: 9 });
     await client.sync();
-    return { status: "final", height: 9 };
+    return chain(url) ?? { status: "final", height: 9 };
   });
   assert.equal((await client.send({ ...payment, unusedAt: 1 })).height, 9);
 });
@@ -460,13 +460,11 @@ test("the search for a payment's nonce may take longer than one call's timeout",
     "timeout",
     () => timeouts[timeouts.push(new AbortController()) - 1]!.signal,
   );
-  const client: Client = await clientOf((url) => {
-    const now = { set: client.checkpoint.set, signers: 4 };
-    const height = Number(url.match(/blocks\/(\d+)/)?.[1]);
-    if (url.includes("/accounts/")) return forge(genesis, payment!.from, { ...now, height: 9 }, 1);
-    if (!height) return { status: "dropped" };
-    timeouts.forEach((it) => it.abort());
-    return forgeBlock(genesis, height === 9 ? rival! : gift, { ...now, height });
+  const held = [gift, gift, gift, rival!];
+  const chain = forgeChain(genesis, rival!.from, held, { ...bySuccessors, height: 6 });
+  const client = await clientOf((url) => {
+    if (url.includes("/blocks/")) timeouts.forEach((it) => it.abort());
+    return chain(url) ?? { status: "dropped" };
   });
   await assert.rejects(client.send({ ...payment!, unusedAt: 5 }), { name: "ConflictError" });
 });

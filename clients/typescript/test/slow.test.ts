@@ -2,12 +2,12 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { test } from "node:test";
 import { fromHex, hash, join, list, text, uint } from "../src/bytes.js";
 import { sleep } from "../src/http.js";
 import { AccountKey, Client, type Transfer, Trust } from "../src/index.js";
 import { encodeTransfer } from "../src/transfer.js";
 import { encodeGovernance } from "../src/validators.js";
+import { timed } from "./clock.js";
 import { certify, forge, forgeBlock, forgeGenesis } from "./forge.js";
 
 const customer = hash(text("customer"));
@@ -15,27 +15,6 @@ const customer = hash(text("customer"));
 const genesis = forgeGenesis(86_400, hash(fromHex(`00${hash(fromHex(customer))}7f00`)));
 const founders = new Trust(genesis).checkpoint.set;
 const held = forge(genesis, customer, { set: founders, signers: 4, height: 2 });
-
-function timed(name: string, scene: () => Promise<unknown>): void {
-  test(name, async (t) => {
-    let [now, isOver] = [0, false];
-    t.mock.timers.enable({ apis: ["setTimeout"] });
-    t.mock.method(performance, "now", () => now);
-    t.mock.method(AbortSignal, "timeout", (ms: number) => {
-      const timeout = new AbortController();
-      void sleep(ms).then(() => timeout.abort());
-      return timeout.signal;
-    });
-    const outcome = scene();
-    outcome.catch(() => {}).then(() => (isOver = true));
-    while (!isOver) {
-      await new Promise(setImmediate);
-      now += 50;
-      t.mock.timers.tick(50);
-    }
-    await outcome;
-  });
-}
 
 function strangers(count: number): string[] {
   return Array.from({ length: count }, (_, at) => at.toString(16).padStart(64, "0"));
@@ -302,6 +281,23 @@ timed("a list is read though one node behind the URL has dropped its height", as
   const fetch = async () => (++asked < 3 ? gone() : absent(2));
   await new Client({ url: "http://a", genesis, fetch }).accounts(strangers(2), { height: 2 });
 });
+
+timed(
+  "a list is refused as older than the checkpoint only below that set's first height",
+  async () => {
+    const set = { ...founders, first_epoch: 1 };
+    const first = forge(genesis, customer, { set, signers: 4, height: 4 });
+    const fetch = async () => Response.json({ ...first, accounts: [first] });
+    const client = new Client({
+      url: "http://a",
+      genesis,
+      checkpoint: { chain_id: genesis.chain_id, set },
+      fetch,
+    });
+    await assert.rejects(client.accounts([customer], { height: 3 }), { code: "before_checkpoint" });
+    assert.equal((await client.accounts([customer], { height: 4 }))[0]!.balance, 127n);
+  },
+);
 
 // A known issue. Such a node admits 4,000 addresses a second. The list and the 120 s of its state are scaled by 1/30.
 timed("expected to fail: a long list is read at a named height from an incomplete node", () => {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_client::{
     AccountQuery, Error, ErrorCode, ErrorKind, Finding, InvalidPayment, Payment, VerifyingClient,
 };
-use kestrel_ledger::{Checkpoint, Digest};
+use kestrel_ledger::Checkpoint;
 
 use super::{Payer, saved::Saved, verdict::Disputed};
 use crate::params::NEWEST_BLOCKS;
@@ -77,41 +77,22 @@ impl Payer {
     /// A row stays unsettled only if its nonce is used, in a block that the nodes have dropped, or if
     /// `scope` allows it.
     pub(super) async fn settle(&mut self, saved: &mut Saved, scope: Scope) -> Result<()> {
-        loop {
-            let (before, mut blocks) = (saved.clone(), Vec::new());
-            let settled = self.settle_rows(saved, scope, &mut blocks).await;
-            blocks.sort_unstable();
-            blocks.dedup();
-            let Some(abandoned) = self.abandoned_among(&blocks).await.transpose() else {
-                saved.block = saved.block.max(blocks.pop());
-                return settled;
-            };
-            *saved = before;
-            self.client.rule_out(abandoned?);
-        }
-    }
-
-    async fn settle_rows(
-        &mut self,
-        saved: &mut Saved,
-        Scope { below, mut used, deferrable }: Scope,
-        blocks: &mut Vec<(u64, Digest)>,
-    ) -> Result<()> {
+        let Scope { below, mut used, deferrable } = scope;
         let chain = *self.client.trust().genesis().chain_id();
         let (mut next, knows_successors) = (saved.last_nonce() + 1, saved.knows_successors);
         let (total, mut open) = (saved.rows().count(), saved.unpaid());
         open.retain(|row| row.outcome().is_none());
         let mut settled = total - open.len();
         open.retain(|row| row.transfer.nonce < below);
-        let mut failure = None;
+        let (mut failure, mut newest) = (None, None);
         let depth = if deferrable.is_none() { u64::MAX } else { NEWEST_BLOCKS };
-        loop {
+        let result = loop {
             let payments = Vec::from_iter(open.iter().map(|row| row.payment()));
             let tell = |finding| {
                 match finding {
                     Finding::Settled(outcome, digest) => {
                         let Some(row) = open.pop_front() else { return Ok(None) };
-                        blocks.push((outcome.height, digest));
+                        newest = newest.max(Some((outcome.height, digest)));
                         if !outcome.paid
                             && next < used
                             && (knows_successors || !outcome.has_same_id)
@@ -142,16 +123,18 @@ impl Payer {
                 Ok(None)
             };
             match self.client.send_in_steps(&payments, depth, tell).await {
-                Ok(()) => return failure.map_or(Ok(()), |it| Err(it.into())),
+                Ok(()) => break failure.map_or(Ok(()), |it| Err(it.into())),
                 // They were signed at a height that the chain has abandoned.
                 Err(Error::InvalidPayment(InvalidPayment::UnusedAt))
                     if open.iter().any(|it| it.unused_at > 0) =>
                 {
                     open.iter_mut().for_each(|it| it.unused_at = 0);
                 }
-                Err(error) => return Err(error.into()),
+                Err(error) => break Err(error.into()),
             }
-        }
+        };
+        saved.block = saved.block.max(newest);
+        result
     }
 
     /// The sender's, at `min_height` or later. The client's heights never go back.

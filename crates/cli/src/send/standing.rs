@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use kestrel_client::{AccountQuery, Error, ErrorCode, Verified};
+use kestrel_client::{AccountQuery, Error, ErrorCode, Lineage, Verified};
 use kestrel_ledger::{Block, Digest, Header, MAX_TRANSFERS};
 
 use super::{
-    Payer, lineage,
+    Payer,
     saved::{Row, Saved},
     verdict::{Disputed, Verdict},
 };
@@ -94,27 +94,6 @@ impl Payer {
         Ok(has_reopened)
     }
 
-    /// One of these certified `blocks`, whose heights rise, that the chain is shown not to have.
-    /// It fails unless that, or the opposite, is shown.
-    pub(super) async fn abandoned_among(
-        &self,
-        blocks: &[lineage::Named],
-    ) -> Result<Option<Digest>> {
-        let Some(&(newest, _)) = blocks.last() else { return Ok(None) };
-        let sender = self.client.clone().account(&self.key.address()).await;
-        let sender = sender.context(Disputed::Block(newest))?;
-        let (nodes, mut head) = (self.client.nodes().all(), (sender.height, sender.block));
-        // The chain's end is not known, so nothing speaks against a block above this answer.
-        for &block in blocks.iter().rev().filter(|it| it.0 <= sender.height) {
-            let stands = lineage::leads_to(nodes, head, block, RETRY_TIMEOUT).await;
-            if !stands.context(Disputed::Block(block.0))? {
-                return Ok(Some(block.1));
-            }
-            head = block;
-        }
-        Ok(None)
-    }
-
     /// Whether the chain still has the blocks that an earlier command's payments rest on.
     pub(super) async fn stands(&mut self, saved: &Saved) -> Result<bool> {
         Ok(!self.reopen_abandoned(&mut Saved { file: None, ..saved.clone() }).await?)
@@ -133,12 +112,9 @@ impl Payer {
                 return false;
             }
         }
+        let lineage = Lineage::of(head, self.client.nodes());
         for block in saved.block.into_iter().chain(saved.follows) {
-            let nodes = self.client.nodes().all();
-            if !lineage::leads_to(nodes, (head.height, head.block), block, Duration::ZERO)
-                .await
-                .unwrap_or(false)
-            {
+            if !lineage.has(block, Duration::ZERO).await.unwrap_or(false) {
                 return false;
             }
         }
@@ -179,13 +155,7 @@ impl Payer {
     }
 
     async fn has_block(&self, head: &Verified, block: (u64, Digest)) -> Result<bool> {
-        Ok(lineage::leads_to(
-            self.client.nodes().all(),
-            (head.height, head.block),
-            block,
-            RETRY_TIMEOUT,
-        )
-        .await?)
+        Ok(Lineage::of(head, self.client.nodes()).has(block, RETRY_TIMEOUT).await?)
     }
 }
 

@@ -494,7 +494,8 @@ fn a_payment_is_found_below_a_height_at_which_retired_keys_called_its_nonce_unus
     let proof =
         FinalProof { headers: vec![paid.block.header().clone()], certificate: paid.certificate };
     let block = ProvenBlock { proof, block: Block::clone(&paid.block) }.to_bytes();
-    let tip = (4..=10).map(|_| chain.extend(root, Vec::new(), Vec::new())).last().unwrap();
+    let later = Vec::from_iter((4..=10).map(|_| chain.extend(root, Vec::new(), Vec::new())));
+    let tip = later.last().unwrap();
     let mut used = json!(AccountAnswer::new(10, root, Some(sender)));
     let path = format!("40{}02{}", hex::encode(leaf.key.0), hex::encode(leaf.value.as_bytes()));
     used["proof"] =
@@ -507,6 +508,11 @@ fn a_payment_is_found_below_a_height_at_which_retired_keys_called_its_nonce_unus
             "/v1/handovers?from_epoch=1" => json!({"handovers": []}),
             "/v1/transfers" => json!({"accepted": 1, "rejected": []}),
             _ if path.starts_with("/v1/blocks/3/") => return Some(block.clone()),
+            _ if path.starts_with("/v1/headers/") => {
+                let headers = later.iter().rev().map(|it| it.block.header());
+                let page = headers.skip_while(|it| !path.contains(&format!("/{}?", it.height)));
+                json!({"headers": Vec::from_iter(page)})
+            }
             _ if !path.starts_with("/v1/accounts/") => return None,
             _ if asked.fetch_add(1, Relaxed) == 0 => forged.clone(),
             _ => used.clone(),

@@ -5,7 +5,9 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use kestrel_client::{ApiError, Client, ErrorCode, Payment, VerifyingClient};
+use kestrel_client::{
+    ApiError, Client, Error, ErrorCode, Nodes, Payment, Receipt, VerifyingClient,
+};
 use kestrel_ledger::Address;
 use serde_json::json;
 
@@ -132,17 +134,95 @@ fn an_abandoned_block_settles_no_payment_however_late_the_headers_come() {
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
 }
 
-/// A known issue: for the libraries, a certificate makes a block final.
+/// What the library makes of the payment in `invoice`.
+fn by_the_library(wallet: &Wallet, nodes: &[&Proxy]) -> Result<Receipt, Error> {
+    let transfer = serde_json::from_value(wallet.shell.json("invoice")["transfer"].clone());
+    let payment = Payment { transfer: transfer.unwrap(), unused_at: 1 };
+    let nodes = Nodes::new(nodes.iter().map(|it| Client::new(&it.url).unwrap())).unwrap();
+    let mut client = VerifyingClient::new(nodes, wallet.founded.genesis());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(runtime.spawn(async move { client.send(&payment).await })).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "height: 2")]
 fn the_library_gives_no_receipt_from_an_abandoned_block() {
     let wallet = Wallet::new();
-    let (pool, invoice) = (half_abandoned(&wallet), wallet.shell.json("invoice"));
-    let transfer = serde_json::from_value(invoice["transfer"].clone()).unwrap();
-    let mut client =
-        VerifyingClient::new(Client::new(&pool.url).unwrap(), wallet.founded.genesis());
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(client.send(&Payment { transfer, unused_at: 1 })).unwrap_err();
+    let sent = by_the_library(&wallet, &[&half_abandoned(&wallet)]);
+    assert!(matches!(sent, Err(Error::Conflict { height: 2, .. })), "{sent:?}");
+}
+
+/// A known issue: a poll names only heights, so nothing tells which of two certified histories goes on.
+#[test]
+#[should_panic(expected = "Receipt")]
+fn the_library_gives_no_receipt_if_its_only_node_calls_an_abandoned_block_current() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let [account, block] =
+        ["/v1/accounts/0?min_height=0", "/v1/blocks/2"].map(|it| wallet.chain().answer(it, &[]));
+    replace_the_payment(&wallet);
+    let liar = wallet.another_node(move |path, _| {
+        let account = account.clone().filter(|_| path.contains("/accounts/"));
+        account.or(block.clone().filter(|_| path.contains("/blocks/2/")))
+    });
+    by_the_library(&wallet, &[&liar]).unwrap_err();
+}
+
+#[test]
+fn an_abandoned_block_does_not_hide_the_one_that_holds_a_payment() {
+    for later_blocks in [0, 2] {
+        let wallet = Wallet::new();
+        wallet.chain().step();
+        let empty = wallet.chain().answer("/v1/blocks/2", &[]);
+        wallet.chain().abandon_above(1);
+        wallet.shell.ok(&send("--once invoice"));
+        (0..later_blocks).for_each(|_| wallet.chain().step());
+        let asked = Arc::new(AtomicUsize::new(0));
+        let pool = wallet.another_node(move |path, _| {
+            empty.clone().filter(|_| path.contains("/blocks/2/") && asked.fetch_add(1, Relaxed) < 3)
+        });
+        assert_eq!(by_the_library(&wallet, &[&pool]).unwrap().height, 2);
+    }
+}
+
+/// Headers take a second. Every other question about block 2 gets the `refusal`, and the rest the `word`.
+/// Also returns the lowest height of any other question.
+fn slow_pool(wallet: &Wallet, word: Vec<u8>, refusal: ApiError) -> (Proxy, Arc<AtomicUsize>) {
+    let (asked, lowest) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(usize::MAX)));
+    let reached = lowest.clone();
+    let pool = wallet.another_node(move |path, _| {
+        if path.contains("/headers/2?") {
+            let refuses = asked.fetch_add(1, Relaxed).is_multiple_of(2);
+            return Some(if refuses { json!(refusal).to_string().into() } else { word.clone() });
+        }
+        reached.fetch_min(path.split_once("down_to=")?.1.parse().ok()?, Relaxed);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        None
+    });
+    (pool, lowest)
+}
+
+#[test]
+fn a_paid_file_needs_not_all_headers_since_beside_a_node_that_lags_behind_its_url() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    (0..70).for_each(|_| wallet.chain().step());
+    let word = wallet.chain().answer("/v1/headers/2?down_to=2", &[]).unwrap();
+    let lags = ApiError { searched: Some(vec![(0..=1).into()]), ..ApiError::not_yet("cut off") };
+    let (pool, lowest) = slow_pool(&wallet, word, lags);
+    let printed = wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
+    assert!(printed.ends_with("final at 2") && lowest.load(Relaxed) > 3, "{lowest:?}");
+}
+
+#[test]
+fn no_word_is_taken_while_a_current_node_behind_the_url_lacks_the_header() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let word = wallet.chain().answer("/v1/headers/2?down_to=2", &[]).unwrap();
+    replace_the_payment(&wallet);
+    (0..30).for_each(|_| wallet.chain().step());
+    let (pool, _) = slow_pool(&wallet, word, ApiError::not_yet("it has just joined"));
+    wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kestrel_client::{
-    AccountAnswer, ApiError, Client, Error, ErrorCode, Nodes, Payment, Receipt, TransferFate,
-    VerifyingClient,
+    AccountAnswer, ApiError, Client, Error, ErrorCode, Headers, Nodes, Payment, Receipt,
+    TransferFate, VerifyingClient,
 };
 use kestrel_ledger::{
     Account, Address, Block, FinalProof, ProvenBlock, Tip, Wire,
@@ -42,10 +42,11 @@ fn send(paid: u64, newest: u64, named: &[Option<u64>]) -> Result<Receipt, Error>
         let proof = FinalProof { headers: vec![block.header().clone()], certificate };
         ProvenBlock { proof, block: Block::clone(&block) }.to_bytes()
     };
+    let headers = Vec::from_iter(tips.iter().map(|it| it.block.header().clone()));
     let blocks = Vec::from_iter(tips.into_iter().map(proven));
 
     let node = |&named: &Option<u64>| {
-        let (account, blocks) = (account.clone(), blocks.clone());
+        let (account, blocks, headers) = (account.clone(), blocks.clone(), headers.clone());
         Proxy::inventing(move |path| match Vec::from_iter(path.split('/'))[2..] {
             ["accounts", _] => to_vec(&account).ok(),
             ["transfers"] => to_vec(&json!({"accepted": 1, "rejected": []})).ok(),
@@ -54,6 +55,12 @@ fn send(paid: u64, newest: u64, named: &[Option<u64>]) -> Result<Receipt, Error>
                 height @ OLDEST.. => Some(blocks[height as usize - 1].clone()),
                 _ => to_vec(&ApiError::new(ErrorCode::Gone, "it was dropped")).ok(),
             },
+            ["headers", range] => {
+                let (top, bottom) = range.split_once("?down_to=")?;
+                let page = Headers::page(top.parse().ok()?, bottom.parse().ok()?).rev();
+                let headers = page.map(|it| headers[it as usize - 1].clone()).collect();
+                to_vec(&Headers { headers }).ok()
+            }
             _ => None,
         })
     };

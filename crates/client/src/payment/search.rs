@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use kestrel_ledger::{Block, Transfer, TransferId};
 use tokio::task::JoinSet;
 
-use crate::{Client, Error, ErrorKind, TransferFate, VerifyingClient};
+use crate::{Client, Error, ErrorKind, Lineage, TransferFate, VerifyingClient, lineage::Named};
 
 /// What a search has read.
 pub(super) struct Found {
@@ -16,27 +16,95 @@ pub(super) struct Found {
 }
 
 impl VerifyingClient {
-    /// Reads these blocks upwards. A node's word only decides which is read first. Above a block that
-    /// cannot be had, it reads only the newest `depth`.
+    /// Reads these blocks upwards, and finds only one that `lineage` has. A node's word only decides which
+    /// is read first. Above a block that cannot be had, it reads only the newest `depth`.
     pub(super) async fn search(
+        &mut self,
+        lineage: &Lineage,
+        transfer: Transfer,
+        heights: RangeInclusive<u64>,
+        depth: u64,
+    ) -> Found {
+        // What the clone rules out rests on one answer about the chain's head, and so must not last.
+        let mut search = Search {
+            client: self.clone(),
+            lineage,
+            last: None,
+            has_two_histories: false,
+            must_end: false,
+        };
+        let mut found = search.upwards(transfer, heights.clone(), depth).await;
+        if !search.has_two_histories {
+            let block = found.block.as_ref().map(|it| (it.height(), it.digest()));
+            if let Some(decisive) = block.or(search.last.filter(|_| found.gap.is_none())) {
+                match lineage.has(decisive, self.retry_timeout).await {
+                    Ok(stands) => search.has_two_histories = !stands,
+                    Err(error) => found = Found { block: None, gap: Some(error) },
+                }
+            }
+        }
+        if search.has_two_histories {
+            search.must_end = false;
+            found = search.upwards(transfer, heights, depth).await;
+        }
+        self.share_trust();
+        found
+    }
+}
+
+struct Search<'a> {
+    client: VerifyingClient,
+    lineage: &'a Lineage,
+    /// The block that was read last.
+    last: Option<Named>,
+    /// Whether a node is seen to keep abandoned blocks. Each block is then checked, and not just the last.
+    has_two_histories: bool,
+    /// Whether the last error is one that later blocks would not get past.
+    must_end: bool,
+}
+
+impl Search<'_> {
+    async fn read(&mut self, height: u64) -> Result<Block, Error> {
+        loop {
+            let block = self.client.linked_block(height).await?;
+            let (named, parent) = ((height, block.digest()), block.header().parent);
+            if !self.has_two_histories {
+                let before = self.last.replace(named).filter(|it| it.0 + 1 == height);
+                if before.is_none_or(|it| it.1 == parent) {
+                    return Ok(block);
+                }
+                (self.has_two_histories, self.must_end) = (true, true);
+                return Err(Error::Fork { height: height - 1 });
+            }
+            let stands = self.lineage.has(named, self.client.retry_timeout).await;
+            if stands.inspect_err(|_| self.must_end = true)? {
+                return Ok(block);
+            }
+            self.client.rule_out(named.1);
+        }
+    }
+
+    async fn upwards(
         &mut self,
         transfer: Transfer,
         heights: RangeInclusive<u64>,
         depth: u64,
     ) -> Found {
-        if let Some(height) = named_by(self.nodes.best(), transfer.id(), heights.clone()).await
-            && let Ok(block) = self.linked_block(height).await
+        if let Some(height) =
+            named_by(self.client.nodes.best(), transfer.id(), heights.clone()).await
+            && let Ok(block) = self.read(height).await
             && nonces(&block, transfer).any(|it| it == transfer.nonce)
         {
             return Found { block: Some(block), gap: None };
         }
         let ((mut height, top), mut gap) = (heights.into_inner(), None);
         while height <= top {
-            match self.linked_block(height).await {
+            match self.read(height).await {
                 Ok(block) if nonces(&block, transfer).any(|it| it >= transfer.nonce) => {
                     return Found { block: Some(block), gap };
                 }
                 Ok(_) => height += 1,
+                Err(error) if self.must_end => return Found { block: None, gap: Some(error) },
                 Err(error) => {
                     let is_first = gap.is_none();
                     widen(&mut gap, error);
@@ -61,10 +129,10 @@ impl VerifyingClient {
         gap: &mut Option<Error>,
     ) -> Option<Block> {
         let ask = |node: &Client| named_by(node.clone(), transfer.id(), heights.clone());
-        let mut hints = JoinSet::from_iter(self.nodes.all().iter().map(ask));
+        let mut hints = JoinSet::from_iter(self.client.nodes.all().iter().map(ask));
         while let Some(hint) = hints.join_next().await {
             let Ok(Some(height)) = hint else { continue };
-            match self.linked_block(height).await {
+            match self.read(height).await {
                 Ok(block) if nonces(&block, transfer).any(|it| it == transfer.nonce) => {
                     return Some(block);
                 }
@@ -78,7 +146,7 @@ impl VerifyingClient {
     /// The first height above `missing` whose block can be had, or `top + 1`. Its steps double until one
     /// can, and then halve. No block is waited for.
     async fn end_of_gap(&self, mut missing: u64, top: u64, gap: &mut Option<Error>) -> u64 {
-        let mut hasty = self.clone().with_retry_timeout(Duration::ZERO);
+        let mut hasty = self.client.clone().with_retry_timeout(Duration::ZERO);
         let (mut kept, mut step) = (top + 1, 1_u64);
         while missing + 1 < kept {
             let height = match kept > top {

@@ -7,8 +7,8 @@ use tokio::{task::JoinSet, time::Instant};
 
 use super::{Finding, Payment, Receipt, Sent, Settlement, search::Found};
 use crate::{
-    AccountQuery, ApiError, Client, Error, ErrorCode, InvalidPayment, MAX_BATCH, RejectCode,
-    VerifyError, VerifyingClient,
+    AccountQuery, ApiError, Client, Error, ErrorCode, InvalidPayment, Lineage, MAX_BATCH,
+    RejectCode, VerifyError, VerifyingClient,
     params::{OFFER_BLOCKS, PAYMENTS_IN_FLIGHT},
 };
 
@@ -146,10 +146,12 @@ impl VerifyingClient {
             let next = sender.account.unwrap_or_default().nonce;
             if next > first.transfer.nonce {
                 let mut unused_at = self.unused_at(&first, seen);
+                let lineage = Lineage::of(&sender, &self.nodes);
                 while let used @ 1.. = open.partition_point(|it| it.transfer.nonce < next) {
                     let Payment { transfer, unused_at: saved } = open[0];
                     let heights = unused_at.max(saved).saturating_add(1)..=sender.height;
-                    let Found { block, gap } = self.search(transfer, heights, depth).await;
+                    let Found { block, gap } =
+                        self.search(&lineage, transfer, heights, depth).await;
                     let found = block.iter().flat_map(|it| it.transfers());
                     let mut found = found.filter(|it| it.from == transfer.from).peekable();
                     let missed = match found.peek() {

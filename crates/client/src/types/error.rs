@@ -16,7 +16,7 @@ pub struct ApiError {
     pub message: String,
     /// Whether the same request may succeed later.
     pub retryable: bool,
-    /// When a transfer was looked for: the heights in which it is not, ascending.
+    /// When a transfer or a coming header was looked for: the heights in which it is not, ascending.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub searched: Option<Vec<Heights>>,
 }

@@ -130,10 +130,18 @@ pub(super) async fn headers(
     Path(height): Path<u64>,
     Query(DownTo { down_to }): Query<DownTo>,
 ) -> Reply<Response> {
-    let read = api.node()?.chain.own_headers(Headers::page(height, down_to));
+    let chain = &api.node()?.chain;
+    let end = chain.tip().borrow().as_ref().map_or(0, |tip| tip.block.height());
+    let read = chain.own_headers(Headers::page(height, down_to));
     let encode = |headers| serde_json::to_vec(&Headers { headers }).expect("plain data");
-    Ok(([(CONTENT_TYPE, JSON)], send(&api, &sender, &api.0.blocks.writers, read, encode).await?)
-        .into_response())
+    match send(&api, &sender, &api.0.blocks.writers, read, encode).await {
+        Ok(body) => Ok(([(CONTENT_TYPE, JSON)], body).into_response()),
+        Err(Refusal(error)) => {
+            // Behind a balancer, that tells a node that lags from a current one that lacks old headers.
+            let searched = (end < height).then(|| vec![(0..=end).into()]);
+            Err(ApiError { searched, ..error }.into())
+        }
+    }
 }
 
 async fn write(

@@ -91,6 +91,14 @@ async fn of_two_equal_payments_only_the_one_in_the_block_gets_a_receipt_also_aft
 }
 
 #[tokio::test]
+async fn a_refusal_of_a_coming_header_says_where_the_chain_ends() {
+    let mut rig = Rig::running();
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    let Err(Error::Api(refusal)) = rig.client.headers(2, 2).await else { panic!("no refusal") };
+    assert_eq!((refusal.retryable, refusal.searched), (true, Some(vec![(0..=1).into()])));
+}
+
+#[tokio::test]
 async fn a_block_without_a_certificate_is_proven_by_its_descendants() {
     let mut rig = Rig::running();
     let transfers = vec![rig.pay(0, 5, 0), rig.pay(0, 5, 1)];

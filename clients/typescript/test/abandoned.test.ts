@@ -1,0 +1,137 @@
+// Payments beside a node that keeps blocks which the operators have abandoned. No network runs.
+
+import assert from "node:assert/strict";
+import { hash } from "../src/bytes.js";
+import { sleep } from "../src/http.js";
+import { AccountKey, Client, type Transfer, Trust } from "../src/index.js";
+import { timed } from "./clock.js";
+import { forgeChain, forgeGenesis } from "./forge.js";
+
+const genesis = forgeGenesis(86_400);
+const key = AccountKey.generate();
+const pay = (amount: bigint, by = key) =>
+  by.sign(genesis.chain_id, { to: hash(), amount, nonce: 0n });
+const [own, rival, strangers] = [pay(10n), pay(11n), pay(1n, AccountKey.generate())];
+
+type Node = (url: string) => Promise<Response>;
+
+function refusal(searched?: object[]): Response {
+  return Response.json({ code: "not_yet_available", searched }, { status: 503 });
+}
+
+/** Its chain has `transfer` at `height`, and ends at `newest`. */
+function node(transfer: Transfer, height: number, newest: number, ageMs = 0): Node {
+  const held = Array.from({ length: newest }, (_, at) =>
+    at + 1 === height ? transfer : strangers,
+  );
+  const first = { set: new Trust(genesis).checkpoint.set, signers: 3, height: 1, ageMs };
+  const chain = forgeChain(genesis, own.from, held, first);
+  return async (url) => {
+    if (Number(url.match(/(?:blocks\/|headers\/|min_height=)(\d+)/)?.[1]) > newest)
+      return refusal(url.includes("/headers/") ? [{ from: 0, to: newest }] : undefined);
+    return Response.json(chain(url) ?? { status: transfer === own ? "final" : "dropped", height });
+  };
+}
+
+/** An honest node that has not heard of the abandonment, and so is not current. */
+function cutOff(transfer: Transfer, height: number, newest: number): Node {
+  const old = node(transfer, height, newest, 600_000);
+  return async (url) => (url.includes("/accounts/") ? refusal() : old(url));
+}
+
+/** Two of three requests go to `often`. */
+function balancer(often: Node, seldom: Node): Node {
+  const asked = new Map<string, number>();
+  return (url) => {
+    const route = url.split("/")[4]!;
+    asked.set(route, (asked.get(route) ?? 0) + 1);
+    return (asked.get(route)! % 3 ? often : seldom)(url);
+  };
+}
+
+/** A client turns to any quicker one. */
+function lazy(quick: Node): Node {
+  return (url) => sleep(300).then(() => quick(url));
+}
+
+/** Each header takes 20 ms. */
+function slow(fast: Node): Node {
+  return async (url) => {
+    const [, top, bottom] = url.match(/headers\/(\d+)\?down_to=(\d+)/) ?? [];
+    if (top) await sleep(20 * (+top - +bottom!));
+    return fast(url);
+  };
+}
+
+function send(...nodes: Node[]) {
+  const url = nodes.map((_, at) => `http://${at}.test`);
+  const fetch = (to: unknown) => nodes[url.findIndex((it) => `${to}`.startsWith(it))]!(`${to}`);
+  return new Client({ url, genesis, fetch }).send({ ...own, unusedAt: 1 });
+}
+
+for (const [where, arrange] of [
+  ["at a URL of its own", (old: Node, good: Node) => [old, good]],
+  ["behind a balancer", (old: Node, good: Node) => [balancer(old, good)]],
+] as const) {
+  timed(`an abandoned block ${where} gives no receipt`, () => {
+    const sent = send(...arrange(cutOff(own, 2, 4), lazy(node(rival, 3, 20))));
+    return assert.rejects(sent, { name: "ConflictError", height: 3 });
+  });
+
+  for (const [what, held] of [
+    ["has no payment made again", rival],
+    ["hides no payment", strangers],
+  ] as const)
+    timed(`an abandoned block ${where} ${what}`, async () => {
+      const good = node(own, 3, 6);
+      const forgetful = lazy(async (url) =>
+        url.includes("/transfers/") ? refusal([]) : good(url),
+      );
+      assert.equal((await send(...arrange(cutOff(held, 2, 4), forgetful))).height, 3);
+    });
+}
+
+timed("an abandoned block above the chain's end gives no receipt, and holds none up", async () => {
+  assert.equal((await send(cutOff(own, 40, 50), lazy(node(own, 3, 5)))).height, 3);
+});
+
+timed("a liar that calls an abandoned block current gives no receipt beside an honest node", () => {
+  const sent = send(node(own, 2, 4, 600_000), node(rival, 3, 9));
+  return assert.rejects(sent, { name: "ConflictError", height: 3 });
+});
+
+timed("an old payment needs not all headers since, beside nodes that hang or lag", async () => {
+  const [good, bottoms] = [slow(node(own, 20, 1000)), [] as number[]];
+  const pool = balancer(good, cutOff(strangers, 1, 1));
+  const noted: Node = (url) => {
+    const [, top, bottom] = url.match(/headers\/(\d+)\?down_to=(\d+)/) ?? [];
+    if (Number(top) > 20) bottoms.push(+bottom!);
+    return pool(url);
+  };
+  assert.equal((await send(noted, () => new Promise(() => {}))).height, 20);
+  assert.ok(bottoms.length > 0 && Math.min(...bottoms) > 500, `${bottoms}`);
+});
+
+timed(
+  "a word for an abandoned block is not taken while a current node denies it or refuses",
+  async () => {
+    const [old, good] = [cutOff(own, 20, 22), slow(node(rival, 2, 400))];
+    const isWord = (url: string) => url.includes("/headers/20?");
+    const liar: Node = (url) => (/accounts|headers/.test(url) && !isWord(url) ? good : old)(url);
+    let isWalked = false;
+    const joiner: Node = async (url) => {
+      isWalked ||= url.endsWith("down_to=21");
+      return isWord(url) && !isWalked ? refusal() : good(url);
+    };
+    for (const nodes of [[liar, good], [balancer(old, good)], [balancer(old, joiner)]])
+      await assert.rejects(send(...nodes), { name: "ConflictError", height: 2 });
+  },
+);
+
+// A known issue: a poll names only heights, so nothing tells which of two certified histories goes on.
+timed(
+  "expected to fail: no receipt comes from a liar whose abandoned blocks the chain has yet to pass",
+  async () => {
+    assert.equal((await send(node(own, 2, 9, 600_000), node(rival, 3, 4))).height, 2);
+  },
+);
