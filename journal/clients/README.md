@@ -29,6 +29,7 @@
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
 - [Books that fell a trusting period behind could not catch up safely](bug-books-a-trusting-period-behind.md). No new checkpoint helped a `watch` whose next block was of an expired set.
 - [Chromium kept a `gone` for ever](bug-chromium-kept-a-gone.md). One 410 from a pruned node answered every later request for that block, from the cache.
+- [Amounts with one meaning were refused](bug-clear-amounts-were-refused.md). Payrolls and genesis files refused `750.0`, `1 507` and `7.50E+02`.
 - [Clients shared one part of the limits behind nginx](bug-clients-shared-a-part-behind-nginx.md). Addresses that differ only in the first byte counted as one, as did all of IPv6.
 - [`1,500` was paid as 1](bug-comma-cut-an-amount.md). A row whose amount a comma may have cut or moved is refused, unless the header and the other rows clear it.
 - [Copies of a file paid twice after blocks were abandoned](bug-copies-paid-twice-after-an-abandonment.md). The fix for abandoned payments sent a successor again, although the loss that allowed it was abandoned too.
@@ -63,7 +64,9 @@
 - [A key file was taken for a list of addresses](bug-key-file-as-addresses.md). `kestrel watch --addresses-file` now refuses a key file, and no error advises correcting one.
 - [`send` could not lock a key on NFS](bug-key-on-nfs-could-not-be-locked.md). If a key's lock is refused because the file is only open for reading, `send` opens it for appending and locks that.
 - [Behind a balancer, a change of the set made honest nodes look like liars](bug-lagging-node-behind-a-balancer.md). The answer came from one node, and an empty list of handovers from another that was cut off.
+- [A lagging node behind a balancer had all headers read](bug-lagging-node-voided-a-word.md). Beside a cut-off node behind the same URL, a paid `--once` file read every header since its block.
 - [One large block stopped `kestrel watch` on a slow link](bug-large-block-on-a-slow-link.md). Every attempt to download a block had 10 s, and began from nothing.
+- [The libraries gave a receipt from an abandoned block](bug-libraries-believed-an-abandoned-block.md). Both libraries now settle a payment only by a block to which headers lead down from a current answer.
 - [Two limits on queries went to whoever came first](bug-limits-on-queries-by-arrival.md). One address could take all 256 fetches for batches, or all room for unstored paths.
 - [An incomplete node fetched a list anew at each try](bug-list-fetched-at-each-try.md). Below its newest height, no try got further than the last.
 - [A long list outlasted its height](bug-list-outlasted-its-height.md). `accounts` ended in `gone` if it took longer than nodes keep a state.
