@@ -42,6 +42,7 @@
 - [A jump over one block counted nothing as held](bug-jump-over-one-block.md). An incomplete node that could not execute the one block that it had missed jumped to it, and its `fill` fell to 0.
 - [Leaders that waste their turns keep a joiner off duty](bug-leaders-that-waste-their-turns.md). A leader whose slices have come to nothing is not read ahead, and has little relayed until it proposes.
 - [Near liars kept a fill from an honest peer for ever](bug-liars-stall-the-fill.md). Peers that hung up on each chunk, or repeated one true reply, were asked again and again while an honest, complete peer was never tried.
+- [A route that grows longer slows the fill for minutes](bug-longer-route-slows-the-fill.md). When a joiner's round trip rose from 20 to 250 ms under load, its fill fell to a twentieth, and was still there after 132 s.
 - [Many near liars got every stripe and every race](bug-many-near-peers-won-every-race.md). Twenty near peers that sent right data late made every large witness take over a second.
 - [Without a quorum, a joiner never became complete](bug-no-completion-without-a-quorum.md). A node now jumps to the state that its one peer serves, whether or not a quorum is in reach.
 - [Offers that brought nothing kept the sweep from a part of the state](bug-offers-starved-the-sweep.md). While the fill has had no supply for 3 s, a scan of the sweep now drops the queued offers first.
