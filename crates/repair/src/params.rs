@@ -14,7 +14,7 @@ pub const TRICKLE: Duration = Duration::from_secs(15);
 pub const LEAST_PACE: f64 = 1.0 / 6000.0;
 /// Less is a trickle, however small the state is.
 pub const LEAST_GAIN_BYTES: f64 = 64_000.0;
-/// Beside a fill that is only slow, rolling gets one part in so many of the time.
+/// Beside a fill that is only slow, rolls that are in vain get one part in so many of the time.
 pub const RESTS_A_ROLL: u32 = 10;
 /// The longest pause between two rolls while nothing else moves.
 pub const LONGEST_REST: Duration = Duration::from_secs(60);

@@ -23,11 +23,13 @@ struct Pace {
     /// The share when it last kept up with [`LEAST_PACE`], and when that was.
     mark: (f64, Instant),
     last_roll: Range<Instant>,
+    /// Whether that ran to its end and stored nothing.
+    was_in_vain: bool,
 }
 
 impl Pace {
     fn new(now: Instant, held: f64) -> Self {
-        Self { last: (held, now), mark: (held, now), last_roll: now..now }
+        Self { last: (held, now), mark: (held, now), last_roll: now..now, was_in_vain: false }
     }
 
     /// The share `held` takes so many `bytes`.
@@ -47,9 +49,9 @@ impl Pace {
     }
 
     fn has_rested(&self, now: Instant) -> bool {
-        let (took, is_alone) =
-            (self.last_roll.end - self.last_roll.start, self.still_for(now) >= STANDSTILL);
-        let rest = if is_alone { took.min(LONGEST_REST) } else { took * RESTS_A_ROLL };
+        let took = self.last_roll.end - self.last_roll.start;
+        let is_needed = !self.was_in_vain || self.still_for(now) >= STANDSTILL;
+        let rest = if is_needed { took.min(LONGEST_REST) } else { took * RESTS_A_ROLL };
         now - self.last_roll.end >= rest.max(STANDSTILL)
     }
 
@@ -88,7 +90,11 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
                 *patience = CALL_TIME.min(*patience * 2);
             }
             fill_may_get_it = true;
-            if let Some(lacked) = try_to_roll(shared, tips[0]).await {
+            let rolled = || shared.report.lock().rolled_accounts;
+            let before = rolled();
+            let lacked = try_to_roll(shared, tips[0]).await;
+            pace.was_in_vain = lacked.is_some() && rolled() == before;
+            if let Some(lacked) = lacked {
                 fill_may_get_it = is_held_by_a_peer(shared, &lacked).await;
                 missing = lacked;
             }

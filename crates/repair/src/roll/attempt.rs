@@ -44,6 +44,8 @@ pub(super) struct Roll<'a> {
     began: Instant,
     /// The share that the store would hold if only this roll had changed it.
     held: f64,
+    /// The share that this roll has added.
+    gained: f64,
 }
 
 impl<'a> Roll<'a> {
@@ -60,13 +62,16 @@ impl<'a> Roll<'a> {
             rolled_before: shared.report.lock().rolled_accounts,
             began,
             held,
+            gained: 0.0,
         }
     }
 
+    /// The fill must be faster than the roll, or a liar that drips could end a roll that is almost done.
     pub fn check_fill(&self) -> Result<(), Stop> {
         let trickle = LEAST_PACE * (self.began.elapsed() + STANDSTILL).as_secs_f64();
-        let moved = (self.shared.store.progress() - self.held).abs();
-        if moved > trickle || self.shared.syncer.room().is_used_up() {
+        let moved = self.shared.store.progress() - self.held;
+        let is_overtaken = moved < -trickle || moved > trickle + self.gained;
+        if is_overtaken || self.shared.syncer.room().is_used_up() {
             Err(Stop::Overtaken)
         } else {
             Ok(())
@@ -100,7 +105,9 @@ impl<'a> Roll<'a> {
     ) -> Result<Vec<V>, Error> {
         let (shared, before) = (self.shared, self.shared.store.progress());
         let outcomes = join_all(jobs.into_iter().map(|job| shared.on_store(job))).await;
-        self.held += shared.store.progress() - before;
+        let gain = shared.store.progress() - before;
+        self.held += gain;
+        self.gained += gain.max(0.0);
         outcomes.into_iter().collect()
     }
 }

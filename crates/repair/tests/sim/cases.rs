@@ -5,6 +5,7 @@ use std::ops::Range;
 use kestrel_ledger::Fees;
 use kestrel_repair::{Missing, Report};
 use kestrel_store::{Disk, MemoryDisk, Store};
+use kestrel_sync::Spoil;
 use kestrel_trie::Position;
 
 use crate::faults::{Damage, Fault, Stop, Trouble};
@@ -633,4 +634,34 @@ fn a_cell_that_is_lost_everywhere_keeps_no_other_from_being_rebuilt() {
 #[should_panic(expected = "sound accounts were not rebuilt")]
 fn a_lost_cell_that_has_changed_since_keeps_no_other_from_being_rebuilt() {
     rebuilds_all_but_a_lost_cell(true);
+}
+
+/// The only whole state is a liar's, which would drip it in one to three minutes.
+fn rolls_beside_a_dripping_liar(transfers: usize, read_millis: u32) {
+    simulate(async {
+        let store = kestrel_store::Config { file_bytes: 1 << 20, retain: 120, ..STORE };
+        let large = Setup { accounts: 40_000, roll_bytes: 8 << 20, store, ..FOUR };
+        let mut run =
+            Run::new(Setup { seed: 14, nodes: 2, liars: 1, fees: Fees::ZERO, ..large }, 2);
+        run.inflict_on(0..2, &[KILL]).await;
+        run.world.machine(1).spoil = Some(Spoil::Drip);
+        run.start(1);
+        run.pay(30, 5, 0..2).await;
+        run.inflict(0, WIPE_STATE).await;
+        run.world.machine(0).backup = run.backup(0, Position::ROOT);
+        run.world.machine(0).archive.read_time = Some(SECOND * read_millis / 1000);
+        run.start(0);
+        run.pay(23, transfers, 0..2).await;
+        assert_eq!(run.world.process(0).unwrap().store.progress(), 1.0);
+    });
+}
+
+#[test]
+fn a_liar_that_drips_state_ends_no_roll_that_is_faster() {
+    rolls_beside_a_dripping_liar(5, 400);
+}
+
+#[test]
+fn a_roll_that_a_drip_has_ended_is_soon_tried_again() {
+    rolls_beside_a_dripping_liar(30, 300);
 }

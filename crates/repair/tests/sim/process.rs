@@ -117,6 +117,7 @@ fn server_config(world: &World, index: usize, seed: u64) -> ServerConfig {
     let modes = [&Spoil::ALL[..], &[Spoil::Tease, Spoil::Busy]].concat();
     let count = if world.honest().contains(&index) { 0 } else { 2 };
     let modes = modes.sample(&mut *world.rng.lock(), count).copied().collect();
+    let modes = world.machine(index).spoil.map_or(modes, |it| vec![it]);
     let misbehave = Misbehave { modes, share: 1.0, seed };
     ServerConfig { bytes_a_second: 50_000_000, cores: 1.0, threads: Threads::Inline, misbehave }
 }

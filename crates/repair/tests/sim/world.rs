@@ -93,6 +93,8 @@ pub struct Machine {
     pub has_fill_off: bool,
     /// It is in no other node's working set.
     pub is_far: bool,
+    /// The one way in which it spoils the state that it serves, if it is a liar.
+    pub spoil: Option<kestrel_sync::Spoil>,
     /// What it takes to answer a request for pieces.
     pub piece_time: Option<Duration>,
     /// The keys that it first asked a peer for pieces of, other than in a survey.
