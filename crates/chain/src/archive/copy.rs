@@ -75,6 +75,12 @@ impl BlockFolder {
         self.0.newest_certified().map_or(0, |record| record.height())
     }
 
+    /// For a folder that is only read: also finds the newest blocks if damage or a power cut has taken their slots.
+    pub fn with_unlisted_blocks(self) -> Self {
+        self.0.blocks.find_above(self.height());
+        self
+    }
+
     /// Fails if [`Self::height`] may have given `top` only because it could not read what is above.
     pub fn ensure_end_at(&self, top: u64) -> Result<(), CopyError> {
         let Archive { blocks, headers, .. } = &self.0;

@@ -6,9 +6,9 @@
 //! until the checksum holds, so a torn write needs no recovery: it reads as damage.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
-    ops::{Range, RangeInclusive},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -43,6 +43,11 @@ impl Entry {
 
     pub(super) fn of_header(header: &Header) -> Self {
         Self { height: header.height, bytes: header.to_bytes().into(), is_certified: true }
+    }
+
+    fn slot_at(&self, offset: u64) -> Slot {
+        let (len, checksum) = (self.bytes.len() as u32, checksum(self.height, &self.bytes));
+        Slot { offset, certified: self.is_certified, len, checksum }
     }
 }
 
@@ -109,11 +114,25 @@ impl Table {
 pub(super) struct Segment<'a> {
     drive: &'a Drive,
     file: Arc<dyn File>,
+    found: Option<&'a Found>,
 }
+
+/// Slots for records that have none, by their place in the table.
+pub(super) type Found = BTreeMap<u64, Slot>;
 
 impl<'a> Segment<'a> {
     pub(super) fn of(drive: &'a Drive, file: Arc<dyn File>) -> Self {
-        Self { drive, file }
+        Self { drive, file, found: None }
+    }
+
+    /// Reads those in the place of empty slots.
+    pub(super) fn with(self, found: Option<&'a Found>) -> Self {
+        Self { found, ..self }
+    }
+
+    fn or_found(&self, height: u64, slot: Slot) -> Slot {
+        let found = self.found.filter(|_| slot.is_empty());
+        found.and_then(|it| it.get(&(height % HEIGHTS)).copied()).unwrap_or(slot)
     }
 
     /// `None` if the file is absent, or cannot be opened now.
@@ -131,14 +150,14 @@ impl<'a> Segment<'a> {
             let sector = bytes.as_chunks().0.iter().copied().map(Slot::decode);
             slots.extend(sector.map(|slot| (is_read && slot.end() <= len).then_some(slot)));
         }
-        Table(slots)
+        Table((0..).zip(slots).map(|(at, slot)| Some(self.or_found(at, slot?))).collect())
     }
 
     /// `None` if it cannot be read.
     pub(super) fn slot(&self, height: u64) -> Option<Slot> {
         let mut bytes = [0; SLOT_SIZE];
         let held = self.read(&mut bytes, height % HEIGHTS * SLOT_SIZE as u64)?;
-        Some(if held { Slot::decode(bytes) } else { Slot::default() })
+        Some(self.or_found(height, if held { Slot::decode(bytes) } else { Slot::default() }))
     }
 
     pub(super) fn has_readable_end(&self) -> bool {
@@ -177,10 +196,13 @@ impl<'a> Segment<'a> {
     /// those whose slots were wiped. The file's last record is left out, as after a crash it may never
     /// have had a slot. Only records in the encoding of protocol 1 are found.
     pub(super) fn unnamed(&self, table: &Table) -> Vec<u64> {
-        let named = Vec::from_iter(table.0.iter().flatten().copied());
-        let unnamed = self.records_between(&named).0.into_iter();
-        let len = self.size().unwrap_or(0);
-        unnamed.filter(|(_, place)| place.end < len).map(|(height, _)| height).collect()
+        let (unnamed, len) = (self.without_slots(table).into_iter(), self.size().unwrap_or(0));
+        unnamed.filter(|(_, slot)| slot.end() < len).map(|(height, _)| height).collect()
+    }
+
+    /// Each block that no slot of `table` points at, with the slot that would.
+    pub(super) fn without_slots(&self, table: &Table) -> Vec<(u64, Slot)> {
+        self.records_between(&Vec::from_iter(table.0.iter().flatten().copied())).0
     }
 
     /// Those of the file's `heights` above `top` of which it has, or may have had, a block. Rot in a
@@ -198,7 +220,7 @@ impl<'a> Segment<'a> {
                 let was_cut_off = offset.is_some() && offset == self.size();
                 !is_all
                     || was_cut_off
-                    || unnamed.iter().any(|it| it.0 == *height || Some(it.1.start) == offset)
+                    || unnamed.iter().any(|it| it.0 == *height || Some(it.1.offset) == offset)
             });
         }
         used.retain(|it| *it > top);
@@ -206,7 +228,7 @@ impl<'a> Segment<'a> {
     }
 
     /// The height and the place of each block that is not `named`, and whether the file has nothing else.
-    fn records_between(&self, named: &[Slot]) -> (Vec<(u64, Range<u64>)>, bool) {
+    fn records_between(&self, named: &[Slot]) -> (Vec<(u64, Slot)>, bool) {
         let (len, mut found, mut is_all) = (self.size(), Vec::new(), true);
         let named = || named.iter().filter(|slot| !slot.is_empty());
         let starts: BTreeSet<_> = named().map(|slot| slot.offset).collect();
@@ -214,8 +236,9 @@ impl<'a> Segment<'a> {
             while !starts.contains(&offset)
                 && let Some(record) = self.block_at(offset)
             {
-                let end = offset + record.bytes().len() as u64;
-                found.push((record.height(), std::mem::replace(&mut offset, end)..end));
+                let slot = Entry::of_block(&record).slot_at(offset);
+                found.push((record.height(), slot));
+                offset = slot.end();
             }
             is_all &= starts.contains(&offset) || len.is_some_and(|len| offset >= len);
         }
@@ -235,10 +258,9 @@ impl<'a> Segment<'a> {
 
     /// Adds a record, and returns the slot that is to name it. Only one writer at a time.
     pub(super) fn append(&self, entry: &Entry) -> io::Result<Slot> {
-        let (offset, len) = (self.file.size()?.max(TABLE_SIZE), entry.bytes.len() as u32);
+        let offset = self.file.size()?.max(TABLE_SIZE);
         self.file.write(offset, &entry.bytes)?;
-        let checksum = checksum(entry.height, &entry.bytes);
-        Ok(Slot { offset, certified: entry.is_certified, len, checksum })
+        Ok(entry.slot_at(offset))
     }
 
     /// Writes a record over itself, so that the next sync covers it whatever became of the last.

@@ -9,6 +9,7 @@ mod write;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    sync::OnceLock,
     time::Instant,
 };
 
@@ -20,7 +21,7 @@ pub(crate) use write::Unsynced;
 use super::{
     drive::Drive,
     inventory::{Heights, Inventory},
-    segment::{HEIGHTS, Segment, Slot, heights_of},
+    segment::{Found, HEIGHTS, Segment, Slot, heights_of},
 };
 use crate::record::Record;
 
@@ -59,6 +60,8 @@ pub(crate) struct Shelf {
     /// since their faults may pass. Like the inventory, it is never held while the disk is used.
     files: Mutex<BTreeMap<u64, Vec<String>>>,
     inventory: Mutex<Inventory>,
+    /// What [`Self::find_above`] has found, by the name of the file.
+    found: OnceLock<BTreeMap<String, Found>>,
 }
 
 #[derive(Default)]
@@ -115,6 +118,7 @@ impl Shelf {
             writer: <_>::default(),
             files: files.into(),
             inventory: inventory.into(),
+            found: OnceLock::new(),
         }
     }
 
@@ -258,10 +262,31 @@ impl Shelf {
         })
     }
 
+    /// From now on also reads the blocks above `top` whose slots are empty. It writes nothing.
+    pub(super) fn find_above(&self, top: u64) {
+        let find = |number| {
+            self.list(number);
+            let (segment, mut found) = (self.segment(&self.name(number))?, Found::new());
+            let table = segment.table();
+            for (height, slot) in segment.without_slots(&table) {
+                let is_empty = table.slot(height).is_some_and(Slot::is_empty);
+                if height > top && height / HEIGHTS == number && is_empty {
+                    self.inventory().listed(height, slot.certified);
+                    found.insert(height % HEIGHTS, slot);
+                }
+            }
+            Some((self.name(number), found))
+        };
+        self.found.get_or_init(|| self.numbers_above(top).filter_map(find).collect());
+    }
+
+    fn numbers_above(&self, top: u64) -> impl Iterator<Item = u64> {
+        self.numbers().into_iter().filter(move |it| *heights_of(*it).end() > top)
+    }
+
     /// The heights above `top` whose slots are not known to be unused.
     pub(super) fn claimed_above(&self, top: u64) -> impl Iterator<Item = u64> {
-        let numbers = self.numbers().into_iter().filter(move |it| *heights_of(*it).end() > top);
-        numbers.flat_map(move |number| match self.segment(&self.name(number)) {
+        self.numbers_above(top).flat_map(move |number| match self.segment(&self.name(number)) {
             Some(segment) => segment.used_above(heights_of(number), top),
             None => heights_of(number).filter(|it| *it > top).collect(),
         })
@@ -309,7 +334,8 @@ impl Shelf {
 
     /// For reading.
     pub(super) fn segment(&self, name: &str) -> Option<Segment<'_>> {
-        Segment::new(&self.drive, self.drive.disk.open(name))
+        let found = self.found.get().and_then(|it| it.get(name));
+        Segment::new(&self.drive, self.drive.disk.open(name)).map(|it| it.with(found))
     }
 
     fn replaced(&self, number: u64) -> impl Iterator<Item = Segment<'_>> {

@@ -39,8 +39,11 @@ impl Source {
     /// Its blocks, and the height of the newest.
     pub fn blocks(&self) -> Result<(BlockFolder, u64)> {
         let dir = chain_dir(&self.home);
-        let open =
-            || BlockFolder::open(&dir).with_context(|| format!("cannot read {}", dir.display()));
+        let open = || {
+            BlockFolder::open(&dir)
+                .map(BlockFolder::with_unlisted_blocks)
+                .with_context(|| format!("cannot read {}", dir.display()))
+        };
         // Listed after the search, or a block that came in between would look like a gap.
         let top = open()?.height();
         Ok((open()?, top))

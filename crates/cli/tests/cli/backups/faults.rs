@@ -132,9 +132,13 @@ fn a_backup_fails_while_the_newest_blocks_cannot_be_read() {
     fails(&shell, "db backup --home net/node0 other", "need protocol 99");
     fs::remove_file(shell.path(too_new)).unwrap();
 
-    let put_back = hide(&shell, BLOCKS, kept + 1..=top);
+    let intact = fs::read(shell.path(BLOCKS)).unwrap();
+    for height in kept + 1..=top {
+        open(&shell, BLOCKS).write_all_at(&[0; 8], offset_of(&shell, height)).unwrap();
+    }
+    let _ = hide(&shell, BLOCKS, kept + 1..=top);
     fails(&shell, BACK_UP, &format!("the blocks above {kept} are damaged or cannot be read"));
-    put_back();
+    shell.write(BLOCKS, intact);
 
     let tables = [BLOCKS, HEADERS].map(|it| shell.path(it));
     spoil_first_sectors(&mut shell, &tables);
@@ -164,22 +168,32 @@ fn rot_in_the_slots_of_blocks_fails_a_backup_only_if_they_may_have_been_used() {
 #[test]
 fn a_backup_fails_if_the_newest_block_has_been_cut_off_its_file() {
     let (shell, _, top) = halted_chain();
-    let (file, mut slot) = (open(&shell, BLOCKS), [0; 8]);
-    file.read_exact_at(&mut slot, 16 * top).unwrap();
-    file.set_len(u64::from_be_bytes(slot) >> 8).unwrap();
+    open(&shell, BLOCKS).set_len(offset_of(&shell, top)).unwrap();
     open(&shell, HEADERS).write_all_at(&[0; 512], 16 * top).unwrap();
     fails(&shell, BACK_UP, "damaged or cannot be read");
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
+/// A power cut can leave the same bytes, and may also tear the last record.
 #[test]
-#[should_panic(expected = "the backup has succeeded")]
-fn a_backup_fails_if_the_newest_slots_of_both_files_are_zeros() {
-    let (shell, kept, _) = halted_chain();
+fn a_backup_takes_the_newest_blocks_although_their_slots_in_both_files_are_zeros() {
+    let (shell, kept, top) = halted_chain();
     for file in [BLOCKS, HEADERS] {
         open(&shell, file).write_all_at(&[0; 4096], 16 * (kept + 1)).unwrap();
     }
-    assert!(!shell.output(BACK_UP).status.success(), "the backup has succeeded");
+    shell.ok(BACK_UP);
+    assert!(shell.ok(RESTORE).contains(&format!("height {top}, and every block")));
+
+    let file = open(&shell, BLOCKS);
+    file.set_len(file.metadata().unwrap().len() - 9).unwrap();
+    shell.ok("db backup --home net/node0 other");
+    assert!((kept + 1..top).contains(&height_of(&shell, "other").unwrap()));
+}
+
+/// Where the record of a block begins.
+fn offset_of(shell: &Shell, height: u64) -> u64 {
+    let mut slot = [0; 8];
+    open(shell, BLOCKS).read_exact_at(&mut slot, 16 * height).unwrap();
+    u64::from_be_bytes(slot) >> 8
 }
 
 fn open(shell: &Shell, file: &str) -> fs::File {
