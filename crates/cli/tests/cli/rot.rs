@@ -170,6 +170,21 @@ fn the_mark_of_a_safety_violation_outlasts_a_lost_folder() {
     }
 }
 
+#[test]
+fn the_mark_of_a_safety_violation_outlasts_a_missing_folder_of_blocks_but_no_wipe() {
+    for (folder, stays) in [("data/chain", true), ("data", false)] {
+        let shell = Shell::with_testnet("--copy-state");
+        fs::create_dir_all(shell.path(HOME).join("data/chain")).unwrap();
+        shell.write(&format!("{HOME}/data/chain/safety-violation-14-{}", "ab".repeat(32)), "");
+        assert_eq!(shell.start_node(HOME, "").wait().code(), Some(3));
+        fs::remove_dir_all(shell.path(HOME).join(folder)).unwrap();
+        let mut node = shell.start_node(HOME, "");
+        eventually(|| shell.read("net/node0.log").contains("started") || !node.is_running());
+        assert_eq!(node.is_running(), !stays, "without {folder}");
+        assert!(!stays || node.wait().code() == Some(3));
+    }
+}
+
 /// The chain's genesis has expired and its set has changed, so the node needs all that it has saved.
 fn damage_every_kind(damage: Damage) {
     let mut shell =

@@ -13,7 +13,7 @@ use std::time::Duration;
 use kestrel_chain::durable;
 use kestrel_consensus::{MARKS_FOLDER, mark_damaged};
 
-use super::{DATA_DIR, Home, HomeError, KEY_FILE, TRUST_DIR, data_folders};
+use super::{DATA_DIR, Home, HomeError, KEY_FILE, TRUST_DIR, data_folders, names::own_entries};
 
 /// A folder is lost only if so many tries in a row fail, this far apart.
 pub(super) const TRIES: usize = 20;
@@ -37,6 +37,9 @@ impl Home {
     /// Call it before anything under `data/` is opened.
     pub(crate) fn set_lost_folders_aside(&self) -> Result<(), HomeError> {
         let (chain, consensus) = (self.chain_dir(), self.consensus_dir());
+        if self.has_lost_its_blocks() {
+            keep_marks(self.path())?;
+        }
         for folder in [chain.join("voted"), chain, self.state_dir(), self.index_dir()] {
             if is_lost(&folder) {
                 if folder == self.chain_dir() {
@@ -55,6 +58,14 @@ impl Home {
             mark_damaged(&consensus).map_err(HomeError::io(&consensus))?;
         }
         Ok(())
+    }
+
+    /// Their folder is gone or empty, as when its disk is not mounted. A wipe would have taken the state too.
+    fn has_lost_its_blocks(&self) -> bool {
+        let is_gone = own_entries(&self.chain_dir())
+            .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |it| it.is_empty());
+        let has_bytes = |it: &PathBuf| it.metadata().is_ok_and(|it| it.len() > 0);
+        is_gone && self.state_entries().is_ok_and(|all| all.iter().any(has_bytes))
     }
 }
 
