@@ -60,7 +60,10 @@ type Tickets = Arc<Mutex<HashMap<ConnectionId, (IpAddr, oneshot::Sender<Incoming
 
 /// A thread that does nothing else, since a socket's buffer is so soon full.
 static THREAD: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
-    Builder::new_multi_thread().worker_threads(1).thread_name("quic").enable_all().build()
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("quic").enable_all();
+    // Off the caller's runtime, where a build that fails would panic.
+    std::thread::Builder::new().spawn(move || builder.build())?.join().expect("it has no runtime")
 });
 
 /// A node's UDP sockets, which close with it.

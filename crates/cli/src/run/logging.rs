@@ -43,8 +43,9 @@ enum Entry {
 
 pub fn start(json: bool) -> io::Result<()> {
     let (entries, queued) = mpsc::channel();
+    // The thread comes first, or its failure would be told to a queue that nobody reads.
+    thread::Builder::new().name("log".into()).spawn(|| QUEUE.wait().write_out(queued))?;
     let queue = QUEUE.get_or_init(|| Queue { entries, bytes: 0.into(), dropped_lines: 0.into() });
-    thread::Builder::new().name("log".into()).spawn(|| queue.write_out(queued))?;
 
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(FILTER));
     let writer = (move || queue).with_filter(|event| {

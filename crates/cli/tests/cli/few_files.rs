@@ -132,3 +132,45 @@ fn a_validator_outlasts_a_disk_that_refuses_new_names_too() {
         SHORTAGE.replace("return access(", "return !__builtin_strstr(path, \".to-\") || access(");
     outlasts(&(ends.replace("ENFILE", "EIO") + RENAME));
 }
+
+#[test]
+fn a_start_that_runs_out_of_threads_says_so_wherever_that_happens() {
+    const FEW_THREADS: &str = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <errno.h>
+        #include <stdlib.h>
+        int pthread_create(void *thread, void *options, void *main, void *argument) {
+            static _Atomic int started;
+            int (*real)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+            return started++ < atoi(getenv("THREADS")) ? real(thread, options, main, argument) : EAGAIN;
+        }"#;
+    let mut shell = Shell::with_testnet("");
+    crate::slow_disk::preload(&mut shell, FEW_THREADS);
+    shell.variables.push(("TOKIO_WORKER_THREADS", "1".into()));
+    for threads in 0..12 {
+        shell.variables.push(("THREADS", threads.to_string()));
+        let (status, log) = (shell.start_node("net/node0", "").wait(), shell.read("net/node0.log"));
+        let says_so = log.contains("error: cannot start a thread") && !log.contains("panicked");
+        assert!(status.code() == Some(1) && says_so, "with {threads}: {log}");
+    }
+}
+
+/// A node does that only at its first seal, which is minutes away. This command writes a state the same way.
+#[test]
+fn a_file_of_the_state_gets_its_name_although_the_disk_refuses_that_at_first() {
+    const EVERY_OTHER: &str = r#"
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <sys/stat.h>
+        int rename(const char *from, const char *to) {
+            static __thread int tries;
+            if (strstr(from, ".draft") && ++tries % 2) return mkdir("refused", 0700), errno = EIO, -1;
+            return renameat(-100, from, -100, to);
+        }"#;
+    let mut shell = Shell::new();
+    crate::slow_disk::preload(&mut shell, EVERY_OTHER);
+    shell.ok("testnet net --validators 4 --accounts 300");
+    assert!(shell.path("refused").exists());
+}

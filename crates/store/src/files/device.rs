@@ -40,7 +40,7 @@ impl Files {
                 self.write(&*handle, 0, bytes)?;
                 handle.sync()?;
                 if trust == Trust::Sync || self.reads_back(&draft, bytes) {
-                    self.disk.rename(&draft, name)?;
+                    kestrel_disk::through_an_outage(|| self.disk.rename(&draft, name))?;
                     self.disk.sync()?;
                     return Ok(Some(handle));
                 }
