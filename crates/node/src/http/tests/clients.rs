@@ -61,6 +61,20 @@ async fn bad_input_gets_a_stable_code_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn a_client_that_sends_all_of_a_huge_body_first_can_read_its_refusal() {
+    const BYTES: usize = 32 << 20;
+    let rig = Rig::running();
+    let mut stream = TcpStream::connect(rig.api.address()).await.unwrap();
+    let head = format!(
+        "POST /v1/transfers HTTP/1.1\r\nContent-Type: {BINARY}\r\nContent-Length: {BYTES}\r\n\r\n"
+    );
+    stream.write_all(&[head.into_bytes(), vec![0; BYTES]].concat()).await.unwrap();
+    let mut reply = [0; 12];
+    stream.read_exact(&mut reply).await.unwrap();
+    assert_eq!(&reply, b"HTTP/1.1 413");
+}
+
+#[tokio::test]
 async fn a_client_that_stops_sending_is_cut_off() {
     let short = Duration::from_millis(300);
     let rig = Rig::starting(Limits { idle: short, stall: short, ..Limits::default() });
