@@ -106,6 +106,12 @@ impl Chain {
         verdict.map(|()| may_go)
     }
 
+    /// If this node has leave to go, or is about to get it, whether its disk goes too.
+    pub fn leaves_with_its_disk(&self) -> Option<bool> {
+        let intent = self.shared.copies.turn.lock().intent(Instant::now());
+        intent.filter(|it| it.is_leaving).map(|it| it.wipes)
+    }
+
     /// Says whether this node holds the whole of the present state. A yes must be repeated within 5 s.
     pub fn set_has_state(&self, has_state: bool) {
         *self.shared.copies.state.lock() = Some((has_state, Instant::now()));

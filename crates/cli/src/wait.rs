@@ -54,6 +54,15 @@ fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
     parse_seconds(text).map(Duration::from_secs).ok_or("expected a time such as 90s, 30m or 2h")
 }
 
+/// A node on which the condition holds.
+struct Look {
+    status: Status,
+    /// It has held for long enough.
+    has_passed: bool,
+    /// The home names it, so the list of URLs may do so too.
+    is_of_home: bool,
+}
+
 impl Args {
     /// All nodes must pass in one round, since the operator then acts on all of them.
     pub async fn run(self) -> Result<()> {
@@ -66,8 +75,9 @@ impl Args {
                     |why| if nodes.len() > 1 { format!("{}: {why}", client.url()) } else { why };
                 anyhow::Ok(self.look(client, resident.as_ref(), began, held).await?.map_err(name))
             });
-            match Result::<Vec<_>, _>::from_iter(try_join_all(looks).await?) {
-                Ok(passed) if !passed.contains(&false) => return Ok(()),
+            let looks = Result::<Vec<_>, _>::from_iter(try_join_all(looks).await?);
+            match looks.and_then(|it| self.judge_together(&it).map(|()| it)) {
+                Ok(looks) if looks.iter().all(|it| it.has_passed) => return Ok(()),
                 Ok(_) => holds_since = holds_since.or(Some(Instant::now())),
                 Err(reason) if began.elapsed() >= self.timeout => {
                     bail!("gave up after {} s: {reason}", began.elapsed().as_secs())
@@ -91,28 +101,43 @@ impl Args {
         resident: Option<&Resident>,
         began: Instant,
         held: Duration,
-    ) -> Result<Result<bool, String>> {
+    ) -> Result<Result<Look, String>> {
         // A wait outlives a restart of the node.
         let overview = client.overview().await.map_err(|it| format!("{:#}", explain(client, it)));
         let status = overview.and_then(|it| {
             resident.map_or(Ok(()), |resident| resident.has_given(&it.status))?;
             self.judge(&it).map(|()| it.status)
         });
-        Ok(match status {
-            Ok(status) if self.is_a_gate() => {
-                let notice = health::notice(&status);
-                match self.ask_leave(client, &status, began).await? {
-                    Ok(false) if held > 3 * notice => Err("it has granted no leave".into()),
-                    verdict => verdict.map(|is_granted| is_granted && held >= notice),
-                }
+        let status = match status {
+            Ok(status) => status,
+            Err(why) => return Ok(Err(why)),
+        };
+        let verdict = if self.is_a_gate() {
+            let notice = health::notice(&status);
+            match self.ask_leave(client, &status, began).await? {
+                Ok(false) if held > 3 * notice => Err("it has granted no leave".into()),
+                verdict => verdict.map(|is_granted| is_granted && held >= notice),
             }
-            Ok(status)
-                if matches!(self.condition, Some(Condition::Voting))
-                    && may_rely_on_others(&status) =>
-            {
-                check_readings(client).await.map(|()| true)
-            }
-            verdict => verdict.map(|_| true),
+        } else if matches!(self.condition, Some(Condition::Voting)) && may_rely_on_others(&status) {
+            check_readings(client).await.map(|()| true)
+        } else {
+            Ok(true)
+        };
+        Ok(verdict.map(|has_passed| Look { status, has_passed, is_of_home: resident.is_some() }))
+    }
+
+    /// Nodes take turns at a gate by themselves, but for those of an earlier release, which name no key.
+    fn judge_together(&self, looks: &[Look]) -> Verdict {
+        if !self.is_a_gate() || looks.iter().all(|it| it.status.mesh_key.is_some()) {
+            return Ok(());
+        }
+        let process = |it: &Look| (it.status.mesh_key, it.status.started_ms);
+        let is_listed = |it| looks.iter().any(|other| !other.is_of_home && process(other) == it);
+        let nodes = looks.iter().filter(|it| !it.is_of_home || !is_listed(process(it)));
+        let nodes = Vec::from_iter(nodes.map(|it| &it.status));
+        (0..nodes.len()).try_for_each(|at| {
+            health::may_stop_with(nodes[at], &[&nodes[..at], &nodes[at + 1..]].concat())
+                .map_err(|why| format!("name fewer nodes: once the others have gone, {why}"))
         })
     }
 

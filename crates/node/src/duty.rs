@@ -95,6 +95,12 @@ impl Duty {
         }
     }
 
+    /// Nothing waits for this process's votes any more.
+    pub fn expect_no_votes(&self) {
+        self.first_vote.waive();
+        self.prompt_votes.send_replace(PROMPT_VOTES);
+    }
+
     /// Lets the fill go once the node is on duty, and then the history.
     pub async fn release_background_work(&self, state: &State, supply: &Supply, own: MeshKey) {
         let started = Instant::now();

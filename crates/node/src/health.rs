@@ -127,12 +127,26 @@ pub(crate) fn may_stop_in_a_halt(status: &Status, state_copies: Option<usize>) -
 
 /// What is [safe to stop](safe_to_stop) by itself is so too once those `ahead` have stopped.
 pub(crate) fn may_stop_beside(status: &Status, ahead: &[Leaver]) -> Verdict {
-    if status.role != Role::Validator || status.standby {
-        return Ok(());
-    }
     let validators = || ahead.iter().filter_map(|it| Some((it.index? as u32, it.has_state)));
     let signers = validators().filter(|(it, _)| !status.missing_validators.contains(it)).count();
     let copies = validators().filter(|(_, has_state)| *has_state).count();
+    may_stop_without(status, signers, copies)
+}
+
+/// The same for `others` that tell no peer that they are about to go, as nodes of an earlier release.
+pub fn may_stop_with(status: &Status, others: &[&Status]) -> Verdict {
+    let validators = || others.iter().filter(|it| has_a_seat(it));
+    may_stop_without(status, validators().count(), validators().filter(|it| it.complete).count())
+}
+
+fn has_a_seat(status: &Status) -> bool {
+    status.role == Role::Validator && !status.standby
+}
+
+fn may_stop_without(status: &Status, signers: usize, copies: usize) -> Verdict {
+    if !has_a_seat(status) {
+        return Ok(());
+    }
     safe_to_stop(&Status {
         quorum_margin: status.quorum_margin.map(|it| it - signers as i64),
         other_copies: status.other_copies.map(|it| it.saturating_sub(copies as u64)),
@@ -145,8 +159,7 @@ pub fn seems_safe_to_wipe(status: &Status) -> Verdict {
     safe_to_stop(status)?;
     members_stay(status)?;
     // Any other node asks all validators only once the check has begun.
-    let hears_all = status.role == Role::Validator && !status.standby;
-    if hears_all { state_is_elsewhere(status, status.max_faulty + 1) } else { Ok(()) }
+    if has_a_seat(status) { state_is_elsewhere(status, status.max_faulty + 1) } else { Ok(()) }
 }
 
 /// It may stop, f + 1 other validators have read the state back, and its history is on enough other disks.
@@ -274,6 +287,12 @@ mod tests {
 
     fn allows(status: Status) -> (bool, bool) {
         (safe_to_stop(&status).is_ok(), safe_to_wipe(&status, &CHECKED).is_ok())
+    }
+
+    #[test]
+    fn a_follower_that_is_out_of_touch_may_not_stop_on_its_status_alone() {
+        let verdict = safe_to_stop(&Status { role: Role::Follower, ready: false, ..joiner(2) });
+        assert!(verdict.unwrap_err().contains("not in touch with the chain"));
     }
 
     #[test]

@@ -89,6 +89,7 @@ fn words_alone_count_only_from_more_validators_than_may_lie() {
 #[test]
 fn a_validator_lets_only_validators_show_its_blocks() {
     let rule = Rule { is_validator: true, ..rule() };
+    assert!(spare_once_shown(keepers(&[7, 8, 9]), rule).is_empty());
     assert!(spare_once_shown(keepers(&[0, 8, 9]), rule).is_empty());
     assert_eq!(spare_once_shown(keepers(&[0, 1]), rule), set_of(1..=40));
 }

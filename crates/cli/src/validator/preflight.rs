@@ -92,7 +92,8 @@ impl<'a> Survey<'a> {
 
     /// With f + 1 complete validators, an honest one can always give a joiner any part of the state.
     pub fn ensure_state_survives(&self, tip: u64) -> Result<()> {
-        let holds = |it: &&Report| it.health.is_a_copy(tip);
+        let stays = |it: &Report| it.health.leaving.is_none_or(|it| !it.wipes);
+        let holds = |it: &&Report| it.health.is_a_copy(tip) && stays(it);
         let complete = self.reports.iter().flatten().filter(holds).count();
         let needed = self.after.faults() + 1;
         ensure!(
@@ -153,6 +154,8 @@ async fn why_absent(
         Some("not in touch with the chain".into())
     } else if *is_standby {
         Some("runs as a standby".into())
+    } else if health.leaving.is_some() {
+        Some("about to be stopped".into())
     } else if is_in_place {
         (!health.signing).then(|| "not signing".into())
     } else {
@@ -173,7 +176,7 @@ mod tests {
         let chain = Committee::new(4, 8, kestrel_trie::Hash([0; 32]));
         let member = chain.set().get(0).unwrap();
         let would_sign = async |height, following| {
-            let health = Health { height, complete: true, following, signing: true };
+            let health = Health { height, complete: true, following, signing: true, leaving: None };
             let build = Build::this().clone();
             let report = Ok(Report {
                 key: member.mesh_key,
@@ -195,7 +198,13 @@ mod tests {
         let chain = Committee::new(4, 8, kestrel_trie::Hash([0; 32]));
         let survives = |heights: [u64; 2]| {
             let reports = chain.set().iter().zip(heights).map(|(member, height)| {
-                let health = Health { height, complete: true, following: true, signing: false };
+                let health = Health {
+                    height,
+                    complete: true,
+                    following: true,
+                    signing: false,
+                    leaving: None,
+                };
                 Ok(Report {
                     key: member.mesh_key,
                     build: Build::this().clone(),

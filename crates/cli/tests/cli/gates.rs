@@ -2,6 +2,8 @@
 
 use std::{fs, ops::Range, os::unix::fs::FileExt, thread, time::Duration};
 
+use kestrel_client::{ApiError, ErrorCode, Role, Status};
+
 use crate::{
     fleet::{Fleet, home},
     shell::eventually,
@@ -332,4 +334,54 @@ fn a_wait_on_two_nodes_ends_only_if_the_condition_holds_on_both_at_once() {
     assert!(wait.is_running(), "it has passed with a node down");
     fleet.start([4]);
     assert!(wait.wait().success());
+}
+
+/// Like `441817a2`, the stand-ins name no key and have no `/v1/leave`.
+#[test]
+fn a_wait_on_validators_of_an_earlier_release_passes_on_no_more_than_can_be_spared() {
+    let nodes = [1, 2, 3].map(|started_ms| {
+        let (role, quorum_margin, other_copies) = (Role::Validator, Some(2), Some(6));
+        let status = Status { role, quorum_margin, other_copies, started_ms, ..Status::default() };
+        let overview =
+            serde_json::json!({ "status": status, "held": [], "votes": [], "peers": [], "missing": [] });
+        crate::proxy::Proxy::inventing(move |path| {
+            let unknown = serde_json::json!(ApiError::new(ErrorCode::NotFound, "no such route"));
+            Some(if path == "/v1/overview" { &overview } else { &unknown }.to_string().into())
+        })
+    });
+    let urls = nodes.each_ref().map(|it| it.url.as_str());
+    let wait =
+        |count| format!("wait --for safe-to-stop --timeout 0s --api {}", urls[..count].join(","));
+    let shell = crate::shell::Shell::new();
+    shell.fails(&wait(3), "name fewer nodes");
+    shell.ok(&wait(2));
+}
+
+#[test]
+fn a_standby_waits_for_no_votes_before_it_fetches_the_history() {
+    let fleet = standby_without_its_primary();
+    let log = || fleet.shell.read("net/node4.log");
+    eventually(|| log().contains("the state is complete"));
+    assert!(log().contains("on duty"), "it has waited in vain for its own votes");
+}
+
+fn standby_without_its_primary() -> Fleet {
+    let mut fleet = Fleet::new(4, 1, "--accounts 300");
+    fs::copy(fleet.shell.path("net/node0/node.key"), fleet.shell.path("net/node4/node.key"))
+        .unwrap();
+    fleet.flags.insert(4, "--standby");
+    fleet.start(1..4);
+    fleet.wait(1, "--height 1");
+    fleet.start([4]);
+    fleet.wait(4, "--for complete");
+    fleet
+}
+
+#[test]
+fn a_standby_does_not_count_itself_as_a_complete_validator() {
+    let fleet = standby_without_its_primary();
+    eventually(|| {
+        fleet.status(1)["complete_validators"] == 3 && fleet.status(4)["other_copies"] == 3
+    });
+    assert_eq!(fleet.status(4)["complete_validators"].as_u64(), None);
 }

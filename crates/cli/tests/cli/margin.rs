@@ -1,6 +1,6 @@
 //! Validators that are up, and yet cannot be counted on.
 
-use crate::{runbook::await_margin, shell::Shell, slow_disk::start_with};
+use crate::{fleet::Fleet, runbook::await_margin, shell::Shell, slow_disk::start_with};
 
 fn home(node: u16) -> String {
     format!("net/node{node}")
@@ -58,6 +58,14 @@ fn a_removal_is_refused_if_it_would_leave_a_quorum_with_a_broken_link() {
     shell.await_status(&home(1), |it| it["other_copies"] == 3);
     drop(fifth);
     shell.fails(&removal(&shell), "lacks a link to another");
+}
+
+#[test]
+fn a_removal_is_refused_if_the_rest_would_need_a_validator_that_has_leave_to_stop() {
+    let mut fleet = Fleet::new(7, 0, "--accounts 300 --copy-state --epoch-blocks 5");
+    fleet.start(0..6);
+    fleet.wait(1, "--for safe-to-stop");
+    fleet.shell.fails(&removal(&fleet.shell), "about to be stopped");
 }
 
 /// Expected to fail: see `docs/known-issues.md`.

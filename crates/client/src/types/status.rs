@@ -131,7 +131,7 @@ pub struct Status {
     /// How many others in the margin may fail together with this one, since they lack links to one another.
     #[serde(default)]
     pub poorly_linked_validators: u64,
-    /// The same as `other_copies`, with this node's own. Null unless it is a validator.
+    /// The same as `other_copies`, with this node's own. Null on a follower or a standby.
     pub complete_validators: Option<u64>,
     /// How many other validators say that they hold the whole state, and can be called. Null in its
     /// first seconds. A follower counts those that it has asked, which in a large set are not all.
