@@ -13,3 +13,5 @@ call from 127.0.0.1, and are not believed. An earlier node ignores the header.
 **Cost.** One more look at the first bytes of such a connection.
 
 **Test.** `clients_that_the_shipped_proxy_names_have_parts_of_their_own`, and a test of the shipped files in a real nginx.
+
+**A lead that is no bug.** A local process that binds 127.0.0.2 can name any client. It could do the same through the proxy's own port, and [the machine is trusted](../../SECURITY.md#who-is-trusted-with-what).

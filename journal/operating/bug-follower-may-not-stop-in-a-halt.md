@@ -14,3 +14,5 @@ If some of them lie, the follower may have missed its addition. It then signs no
 **Test.** `a_follower_may_stop_during_a_halt_but_not_while_it_reaches_too_few_validators` fails without the fix. It replaces an expected failure that gave the node no such evidence.
 
 **The attack on the fix.** An independent tester (a model) found the gate still shut beside validators on `441817a2`, whose state counted only while they were in touch. A node that is not current now goes by their height.
+
+**The first trigger.** The expected failure gave the gate only a status. That must stay refused, as `a_follower_that_is_out_of_touch_may_not_stop_on_its_status_alone` checks.

@@ -17,3 +17,8 @@ and to run that in the same process would be a restart by another name. The expe
 **Test.** `a_validator_outlasts_a_disk_that_refuses_new_files` fails without the fix.
 
 **A gap in the first fix.** An independent tester (a model) failed renamings too, and the validator ended within 5 s. The log of votes now tries those again as well. The test is `a_validator_outlasts_a_disk_that_refuses_new_names_too`.
+
+**A gap in the second.** Another tester refused renamings for 20 s around the first seal, and the node ended in 2 runs of 2, since the state's files were renamed only once. They now wait too.
+The test is `a_file_of_the_state_gets_its_name_although_the_disk_refuses_that_at_first`.
+
+**A stop during such an outage** took 26 to 28 s, which a tester thought close to the unit's 30. It is no race: [a timer of its own](bug-stop-that-never-ends.md) ends the process after 28 s.

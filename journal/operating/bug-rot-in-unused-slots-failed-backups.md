@@ -13,8 +13,7 @@ It also still failed beside a running node, and over two flipped bits. We had se
 
 A third tester cut the last records off both files, and the rest then filled the file too. So a slot that points just at the file's end counts as used.
 
-**What remains.** If the newest slots of both files are zeros, no slot is in doubt, and the backup succeeds at a lower height, which it names. `db verify` finds that.
-Counting every record without a slot would show it. We have not built that, since a running writer leaves such records too. The expected failure is `a_backup_fails_if_the_newest_slots_of_both_files_are_zeros`.
+Slots that have become zeros in both files were [a bug of their own](bug-zeroed-slots-shortened-a-backup.md).
 
 **Cost.** A file that also has a torn or damaged record without a slot still fails the backup, until the chain has passed the rotten slots.
 

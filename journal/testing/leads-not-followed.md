@@ -10,7 +10,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | Lead | Basis | To try |
 |---|---|---|
-| If `data/chain` is missing, and not just unreadable, the copy of a violation's mark is deleted and the node starts | Seen once | Decide whether that is a wipe or a loss |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
 ## Seen, and not explained
@@ -24,7 +23,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | With the seeds 101 and 102 of the drawn disaster, a paused node vanished with no line in its log | Both within seconds of the end of the shell that had started them. Each passed twice later |
 | Four validators under load made no block after the 32nd, before any fault | One control of `restarted_leaders_hold_blocks.py`, which kept no logs. The host was overloaded at times, and 23 more runs did not repeat it |
 | Beside a complete liar that dripped its data, nodes sat at 42% for 200 s, and did not roll from their backups | Once. Two other rebuilds took about 100 s on shared cores, and one halted the chain for 93 s |
-| On a host that had run out of threads, two starts ended with tokio's panic "Cannot drop a runtime" | The others named the cause |
 
 These are older. A later pass explains none of them.
 
@@ -37,14 +35,11 @@ These are older. A later pass explains none of them.
 
 ## May cost time
 
-- A blank standby begins its fill only after 20 s, probably since `node/src/duty.rs` waits for votes that it never casts.
 - Among 300, a round of probes of state ports takes 150 s. Two validators that are cut off from each other only there might both pass a gate.
-- SIGTERM during a lasting outage of the disk took 26 to 28 s, and the unit allows 30.
 - `halt-under-load` missed its 3 s at p99 with 3.65 s, once, on shared cores. The leader's window now starts smaller.
 - Behind nginx with a paused node, one `send --once` ran for over 200 s.
 - A start with a wrong key, followed by a rollback to `441817a2`, leaves the disk blank.
 - `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
-- `kestrel validator remove` still counts a validator that has just passed `safe-to-stop`, so a removal and a stop together may halt the chain. This was read, and not run.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.
 - How fast a closed port shows in the margin of 300 validators [was not measured](../operating/bug-margin-could-be-wrong.md).
 - The store logs no warning of write errors that it survives.
@@ -55,7 +50,6 @@ These are older. A later pass explains none of them.
 - A roll of 1.5 billion accounts is calculated at 25 minutes or more, and never ran.
 - In one run of three, near height 1,050, a partial node on a full disk kept its old file of blocks through three starts, with no warning. The log was not kept. Probably it kept the newest 240 blocks for the proofs of its states.
 - Among 22 validators on three busy cores, three new blocks took 19 to 36 s after twelve were killed or paused, four times. No run on idle cores was made.
-- A request of about 3 MB gives a client a broken pipe, and no readable 413.
 
 ## Not tried by the testers
 
@@ -75,5 +69,4 @@ These are older. A later pass explains none of them.
 
 - About 600 validators behind one address may exceed its rate of datagrams.
 - A slow run of 410s may shrink a client's portions, which never grow while replies take over 2.5 s. Three long lists from nodes of `441817a2` passed a tester's time limits.
-- A local process that binds 127.0.0.2 can name any client in `Host: for=`.
 - The TypeScript client bounds its requests only at a proxy that sends `Server`, which a browser probably cannot read across origins.
