@@ -8,6 +8,6 @@
 
 **Fix.** The pools and the runtime of QUIC are built on a thread of their own, and the log has a queue only once it has a thread.
 
-**Cost.** Six short threads at a start. A node that finds no thread for QUIC goes without it until its next start.
+**Cost.** Two short threads. A node that finds no thread for QUIC goes without it until its next start.
 
 **Test.** `a_start_that_runs_out_of_threads_says_so_wherever_that_happens` fails without the fix.

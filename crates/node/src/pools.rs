@@ -20,7 +20,13 @@ pub struct Pools {
 }
 
 impl Pools {
+    /// They are built off the caller's runtime, where a lack of threads would be a panic.
     pub fn start() -> io::Result<Self> {
+        let building = thread::Builder::new().spawn(Self::build)?;
+        building.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    fn build() -> io::Result<Self> {
         let one = NonZero::<usize>::MIN;
         let cores = thread::available_parallelism().unwrap_or(one);
         Ok(Self {

@@ -17,7 +17,7 @@ mod params;
 mod room;
 mod throttle;
 
-use std::{io, num::NonZero, thread, time::Duration};
+use std::{io, num::NonZero, time::Duration};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{runtime, task::JoinHandle};
@@ -80,12 +80,11 @@ pub struct Pool {
 impl Pool {
     /// Starts `threads` for async tasks. Those for blocking work are started as they are needed.
     pub fn start(name: &str, urgency: Urgency, threads: NonZero<usize>) -> io::Result<Self> {
-        let mut builder = runtime();
-        builder.worker_threads(threads.get()).thread_name(name);
-        builder.on_thread_start(move || urgency.adopt());
-        // A build that fails, as for lack of threads, panics if it runs on another runtime.
-        let building = thread::Builder::new().spawn(move || builder.build())?;
-        let runtime = building.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        let runtime = runtime()
+            .worker_threads(threads.get())
+            .thread_name(name)
+            .on_thread_start(move || urgency.adopt())
+            .build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 
