@@ -17,6 +17,7 @@
 
 - [The recipe for a declared fork stranded followers](bug-abandoned-checkpoint-stranded-followers.md). A follower that had lost its data kept the checkpoint of an abandoned set, and took every validator for a liar.
 - [A node aborted while it ended](bug-abort-at-exit.md). A node that ended while it dialled over QUIC could die of `SIGABRT` in place of giving its exit code.
+- [A start that ran out of threads aborted](bug-abort-for-lack-of-threads.md). It ended with tokio's panic "Cannot drop a runtime", or with no message.
 - [An addition left too few complete validators](bug-addition-left-too-few-copies.md). `kestrel validator add` counted the complete validators only if one was leaving.
 - [A passing error made a backup forget that it lacked the state](bug-backup-forgot-its-retry.md). If its node was wiped while it copied the state, `db backup --follow` raised no height for up to an hour, in silence.
 - [A backup went on in an empty mount point](bug-backup-into-an-empty-mount-point.md). When its disk was unmounted, `db backup --follow` made the folder again, and raised `height-N` over no state.
@@ -74,6 +75,7 @@
 - [Quotas gave no warning](bug-quotas-gave-no-warning.md). Under a quota of its user or group, a node ran out of room with no warning, and its downloads were not rationed.
 - [One refused file ended a node](bug-refused-file-ended-a-node.md). If the disk gave an error of input or output for a new file of the state or the votes, the node exited.
 - [`validator remove` passed beside a broken link](bug-removal-beside-a-broken-link.md). With two validators unable to reach each other, the command could remove one that their quorum needed.
+- [A removal counted on a validator that had leave to stop](bug-removal-counted-a-leaver.md). With one of seven down, one operator passed `safe-to-stop` and another `validator remove`, and the chain halted at the handover.
 - [The recipes that renamed `data/` could delete the live data](bug-renaming-data-deleted-it.md). With a mount point or a link in `data/`, "Replace a disk" and "Restore a backup" ended by deleting the files that the node used.
 - [A reset on a full disk, and a snapshot in the wrong folder](bug-reset-on-a-full-disk.md). `kestrel db reset` now writes no file unless the format changes, and no other `db` command makes `data/state`.
 - [A restore took unreadable handovers for none](bug-restore-dropped-the-handovers.md). If a backup's two files of handovers could not be read, `db restore` succeeded without them, and the chain never went on.
@@ -95,7 +97,9 @@
 - [A snapshot took the operator's files](bug-snapshot-took-the-operators-files.md). `db snapshot` copied every loose file of `data/state`, a copy of `node.key` too.
 - [`validator checkpoint --stale` could print an old time without a word](bug-stale-checkpoint-not-dated.md). If no node answered for an account within 2 s, the checkpoint kept the time that the command had started from, or took that of the set's first block.
 - [Under load, a stalled fill raised no alert](bug-stalled-fill-raised-no-alert.md). `KestrelFillStalled` needed a share of the state that did not change at all for ten minutes.
+- [A standby counted itself among the complete validators](bug-standby-counted-as-a-copy.md). With its primary down, a standby gave `complete_validators` as 4 where the validators gave 3.
 - [`validator add` counted a standby as a signer](bug-standby-counted-as-a-signer.md). Adding a node that ran with `--standby` halted a chain that had one validator down.
+- [A blank standby waited 20 s for votes that it never casts](bug-standby-waited-for-its-votes.md). It fetched no old headers or blocks meanwhile.
 - [A starting validator was called a follower](bug-starting-validator-called-follower.md). `kestrel status` said `role follower` of a node that did not know the set yet.
 - [A founder could not have its state on a disk of its own](bug-state-on-its-own-disk.md). If `data/state` was a link or a mount point, `init --accounts-file` failed after loading all accounts.
 - [A status mixed the height before a jump with the fill after it](bug-status-of-two-heights.md). For the moment in which a jump was being written, the status gave the old height with a `fill` of 0.
@@ -110,7 +114,9 @@
 - [`kestrel wait` could judge another node than the home's](bug-wait-judged-another-node.md). With `KESTREL_API` and `KESTREL_HOME` both set, a recipe waited for one node and wiped another.
 - [A wait looked only at the first node of a list](bug-wait-looked-at-the-first-node.md). `kestrel wait --api A,B` passed while B was down.
 - [A wait passed on another node's word](bug-wait-passed-on-another-node.md). `kestrel wait --home H` believed whichever node had H's API port, so a recipe could go on to delete data while its node was down.
+- [One wait passed on more validators of an earlier release than could be spared](bug-wait-passed-on-too-many-old-nodes.md). `wait --for safe-to-stop --api A,B` judged a node of `441817a2` alone, so each counted on the other.
 - [A warning that could not be printed aborted the command](bug-warning-on-a-full-disk.md). `kestrel watch` and `kestrel balance` aborted if their first node was down and their log was on a full disk.
+- [Zeroed slots made a backup end too low](bug-zeroed-slots-shortened-a-backup.md). If the newest slots of both the blocks and the headers were zeros, `db backup` succeeded without those blocks.
 
 ## Replaced
 
