@@ -12,6 +12,7 @@ It also still failed beside a running node, and over two flipped bits. We had se
 **Fix.** A damaged slot was unused if all bytes of the file belong to other records: those that other slots name, and those between them, which are decoded.
 
 A third tester cut the last records off both files, and the rest then filled the file too. So a slot that points just at the file's end counts as used.
+A fourth cut both files inside their tables, where no slot points, and the backup succeeded at height 0. Such a file now ends where its first record began. The test is `a_backup_fails_if_both_files_are_cut_inside_their_tables`.
 
 Slots that have become zeros in both files were [a bug of their own](bug-zeroed-slots-shortened-a-backup.md).
 

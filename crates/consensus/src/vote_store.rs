@@ -41,7 +41,10 @@ use self::{
 };
 pub use self::{
     count::VoteCount,
-    marks::{BLANK, MARKS_FOLDER, has_voted, mark_damaged, mark_last_vote, mark_restored},
+    marks::{
+        BLANK, MARKS_FOLDER, awaits_first_vote, has_voted, mark_damaged, mark_last_vote,
+        mark_restored,
+    },
     signer::has_signed_last_vote,
 };
 pub(crate) use self::{marks::Marks, pages::PAGE};

@@ -217,7 +217,8 @@ impl<'a> Segment<'a> {
             let (unnamed, is_all) = self.records_between(&named);
             doubtful.retain(|height| {
                 let offset = self.slot(*height).map(|slot| slot.offset);
-                let was_cut_off = offset.is_some() && offset == self.size();
+                let was_cut_off =
+                    offset.is_some() && offset == self.size().map(|it| it.max(TABLE_SIZE));
                 !is_all
                     || was_cut_off
                     || unnamed.iter().any(|it| it.0 == *height || Some(it.1.offset) == offset)

@@ -438,3 +438,21 @@ fn a_start_with_a_wrong_key_costs_nothing_wherever_it_is_killed() {
     }
     run_for_a_while(&shell);
 }
+
+/// An earlier release named no key. The mark is that of view 0 in epoch 1.
+#[test]
+fn a_newcomer_that_is_upgraded_before_its_first_vote_is_lost_only_without_its_log() {
+    let shell = Shell::with_testnet("--copy-state");
+    for (node, is_lost) in [(2, false), (3, true)] {
+        let home = format!("net/node{node}");
+        let running = shell.start_node(&home, "");
+        shell.await_status(&home, |it| it["connected_validators"] == 0);
+        let has_log = |it: std::fs::DirEntry| it.path().extension().is_some_and(|it| it == "b");
+        let files = || shell.path(&home).join("data/consensus").read_dir().unwrap();
+        crate::shell::eventually(|| files().flatten().any(has_log));
+        drop(running);
+        in_homes(&shell, [node], "rm data/*/key-* && touch data/consensus/marks/0100");
+        in_homes(&shell, [node], if is_lost { "rm data/consensus/votes.*" } else { "true" });
+        assert_eq!(start_says_restored(&shell, node), is_lost);
+    }
+}

@@ -49,6 +49,11 @@ pub fn has_voted(directory: &Path) -> io::Result<bool> {
     Ok(highest_in(directory)? > Some(Round::zero()))
 }
 
+/// Whether its marks say that an epoch has begun, and that no vote has been sent in that one.
+pub fn awaits_first_vote(directory: &Path) -> io::Result<bool> {
+    Ok(highest_in(directory)?.is_some_and(|it| it.view() == View::zero()))
+}
+
 /// If no round is marked there, the disk is blank.
 pub(super) fn highest_in(directory: &Path) -> io::Result<Option<Round>> {
     let names = match Folder::unlocked(&directory.join(MARKS_FOLDER)).and_then(|it| it.list()) {

@@ -12,11 +12,12 @@ use std::{
 };
 
 use kestrel_chain::{BLANK_FILE, durable::sync_folder};
-use kestrel_consensus::{BLANK, MARKS_FOLDER, has_signed_last_vote, has_voted};
+use kestrel_consensus::{BLANK, MARKS_FOLDER, awaits_first_vote, has_signed_last_vote, has_voted};
 use kestrel_ledger::MeshKey;
 
 use super::{
     Home,
+    data::has_oldest_format,
     folders::{list_if_there, present},
 };
 
@@ -32,8 +33,16 @@ impl Home {
         let votes = self.consensus_dir();
         let is_hidden = is_unnamed(&votes)?
             && has_voted(&votes)?
+            && !self.has_only_begun()?
             && has_signed_last_vote(&votes, &self.key, self.genesis.chain_id()).is_none();
         if is_hidden { Err(io::Error::other("no vote shows whose disk it is")) } else { Ok(()) }
+    }
+
+    /// A newcomer marks its epoch and begins its log before it votes. Data format 2 has no log to begin.
+    fn has_only_begun(&self) -> io::Result<bool> {
+        let votes = self.consensus_dir();
+        let has_its_log = has_oldest_format(&self.data) || !votes_in(&votes)?.is_empty();
+        Ok(has_its_log && awaits_first_vote(&votes)?)
     }
 
     /// Earlier releases named no key, so there the signatures tell whether the votes are this one's.

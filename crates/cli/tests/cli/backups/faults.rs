@@ -173,6 +173,13 @@ fn a_backup_fails_if_the_newest_block_has_been_cut_off_its_file() {
     fails(&shell, BACK_UP, "damaged or cannot be read");
 }
 
+#[test]
+fn a_backup_fails_if_both_files_are_cut_inside_their_tables() {
+    let (shell, ..) = halted_chain();
+    [BLOCKS, HEADERS].iter().for_each(|it| open(&shell, it).set_len(8192).unwrap());
+    fails(&shell, "db backup --home net/node0 other", "damaged or cannot be read");
+}
+
 /// A power cut can leave the same bytes, and may also tear the last record.
 #[test]
 fn a_backup_takes_the_newest_blocks_although_their_slots_in_both_files_are_zeros() {
