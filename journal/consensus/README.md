@@ -90,6 +90,7 @@
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.
 - [The evidence for a vote did not name its fees](bug-transition-without-its-tariff.md). An execution under one protocol's fees could pass for one under another's.
 - [A second process passed for a restart](bug-twin-passed-for-a-restart.md). A young process was answered at once if the last connection with its key had been reset.
+- [Newcomers that were upgraded before their first vote counted as lost](bug-upgraded-newcomer-counted-as-lost.md). If most of a set was new, an upgrade in the second after its handover left the chain halted.
 - [A log of votes that had lost its end passed for whole](bug-vote-log-lost-its-end.md). Zeros at the end of the log look like a write that a power cut prevented, so sent votes were forgotten in silence.
 - [A validator whose vote log was gone did not count as blank](bug-vote-log-that-is-gone.md). With a mark of a vote above the tip and no log, a start now counts those votes as lost, as it did for a log of junk.
 - [A voted block was read only once](bug-voted-block-read-once.md). If no validator could read a notarized block at its start, the chain stayed halted after the disks had recovered.
