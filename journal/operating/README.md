@@ -73,6 +73,7 @@
 - [A start during an outage dropped a linked disk for good](bug-outage-dropped-a-linked-disk.md). A node that started while a linked disk failed all reads gave that disk up, and did not use it again.
 - [A panic when consensus found no file left](bug-panic-with-no-file-left.md). A node that cannot open the files that consensus needs to start now exits with 1, and says which limit to raise.
 - [Quotas gave no warning](bug-quotas-gave-no-warning.md). Under a quota of its user or group, a node ran out of room with no warning, and its downloads were not rationed.
+- [The recipe for a lost home named a file that a backup may lack](bug-recipe-named-a-missing-checkpoint.md). On a chain with its first set and no trusting period, a backup has no `checkpoint.json`, so the recipe's `init` failed.
 - [One refused file ended a node](bug-refused-file-ended-a-node.md). If the disk gave an error of input or output for a new file of the state or the votes, the node exited.
 - [`validator remove` passed beside a broken link](bug-removal-beside-a-broken-link.md). With two validators unable to reach each other, the command could remove one that their quorum needed.
 - [A removal counted on a validator that had leave to stop](bug-removal-counted-a-leaver.md). With one of seven down, one operator passed `safe-to-stop` and another `validator remove`, and the chain halted at the handover.
