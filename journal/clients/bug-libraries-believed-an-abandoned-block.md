@@ -22,7 +22,7 @@ block from the other, in four runs of four, which also ended the call. The searc
   Each block must now be its predecessor's child, and the last must stand. Our runs on real nodes failed on the headers instead.
 
 **What stays open.** A poll names only heights, so nothing that a client can verify tells which of two certified histories goes on. A liar wins if it is the only node that answers, or if the new chain has yet to pass its blocks.
-That would take attestations that name a block, which is a new protocol. `block` and `watch` still give any certified block, so [compare hashes](../../docs/exchange.md).
+That would take attestations that name a block, which is a new protocol. [Watches](bug-watches-took-abandoned-blocks.md) have a weaker check.
 
 **Cost.** Up to 3 s of headers for an old payment, and then 33 small requests for each of its blocks. A liar's denial has all headers read. TypeScript asks for one more account for each block.
 If no node gives the headers, a payment stays open although its block was read.

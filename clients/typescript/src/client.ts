@@ -4,13 +4,14 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressToHex, checkRecipient } from "./address.js";
 import type { Account, Block } from "./answers.js";
 import { type Hex, toHex } from "./bytes.js";
-import { ApiError, given, givenHeight, InputError, leavingOpen } from "./errors.js";
+import { AbandonedError, ApiError, given, givenHeight, InputError, leavingOpen } from "./errors.js";
 import { type Fees, feesOf, type Genesis } from "./genesis.js";
 import { type Http, MAX_ADDRESSES, sleep } from "./http.js";
 import { type Fault, Nodes, SeemsOld, TURN_MS } from "./nodes.js";
 import { type Poll, pollHeight, verifyPoll } from "./poll.js";
 import { Queue } from "./queue.js";
 import { bySender, type Outcome, type Receipt, Settlement } from "./settle.js";
+import { Sieve } from "./sieve.js";
 import { type AccountKey, checkAmount, flawsOf, type Payment, type Transfer } from "./transfer.js";
 import { type Checkpoint, Trust } from "./trust.js";
 import { isOfAboutNow, type Signed, Verifier } from "./verifier.js";
@@ -74,6 +75,7 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #timeoutMs: number;
   readonly #verifier: Verifier;
+  readonly #sieve: Sieve;
   readonly #reading = new Queue(() => this.#isCrowded());
   readonly #paying = new Queue(() => this.#isCrowded());
   /** The calls of `send` that have just been made, by their signals. */
@@ -89,6 +91,7 @@ export class Client {
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);
     this.#verifier = new Verifier(this.#trust, this.#nodes.all().length > 1 ? TURN_MS : Infinity);
+    this.#sieve = new Sieve(this.#nodes, this.#verifier);
     this.#timeoutMs = Math.min(Math.ceil(options.timeoutMs ?? 30_000), LONGEST_TIMER_MS);
     if (!(this.#timeoutMs >= 0)) throw new InputError(`${options.timeoutMs} is not a timeout`);
   }
@@ -292,9 +295,17 @@ export class Client {
 
   #watch(addresses: Iterable<Address>, first: number, forBlock: () => AbortSignal): Watch {
     this.#trust.checkAge();
-    const watch = new Watch(this.#trust, first, (height) => {
-      const signal = forBlock();
-      return this.#nodes.ask(signal, (node) => this.#verifier.linkedBlock(node, height, signal));
+    const watch = new Watch(this.#trust, first, async (height) => {
+      const [signal, refused] = [forBlock(), new Set<Hex>()];
+      for (;;) {
+        const block = await this.#nodes.ask(signal, async (node) => {
+          const block = await this.#verifier.linkedBlock(node, height, signal);
+          if (refused.has(block.header.digest)) throw new AbandonedError();
+          return block;
+        });
+        if (!(await this.#sieve.refuses(block.header, signal))) return block;
+        refused.add(block.header.digest);
+      }
     });
     for (const address of addresses) watch.add(address);
     return watch;

@@ -49,6 +49,13 @@ export class UnfinishedError extends ApiError {
   }
 }
 
+/** A node has given a block that the operators have abandoned. Another behind its URL may do better. */
+export class AbandonedError extends ApiError {
+  constructor() {
+    super("not_yet_available", "the node has a history that was abandoned", true);
+  }
+}
+
 /** Proven: another transfer with the same nonce is final, so this one never will be. */
 export class ConflictError extends Error {
   override name = "ConflictError";

@@ -93,8 +93,15 @@ function keep(links: Map<Hex, Hex>, from: Hex, to: Hex): void {
     for (const oldest of [...links.keys()].slice(0, KEPT_LINKS / 2)) links.delete(oldest);
 }
 
-async function page(node: Http, top: number, bottom: number, signal: AbortSignal): Promise<Hex[]> {
-  const path = `/v1/headers/${top}?down_to=${bottom}`;
+/** With `zeros` before the height, since a balancer may choose its node by the path. */
+export async function page(
+  node: Http,
+  top: number,
+  bottom: number,
+  signal: AbortSignal,
+  zeros = 0,
+): Promise<Hex[]> {
+  const path = `/v1/headers/${"0".repeat(zeros)}${top}?down_to=${bottom}`;
   return (await node.json<{ headers: Hex[] }>(path, signal)).headers;
 }
 
@@ -115,9 +122,8 @@ function wordOfAll(nodes: Nodes, linked: Named, wanted: Named): Promise<boolean 
 /** What one URL says of the wanted block, if it has the linked one. It throws if a request is refused. */
 async function wordOf(node: Http, linked: Named, wanted: Named): Promise<boolean | undefined> {
   const { signal } = new AbortController();
-  // Requests for the same headers would be joined into one.
-  const has = async ({ height, digest }: Named, more = 0) => {
-    const [first] = await page(node, height, Math.max(height - more, 0), signal);
+  const has = async ({ height, digest }: Named, zeros = 0) => {
+    const [first] = await page(node, height, height, signal, zeros);
     return decodeHeader(first!).digest === digest;
   };
   // A node whose chain ends below the wanted block is not the one that has the linked one.
@@ -127,7 +133,9 @@ async function wordOf(node: Http, linked: Named, wanted: Named): Promise<boolean
   if (!(await insist(() => has(linked)))) return undefined;
   let agrees: true | undefined;
   for (let round = 0; round < ROUNDS; round++) {
-    const asked = Array.from({ length: AT_ONCE }, (_, at) => has(wanted, at).catch(unlessBehind));
+    const asked = Array.from({ length: AT_ONCE }, (_, at) =>
+      has(wanted, round * AT_ONCE + at).catch(unlessBehind),
+    );
     const words = await Promise.all(asked);
     if (words.includes(false)) return false;
     if (words.includes(true)) agrees = true;

@@ -6,6 +6,7 @@
 import type { Block } from "./answers.js";
 import { type Hex, toHex } from "./bytes.js";
 import {
+  AbandonedError,
   ApiError,
   check,
   ConflictError,
@@ -211,7 +212,7 @@ export class Settlement {
     const block = await this.#verifier.block(node, height, signal);
     if (!this.#abandoned.has(block.header.digest)) return block;
     this.#verifier.forgetBlocks();
-    throw new ApiError("not_yet_available", "the node has a history that was abandoned", true);
+    throw new AbandonedError();
   }
 
   /** The final block that uses the nonce of the first open transfer. None if abandoned blocks have hidden it. */

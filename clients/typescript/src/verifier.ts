@@ -202,6 +202,18 @@ export class Verifier {
     return { account, set };
   }
 
+  /** The block of an answer of about now. It may be lower than an abandoned block that was read. */
+  async currentHead(node: Http, signal: AbortSignal): Promise<Header> {
+    const anyone = "00".repeat(32);
+    const answer = await node.json<AccountAnswer>(`/v1/accounts/${anyone}?proof=true`, signal);
+    const { headers, certificate } = answer.proof;
+    const head = await this.#verify(node, signal, () =>
+      this.#trust.verifyFinal(headers, certificate!),
+    );
+    check(head.height >= this.#trust.firstHeight && isOfAboutNow(head), "the answer is old");
+    return head;
+  }
+
   /** As many accounts as one request holds, at just this height. */
   async accountsAt(node: Http, addresses: Hex[], height: number, signal: AbortSignal) {
     const query = JSON.stringify({ addresses, height, proof: true });

@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { hash } from "../src/bytes.js";
 import { sleep } from "../src/http.js";
-import { AccountKey, Client, type Transfer, Trust } from "../src/index.js";
+import { AccountKey, type BlockAnswer, Client, type Transfer, Trust } from "../src/index.js";
 import { timed } from "./clock.js";
-import { forgeChain, forgeGenesis } from "./forge.js";
+import { forgeChain, forgeGenesis, rawOf } from "./forge.js";
 
 const genesis = forgeGenesis(86_400);
 const key = AccountKey.generate();
@@ -13,6 +13,7 @@ const pay = (amount: bigint, by = key) =>
   by.sign(genesis.chain_id, { to: hash(), amount, nonce: 0n });
 const [own, rival, strangers] = [pay(10n), pay(11n), pay(1n, AccountKey.generate())];
 
+/** Zeros before a height are moved behind a `#`. */
 type Node = (url: string) => Promise<Response>;
 
 function refusal(searched?: object[]): Response {
@@ -29,6 +30,10 @@ function node(transfer: Transfer, height: number, newest: number, ageMs = 0): No
   return async (url) => {
     if (Number(url.match(/(?:blocks\/|headers\/|min_height=)(\d+)/)?.[1]) > newest)
       return refusal(url.includes("/headers/") ? [{ from: 0, to: newest }] : undefined);
+    if (url.includes("/raw"))
+      return new Response(
+        rawOf(chain(url) as BlockAnswer, held[Number(url.split("/")[5]) - 1]!).slice(),
+      );
     return Response.json(chain(url) ?? { status: transfer === own ? "final" : "dropped", height });
   };
 }
@@ -63,10 +68,27 @@ function slow(fast: Node): Node {
   };
 }
 
-function send(...nodes: Node[]) {
+function clientOf(...nodes: Node[]) {
   const url = nodes.map((_, at) => `http://${at}.test`);
-  const fetch = (to: unknown) => nodes[url.findIndex((it) => `${to}`.startsWith(it))]!(`${to}`);
-  return new Client({ url, genesis, fetch }).send({ ...own, unusedAt: 1 });
+  const fetch = (to: unknown) =>
+    nodes[url.findIndex((it) => `${to}`.startsWith(it))]!(
+      `${to}`.replace(/headers\/(0+)(.*)/, "headers/$2#$1"),
+    );
+  return new Client({ url, genesis, fetch });
+}
+
+function send(...nodes: Node[]) {
+  return clientOf(...nodes).send({ ...own, unusedAt: 1 });
+}
+
+/** The amounts that the key pays in so many blocks from `first` on. */
+async function watched(client: Client, first: number, count: number) {
+  const [amounts, signal] = [[] as bigint[], AbortSignal.timeout(60_000)];
+  for await (const { transfers } of client.watch([own.from], first, { signal })) {
+    amounts.push(...transfers.map((it) => it.amount));
+    if (--count === 0) break;
+  }
+  return amounts;
 }
 
 for (const [where, arrange] of [
@@ -127,6 +149,34 @@ timed(
       await assert.rejects(send(...nodes), { name: "ConflictError", height: 2 });
   },
 );
+
+timed("a balancer that goes by the path does not give every question to the old node", () => {
+  const [old, good] = [cutOff(own, 20, 22), slow(node(rival, 21, 400))];
+  const pool: Node = (url) =>
+    (/transfers\/|blocks\/20$|headers\/20\?[^#]*$/.test(url) ? old : good)(url);
+  return assert.rejects(clientOf(pool).send({ ...own, unusedAt: 19 }));
+});
+
+timed("a watch gives no abandoned block beside a node that is current", async () => {
+  const [old, good] = [cutOff(own, 2, 4), lazy(node(rival, 3, 9))];
+  for (const nodes of [[old, good], [balancer(old, good)]])
+    assert.deepEqual(await watched(clientOf(...nodes), 1, 4), [11n]);
+});
+
+timed("a watch of old blocks takes one word for a whole page", async () => {
+  const [good, asked] = [node(own, 1010, 3000, 10_000), new Set<number>()];
+  const noted: Node = (url) => {
+    if (url.includes("#")) asked.add(Number(url.match(/headers\/(\d+)/)![1]));
+    return slow(good)(url);
+  };
+  assert.deepEqual(await watched(clientOf(cutOff(rival, 1009, 1012), noted), 1008, 6), [10n]);
+  assert.deepEqual([...asked], [1023]);
+});
+
+// A known issue: old blocks must be readable without a current one.
+timed("expected to fail: a watch gives no abandoned block while no node is current", async () => {
+  assert.deepEqual(await watched(clientOf(cutOff(own, 2, 4)), 2, 1), [10n]);
+});
 
 // A known issue: a poll names only heights, so nothing tells which of two certified histories goes on.
 timed(

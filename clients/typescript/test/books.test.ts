@@ -114,6 +114,17 @@ test("the books go on after an earlier program has moved their height", async (t
   assert.deepEqual((await run("ann a", { top: 3, fork: 2 }, moved)).credit, { ann: "15" });
 });
 
+test("what an earlier program has credited after a rollback is not credited again", async (t) => {
+  const run = exchange(t);
+  const moved = {
+    ...(await run("ann a", { top: 1 })),
+    height: 2,
+    credit: { ann: "15", bob: "10" },
+  };
+  const { credit } = await run("ann a\nann c\nbob b", { top: 3 }, moved);
+  assert.deepEqual(credit, { ann: "30", bob: "15" });
+});
+
 // A known issue.
 test("expected to fail: an address that replaces another in an earlier program's books is searched", async (t) => {
   const run = exchange(t, { height: 3, credit: { ann: "15" } });

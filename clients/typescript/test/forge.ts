@@ -107,7 +107,7 @@ export function forgeChain(
     if (route === "accounts") return at(newest).leaf.answer(newest, at(newest).certified());
     if (route === "blocks") return blockOf(at(top).transfer, at(top).certified());
     if (route !== "headers") return undefined;
-    const length = top - Math.max(Number(url.split("down_to=")[1]), first.height) + 1;
+    const length = top - Math.max(parseInt(url.split("down_to=")[1]!), first.height) + 1;
     return { headers: Array.from({ length }, (_, below) => at(top - below).header) };
   };
 }
@@ -129,6 +129,12 @@ export function attest(
 /** A block that holds `transfer`. */
 export function forgeBlock(genesis: Genesis, transfer: Transfer, forgery: Forgery): BlockAnswer {
   return blockOf(transfer, certify(genesis, forgery, hash(), bodyOf(transfer)));
+}
+
+/** The same as the answer of `/v1/blocks/HEIGHT/raw?proof=true`. */
+export function rawOf({ header, certificate }: BlockAnswer, transfer: Transfer): Uint8Array {
+  const proof = join(list([fromHex(header)]), fromHex(certificate.encoded));
+  return join(proof, fromHex(header), list([encodeTransfer(transfer)]));
 }
 
 function bodyOf(transfer: Transfer): string {

@@ -11,7 +11,7 @@ import { type BlockAnswer, verifyAccount, verifyBlock } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
 import { lookUp } from "../src/trie.js";
 import { encodeGovernance } from "../src/validators.js";
-import { attest, certify, forge, forgeBlock, forgeChain, forgeGenesis } from "./forge.js";
+import { attest, certify, forge, forgeBlock, forgeChain, forgeGenesis, rawOf } from "./forge.js";
 
 const DAY_MS = 86_400_000;
 const genesis = forgeGenesis(DAY_MS / 1000);
@@ -45,11 +45,7 @@ const successors = new Trust(genesis);
 successors.advance(handover);
 const bySuccessors = { set: successors.checkpoint.set, signers: 4 };
 
-/** The answer of `/v1/blocks/HEIGHT/raw?proof=true` for a block that holds the gift. */
-function raw({ header, certificate }: BlockAnswer) {
-  const proof = join(list([fromHex(header)]), fromHex(certificate.encoded));
-  return join(proof, fromHex(header), list([encodeTransfer(gift)]));
-}
+const raw = (block: BlockAnswer) => rawOf(block, gift);
 
 /** The blocks and headers of a chain that leads from `second`, at height 2, to the successors. */
 function chainFrom(second: BlockAnswer) {

@@ -236,7 +236,17 @@ impl Client {
         top: u64,
         bottom: u64,
     ) -> Result<Vec<kestrel_ledger::Header>, Error> {
-        let path = format!("/v1/headers/{top}?down_to={bottom}");
+        self.headers_by_path(top, bottom, 0).await
+    }
+
+    /// The same with `zeros` before the height, since a balancer may choose its node by the path.
+    pub(crate) async fn headers_by_path(
+        &self,
+        top: u64,
+        bottom: u64,
+        zeros: usize,
+    ) -> Result<Vec<kestrel_ledger::Header>, Error> {
+        let path = format!("/v1/headers/{}{top}?down_to={bottom}", "0".repeat(zeros));
         let (portion, count) = (&self.portions.headers, crate::Headers::page(top, bottom).count());
         let ask = || portion.measure(count, self.timeout, self.json(self.get(&path)));
         let crate::Headers { headers } = self.past_pruned(ask).await?;

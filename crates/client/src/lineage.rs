@@ -63,11 +63,11 @@ impl Lineage {
     }
 
     /// The lowest block from `height` up that is linked to the head, or else the head.
-    fn nearest(&self, height: u64) -> Named {
+    pub(crate) fn nearest(&self, height: u64) -> Named {
         self.linked.lock().range(height..).next().map_or(self.head, |(at, digest)| (*at, *digest))
     }
 
-    fn link(&self, (height, digest): Named) {
+    pub(crate) fn link(&self, (height, digest): Named) {
         let mut linked = self.linked.lock();
         linked.insert(height, digest);
         if linked.len() > KEPT_DIGESTS {
@@ -150,8 +150,10 @@ impl Walk<'_> {
     /// Whether it has agreed, and has neither disagreed nor refused.
     async fn ask_for_word(&mut self, (rounds, at_once): (usize, usize)) -> bool {
         let mut has_agreed = false;
-        for _ in 0..rounds {
-            let Ok(words) = try_join_all((0..at_once).map(|_| self.word())).await else {
+        for round in 0..rounds {
+            let Ok(words) =
+                try_join_all((0..at_once).map(|it| self.word(round * at_once + it))).await
+            else {
                 return false;
             };
             if words.contains(&Some(false)) {
@@ -163,9 +165,9 @@ impl Walk<'_> {
     }
 
     /// `None` from a node whose chain ends below the wanted block. That is not the one which showed the head.
-    async fn word(&self) -> Result<Option<bool>, Error> {
+    async fn word(&self, zeros: usize) -> Result<Option<bool>, Error> {
         let (height, digest) = self.wanted;
-        match self.node.headers(height, height).await {
+        match self.node.headers_by_path(height, height, zeros).await {
             Err(Error::Api(ApiError { searched: Some(_), .. })) => Ok(None),
             headers => Ok(Some(headers?.iter().any(|header| header.digest() == digest))),
         }

@@ -6,6 +6,7 @@
 
 mod many;
 mod retired;
+mod sieve;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,6 +21,7 @@ use kestrel_ledger::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+pub(crate) use self::sieve::Sieve;
 use crate::{
     AccountQuery, AccountsAnswer, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
     ancestors::Ancestors,

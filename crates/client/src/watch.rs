@@ -8,7 +8,7 @@ use std::collections::HashSet;
 
 use kestrel_ledger::{Address, Checkpoint, Digest, unix_ms};
 
-use crate::{BlockPayments, Error, VerifyingClient};
+use crate::{BlockPayments, Error, VerifyingClient, verifying::Sieve};
 
 /// The verified payments of some addresses, block by block. See [`VerifyingClient::watch`].
 #[derive(Debug)]
@@ -19,6 +19,7 @@ pub struct Watch {
     height: u64,
     /// The hash of the block that was returned last.
     parent: Option<Digest>,
+    sieve: Sieve,
 }
 
 impl VerifyingClient {
@@ -30,7 +31,13 @@ impl VerifyingClient {
     /// blocks that the operators have abandoned, save the hash too, and read that block again.
     pub fn watch(&self, addresses: impl IntoIterator<Item = Address>, from_height: u64) -> Watch {
         let (client, addresses) = (self.clone(), addresses.into_iter().collect());
-        Watch { client, addresses, height: from_height.max(1), parent: None }
+        Watch {
+            client,
+            addresses,
+            height: from_height.max(1),
+            parent: None,
+            sieve: Sieve::default(),
+        }
     }
 }
 
@@ -38,7 +45,7 @@ impl Watch {
     /// The next block's payments, which may be none. It waits for that block as long as the client's
     /// retry timeout lasts. An error or a cancelled call skips nothing: call it again.
     pub async fn next(&mut self) -> Result<BlockPayments, Error> {
-        let block = self.client.linked_block(self.height).await?;
+        let block = self.sieve.read(&mut self.client, self.height).await?;
         if self.parent.is_some_and(|parent| parent != block.header().parent) {
             return Err(Error::Fork { height: self.height - 1 });
         }

@@ -58,7 +58,8 @@ impl Payer {
                                 && (error.code() == Some(ErrorCode::Gone)
                                     || self.is_dropped(height).await) =>
                             {
-                                Ok(!has_reopened)
+                                let is_belied = !has_reopened && self.is_belied(&rows).await;
+                                if is_belied { Err(error.into()) } else { Ok(!has_reopened) }
                             }
                             _ => Err(error.into()),
                         },
@@ -139,6 +140,15 @@ impl Payer {
             }
         }
         (!headers.is_empty() && headers.iter().all(|it| holds(it, &[]))).then_some(false)
+    }
+
+    /// Whether the receiver of a paid row is shown to have spent nothing, and yet to have less.
+    async fn is_belied(&self, rows: &[&Row]) -> bool {
+        let paid = Vec::from_iter(rows.iter().filter(|it| it.is_paid()).map(|it| it.transfer));
+        let mut impatient = self.client.clone().with_retry_timeout(Duration::ZERO);
+        let receivers = impatient.accounts(&Vec::from_iter(paid.iter().map(|it| it.to))).await;
+        let accounts = receivers.into_iter().flatten().map(|it| it.account.unwrap_or_default());
+        accounts.zip(paid).any(|(account, own)| account.nonce == 0 && account.balance < own.amount)
     }
 
     /// Whether all nodes that are up say that they have dropped a block.

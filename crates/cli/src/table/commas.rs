@@ -34,10 +34,10 @@ impl Column {
     fn named(name: &str) -> Self {
         let name = name.to_lowercase();
         let has_words = name.is_empty() || TEXTS.iter().any(|it| name.contains(it));
-        let has = |word| name.split(|it: char| !it.is_alphabetic()).any(|it| it == word);
+        let is_date = name.replace("mandate", "").replace("candidate", "").contains("date");
         let is_currency = name == "currency";
         Self {
-            has_words: has_words || has("date") || has("currency"),
+            has_words: has_words || is_date || name.contains("currency"),
             is_currency,
             ..Self::default()
         }

@@ -9,7 +9,7 @@ use kestrel_client::{
     ApiError, Client, Error, ErrorCode, Nodes, Payment, Receipt, VerifyingClient,
 };
 use kestrel_ledger::Address;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{payers_chain::Wallet, proxy::Proxy};
 
@@ -85,6 +85,68 @@ fn a_node_with_the_abandoned_history_does_not_speak_for_another_behind_its_url()
     });
     wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+#[test]
+fn a_balancer_that_goes_by_the_path_does_not_give_every_question_to_the_old_node() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let header = wallet.chain().answer("/v1/headers/2?down_to=2", &[]);
+    replace_the_payment(&wallet);
+    (0..20).for_each(|_| wallet.chain().step());
+    let pool = wallet.node_by_exact_path(move |path, _| {
+        if path.contains("/headers/") && !path.ends_with("down_to=2") {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        header.clone().filter(|_| path.contains("/headers/2?"))
+    });
+    wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+/// The proof of the only account also shows that there is no other.
+fn of_a_stranger(mut answer: Value) -> Value {
+    (answer["exists"], answer["balance"], answer["nonce"]) = (json!(false), json!("0"), json!("0"));
+    answer
+}
+
+/// What `transfer` and `watch` print of an abandoned payment, whose block the first of two nodes keeps.
+fn looked_up(is_current: bool) -> String {
+    let wallet = Wallet::new();
+    let id = wallet.shell.ok(&send("")).split_whitespace().nth(1).unwrap().to_owned();
+    let block = wallet.chain().answer("/v1/blocks/2", &[]);
+    replace_the_payment(&wallet);
+    let old =
+        wallet.another_node(move |path, _| block.clone().filter(|_| path.contains("/blocks/")));
+    let lines = [
+        format!("transfer {id} --height 2"),
+        format!("watch {FRIEND} --from-height 2 --to-height 2"),
+    ];
+    let run = |line: String| {
+        let absent = of_a_stranger(wallet.chain().fresh_answer());
+        let good = wallet.another_node(move |path, _| {
+            let newest = json!({"headers": absent["proof"]["headers"]});
+            let reply = path.contains("/accounts/").then_some(&absent);
+            reply.or(path.contains("/headers/3").then_some(&newest)).map(|it| it.to_string().into())
+        });
+        let second = if is_current { &good.url } else { &old.url };
+        wallet.shell.output(&format!("{line} --api {},{second}", old.url)).stdout
+    };
+    String::from_utf8(lines.map(run).concat()).unwrap()
+}
+
+#[test]
+fn no_command_prints_a_payment_of_an_abandoned_block() {
+    let printed = looked_up(true);
+    assert!(!printed.contains("final at") && printed.contains(r#""amount":"11""#), "{printed}");
+}
+
+/// A known issue: old blocks must be readable without a current one.
+#[test]
+#[should_panic(expected = "final at 2")]
+fn no_command_prints_a_payment_of_an_abandoned_block_while_no_node_is_current() {
+    let printed = looked_up(false);
+    assert!(!printed.contains("final at"), "{printed}");
 }
 
 /// Leaves a payment open whose block is then abandoned. The node gives that block at every other request for it.
@@ -319,6 +381,21 @@ fn an_earlier_releases_payment_is_not_called_final_if_an_empty_block_has_taken_i
     wallet.chain().include(&[rival]);
     wallet.chain().oldest = 3;
     wallet.shell.fails(&send("--once invoice"), "may or may not be paid");
+}
+
+#[test]
+fn an_earlier_releases_payment_is_not_called_final_if_its_receiver_has_never_had_the_amount() {
+    let wallet = paid_by_an_earlier_release();
+    replace_the_payment(&wallet);
+    wallet.chain().oldest = 3;
+    let answer = wallet.chain().answer("/v1/accounts/0?min_height=0", &[]).unwrap();
+    let absent = of_a_stranger(serde_json::from_slice(&answer).unwrap()).to_string();
+    let node = wallet.another_node(move |path, _| {
+        path.contains(&FRIEND.to_hex()).then(|| absent.clone().into())
+    });
+    wallet
+        .shell
+        .fails(&send(&format!("--once invoice --api {}", node.url)), "may or may not be paid");
 }
 
 /// A known issue: such a file has no digest to compare a header with.

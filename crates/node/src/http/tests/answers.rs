@@ -96,6 +96,10 @@ async fn a_refusal_of_a_coming_header_says_where_the_chain_ends() {
     rig.finalize(Vec::new(), Vec::new(), true).await;
     let Err(Error::Api(refusal)) = rig.client.headers(2, 2).await else { panic!("no refusal") };
     assert_eq!((refusal.retryable, refusal.searched), (true, Some(vec![(0..=1).into()])));
+    // Clients vary the path so.
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("{}/v1/headers/{:032}", rig.client.url(), 1);
+    assert_eq!(http.get(url).send().await.unwrap().status(), 200);
 }
 
 #[tokio::test]

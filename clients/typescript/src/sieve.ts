@@ -1,0 +1,81 @@
+// Keeps abandoned blocks out of a watch, although they are certified.
+//
+// Old blocks must be readable on a halted chain, and beside liars. So a block is refused only on proof
+// that the chain has gone on without it, and the time for that proof is limited.
+
+import { type Named, PAGE } from "./ancestors.js";
+import { decodeHeader, type Header } from "./header.js";
+import { insist, sleep } from "./http.js";
+import { LONGEST_PROOF_MS, page } from "./lineage.js";
+import { type Nodes, TURN_MS } from "./nodes.js";
+import type { Verifier } from "./verifier.js";
+
+/** No chain is restored in so short a time. */
+const FRESH_MS = 5000;
+const PROOF_MS = 10_000;
+/** For so long a current block is used, or the lack of one is put up with. */
+const KEPT_MS = 60_000;
+
+/** With the last blocks of pages from which the head is known to descend, by height. */
+type Current = { sought: number; head: Header | undefined; tops: Map<number, Named> };
+
+export class Sieve {
+  readonly #nodes: Nodes;
+  readonly #verifier: Verifier;
+  #current: Current = { sought: -Infinity, head: undefined, tops: new Map() };
+
+  constructor(nodes: Nodes, verifier: Verifier) {
+    [this.#nodes, this.#verifier] = [nodes, verifier];
+  }
+
+  /** Also true if the signal has cut the check short. */
+  async refuses(header: Header, signal: AbortSignal): Promise<boolean> {
+    const isKept = performance.now() - this.#current.sought < KEPT_MS;
+    if (!isKept || (this.#current.head?.height ?? Infinity) < header.height) {
+      if (Math.abs(Date.now() - header.timestamp) < FRESH_MS) return false;
+      const head = await within(TURN_MS, signal, (signal) =>
+        Promise.any(
+          this.#nodes.all().map((node) => insist(() => this.#verifier.currentHead(node, signal()))),
+        ),
+      );
+      if (signal.aborted) return true;
+      this.#current = { sought: performance.now(), head, tops: new Map() };
+    }
+    const current = this.#current;
+    const { head, tops } = current;
+    if (!head || header.height > head.height) return false;
+    const stands = await within(PROOF_MS, signal, async (signal) => {
+      const leadsTo = (from: Named, to: Named) =>
+        this.#verifier.lineage.leadsTo(this.#nodes, from, to, signal, LONGEST_PROOF_MS);
+      // If the nodes' word must be taken, one for the page's last block serves all of it.
+      const top = header.height - (header.height % PAGE) + PAGE - 1;
+      if (head.height > top + PAGE && !tops.has(top)) {
+        const { digest } = await this.#nodes.askAny(signal(), async (node, signal) =>
+          decodeHeader((await page(node, top, top, signal))[0]!),
+        );
+        const last = { height: top, digest };
+        tops.set(top, (await leadsTo(head, last)) ? last : head);
+      }
+      return leadsTo(tops.get(top) ?? head, header);
+    });
+    if (stands === undefined && signal.aborted) return true;
+    if (stands === undefined) current.head = undefined;
+    return stands === false;
+  }
+}
+
+/** The result of `work`, unless that fails. The signals that it draws end after `ms`, or with `outer`. */
+async function within<T>(
+  ms: number,
+  outer: AbortSignal,
+  work: (signal: () => AbortSignal) => Promise<T>,
+): Promise<T | undefined> {
+  // Each request has its own, because Node.js warns of a signal with over ten listeners.
+  const overs = [new AbortController()];
+  const { signal } = overs[0]!;
+  const draw = () =>
+    signal.aborted ? signal : overs[overs.push(new AbortController()) - 1]!.signal;
+  const result = await Promise.race([work(draw).catch(() => {}), sleep(ms, outer, signal)]);
+  for (const over of overs) over.abort();
+  return result ?? undefined;
+}

@@ -1,0 +1,101 @@
+//! Keeps abandoned blocks out of those that are read, although they are certified.
+//!
+//! Old blocks must be readable on a halted chain, and beside liars. So a block is refused only on proof
+//! that the chain has gone on without it, and the time for that proof is limited.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::select_ok};
+use kestrel_ledger::{Address, Block, Header, unix_ms};
+use tokio::time::{Instant, timeout};
+
+use super::VerifyingClient;
+use crate::{
+    AccountQuery, AccountsAnswer, Client, Error, Headers, Lineage, Verified, VerifyError, insist,
+    params::STALE_ANSWER_SECONDS, verify::accounts_by_own_set,
+};
+
+/// No chain is restored in so short a time.
+const FRESH_MS: u64 = 5000;
+const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
+const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
+/// For so long a current block is used, or the lack of one is put up with.
+const KEPT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default)]
+pub(crate) struct Sieve {
+    sought: Option<Instant>,
+    /// With its height.
+    current: Option<(u64, Lineage)>,
+}
+
+impl Sieve {
+    pub async fn read(
+        &mut self,
+        client: &mut VerifyingClient,
+        height: u64,
+    ) -> Result<Block, Error> {
+        let (mut block, mut wary) = (client.linked_block(height).await?, None);
+        while self.is_abandoned(client, block.header()).await {
+            let wary = wary.get_or_insert_with(|| client.clone());
+            wary.rule_out(block.digest());
+            block = wary.linked_block(height).await?;
+        }
+        Ok(block)
+    }
+
+    async fn is_abandoned(&mut self, client: &VerifyingClient, header: &Header) -> bool {
+        let is_kept = self.sought.is_some_and(|it| it.elapsed() < KEPT);
+        if !is_kept || self.current.as_ref().is_some_and(|it| it.0 < header.height) {
+            if unix_ms().abs_diff(header.timestamp) < FRESH_MS {
+                return false;
+            }
+            let head = timeout(HEAD_TIMEOUT, client.current_head()).await.ok().and_then(Result::ok);
+            self.current = head.map(|head| (head.height, Lineage::of(&head, &client.nodes)));
+            self.sought = Some(Instant::now());
+        }
+        let reached = self.current.as_ref().filter(|it| it.0 >= header.height);
+        let Some((_, lineage)) = reached else { return false };
+        let check = async {
+            // If the nodes' word must be taken, one for the page's last block serves all of it.
+            let top = header.height | (Headers::PAGE - 1);
+            if lineage.nearest(header.height).0 > top + Headers::PAGE {
+                let ask = |node: Client| async move {
+                    node.headers(top, top).await?.pop().ok_or(VerifyError::Unlinked.into())
+                };
+                let last = (top, client.nodes.ask(HEAD_TIMEOUT, ask).await?.digest());
+                if lineage.has(last, HEAD_TIMEOUT).await? {
+                    lineage.link(last);
+                }
+            }
+            lineage.has((header.height, header.digest()), HEAD_TIMEOUT).await
+        };
+        let stands = timeout(PROOF_TIMEOUT, check).await.ok().and_then(Result::ok);
+        self.current.take_if(|_| stands.is_none());
+        stands == Some(false)
+    }
+}
+
+impl VerifyingClient {
+    /// Like [`Self::linked_block`], but passes over a block that the operators are shown to have abandoned.
+    pub async fn standing_block(&mut self, height: u64) -> Result<Block, Error> {
+        Sieve::default().read(self, height).await
+    }
+
+    /// The first answer of about now. It may be lower than an abandoned block that was read.
+    async fn current_head(&self) -> Result<Verified, Error> {
+        let ask = |node| self.clone().current_head_from(node).boxed();
+        Ok(select_ok(Vec::from_iter(self.nodes.all().iter().map(ask))).await?.0)
+    }
+
+    async fn current_head_from(mut self, node: &Client) -> Result<Verified, Error> {
+        let (anyone, query) =
+            (Address([0; 32]), AccountQuery { proof: true, ..Default::default() });
+        let answer = AccountsAnswer::from(insist(|| node.account(&anyone, query)).await?);
+        let head =
+            self.verify(node, |trust| accounts_by_own_set(trust, &[anyone], &answer)).await?[0];
+        let seconds = head.seconds_from_now();
+        let is_current = head.height >= self.set_begins() && seconds < STALE_ANSWER_SECONDS;
+        is_current.then_some(head).ok_or(Error::Old { seconds })
+    }
+}
