@@ -24,6 +24,7 @@
 - [The error for an abandoned set gave advice that did not work](bug-advice-for-an-abandoned-set.md). `send` said to pass a later `--checkpoint`, which gave the same error.
 - [An error advised `--resume` with the previous command's payment](bug-advice-named-the-earlier-payment.md). A payment that was never signed could be reported as final.
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
+- [A balancer that goes by the path gave all questions to one node](bug-balancer-by-path-gave-one-word.md). Behind haproxy with `balance uri`, `send --once` called an abandoned payment final.
 - [A balancer that takes turns kept an old block from being verified](bug-balancer-in-step-with-a-client.md). Behind a round-robin nginx with one cut-off node, no block of a retired set was ever verified, so `send` never ended and its key stayed locked.
 - [A client stayed on a cut-off node behind a balancer](bug-balancer-pinned-a-client.md). An exchange stopped crediting deposits in silence, because its retries kept one connection busy for ever.
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
@@ -61,6 +62,7 @@
 - [`send` took a hidden final block for an abandoned one](bug-hidden-block-taken-for-abandoned.md). A poll that ends below a payment's block does not prove that the chain has abandoned it, so `send` now waits for the chain to reach that height.
 - [Honest nodes were blamed for a wrong clock](bug-honest-nodes-blamed-for-a-clock.md). `onFault` named every node whenever the newest block's time was 30 s off.
 - [A huge body got a broken pipe, and no 413](bug-huge-body-broke-the-pipe.md). A client that sends its whole request before it reads never saw why it was refused.
+- [Cut amounts were paid beside a column named `PayDate`](bug-joined-column-names.md). Under `Address,DueDate,Amount`, a row with `1,500` and no date was paid 500.
 - [A stranger's junk kept saved payments from being settled](bug-junk-kept-saved-payments-open.md). The clients looked for a payment's block only once a node had taken the transfer, even if its nonce was long used.
 - [A key file was taken for a list of addresses](bug-key-file-as-addresses.md). `kestrel watch --addresses-file` now refuses a key file, and no error advises correcting one.
 - [`send` could not lock a key on NFS](bug-key-on-nfs-could-not-be-locked.md). If a key's lock is refused because the file is only open for reading, `send` opens it for appending and locks that.
@@ -121,6 +123,7 @@
 - [A restart hid abandoned blocks from an exchange](bug-restart-hid-a-fork-from-the-books.md). After `--abandon-above`, the guide's program ended once, was restarted, and credited a deposit a second time.
 - [`--resume` gave the receipt of an equal payment](bug-resume-of-an-equal-payment.md). An error about a payment of `--once` advised `kestrel send --resume ID`, which could call it paid although only an equal payment was.
 - [A payment stayed in doubt although the block that used its nonce was kept](bug-rival-beyond-the-newest-blocks.md). Past a dropped block, the clients read only the newest 256.
+- [The exchange credited a deposit twice after a rollback of its program](bug-rollback-credited-twice.md). A customer who was added while the program of `441817a2` ran again was credited 140 for 70.
 - [A saved payroll was sent without the funds for all rows](bug-saved-payroll-sent-without-funds.md). Funds were checked only when rows were signed.
 - [`send` believed retired keys although its own files held their successors](bug-saved-set-was-ignored.md). A command that started from genesis took the founders' word that a payment was final, though the payment had been saved with a later set.
 - [The search for one address held up all of an exchange's credits](bug-search-held-up-all-credits.md). The guide's program credited nobody while it read backwards for a new address, and began that anew after each kill.
@@ -140,6 +143,7 @@
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [Reads that wait for a height held up payments](bug-waiting-reads-held-up-payments.md). At a proxy, the TypeScript client's requests now take turns by their route and the height that they wait for.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.
+- [Watches and `kestrel transfer` took abandoned blocks](bug-watches-took-abandoned-blocks.md). Beside a cut-off follower with the old history, the exchange's program credited 70 to an address that held nothing.
 - [A withdrawal to an address of small order was retried for ever](bug-withdrawal-that-loops.md). The guide's loop could not tell a hopeless withdrawal from one that may yet be paid.
 - [With a wrong clock and hung nodes, a payment was never sent](bug-wrong-clock-kept-a-payment-unsent.md). The TypeScript client's `send` spent all of its time in search of a newer account.
 - [Behind a balancer of connections, clients kept the wrong one](bug-wrong-connection-given-up.md). A 404 never ended a connection, and a 410 also ended the next one, which was good.
