@@ -14,8 +14,8 @@ use kestrel_chain::durable::sync_folder;
 
 use super::{
     Home, HomeError, RESTORED_FILE, data_folders,
-    folders::{ASIDE, list, present},
-    names::own_entries,
+    folders::{ASIDE, present},
+    names::{list, own_entries},
 };
 
 /// Followed by the command that has yet to end, and its argument.

@@ -11,7 +11,7 @@ use std::{
     path::Path,
 };
 
-use super::{Home, HomeError, folders::list, origin};
+use super::{Home, HomeError, names::list, origin};
 
 impl Home {
     /// A job that syncs each file system with a state, blocks or a checkpoint of this home. Run it

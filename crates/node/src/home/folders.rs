@@ -13,7 +13,10 @@ use std::time::Duration;
 use kestrel_chain::durable;
 use kestrel_consensus::{MARKS_FOLDER, mark_damaged};
 
-use super::{DATA_DIR, Home, HomeError, KEY_FILE, TRUST_DIR, data_folders, names::own_entries};
+use super::{
+    DATA_DIR, Home, HomeError, KEY_FILE, TRUST_DIR, data_folders,
+    names::{list, own_entries},
+};
 
 /// A folder is lost only if so many tries in a row fail, this far apart.
 pub(super) const TRIES: usize = 20;
@@ -77,10 +80,6 @@ fn keep_marks(home: &Path) -> Result<(), HomeError> {
 
 /// The start of the name of a subfolder with data that an operator has set aside.
 pub(super) const ASIDE: &str = "aside-";
-
-pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
-}
 
 /// Those of the `paths` that are not known to be absent. A link that leads nowhere is among them.
 pub(super) fn present(paths: impl IntoIterator<Item = PathBuf>) -> io::Result<Vec<PathBuf>> {

@@ -9,7 +9,7 @@ use std::{
 
 use regex::bytes::Regex;
 
-use super::{Home, folders::list};
+use super::Home;
 
 const IN_ANY: &[&str] = &[
     r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?|inode-[0-9a-f]+)|key-[0-9a-f]{64}(\.votes)?",
@@ -43,6 +43,10 @@ impl Home {
     pub fn state_entries(&self) -> io::Result<Vec<PathBuf>> {
         own_entries(&self.state_dir())
     }
+}
+
+pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    folder.read_dir()?.map(|entry| Ok(entry?.path())).collect()
 }
 
 /// The node's own entries in one of the four folders.

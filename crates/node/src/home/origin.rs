@@ -31,7 +31,8 @@ use kestrel_disk::stamp::{
 
 use super::{
     Home, HomeError, TRUST_DIR, data,
-    folders::{TRIES, TRY_AGAIN, list, list_if_there},
+    folders::{TRIES, TRY_AGAIN, list_if_there},
+    names::list,
     owner,
 };
 

@@ -11,8 +11,8 @@ use kestrel_ledger::Certificate;
 
 use super::{
     Home, HomeError, RESTORED_FILE, create_durably, data_folders,
-    folders::{list, present},
-    names::own_entries,
+    folders::present,
+    names::{list, own_entries},
     owner::named_key,
 };
 

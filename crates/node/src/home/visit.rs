@@ -9,7 +9,7 @@ use std::{
 
 use kestrel_chain::durable::sync_folder;
 
-use super::{Home, data, folders::list};
+use super::{Home, data, names::list};
 
 /// When dropped, deletes the seals that such a state has gained. Close the store first.
 pub struct Visit<'a> {
