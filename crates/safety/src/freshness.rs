@@ -24,6 +24,8 @@ const _: () = assert!(VOTE_GRACE.as_millis() + LEASE.as_millis() + STATE_LAG.as_
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Freshness {
     tip: u64,
+    /// When the tip last moved, if it has since the start.
+    moved: Option<Instant>,
     /// The heights that were attested and reached, each with the end of its lease, in that order.
     leases: Vec<(u64, Instant)>,
     /// Evidence for heights that the tip has yet to reach, with the end of each lease.
@@ -60,6 +62,11 @@ impl Freshness {
         recent.map(|(height, _)| *height).min().unwrap_or(self.tip)
     }
 
+    /// The tip, if no voter of that block can have attested to a lower height in a poll that was `asked` then.
+    pub fn settled_tip(&self, asked: Instant) -> Option<u64> {
+        self.moved.is_none_or(|at| at + 2 * VOTE_GRACE <= asked).then_some(self.tip)
+    }
+
     /// A header at this height has been verified. Its block may not be here.
     pub fn saw_header(&mut self, height: u64) {
         self.known = self.known.max(height);
@@ -67,7 +74,7 @@ impl Freshness {
 
     /// The tip has moved.
     pub fn advanced(&mut self, height: u64, now: Instant) {
-        self.tip = height;
+        (self.tip, self.moved) = (height, Some(now));
         self.saw_header(height);
         self.grant(now);
     }
@@ -106,6 +113,14 @@ mod tests {
         assert!(!freshness.is_current(now));
         freshness.advanced(6, now);
         assert!(!freshness.is_current(now));
+    }
+
+    #[test]
+    fn a_tip_is_settled_at_a_start_and_otherwise_only_after_its_voters_grace() {
+        let (mut freshness, now) = (Freshness::new(5), Instant::now());
+        assert_eq!(freshness.settled_tip(now), Some(5));
+        freshness.advanced(6, now);
+        assert_eq!([1, 2].map(|it| freshness.settled_tip(now + it * VOTE_GRACE)), [None, Some(6)]);
     }
 
     #[test]

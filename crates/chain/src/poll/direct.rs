@@ -1,6 +1,6 @@
 //! Asks the members of a set for their attestation, one call each.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use commonware_cryptography::ed25519::Signature;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -99,6 +99,14 @@ pub(super) fn own_answer(shared: &Shared, signer: usize, nonce: Nonce) -> Answer
     Answer { signed, is_provisional: to_sign != nonce }
 }
 
+/// The tip of a follower, if some member of each quorum must have reached it in a poll that was `asked` then.
+/// If none has, that block was abandoned, or more disks were lost than may be.
+pub(super) fn tip_to_confirm(shared: &Shared, set: &ValidatorSet, asked: Instant) -> Option<u64> {
+    let tip = shared.freshness.borrow().settled_tip(asked)?;
+    let is_of_set = tip >= shared.genesis.epochs().first(set.first_epoch()).max(1);
+    (is_of_set && set.index_of(&shared.key.mesh_key()).is_none()).then_some(tip)
+}
+
 /// One validator's attestation. The head and the handovers that come with it are taken if they hold.
 async fn ask_member(
     shared: &Arc<Shared>,
@@ -107,7 +115,9 @@ async fn ask_member(
     nonce: Nonce,
 ) -> Option<Answer> {
     let peer = address(set.get(index)?)?;
-    let after = shared.height();
+    // A validator attests to at least this height, even if its own is lower.
+    let to_confirm = tip_to_confirm(shared, set, kestrel_work::clock::now());
+    let after = to_confirm.map_or_else(|| shared.height(), |tip| tip - 1);
     let reply =
         HeadReply::decode(ask(shared, &peer, after, Want::Attestation(nonce)).await?).ok()?;
     let (height, signature) = (reply.height().max(after), reply.signature.clone()?);
