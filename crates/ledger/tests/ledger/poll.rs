@@ -67,3 +67,13 @@ fn a_poll_does_not_put_the_end_of_the_chain_before_the_handover_to_its_set() {
     assert_eq!(poll.verify(&trust, NONCE, 6), Err(PollError::TooFew));
     assert_eq!(poll.verify(&trust, NONCE, 7), Ok(()));
 }
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "an abandoned height passes")]
+fn a_quorum_that_has_gone_back_does_not_vouch_for_an_abandoned_height() {
+    let chain = committee();
+    let attest = |index| attestation(index, chain.genesis().chain_id(), NONCE, 7, false);
+    let poll = Poll { levels: Vec::new(), attestations: (0..4).map(attest).collect() };
+    assert!(verify(&chain, &poll, 41).is_err(), "an abandoned height passes");
+}
