@@ -10,4 +10,7 @@
 But a queue that blocks and witnesses keep full gives the same probes. There too the window would open, to over six times its share, on a link that votes need.
 That would trade a slow fill for late votes, so it was not kept. No real link was run with it. A cure must tell the two apart, as by whether a larger window brings more bytes in all.
 
-**The test** is `the_window_opens_again_on_a_longer_route_beside_large_blocks`, which is expected to fail.
+**A shared peer.** The tester also lengthened the route from three joiners to their only complete peer. They took that for a crowd's queue on its link and kept resting it, so their fills fell to about a quarter.
+We let a peer's best rise while it rests. That cured the model, and the simulated fills passed. But each joiner of a real crowd would then learn the others' queue as its route, and stop sparing the one link that all need. It was not kept.
+
+**The tests** are `the_window_opens_again_on_a_longer_route_beside_large_blocks` and `a_longer_route_to_one_shared_peer_is_learned_within_a_minute`. Both are expected to fail.
