@@ -44,8 +44,8 @@ pub(super) struct Roll<'a> {
     began: Instant,
     /// The share that the store would hold if only this roll had changed it.
     held: f64,
-    /// The share that this roll has added.
-    gained: f64,
+    /// The share that this roll has added, and half of what it has only hashed.
+    pub gained: f64,
 }
 
 impl<'a> Roll<'a> {

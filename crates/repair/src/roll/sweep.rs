@@ -119,6 +119,9 @@ impl<'a, 'b> Sweep<'a, 'b> {
             Ok(effects) => {
                 let new_accounts = self.roll.oldest.map(|_| self.roll.new_accounts.clone());
                 self.ready.push(Chunk { cover, effects, holes, new_accounts });
+                if self.around(position).is_some() {
+                    self.roll.gained += 0.5_f64.powi(position.depth() as i32) / 2.0;
+                }
             }
             // The lost blocks may not have touched these holes.
             Err(Unfit::Lacks(blocks @ Missing::Blocks(_)))

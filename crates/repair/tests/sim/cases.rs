@@ -636,8 +636,9 @@ fn a_lost_cell_that_has_changed_since_keeps_no_other_from_being_rebuilt() {
     rebuilds_all_but_a_lost_cell(true);
 }
 
-/// The only whole state is a liar's, which would drip it in one to three minutes.
-fn rolls_beside_a_dripping_liar(transfers: usize, read_millis: u32) {
+/// The only whole state is a liar's, which would drip it in one to three minutes. Returns how many
+/// rolls were seen.
+fn rolls_beside_a_dripping_liar(transfers: usize, read_millis: u32) -> usize {
     simulate(async {
         let store = kestrel_store::Config { file_bytes: 1 << 20, retain: 120, ..STORE };
         let large = Setup { accounts: 40_000, roll_bytes: 8 << 20, store, ..FOUR };
@@ -651,17 +652,25 @@ fn rolls_beside_a_dripping_liar(transfers: usize, read_millis: u32) {
         run.world.machine(0).backup = run.backup(0, Position::ROOT);
         run.world.machine(0).archive.read_time = Some(SECOND * read_millis / 1000);
         run.start(0);
-        run.pay(23, transfers, 0..2).await;
+        let mut was_rolling = Vec::new();
+        for step in 0..500 {
+            if step % 10 == 0 {
+                run.grow(transfers, 0..2);
+            }
+            run.wait(SECOND / 10).await;
+            was_rolling.push(run.report(0).is_rolling);
+        }
         assert_eq!(run.world.process(0).unwrap().store.progress(), 1.0);
-    });
+        was_rolling.windows(2).filter(|it| it == &[false, true]).count()
+    })
 }
 
 #[test]
 fn a_liar_that_drips_state_ends_no_roll_that_is_faster() {
-    rolls_beside_a_dripping_liar(5, 400);
+    assert_eq!([5, 20].map(|transfers| rolls_beside_a_dripping_liar(transfers, 400)), [1, 1]);
 }
 
 #[test]
-fn a_roll_that_a_drip_has_ended_is_soon_tried_again() {
-    rolls_beside_a_dripping_liar(30, 300);
+fn a_roll_that_has_left_holes_beside_a_drip_is_soon_tried_again() {
+    assert!(rolls_beside_a_dripping_liar(30, 700) > 1);
 }
