@@ -71,7 +71,10 @@ impl CatchUp {
         // Asking takes seconds if nobody answers, which a replay that works must not pay for.
         let is_refused = self.refused.lock().is_some_and(|at| at.elapsed() < ASK_AGAIN);
         if is_stuck || lag.failures > 0 || !is_refused {
-            if self.may_jump(shared, &situation, lag.tip, is_stuck).await {
+            // A roll may have made the state whole while the head was stuck, or while peers were asked.
+            let needs_no_peer =
+                || situation.tip == situation.head + 1 && shared.store.is_complete();
+            if self.may_jump(shared, &situation, lag.tip, is_stuck).await && !needs_no_peer() {
                 self.wanted.send_replace(None);
                 if shared.config.fill {
                     self.jumps.lock().add(situation.transfers);

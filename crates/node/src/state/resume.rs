@@ -87,6 +87,10 @@ impl State {
         if let Ok(Ok(paths)) = timeout(PATIENCE, self.paths_since(tip.height(), tip)).await {
             return self.jump(tip, paths, on_final).await;
         }
+        if self.store.is_complete() {
+            // A roll has ended meanwhile, so the next step is to replay the block.
+            return Ok(());
+        }
         let held_some = self.store.progress() > 0.0;
         self.jump(tip, Vec::new(), on_final).await?;
         if held_some {

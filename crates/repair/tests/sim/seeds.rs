@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tracing::debug;
 
+use crate::cases::FOUR;
 use crate::faults::{Damage, Fault, Stop};
 use crate::run::{Run, simulate};
 use crate::world::{Counts, SECOND, Setup};
@@ -181,4 +182,64 @@ fn a_seed_repeats_every_message() {
     for seed in 0..5 {
         assert_eq!(run_seed(seed).trace, run_seed(seed).trace, "seed {seed}");
     }
+}
+
+/// As `scenarios/faults/last-holder-rots.toml`. Says whether the unharmed node's share fell by a jump over one block.
+async fn last_holder_rots(seed: u64) -> bool {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut run = Run::new(Setup { seed, accounts: 1000, fees: Fees::ZERO, ..FOUR }, 4);
+    let (world, transfers) = (run.world.clone(), pick(rng, &[2, 10, 30]));
+    for height in 1..=35 {
+        if height == 4 || height == 35 && rng.random() {
+            run.kill(0).await;
+        } else if height == 30 {
+            world.machine(0).has_fill_off = true;
+            run.start(0);
+        }
+        run.grow(transfers, 1..4);
+        run.wait(SECOND).await;
+    }
+    for (node, files, times) in [(0, "", 0), (1, "", 20), (2, ".run", 1), (3, "", 20)] {
+        run.kill(node).await;
+        for _ in 0..times {
+            world.harm(node, || world.damage(node, Damage::RotInEveryFile(files)));
+        }
+    }
+    world.machine(0).has_fill_off = false;
+    (0..4).for_each(|node| run.start(node));
+    let (mut last, mut has_fallen) = ((0, 0.0, world.machine(0).jumped), false);
+    let mut was_whole = false;
+    for step in 1..=6000 {
+        run.wait(SECOND / 100).await;
+        if step % 100 == 0 && step > seed % 20 * 100 {
+            run.grow(transfers, 1..4);
+        }
+        let store = &world.process(0).unwrap().store;
+        let now = (store.head().unwrap().height(), store.saved().share, world.machine(0).jumped);
+        if now.1 < last.1 {
+            assert_ne!(now.2, last.2, "seed {seed}: the share fell without a jump");
+            let is_by_one = now.0 == last.0 + 1;
+            assert!(!is_by_one || !was_whole, "seed {seed}: a whole state jumped over one block");
+            has_fallen |= is_by_one;
+        }
+        was_whole = store.is_complete();
+        if store.saved().complete && now.0 == world.tip() {
+            break;
+        }
+        last = now;
+    }
+    assert!(run.settle().await, "seed {seed}: the state is lost");
+    has_fallen
+}
+
+#[test]
+fn only_a_jump_lowers_the_share_of_an_unharmed_node_when_the_last_holder_rots() {
+    let seeds = chosen_seeds().unwrap_or(0..20);
+    let falls = seeds.filter(|seed| simulate(last_holder_rots(*seed))).count();
+    println!("it fell by a jump over one block in {falls} seeds");
+}
+
+#[test]
+fn a_stuck_node_whose_roll_has_just_ended_replays_the_one_block_that_it_lacks() {
+    assert!(!simulate(last_holder_rots(112)));
 }
