@@ -98,25 +98,45 @@ fn a_validator_outlasts_a_disk_that_refuses_new_files() {
     outlasts(&SHORTAGE.replace("ENFILE", "EIO"));
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the node has ended")]
+fn a_validator_outlasts_a_disk_that_refuses_blocks_for_a_minute() {
+    const NO_BLOCKS: &str = r#"
+        #include <errno.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int open64(const char *path, int flags, int mode) {
+            if (flags & 3 && strstr(path, ".blocks-v1") && !access("shortage", F_OK)) return errno = EACCES, -1;
+            return syscall(SYS_openat, -100, path, flags, mode);
+        }"#;
+    outlasts_for(60, NO_BLOCKS);
+}
+
 fn outlasts(fault: &str) {
+    outlasts_for(6, fault);
+}
+
+fn outlasts_for(blocks: u64, fault: &str) {
     let mut shell = Shell::with_testnet("--epoch-blocks 4");
     let [_one, _two, three] =
         [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let mut node = start_with(&mut shell, fault, "net/node0", "");
     shell.await_status("net/node0", |it| it["voting"] == true && it["quorum_margin"] == 1);
     let height = || shell.get(1, "/v1/status").1["height"].as_u64().unwrap_or(0);
-    let mut await_blocks = || {
-        let goal = height() + 6;
+    let mut await_blocks = |blocks| {
+        let goal = height() + blocks;
         eventually(|| height() >= goal || !node.is_running());
         assert!(node.is_running(), "the node has ended");
         assert!(!shell.path("spun").exists());
     };
     shell.write("shortage", "");
     let _caller = std::net::TcpStream::connect(("127.0.0.1", shell.base_port + 1)).unwrap();
-    await_blocks();
+    await_blocks(blocks);
     std::fs::remove_file(shell.path("shortage")).unwrap();
     drop(three);
-    await_blocks();
+    await_blocks(6);
 }
 
 #[test]

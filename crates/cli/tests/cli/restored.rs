@@ -331,6 +331,17 @@ fn a_start_with_a_wrong_key_costs_a_sound_disk_nothing_and_leaves_a_blank_one_bl
     run_for_a_while(&shell);
 }
 
+/// Expected to fail: see `docs/known-issues.md`. An earlier release goes by the mark alone.
+#[test]
+#[should_panic(expected = "it counts as lost")]
+fn a_start_with_a_wrong_key_leaves_a_disk_that_is_sound_after_a_rollback() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    in_homes(&shell, [3], "cp ../node0/node.key .");
+    assert!(start_says_restored(&shell, 3));
+    assert!(!shell.path("net/node3/data/consensus/marks/626c616e6b").exists(), "it counts as lost");
+}
+
 /// Earlier releases named no key in the data.
 #[test]
 fn votes_that_name_no_key_count_only_for_the_one_that_signed_them() {
