@@ -54,3 +54,7 @@ the wait ends, and both tests now see the validator vote after a restart with an
 
 We did not try to keep it on duty meanwhile. The leap would have to run beside the loop, and a node that is far behind would start its
 engine before it has leapt.
+
+Later we took that stop out for a trial. A validator then outlasted 60 refused blocks, and voted again once its disk took them, in the one run.
+We kept the stop: without it nothing ends the two waits above while the fault lasts, and we did not test a longer outage or one under load.
+The expected failure is `a_validator_outlasts_a_disk_that_refuses_blocks_for_a_minute`.

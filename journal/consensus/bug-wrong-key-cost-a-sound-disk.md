@@ -12,3 +12,9 @@ Changing the owner only at the first signature was rejected unbuilt: the chain's
 **Cost.** A key that has signed elsewhere meanwhile returns as [a primary that was away](bug-primary-that-was-away.md).
 
 **Test.** `a_start_with_a_wrong_key_costs_a_sound_disk_nothing_and_leaves_a_blank_one_blank` fails without the fix.
+
+## What stays open
+
+We started four validators with wrong keys, gave them their own again, and rolled back to `441817a2`. All counted as lost, and the chain stood until this build ran again. With the wrong keys on `441817a2` it went on.
+That release reads no key in the data. So a disk that it takes for sound under the right key is sound for the wrong one too, which is [the fork](bug-disk-of-another-key.md), and this build cannot know which will come.
+The expected failure is `a_start_with_a_wrong_key_leaves_a_disk_that_is_sound_after_a_rollback`.

@@ -14,11 +14,11 @@ The mesh and urgent replies get 8 MiB, and bulk replies 4 MiB, as on TCP.
 **Cost.** A connection carries at most its window in a round trip. That was not measured at full size.
 
 **What remains.** The bound is for each validator, so a hundred faulty ones get a hundred times that. So it is with the mesh's queues, where
-a third of 300 can tie up 1.5 GB. We considered three totals, and built the first:
+a third of 300 can tie up 1.5 GB. We considered three totals, and tried the first and the last:
 
 - Windows from one pool of 256 MiB. In a trial of the rooms alone, 50 idle honest validators of 300 used it up, with three connections each. The rest would stay on TCP, which all but stops under loss.
   Fifteen faulty ones could take it all, so we took it out again.
 - Closing the connection that holds most: quinn does not say what it holds behind a gap, and an estimate from its counters drifts with every repeated packet.
-- Smaller shares on the mesh: any validator may have to send a whole block.
+- One total of 256 MiB on the mesh. In a unit test, 99 of 300 then kept within it, and an honest validator's block was dropped. Smaller shares would do the same, since any validator may have to send a whole block.
 
-**Tests.** `one_validator_may_send_only_eighteen_megabytes_that_nobody_reads`. Expected to fail: `many_validators_together_may_send_only_256_megabytes_that_nobody_reads`.
+**Tests.** `one_validator_may_send_only_eighteen_megabytes_that_nobody_reads`. Expected to fail: `many_validators_together_may_send_only_256_megabytes_that_nobody_reads` and `a_third_of_300_validators_can_have_no_more_held_than_the_total`.

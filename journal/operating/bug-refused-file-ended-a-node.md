@@ -14,6 +14,8 @@ The wait is not in the layer of the disk itself, since the probe of the device a
 **What stays open.** A failed write or sync still ends the node. The kernel may have dropped those bytes, so a second sync can succeed without them. Only the recovery of a start finds out what the disk has,
 and to run that in the same process would be a restart by another name. The expected failure is `a_validator_outlasts_a_disk_whose_syncs_fail`.
 
+We tried the part that needs no recovery: after an error, the votes began a new log from memory, for up to 30 s. In that test the node ended all the same, over its state. So we took it out again.
+
 **Test.** `a_validator_outlasts_a_disk_that_refuses_new_files` fails without the fix.
 
 **A gap in the first fix.** An independent tester (a model) failed renamings too, and the validator ended within 5 s. The log of votes now tries those again as well. The test is `a_validator_outlasts_a_disk_that_refuses_new_names_too`.

@@ -38,7 +38,6 @@ These are older. A later pass explains none of them.
 - Among 300, a round of probes of state ports takes 150 s. Two validators that are cut off from each other only there might both pass a gate.
 - `halt-under-load` missed its 3 s at p99 with 3.65 s, once, on shared cores. The leader's window now starts smaller.
 - Behind nginx with a paused node, one `send --once` ran for over 200 s.
-- A start with a wrong key, followed by a rollback to `441817a2`, leaves the disk blank.
 - `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.
 - How fast a closed port shows in the margin of 300 validators [was not measured](../operating/bug-margin-could-be-wrong.md).
