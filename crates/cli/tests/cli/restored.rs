@@ -450,20 +450,44 @@ fn a_start_with_a_wrong_key_costs_nothing_wherever_it_is_killed() {
     run_for_a_while(&shell);
 }
 
-/// An earlier release named no key. The mark is that of view 0 in epoch 1.
+/// Leaves an empty log, the mark of view 0 in epoch 1, and like an earlier release no name of a key.
+fn stop_before_a_first_vote(shell: &Shell, node: u16) {
+    let home = format!("net/node{node}");
+    let running = shell.start_node(&home, "");
+    shell.await_status(&home, |it| it["connected_validators"] == 0);
+    let has_log = |it: std::fs::DirEntry| it.path().extension().is_some_and(|it| it == "b");
+    let files = || shell.path(&home).join("data/consensus").read_dir().unwrap();
+    crate::shell::eventually(|| files().flatten().any(has_log));
+    drop(running);
+    in_homes(shell, [node], "rm data/*/key-* && touch data/consensus/marks/0100");
+}
+
 #[test]
 fn a_newcomer_that_is_upgraded_before_its_first_vote_is_lost_only_without_its_log() {
     let shell = Shell::with_testnet("--copy-state");
-    for (node, is_lost) in [(2, false), (3, true)] {
-        let home = format!("net/node{node}");
-        let running = shell.start_node(&home, "");
-        shell.await_status(&home, |it| it["connected_validators"] == 0);
-        let has_log = |it: std::fs::DirEntry| it.path().extension().is_some_and(|it| it == "b");
-        let files = || shell.path(&home).join("data/consensus").read_dir().unwrap();
-        crate::shell::eventually(|| files().flatten().any(has_log));
-        drop(running);
-        in_homes(&shell, [node], "rm data/*/key-* && touch data/consensus/marks/0100");
-        in_homes(&shell, [node], if is_lost { "rm data/consensus/votes.*" } else { "true" });
-        assert_eq!(start_says_restored(&shell, node), is_lost);
-    }
+    (2..4).for_each(|node| stop_before_a_first_vote(&shell, node));
+    in_homes(&shell, [3], "rm data/consensus/votes.*");
+    assert_eq!([2, 3].map(|node| start_says_restored(&shell, node)), [false, true]);
+}
+
+/// A newcomer has that, and so has a validator whose votes are gone.
+fn format_2_with_only_a_mark_is_lost() -> bool {
+    let (shell, file) = (Shell::with_testnet("--copy-state"), "net/node3/data/identity.json");
+    stop_before_a_first_vote(&shell, 3);
+    in_homes(&shell, [3], "rm data/consensus/votes.*");
+    let identity = serde_json::json!({ "format": 2, "chain_id": shell.json(file)["chain_id"] });
+    shell.write(file, identity.to_string());
+    start_says_restored(&shell, 3)
+}
+
+#[test]
+fn a_disk_of_format_2_whose_votes_are_gone_counts_as_lost() {
+    assert!(format_2_with_only_a_mark_is_lost());
+}
+
+/// Expected to fail: see `docs/known-issues.md`. A fix needs evidence that sets it apart from the test above.
+#[test]
+#[should_panic(expected = "it counts as lost")]
+fn a_newcomer_of_format_2_that_is_upgraded_before_its_first_vote_is_sound() {
+    assert!(!format_2_with_only_a_mark_is_lost(), "it counts as lost");
 }

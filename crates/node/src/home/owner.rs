@@ -38,10 +38,10 @@ impl Home {
         if is_hidden { Err(io::Error::other("no vote shows whose disk it is")) } else { Ok(()) }
     }
 
-    /// A newcomer marks its epoch and begins its log before it votes. Data format 2 has no log to begin.
+    /// A newcomer marks its epoch and begins its log before it votes. In data format 2, votes raise no mark.
     fn has_only_begun(&self) -> io::Result<bool> {
         let votes = self.consensus_dir();
-        let has_its_log = has_oldest_format(&self.data) || !votes_in(&votes)?.is_empty();
+        let has_its_log = !has_oldest_format(&self.data) && !votes_in(&votes)?.is_empty();
         Ok(has_its_log && awaits_first_vote(&votes)?)
     }
 
