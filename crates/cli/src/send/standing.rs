@@ -29,10 +29,14 @@ impl Payer {
         while sender.height < height && may_be_hidden && !self.accept_abandoned {
             let doubt = || Disputed::Height(height);
             ensure!(height - sender.height <= AWAITED_BLOCKS, doubt());
-            let next = AccountQuery { min_height: Some(sender.height + 1), ..Default::default() };
-            sender = self.client.account_with(&address, next).await.with_context(doubt)?;
+            sender = self.sender_above(&sender).await.with_context(doubt)?;
         }
         Ok(sender)
+    }
+
+    async fn sender_above(&mut self, before: &Verified) -> Result<Verified, Error> {
+        let next = AccountQuery { min_height: Some(before.height + 1), ..Default::default() };
+        self.client.account_with(&self.key.address(), next).await
     }
 
     /// Reopens the rows whose blocks the chain is proven not to have, and says whether there were any.
@@ -42,9 +46,10 @@ impl Payer {
             saved.rows().filter_map(height_of).chain(saved.block.map(|it| it.0)).max()
         };
         let Some(height) = newest(saved) else { return Ok(false) };
-        let sender = self.sender_after(height).await?;
-        let (next, mut has_reopened) = (sender.account.unwrap_or_default().nonce, false);
+        let mut sender = self.sender_after(height).await?;
+        let (mut has_reopened, mut has_grown) = (false, false);
         while let Some(height) = newest(saved) {
+            let next = sender.account.unwrap_or_default().nonce;
             let digest = saved.block.filter(|it| it.0 == height).map(|it| it.1);
             let mut rows = Vec::from_iter(saved.rows().filter(|it| height_of(it) == Some(height)));
             if height <= sender.height && rows.iter().all(|it| it.transfer.nonce < next) {
@@ -76,6 +81,11 @@ impl Payer {
                 if stands.context(Disputed::Block(height))? {
                     break;
                 }
+            }
+            // That answer may itself be of the abandoned history, which makes no more blocks.
+            if height <= sender.height && !std::mem::replace(&mut has_grown, true) {
+                sender = self.sender_above(&sender).await.context(Disputed::Block(height))?;
+                continue;
             }
             saved.rows_mut().filter(|it| height_of(it) == Some(height)).for_each(Row::reopen);
             // A block above the chain's end may only be hidden.

@@ -104,6 +104,27 @@ fn a_balancer_that_goes_by_the_path_does_not_give_every_question_to_the_old_node
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
 }
 
+#[test]
+fn a_paid_file_is_not_paid_again_on_the_word_of_an_abandoned_history() {
+    let wallet = Wallet::new();
+    replace_the_payment(&wallet);
+    let old = ["/v1/accounts/0?min_height=0", "/v1/blocks/2", "/v1/headers/3?down_to=3"]
+        .map(|it| wallet.chain().answer(it, &[]));
+    wallet.chain().abandon_above(1);
+    wallet.shell.ok(&send("--once invoice"));
+    // It answers from the old history, which ends at 3, until it is asked for more.
+    let asked_beyond = Arc::new(AtomicUsize::new(0));
+    wallet.chain().step();
+    let stale = wallet.another_node(move |path, _| {
+        asked_beyond.fetch_add(path.contains("min_height=4").into(), Relaxed);
+        let route =
+            ["/accounts/", "/blocks/2/", "/headers/3?"].iter().position(|it| path.contains(it))?;
+        old[route].clone().filter(|_| asked_beyond.load(Relaxed) == 0)
+    });
+    wallet.shell.ok(&send(&format!("--once invoice --api {}", stale.url)));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
+}
+
 /// The proof of the only account also shows that there is no other.
 fn of_a_stranger(mut answer: Value) -> Value {
     (answer["exists"], answer["balance"], answer["nonce"]) = (json!(false), json!("0"), json!("0"));
