@@ -15,7 +15,8 @@ caller has named is still refused, since no other will do.
 To have the node hold a height while it is being read was rejected: a store reclaims nothing past its oldest version, so any
 stranger could have made it grow.
 
-At a named height, a client could read later and undo the transfers since. That was not built: a block of protocol 1 does not say who paid an account fee, nor whether an empty account existed.
+At a named height, we tried reading later and undoing the transfers since, in TypeScript. In a mock, a balance of 5 came out right, but an empty account that had since been paid came out as absent.
+No block says whether it existed, nor under protocol 1 who paid an account fee. That would trade a refusal for a wrong answer, so we dropped it.
 
 A tester's record also had lists at a named height, seconds old, that failed with "older than the checkpoint". That is the documented refusal, and no wrong answer: a checkpoint that is saved just after a handover
 lacks the set of the heights just before. The exchange's program names no height.

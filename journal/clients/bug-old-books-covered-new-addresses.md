@@ -17,4 +17,5 @@ To do that for every customer would have been one rule fewer. But each address t
 **Test.** `addresses that are added to an earlier program's books get their earlier deposits`, in `clients/typescript/test/books.test.ts`. It failed before the fix.
 
 **What stays open.** Another tester (a model) replaced or removed a line before the first run, and 70 went uncredited. With a debit in `credit`, a customer of two addresses got 60 too much.
-Such books and files can be the very same as sound ones, and without the old address no search tells them apart. The last test in that file is expected to fail.
+Such books and files can be the very same as sound ones, and without the old address no search tells them apart. We tried searching an only address that has spent nothing and holds less than its credit.
+That missed a replacement that holds as much, and credited deposits twice where the credit had been raised by hand, so we dropped it. The last test in that file is expected to fail.

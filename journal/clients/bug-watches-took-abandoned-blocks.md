@@ -10,9 +10,12 @@
 
 **A wrong guess.** We first also refused a block above the chain's end whose time is before that end's. But times need not rise with heights, so one faulty leader could have stopped every watch.
 
+**What another tester (a model) found.** A TypeScript client that kept a head from the minute before the abandonment refused the true blocks for good. It now refuses a block only by a head that is newer than the read.
+Behind `balance uri`, the fixed paths of the head and of a step could all go to the follower. Four accounts are now asked for, and each repeat of a step has [another path](bug-balancer-by-path-gave-one-word.md).
+
 **What stays open.** Old blocks must be readable on a halted chain and beside liars, so the certificate still counts unless the proof comes. That is so if no node is current within 3 s, this clock is wrong by 30 s,
 the headers take over 10 s, or the chain has yet to reach the block. A watch that has given one block of the new history takes none of the old. So stop every node that has the abandoned history.
 
 **Cost.** A watch that is behind reads the headers too. It can wait 3 s a minute on a halted chain, and 13 s beside a liar.
 
-**Tests.** `no_command_prints_a_payment_of_an_abandoned_block`, and two in `clients/typescript/test/abandoned.test.ts`. Each file has an expected failure without a current node.
+**Tests.** `no_command_prints_a_payment_of_an_abandoned_block`, and four in `clients/typescript/test/abandoned.test.ts`. Each file has an expected failure without a current node.

@@ -60,8 +60,12 @@ export class Lineage {
       const step = nodes.askAny(signal(), async (node, signal) => {
         // Another node behind the same URL may have the abandoned headers.
         const deadline = performance.now() + POOL_MS;
-        for (let tries = 0; this.#descendants.get(wanted.digest) !== head.digest; tries++) {
-          const headers = await insist(() => page(node, top.height, bottom, signal));
+        for (
+          let [tries, zeros] = [0, 0];
+          this.#descendants.get(wanted.digest) !== head.digest;
+          tries++
+        ) {
+          const headers = await insist(() => page(node, top.height, bottom, signal, zeros++));
           // Another call may have taken the same page.
           if (this.#parents.has(top.digest) || this.#descend(top, bottom, headers)) return false;
           const goesOn = tries < POOL_TRIES && performance.now() < deadline;

@@ -317,17 +317,26 @@ export class Settlement {
     if (fate.status === "pending" || fate.status === "parked") return "held";
     if (fate.status !== "final") return "unknown";
     check(Number.isSafeInteger(fate.height), "not a height");
-    // A retired set could still sign a false block for one of its own heights.
     const complaint = "the transfer is not in the block that the node named";
+    // Behind a balancer, the height may be of an abandoned history, and the next answer true.
+    const unknown = () => {
+      this.#nodes.blame(node, new VerificationError(complaint));
+      return "unknown" as const;
+    };
+    const isUnusedAt = (it: Sighting) =>
+      it.nonce <= transfer.nonce && it.height >= fate.height && it.set === this.#trust.firstHeight;
+    if (this.#sightings.some(isUnusedAt)) return unknown();
+    // A retired set could still sign a false block for one of its own heights.
     check(fate.height > (this.#unusedAt(transfer) ?? 0), complaint);
     // An abandoned block may be above the chain's end, and no answer is taken from below one that was read.
     await insist(
       async () => this.#hasReached(fate.height) || this.#sender(node, signal, fate.height),
     );
-    const block = this.#ifUses(transfer, await this.#block(node, fate.height, signal));
-    // Behind a balancer, the height may be of one history and the block of another.
-    if (!block) this.#nodes.blame(node, new VerificationError(complaint));
-    return block ?? "unknown";
+    const block = this.#ifUses(
+      transfer,
+      await insist(() => this.#block(node, fate.height, signal)),
+    );
+    return block ?? unknown();
   }
 
   /** Finds which block up to `usedAt` used the transfer's nonce. */

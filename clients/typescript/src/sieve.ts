@@ -12,6 +12,8 @@ import type { Verifier } from "./verifier.js";
 
 /** No chain is restored in so short a time. */
 const FRESH_MS = 5000;
+/** Each URL is asked for all these, since a balancer may choose its node by the path. */
+const ANYONE = ["00", "01", "02", "03"].map((it) => it.repeat(32));
 const PROOF_MS = 10_000;
 /** For so long a current block is used, or the lack of one is put up with. */
 const KEPT_MS = 60_000;
@@ -30,12 +32,17 @@ export class Sieve {
 
   /** Also true if the signal has cut the check short. */
   async refuses(header: Header, signal: AbortSignal): Promise<boolean> {
-    const isKept = performance.now() - this.#current.sought < KEPT_MS;
+    const before = this.#current;
+    const isKept = performance.now() - before.sought < KEPT_MS;
     if (!isKept || (this.#current.head?.height ?? Infinity) < header.height) {
       if (Math.abs(Date.now() - header.timestamp) < FRESH_MS) return false;
       const head = await within(TURN_MS, signal, (signal) =>
         Promise.any(
-          this.#nodes.all().map((node) => insist(() => this.#verifier.currentHead(node, signal()))),
+          this.#nodes
+            .all()
+            .flatMap((node) =>
+              ANYONE.map((it) => insist(() => this.#verifier.currentHead(node, it, signal()))),
+            ),
         ),
       );
       if (signal.aborted) return true;
@@ -60,7 +67,10 @@ export class Sieve {
     });
     if (stands === undefined && signal.aborted) return true;
     if (stands === undefined) current.head = undefined;
-    return stands === false;
+    if (stands !== false || current !== before) return stands === false;
+    // The kept head may be what was abandoned.
+    current.sought = -Infinity;
+    return this.refuses(header, signal);
   }
 }
 

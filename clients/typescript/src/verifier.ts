@@ -203,8 +203,7 @@ export class Verifier {
   }
 
   /** The block of an answer of about now. It may be lower than an abandoned block that was read. */
-  async currentHead(node: Http, signal: AbortSignal): Promise<Header> {
-    const anyone = "00".repeat(32);
+  async currentHead(node: Http, anyone: Hex, signal: AbortSignal): Promise<Header> {
     const answer = await node.json<AccountAnswer>(`/v1/accounts/${anyone}?proof=true`, signal);
     const { headers, certificate } = answer.proof;
     const head = await this.#verify(node, signal, () =>

@@ -173,6 +173,57 @@ timed("a watch of old blocks takes one word for a whole page", async () => {
   assert.deepEqual([...asked], [1023]);
 });
 
+timed("a watch is misled by no balancer that gives its first paths to the old node", async () => {
+  const [old, good] = [cutOff(own, 2, 4), node(rival, 2, 9)];
+  let blocks = 0;
+  const pool: Node = (url) => {
+    const isOld = url.includes("/blocks/")
+      ? blocks++ === 0
+      : /accounts\/00|headers[^#]*$/.test(url);
+    return (isOld ? old : good)(url);
+  };
+  assert.deepEqual(await watched(clientOf(pool), 2, 1), [11n]);
+});
+
+timed("a head from just before the abandonment does not keep out the true blocks", async () => {
+  let only = node(own, 2, 9, 20_000);
+  const client = clientOf((url) => only(url));
+  await watched(client, 2, 1);
+  only = node(rival, 2, 9, 10_000);
+  assert.deepEqual(await watched(client, 2, 1), [11n]);
+});
+
+timed(
+  "a payment is made again though a node behind the URL names its abandoned height",
+  async () => {
+    const [old, before, after] = [cutOff(own, 2, 4), node(rival, 9, 5), node(own, 6, 6)];
+    let asked = 0;
+    const pool: Node = (url) =>
+      (url.includes("/transfers/") && asked++ === 0 ? old : asked ? after : before)(url);
+    assert.equal((await send(pool)).height, 6);
+  },
+);
+
+timed("a block is read though the request after each lookup goes to a node that lags", async () => {
+  const [lagging, good] = [cutOff(strangers, 1, 1), node(own, 3, 3)];
+  let last = "";
+  const pool: Node = (url) => {
+    const lags = last.includes("/transfers/") && url.includes("/blocks/");
+    last = url;
+    return (lags ? lagging : good)(url);
+  };
+  assert.equal((await send(pool)).height, 3);
+});
+
+// A known issue: that bound also keeps retired keys from making up a receipt.
+timed(
+  "expected to fail: a payment that was signed at an abandoned height is settled below it",
+  () =>
+    assert.rejects(clientOf(node(own, 3, 9)).send({ ...own, unusedAt: 5 }), {
+      message: /not in the block that the node named/,
+    }),
+);
+
 // A known issue: old blocks must be readable without a current one.
 timed("expected to fail: a watch gives no abandoned block while no node is current", async () => {
   assert.deepEqual(await watched(clientOf(cutOff(own, 2, 4)), 2, 1), [10n]);

@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -125,9 +125,10 @@ impl Walk<'_> {
         }
         let bottom = top.saturating_sub(self.count).max(height) + 1;
         // Another node behind the same URL may have the abandoned headers.
-        let mut repeats = self.node.repeats();
+        let (mut repeats, tries) = (self.node.repeats(), AtomicUsize::new(0));
+        let ask = || self.node.headers_by_path(top, bottom, tries.fetch_add(1, Relaxed));
         let mut headers = loop {
-            let headers = insist(|| self.node.headers(top, bottom)).await?;
+            let headers = insist(ask).await?;
             if headers.first().is_some_and(|it| it.digest() == digest) || repeats.next().is_none() {
                 break headers.into_iter();
             }

@@ -73,7 +73,7 @@ pub struct Commas {
     /// As decimals after a number, or as the head of decimals that a currency follows.
     decimal_tail: Option<u64>,
     priced: Option<u64>,
-    /// It has more than digits and points, as `1 500` has, and digits adjoin it.
+    /// It has more than digits, as `1 500` and `500.00` have, and any comma could have cut or moved it.
     spelt: Option<u64>,
     /// A later field could be the amount, and before the amount there is: a comma as in prose, one
     /// as in thousands, or text.
@@ -121,7 +121,12 @@ impl Commas {
         }
 
         let is_amount = |cell| is_number(cell) || value(cell).is_some();
-        if from < amount && (amount + 1..row.width()).any(|it| is_amount(row.cell(it))) {
+        let may_be_moved =
+            from < amount && (amount + 1..row.width()).any(|it| is_amount(row.cell(it)));
+        if row.cell(amount).parse::<u64>().is_err() && value(row.cell(amount)).is_some() {
+            mark(&mut self.spelt, may_be_moved || amount > 0 && has_thousands(row, amount - 1));
+        }
+        if may_be_moved {
             let is_spaced = |place: usize| row.fields[place].starts_with(b" ");
             let is_prose = |place| is_spaced(place + 1) && is_unquoted(row, place);
             mark(&mut self.after_prose, !is_spaced(amount + 1) && (from..amount).any(is_prose));

@@ -140,6 +140,8 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,amount,x\n@,1,500.-\n",
         "address,amount,hours\n@,1,500\n@,900,40\n",
         "address,note,amount\n@,1,500\n",
+        "address,bonus,amount\n@,1,500.00\n@,20.00,900.00\n",
+        "address,name,rate,amount,bonus\n@,Doe,John,12.00,1500.00\n@,Ann,13.00,1400.00,5.00\n",
         "Address,DueDate,Amount\n@,1,500\n",
         "address,amount,paydate\n@,1250,50\n",
         "Address,Amount,CurrencyCode\n@,1250,50\n",

@@ -17,6 +17,8 @@ use crate::{
 
 /// No chain is restored in so short a time.
 const FRESH_MS: u64 = 5000;
+/// Each URL is asked for so many accounts, since a balancer may choose its node by the path.
+const PATHS: u8 = 4;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 /// For so long a current block is used, or the lack of one is put up with.
@@ -84,13 +86,20 @@ impl VerifyingClient {
 
     /// The first answer of about now. It may be lower than an abandoned block that was read.
     async fn current_head(&self) -> Result<Verified, Error> {
-        let ask = |node| self.clone().current_head_from(node).boxed();
-        Ok(select_ok(Vec::from_iter(self.nodes.all().iter().map(ask))).await?.0)
+        let ask = |node, path| self.clone().current_head_from(node, Address([path; 32])).boxed();
+        let mut asked = Vec::new();
+        for node in self.nodes.all() {
+            asked.extend((0..PATHS).map(|path| ask(node, path)));
+        }
+        Ok(select_ok(asked).await?.0)
     }
 
-    async fn current_head_from(mut self, node: &Client) -> Result<Verified, Error> {
-        let (anyone, query) =
-            (Address([0; 32]), AccountQuery { proof: true, ..Default::default() });
+    async fn current_head_from(
+        mut self,
+        node: &Client,
+        anyone: Address,
+    ) -> Result<Verified, Error> {
+        let query = AccountQuery { proof: true, ..Default::default() };
         let answer = AccountsAnswer::from(insist(|| node.account(&anyone, query)).await?);
         let head =
             self.verify(node, |trust| accounts_by_own_set(trust, &[anyone], &answer)).await?[0];
