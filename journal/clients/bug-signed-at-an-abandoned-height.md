@@ -6,7 +6,7 @@
 
 **Cause.** No block up to that height is believed or searched. The command lowers the height to 0, which it may because its file also holds the validator set.
 
-**The attempt.** Without the bound in TypeScript, the payment was settled, but `a retired set cannot vouch for a receipt from before the payment was made` failed.
+**The attempt.** Without the bound in TypeScript, the payment was settled. But keys that had retired before it was signed could then forge an account and a receipt, for a client that starts from their set.
 
 **What to do.** Start the client from a recent checkpoint, and set that payment's `unusedAt` to the height above which blocks were abandoned.
 

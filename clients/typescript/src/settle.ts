@@ -25,6 +25,8 @@ import type { Trust } from "./trust.js";
 import { isOfAboutNow, type Verifier } from "./verifier.js";
 
 const POLL_MS = 200;
+/** A URL that names a wrong block more often in a row is a liar. */
+const MISNAMED_TRIES = 8;
 /** The most transfers that a node holds for one sender. */
 const WINDOW = 16_384;
 const ADVICE =
@@ -74,6 +76,8 @@ export class Settlement {
   readonly #sightings: Sighting[] = [];
   /** How far down the list each node has been given the transfers. */
   readonly #given = new Map<Http, number>();
+  /** How often in a row each has named a wrong block. */
+  readonly #misnamed = new Map<Http, number>();
   #batch = MAX_BATCH;
   /** A search has read all blocks to be had, and none used an open nonce below this one. */
   #missingBelow = 0n;
@@ -314,12 +318,16 @@ export class Settlement {
       if (isUnknown) return { status: "dropped" };
       throw error;
     });
+    const misnamed = this.#misnamed.get(node) ?? 0;
+    this.#misnamed.delete(node);
     if (fate.status === "pending" || fate.status === "parked") return "held";
     if (fate.status !== "final") return "unknown";
     check(Number.isSafeInteger(fate.height), "not a height");
     const complaint = "the transfer is not in the block that the node named";
     // Behind a balancer, the height may be of an abandoned history, and the next answer true.
     const unknown = () => {
+      this.#misnamed.set(node, misnamed + 1);
+      check(misnamed < MISNAMED_TRIES, complaint);
       this.#nodes.blame(node, new VerificationError(complaint));
       return "unknown" as const;
     };
