@@ -18,6 +18,7 @@
 ## Bugs
 
 - [An abandoned block settled a payment again](bug-abandoned-block-settled-a-payment.md). `send` noticed that its block was abandoned, searched anew, and took the same block from a node that still had it.
+- [An abandoned history had a paid file paid again](bug-abandoned-head-reopened-a-paid-file.md). Beside a follower that had missed `--abandon-above`, a `--once` file that the new chain had paid was paid twice.
 - [`send --once` called a payment final whose block was abandoned](bug-abandoned-payment-called-final.md). After `db restore --abandon-above`, a payer's file still spoke for a block that the chain had taken back.
 - [The lower rows of an abandoned payroll were called paid](bug-abandoned-rows-were-called-paid.md). Once a payroll's newest block is shown to be abandoned, a lower one stands only if it is proven to.
 - [An abandoned change of the set locked a key, and its payment was called paid](bug-abandoned-set-locked-a-key.md). The command failed on the saved validator set before it looked at the saved block, and its error said `was paid`.
@@ -74,6 +75,7 @@
 - [An incomplete node fetched a list anew at each try](bug-list-fetched-at-each-try.md). Below its newest height, no try got further than the last.
 - [A long list outlasted its height](bug-list-outlasted-its-height.md). `accounts` ended in `gone` if it took longer than nodes keep a state.
 - [A very long `timeoutMs` ended every call at once](bug-long-timeout-ended-at-once.md). Timers overflow at 2^31 ms.
+- [TypeScript left paid payments open behind nginx](bug-lookup-and-block-took-turns.md). Beside a cut-off node behind one URL, `send` timed out, or called the URL a liar.
 - [Lookups that waited for headers held their turns](bug-lookups-held-their-turns.md). Four lookups of old transfers stalled their address's other long requests for 5 s.
 - [A payment that had lost its nonce stayed "may or may not be paid"](bug-lost-payment-stayed-in-doubt.md). On nodes that drop old blocks, `send --once FILE` could fail for good after a copy of the key took its nonce.
 - [Retired keys could have a payment made twice](bug-made-up-rival.md). A retired set could show a block in which a transfer that nobody had signed took a payment's nonce.
@@ -129,6 +131,7 @@
 - [The search for one address held up all of an exchange's credits](bug-search-held-up-all-credits.md). The guide's program credited nobody while it read backwards for a new address, and began that anew after each kill.
 - [The TypeScript client could never settle an old payment](bug-search-never-ends.md). `send` read all blocks since a payment was prepared under one timeout, and began again at each call.
 - [Two kills made `kestrel send` pay twice](bug-second-kill-pays-twice.md). A command that finished the payment of a killed one recorded that before it said so.
+- [The libraries cannot settle a payment below the height at which it was signed](bug-signed-at-an-abandoned-height.md). This is open.
 - [What retired keys said of a later height outlasted the news of their handover](bug-signers-judged-by-height.md). Both clients told a retired set's answers from the next set's by their height, which a forger chooses.
 - [A column of signs or dates passed for one of numbers](bug-signs-and-dates-passed-for-numbers.md). `1,500` was paid as 1 or as 500 beside a column of `€`, of dates, or of words that are not in UTF-8.
 - [One slow node used up a payment's time before any other had it](bug-slow-node-used-up-a-payments-time.md). The Rust client checked its deadline before it offered a payment to the other nodes.
