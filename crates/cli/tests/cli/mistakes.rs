@@ -61,7 +61,8 @@ fn csv_gives_the_same_genesis_as_records_and_names_a_bad_line() {
         ("address,balance", "balance,address", "line 2"),
         ("address,balance", "account,balance", "first line"),
         ("kes1qy", "kes1qz", "checksum"),
-        (" 5", "5.0", "whole number"),
+        (" 5", "5.5", "whole number"),
+        (" 5", "5.000", "whole number"),
         (" 5", "5,000", "3 fields"),
     ] {
         shell.write("bad.csv", csv.replace(right, wrong));
