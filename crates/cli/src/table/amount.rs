@@ -24,8 +24,13 @@ pub fn value(field: &str) -> Option<u64> {
     field.parse().ok().or_else(spelt)
 }
 
+/// A digit in any spelling that [`value`] reads.
+pub fn is_digit(it: char) -> bool {
+    it.is_ascii_digit() || is_wide(it)
+}
+
 /// A digit as East Asian keyboards type it.
-pub fn is_wide(digit: char) -> bool {
+fn is_wide(digit: char) -> bool {
     matches!(digit, '\u{ff10}'..='\u{ff19}')
 }
 

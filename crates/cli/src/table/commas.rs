@@ -6,7 +6,7 @@
 use anyhow::{Result, bail};
 
 use super::{
-    amount::{is_wide, value},
+    amount::{is_digit, value},
     rows::Row,
 };
 
@@ -73,8 +73,10 @@ pub struct Commas {
     /// As decimals after a number, or as the head of decimals that a currency follows.
     decimal_tail: Option<u64>,
     priced: Option<u64>,
-    /// It has more than digits, as `1 500` and `500.00` have, and any comma could have cut or moved it.
-    spelt: Option<u64>,
+    /// Whether some amount has more than digits, as `500.00` and `1 500` have. Then nothing is
+    /// guessed, and no row may have a rival for its amount.
+    is_spelt: bool,
+    rival: Option<u64>,
     /// A later field could be the amount, and before the amount there is: a comma as in prose, one
     /// as in thousands, or text.
     after_prose: Option<u64>,
@@ -110,23 +112,14 @@ impl Commas {
         mark(&mut self.thousands, is_cut);
         mark(&mut self.priced, self.after.is_currency && is_decimal);
         mark(&mut self.priced, self.before.is_currency && digits_after(row, amount - 1).is_some());
-        mark(&mut self.decimals, is_number(next) && is_decimal);
+        mark(&mut self.decimals, (is_amount(next) || next.parse::<f64>().is_ok()) && is_decimal);
         mark(&mut self.tail, amount > 0 && has_thousands(row, amount - 1));
         mark(&mut self.decimal_tail, amount > 0 && has_decimals(row, amount - 1));
         mark(&mut self.priced, is_decimal && names_currency(&row.fields[amount + 1]));
-        if !is_number(row.cell(amount)) && value(row.cell(amount)).is_some() {
-            let digits = next.chars().take_while(|it| it.is_numeric()).count();
-            let goes_on = matches!(digits, 1..=3) && !is_address_next && is_unquoted(row, amount);
-            mark(&mut self.spelt, goes_on || previous.ends_with(is_wide));
-        }
+        mark(&mut self.rival, has_rival(row, from - 1, amount));
+        self.is_spelt |= row.cell(amount).parse::<u64>().is_err();
 
-        let is_amount = |cell| is_number(cell) || value(cell).is_some();
-        let may_be_moved =
-            from < amount && (amount + 1..row.width()).any(|it| is_amount(row.cell(it)));
-        if row.cell(amount).parse::<u64>().is_err() && value(row.cell(amount)).is_some() {
-            mark(&mut self.spelt, may_be_moved || amount > 0 && has_thousands(row, amount - 1));
-        }
-        if may_be_moved {
+        if from < amount && (amount + 1..row.width()).any(|it| is_amount(row.cell(it))) {
             let is_spaced = |place: usize| row.fields[place].starts_with(b" ");
             let is_prose = |place| is_spaced(place + 1) && is_unquoted(row, place);
             mark(&mut self.after_prose, !is_spaced(amount + 1) && (from..amount).any(is_prose));
@@ -145,7 +138,7 @@ impl Commas {
             self.tail.filter(|_| !self.before.is_numeric()),
             self.decimal_tail.filter(|_| self.before.has_words),
             self.priced,
-            self.spelt,
+            self.rival.filter(|_| self.is_spelt),
             self.after_prose,
             self.after_thousands.filter(|_| may_end_early),
             self.after_text.filter(|_| may_end_early && self.before.has_numbers),
@@ -168,6 +161,10 @@ fn is_number(cell: &str) -> bool {
     !cell.is_empty() && cell.bytes().all(|it| it.is_ascii_digit() || it == b'.')
 }
 
+fn is_amount(cell: &str) -> bool {
+    is_number(cell) || value(cell).is_some()
+}
+
 /// As words, signs and dates are, in any encoding.
 fn is_text(cell: &str) -> bool {
     !cell.is_empty() && (!is_number(cell.trim_start_matches('-')) || cell.matches('.').count() > 1)
@@ -179,9 +176,25 @@ fn is_unquoted(row: &Row, place: usize) -> bool {
     row.text.windows(pair.len()).any(|it| it == pair)
 }
 
+/// Whether some comma may belong within a cell, and another field may be the amount or a part of it.
+fn has_rival(row: &Row, address: usize, amount: usize) -> bool {
+    let may_be_part = |place| place != address && !row.cell(place).is_empty();
+    let is_rival = |place| row.fields[place].utf8_chunks().any(|it| it.valid().contains(is_digit));
+    (1..row.width()).any(|it| may_be_part(it - 1) && may_be_part(it) && is_unquoted(row, it - 1))
+        && (0..row.width())
+            .any(|it| it != address && it != amount && is_rival(it) && !is_date(row.cell(it)))
+}
+
+/// As `2027-01-14` and `14.1.27` are, and `1.500.000` is not.
+fn is_date(cell: &str) -> bool {
+    let parts = cell.split(['-', '/', '.']).map(|it| if is_number(it) { it.len() } else { 0 });
+    matches!(Vec::from_iter(parts)[..], [1..=4, 1 | 2, 1..=4])
+}
+
 /// How many digits follow the number at `place` after nothing but a comma.
 fn digits_after(row: &Row, place: usize) -> Option<usize> {
-    let digits = row.fields.get(place + 1)?.iter().take_while(|it| it.is_ascii_digit()).count();
+    let next = String::from_utf8_lossy(row.fields.get(place + 1)?);
+    let digits = next.chars().take_while(|it| is_digit(*it)).count();
     // A date or a telephone number.
     let is_grouped = row.fields[place + 1]
         .split(|it| b"-/.".contains(it))
@@ -215,10 +228,13 @@ fn is_currency(word: &str) -> bool {
     (is_short && !is_in(UNITS)) || is_in(CURRENCIES)
 }
 
-/// The digits of a field such as `12`, `$12` or `EUR 12`.
+/// The digits of a field such as `12`, `1 200`, `$12` or `EUR 12`.
 fn figure(row: &Row, place: usize) -> Option<usize> {
     if is_number(row.cell(place)) {
         return Some(row.cell(place).len());
+    }
+    if let Some(value) = value(row.cell(place)) {
+        return Some(value.to_string().len());
     }
     let text = String::from_utf8_lossy(&row.fields[place]);
     let sign = text.trim_end_matches(|it: char| it.is_ascii_digit());

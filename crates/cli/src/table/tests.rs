@@ -78,9 +78,15 @@ fn an_amount_is_read_in_any_spelling_that_has_one_meaning() {
         "1.507E+03",
         "１５０７",
     ] {
-        let text = format!("id,amount,date,address\n1,\"{spelt}\",2027-01-14,@\n");
-        let text = if spelt.contains(',') { text } else { text.replace('"', "") };
-        assert_eq!(rows(&text, String::into_bytes), Ok(vec![(2, 1507)]), "{spelt}");
+        let field = if spelt.contains(',') { format!("\"{spelt}\"") } else { spelt.into() };
+        for text in [
+            format!("name,amount,date,address\nAnn,{field},2027-01-14,@\n"),
+            format!("id,address,amount\n1,@,{field}\n"),
+            format!("id,amount,date,address\n1,\"{spelt}\",2027-01-14,@\n"),
+            format!("id;amount;date;address\n1;{spelt};2027-01-14;@\n"),
+        ] {
+            assert_eq!(rows(&text, String::into_bytes), Ok(vec![(2, 1507)]), "{text}");
+        }
     }
     assert_eq!(["1,507,000", "1.507.000"].map(|it| number(it).unwrap()), [1_507_000; 2]);
     let unclear = "1,507|1.000|1507.000|1507.5|1.507.00|1,507,00|15 07|0 507|1507 000|1 507.000|1,507.000|\
@@ -140,13 +146,25 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,amount,x\n@,1,500.-\n",
         "address,amount,hours\n@,1,500\n@,900,40\n",
         "address,note,amount\n@,1,500\n",
-        "address,bonus,amount\n@,1,500.00\n@,20.00,900.00\n",
-        "address,name,rate,amount,bonus\n@,Doe,John,12.00,1500.00\n@,Ann,13.00,1400.00,5.00\n",
         "Address,DueDate,Amount\n@,1,500\n",
         "address,amount,paydate\n@,1250,50\n",
         "Address,Amount,CurrencyCode\n@,1250,50\n",
         "address,note,amount\n@,1,500.00\n",
         "address,amount,note\n@,1 500,50\n",
+        "address,bonus,amount\n@,1,500.00\n@,20.00,900.00\n",
+        "address,bonus,amount\n@,1,500\n@,20.00,900.00\n",
+        "address,reference,amount\n@,1,500.00\n",
+        "address,reference,amount\n@,-1,500.00\n",
+        "address,reference,amount\n@,USD1,500.00\n",
+        "address,amount,x\n@,1.500.000,50\n",
+        "address,gross,amount,bonus\n@,2,100.00,950.00\n@,900.00,700.00,5.00\n",
+        "address,name,rate,amount,bonus\n@,Doe,John,12.00,1500.00\n@,Ann,13.00,1400.00,5.00\n",
+        "address,name,rate,amount,bonus\n@,Doe,John,12.00,$1500.00\n",
+        "name,rate,amount,bonus,address\nDoe,John,12.00,1500.00,@\n",
+        "address,currency,amount\n@,1 500,50\n@,EUR,7\n",
+        "address,note,amount\n@,1'500,50\n",
+        "address,amount,note\n@,7,50E+02\n",
+        "address,amount,note\n@,1,５００\n",
         "address,amount,note\n@,１,５００\n",
         "address,note,amount\n@,１,５００\n",
         "address,name,hours,amount,x\n@,Doe, John,40,1 500\n",
