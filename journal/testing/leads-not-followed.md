@@ -10,6 +10,7 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | Lead | Basis | To try |
 |---|---|---|
+| `db backup` may succeed at a lower height if the newest files of both the blocks and the headers are gone | Read | Delete them before the next seal. Compare the top with the height of the state |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
 ## Seen, and not explained

@@ -28,6 +28,7 @@ use kestrel_consensus::VoteCount;
 use kestrel_disk::stamp::{
     Linked, birth, generation, is_current, is_outdated, is_spoilt, renew, retire,
 };
+use kestrel_ledger::ChainId;
 
 use super::{
     Home, HomeError, TRUST_DIR, data,
@@ -136,14 +137,23 @@ impl Home {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(Vec::new()),
             files => files,
         };
-        let chain_id = self.genesis.chain_id().to_string();
-        let mut all = if_allowed(stamps(&self.path.join(TRUST_DIR)))?;
-        all.retain(|note| note.extension().is_some_and(|it| *it == *chain_id));
+        let mut all = if_allowed(notes(&self.path, self.genesis.chain_id()))?;
         for data in if_allowed(list(&self.path))? {
             all.extend(if_allowed(stamps(&data.join("chain")))?);
         }
         Ok(number(&all))
     }
+}
+
+/// Whether `home` shows that its node has had a block, whatever is left of its data.
+pub fn has_had_a_block(home: &Path, chain_id: &ChainId) -> bool {
+    notes(home, chain_id).is_ok_and(|it| number(&it) > 0)
+}
+
+fn notes(home: &Path, chain_id: &ChainId) -> io::Result<Vec<PathBuf>> {
+    let (mut notes, chain_id) = (stamps(&home.join(TRUST_DIR))?, chain_id.to_string());
+    notes.retain(|note| note.extension().is_some_and(|it| *it == *chain_id));
+    Ok(notes)
 }
 
 fn stamp(folder: &Path, number: u64, spoil: fn(Linked) -> io::Result<()>) -> io::Result<()> {

@@ -127,6 +127,7 @@ impl Copier {
 
     /// Returns why the folder may lack the node's newest blocks or its handovers.
     fn take_blocks(&mut self) -> Result<Option<Error>> {
+        let expects_blocks = self.top > 0 || self.source.has_had_a_block();
         let (from, top) = match self.source.blocks() {
             Ok(blocks) => blocks,
             Err(error) => return Ok(Some(error)),
@@ -143,7 +144,7 @@ impl Copier {
         });
         use CopyError::{Disk, OtherHistory, Protocol};
         match outcome {
-            Ok(()) if top == 0 && self.top > 0 => {
+            Ok(()) if top == 0 && expects_blocks => {
                 Ok(Some(anyhow!("the node has no blocks: check its disk, and start it")))
             }
             Ok(()) => Ok(None),

@@ -7,7 +7,9 @@ use kestrel_chain::BlockFolder;
 use kestrel_ledger::{Checkpoint, Genesis};
 use kestrel_node::{
     config::Config,
-    home::{GENESIS_FILE, chain_dir, checkpoints, read_config, read_json, state_dir},
+    home::{
+        GENESIS_FILE, chain_dir, checkpoints, has_had_a_block, read_config, read_json, state_dir,
+    },
 };
 
 pub struct Source {
@@ -34,6 +36,10 @@ impl Source {
 
     pub fn state_dir(&self) -> PathBuf {
         state_dir(&self.home)
+    }
+
+    pub fn has_had_a_block(&self) -> bool {
+        has_had_a_block(&self.home, self.genesis.chain_id())
     }
 
     /// Its blocks, and the height of the newest.

@@ -180,6 +180,14 @@ fn a_backup_fails_if_both_files_are_cut_inside_their_tables() {
     fails(&shell, "db backup --home net/node0 other", "damaged or cannot be read");
 }
 
+#[test]
+fn a_first_backup_fails_if_the_node_has_lost_all_its_blocks() {
+    let (shell, ..) = halted_chain();
+    fs::remove_dir_all(shell.path("net/node0/data/chain")).unwrap();
+    fails(&shell, "db backup --home net/node0 other", "the node has no blocks");
+    shell.ok("db backup --home net/node4 of-genesis");
+}
+
 /// A power cut can leave the same bytes, and may also tear the last record.
 #[test]
 fn a_backup_takes_the_newest_blocks_although_their_slots_in_both_files_are_zeros() {
