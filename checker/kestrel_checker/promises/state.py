@@ -19,8 +19,6 @@ JUMP_SHARE = 0.005
 UNSTORED_SHARE = 0.01
 #: What a whole fill may cost beyond that, for requests that were sent twice.
 SPARE_BYTES = 1_000_000
-#: A node gives up replaying a single block only after so long (docs/recovery.md).
-STUCK_S = 3
 
 
 @dataclass(frozen=True)
@@ -161,24 +159,7 @@ def _changes(evidence: Evidence) -> Iterator[Change]:
         harmed = wiped or condition.harmed > earlier["t"] or condition.flipped
         heights = range(earlier["status"]["height"] + 1, line["status"]["height"] + 1)
         skipped = [at for at in heights if at not in executed[line["node"], condition.harmed]]
-        if heights and not skipped and _has_given_up_a_block(evidence, earlier, line):
-            skipped = [heights[0]]
         yield Change(earlier, line, earlier["t"] < condition.started, harmed, skipped)
-
-
-def _has_given_up_a_block(evidence: Evidence, earlier: dict, line: dict) -> bool:
-    """A jump to the very next block leaves no height without an event.
-
-    It may lower `fill` only if an incomplete node was stuck, and rot may have taken that block's
-    paths from its peers. What the node then fetches is weighed as after any jump.
-    """
-    before = earlier["status"]
-    return (
-        line["status"]["fill"] < before["fill"] - ROUNDING
-        and not before["complete"]
-        and evidence.head_at(line["t"] - STUCK_S) > before["height"]
-        and any(it.flipped for it in evidence.timeline.at(line["t"]).nodes)
-    )
 
 
 def _may_be_opening(evidence: Evidence, earlier: dict, line: dict) -> bool:
