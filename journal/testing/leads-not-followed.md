@@ -17,6 +17,7 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | What was seen | What is known |
 |---|---|
+| In CI, a validator that `a_process_whose_hung_disk_has_halted_the_chain_gives_way_to_its_twin` never stops logged `stopping` with no error, so the test had no quorum | Once, on a shared host. That is how a stop by a signal looks, and its sender is unknown |
 | After a primary's machine vanished, 3 of 25 promotions took 10 to 18 s | The host was overloaded. [26 later ones](../network/bug-port-that-drops-calls.md) took at most 6 s |
 | In `restarted_peer_forgets_its_lease.py`, the twin that nobody can dial once took 14 s to sign, and once had not signed after 40 s | Not traced. 15 later changes took at most 7.1 s |
 | One storm of damage missed its limit of 240 s, with its best node at a fill of 0.65 | Overloaded, and not repeated. A slow roll is followed by a rest ten times as long |
@@ -36,6 +37,8 @@ These are older. A later pass explains none of them.
 
 ## May cost time
 
+- After a restart behind a backlog, the recalled load may be that of full blocks, so that none is held back for a joiner. Two tries were inconclusive.
+- A roll counts the fill's gains as its own, so a fast fill may fail to end a useless roll. This was read, and not run.
 - Among 300, a round of probes of state ports takes 150 s. Two validators that are cut off from each other only there might both pass a gate.
 - `halt-under-load` missed its 3 s at p99 with 3.65 s, once, on shared cores. The leader's window now starts smaller.
 - Behind nginx with a paused node, one `send --once` ran for over 200 s.
