@@ -24,6 +24,7 @@
 - [A backup vouched for a block that its restore refused](bug-backup-kept-a-false-certificate.md). `db backup` said `every block` of a folder with a false certificate, and never mended it.
 - [A node ran inside its backup](bug-backup-named-by-a-link.md). If `BACKUP` or `SNAPSHOT` was a symbolic link, such as `latest`, the runbook's `cp` copied the link.
 - [A backup needed two files that hold none of its data](bug-backup-needed-its-small-files.md). Without its empty file `readers`, or with one bad byte in its `genesis.json`, a sound backup did not restore.
+- [A first backup succeeded although the node had lost all its blocks](bug-backup-of-a-node-without-blocks.md). With `data/chain` empty, as when its disk is not mounted, `db backup` to a new folder took the state of genesis, and exited with 0.
 - [A backup counted its retries in blocks, so a halt stopped it for good](bug-backup-retried-by-blocks.md). `db backup --follow` could hold every block of a halted chain, and yet restore only an old height.
 - [A backup counted as a copy when it was gone, or of another chain](bug-backup-that-counted-as-a-copy.md). A folder in `backups` is now offered to peers only while it is there, and only below the first block that differs from the node's proven headers.
 - [A backup took blocks that it could not read for the end of the chain](bug-backup-took-unread-blocks-for-none.md). With one bad sector in the node's newest file of blocks, `db backup` copied nothing and exited with 0.

@@ -1,0 +1,34 @@
+"""Of seven validators one is down, so the margin is 1. One operator passes `wait --for
+safe-to-stop`, and stops that node within its turn. Meanwhile the governors remove another, without
+--force. --control: the node is stopped 8 s before the removal, which is then refused.
+"""
+
+import re
+import time
+
+from kit.operators import BINARY, CONTROL, Setup, govern, height, main, mesh_key, need, on
+from kit.rig import Net, now, say, wait
+
+
+def test():
+    net = Net(BINARY, 7, 0, accounts=2000, senders=100, arguments="--epoch-blocks 20")
+    via, *_, removed, stopped, down = net.nodes
+    [it.start() for it in net.nodes]
+    need(lambda: height(via) > 5 and via.status()["quorum_margin"] == 2, 90, "chain")
+    down.stop()
+    need(lambda: stopped.status().get("quorum_margin") == 1, 30, "margin")
+    key = mesh_key(removed)
+    if on(stopped, "wait --for safe-to-stop --timeout 60s")[0]:
+        raise Setup("the gate did not pass")
+    passed = now()
+    if CONTROL:
+        stopped.stop(), time.sleep(8)
+    code, said = govern(via, f"remove {key}")
+    stopped.stop()
+    say(f"{now() - passed:.1f} s after the gate:", code, said)
+    goal = height(via) + 10 if code else int(re.search(r"at height (\d+)", said)[1]) + 1
+    if not wait(lambda: height(via) >= goal, 70):
+        return f"both guards passed, and the chain has halted at {height(via)}"
+
+
+main(test)
