@@ -27,6 +27,7 @@
 - [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
 - [Blocks that were about to be dropped counted as copies](bug-doomed-blocks-were-copies.md). On a young chain `safe-to-wipe` passed on the only keeper, and its first blocks were lost.
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
+- [A drip of state ended a roll, and the next came late](bug-drip-ended-a-roll.md). Beside a complete liar that dripped its state, nodes rolled a part of their backups and then waited for minutes.
 - [A node that had met damage said `durable` on a rotten piece](bug-durable-on-a-rotten-piece.md). After a refill, a node called itself durable while only a quarter of its state had a sound copy.
 - [Peers on `441817a2` counted by their word](bug-earlier-peers-counted-by-their-word.md). During an upgrade, `safe-to-wipe` let the only keeper of the history go.
 - [The headers of a peer on `441817a2` were guessed](bug-earlier-peers-headers-were-guessed.md). `safe-to-wipe` took such a peer to have every header if it gave the first.
@@ -68,6 +69,7 @@
 - [`safe-to-wipe` overlooked blocks that the node had not proven](bug-unproven-blocks-were-overlooked.md). The gate passed on the only copy of blocks below a gap in the headers.
 - [A block that a backup failed to give was called gone](bug-unread-backup-was-gone.md). After one passing read error in a folder of `backups`, the node answered 410, which no client retries.
 - [A fill that waited for room asked for a restore](bug-waiting-fill-asked-for-a-restore.md). Beside three complete peers, a node with a nearly full disk said that no reachable disk had the state.
+- [A node that had just become whole jumped over one block](bug-whole-node-jumped-over-one-block.md). Its `fill` fell from 1 to 0, which breaks `keeps-state`.
 - [The only sound state was safe to wipe beside unread rot](bug-wiped-beside-unread-rot.md). Three validators with the same 8 KB rotten said `complete`, so the fourth was wiped and accounts were lost.
 
 ## Replaced

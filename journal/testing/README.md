@@ -9,6 +9,7 @@
 - [Runs drawn from a seed](drawn-runs.md). The lab, our tool for running test networks, draws random traffic and outages from the run's seed.
 - [Faults that meet partial state](faults-on-partial-state.md). In a random fault run, half of the validators and all followers hold only part of the state for most of the time.
 - [Faults on real processes](faults.md). The lab injects faults into real processes, and records everything that clients send and receive.
+- [Forcing the failures that nobody had explained](forcing-old-failures.md). Starving or cutting off nodes repeats most of them.
 - [Measuring from outside](lab.md). The lab runs real nodes, and measures them only from outside, as a client would.
 - [A model of a large set](large-set-model.md). Hundreds of validators run on one machine as hollow nodes in slowed time, with the hollowness hung on the node's edges and not inside the state layer.
 - [Leads that nobody has followed](leads-not-followed.md). These are the suspicions, unexplained failures and untried cases that were left after the fixes since `441817a2`.

@@ -23,22 +23,20 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | One storm of damage missed its limit of 240 s, with its best node at a fill of 0.65 | Overloaded, and not repeated. A slow roll is followed by a rest ten times as long |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
 | With the seeds 101 and 102 of the drawn disaster, a paused node vanished with no line in its log | Both within seconds of the end of the shell that had started them. Each passed twice later |
-| Four validators under load made no block after the 32nd, before any fault | One control of `restarted_leaders_hold_blocks.py`, which kept no logs. The host was overloaded at times, and 23 more runs did not repeat it |
-| Beside a complete liar that dripped its data, nodes sat at 42% for 200 s, and did not roll from their backups | Once. Two other rebuilds took about 100 s on shared cores, and one halted the chain for 93 s |
+| Four validators under load made no block after the 32nd, before any fault | One control of `restarted_leaders_hold_blocks.py`, which kept no logs. The host was overloaded at times, and [a lack of threads would do it](forcing-old-failures.md#the-halts-near-height-30) |
 
 These are older. A later pass explains none of them.
 
-- CI refused `07caa5fc` over `keeps-state` in `last-holder-rots`. The record is lost, and 26 runs did not repeat it. Waste was fixed, but a loss was not ruled out.
 - `just-complete` [stood still near height 30](../recovery/checking-the-new-recovery.md) before any fault, on starved cores. A test of `lost_state` halted once.
-  Twelve runs of `c8a741eb`, three at once on one core, had no gap of over 11 s. But in each the joiner was not complete after 240 s, and the one that we read had fetched only 1.2 MB.
-- Among 300, `true-margin` [failed 1,209 and 802 times](../runs/separate-machines.md). The fixes leave about 96 of those unexplained, and never ran at that size.
-- `stranded-vote` (seed `e40d24c6`) and `voters-away` (`77c9d358`) failed once, and pass with those seeds at `c8a741eb`. `short-history` (`aaafb360`) paused its fill for 14.3 s.
+- Among 300, `true-margin` [failed 1,209 and 802 times](../runs/separate-machines.md). The fixes never ran at that size. About 96 others fit [lost packets](forcing-old-failures.md#the-margin-among-300).
+- `stranded-vote` (seed `e40d24c6`) and `voters-away` (`77c9d358`) failed once, and pass with those seeds at `c8a741eb`.
 - Polls [collapsed](../chain/polls-without-seats.md) on an overloaded machine with 300 validators and 700 followers.
 
 ## May cost time
 
 - After a restart behind a backlog, the recalled load may be that of full blocks, so that none is held back for a joiner. Two tries were inconclusive.
 - A roll counts the fill's gains as its own, so a fast fill may fail to end a useless roll. This was read, and not run.
+- Beside a dripping liar, a high load on a small state [can keep a node from rolling](../recovery/bug-drip-ended-a-roll.md), since its fill never counts as standing still.
 - Among 300, a round of probes of state ports takes 150 s. Two validators that are cut off from each other only there might both pass a gate.
 - `halt-under-load` missed its 3 s at p99 with 3.65 s, once, on shared cores. The leader's window now starts smaller.
 - Behind nginx with a paused node, one `send --once` ran for over 200 s.
