@@ -10,8 +10,10 @@ A simulation of the scenario recovered the state in all of 1,000 seeds. The shar
 
 **Fix.** The repair never tells a complete node to jump to the next block, and the node looks again after it has waited for the paths.
 
-An incomplete node still jumps, since a halted chain may need its vote. The checker took that for a loss. It now counts it as a jump, but only if the node was incomplete, had been behind for 3 s, and a disk has rotted. The bound on fetched bytes still applies, and the failed run above still fails.
+An incomplete node still jumps, since a halted chain may need its vote. Its `fill` then falls too, and `keeps-state` reports that.
 
-**Afterwards.** The four runs passed on a release build, and one had such a jump. On a development build whose cores a compiler shared, all four had timed out while still filling.
+**An attempt that was undone.** We had the checker excuse such a jump if the node was incomplete, had been behind for 3 s, and a disk had rotted. A second check (by a model) found that less strict, so the checker is as it was.
 
-**Tests.** Seed 112 failed without the fix, and is `a_stuck_node_whose_roll_has_just_ended_replays_the_one_block_that_it_lacks`. No test forces the node's second look. The checker's is `test_only_a_stuck_incomplete_node_may_jump_to_the_next_block`.
+**Afterwards.** The four runs passed on a release build with that excuse. One had such a jump, and would fail without it. On a development build whose cores a compiler shared, all four had timed out while still filling.
+
+**Tests.** Seed 112 failed without the fix, and is `a_stuck_node_whose_roll_has_just_ended_replays_the_one_block_that_it_lacks`. No test forces the node's second look.

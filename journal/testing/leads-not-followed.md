@@ -34,6 +34,7 @@ These are older. A later pass explains none of them.
 
 ## May cost time
 
+- `last-holder-rots` can break `keeps-state` if its unharmed node stops one block early and [jumps while it is incomplete](../recovery/bug-whole-node-jumped-over-one-block.md). One of four forced runs did.
 - After a restart behind a backlog, the recalled load may be that of full blocks, so that none is held back for a joiner. Two tries were inconclusive.
 - A roll counts the fill's gains as its own, so a fast fill may fail to end a useless roll. This was read, and not run.
 - Beside a dripping liar, a high load on a small state [can keep a node from rolling](../recovery/bug-drip-ended-a-roll.md), since its fill never counts as standing still.
