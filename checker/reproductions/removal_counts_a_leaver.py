@@ -4,6 +4,7 @@ safe-to-stop`, and stops that node within its turn. Meanwhile the governors remo
 """
 
 import re
+import threading
 import time
 
 from kit.operators import BINARY, CONTROL, Setup, govern, height, main, mesh_key, need, on
@@ -23,8 +24,10 @@ def test():
     passed = now()
     if CONTROL:
         stopped.stop(), time.sleep(8)
+    late_in_its_turn = threading.Timer(0 if CONTROL else 20, stopped.stop)
+    late_in_its_turn.start()
     code, said = govern(via, f"remove {key}")
-    stopped.stop()
+    late_in_its_turn.join()
     say(f"{now() - passed:.1f} s after the gate:", code, said)
     goal = height(via) + 10 if code else int(re.search(r"at height (\d+)", said)[1]) + 1
     if not wait(lambda: height(via) >= goal, 70):

@@ -38,6 +38,7 @@
 - [`validator remove` counted validators that were cut off](bug-cut-off-validators-counted.md). A removal passed its check and halted the chain.
 - [One damaged byte in a small file ended every start](bug-damaged-small-files.md). A flipped bit in `identity.json` or in a node's own checkpoint ended every start, and the error advised removing the data.
 - [The documents contradicted each other](bug-documents-contradicted-each-other.md). A review of the manual listed 31 places where two statements could not both be true, and this is how each was settled.
+- [`safe-to-stop` passed on an earlier release's validator while a change waited](bug-earlier-validator-stopped-before-a-change.md). In a half upgraded network, the gate passed although a key's rotation was final, and the chain halted at the handover.
 - [The runbook's command for a checkpoint could keep a node from starting](bug-emptied-checkpoint.md). The runbook redirected `kestrel validator checkpoint` into `checkpoint.json`, which may be the node's own.
 - [A failed restore left its blocks, and removed its mark](bug-failed-restore-lost-its-mark.md). If the disk of `data/chain` was away when a restore cleaned up, a validator later started on its blocks as if it had lost nothing.
 - [`kestrel validator` called a change final that never happened](bug-false-final-change.md). The command printed `final` if the set looked as the change would have left it.

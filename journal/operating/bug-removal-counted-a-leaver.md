@@ -1,13 +1,20 @@
 # A removal counted on a validator that had leave to stop
 
-**With one of seven down, one operator passed `safe-to-stop` and another `validator remove`, and the chain halted at the handover.** The removal is now refused.
+**With one of seven down, one operator passed `safe-to-stop` and another `validator remove`, and the chain halted at the handover.** The two now take turns.
 
 **How it showed.** A review of the code suspected it, and an independent tester (a model) halted a chain so in 2 runs of 2.
 
 **Cause.** Only the gates heard of [a node's turn](../recovery/bug-two-operators-passed-a-gate.md). The census before a change did not.
 
-**Fix.** A node's report says that it is leaving, from the start of its notice. It then counts as no signer, and before a wipe as no copy. A change that was sent earlier has those 10 s to become final, and then shuts the gate.
+**First fix.** A node's report says that it is leaving, from the start of its notice. It then counts as no signer, and before a wipe as no copy. The change was refused if it needed that node. That had two faults:
 
-**Cost.** A change can be refused for 30 s after a wait that nobody acts on. A stranger who reaches a validator's API can keep that up, and `--force` overrules it. A change that takes over 10 s to become final can still cross a stop.
+- **It refused sound changes.** The outside check of the promises passes gates all the time and stops nothing, as a monitor might. It found P34 broken in 3 of 6 changes. Its records were lost, and in two shorter runs it got only warnings of leavers, so this is the likely cause and not a proven one. Each new wait prolongs a leave, so waiting alone would not have helped.
+- **It guarded only one order.** A change had the gate's 10 s of notice to become final. With a dead machine first in `--api` it took 13 to 14 s, and an independent tester (a model) halted a chain so in 2 runs of 2.
 
-**Test.** `a_removal_is_refused_if_the_rest_would_need_a_validator_that_has_leave_to_stop` fails without the fix.
+**Fix.** The census now carries the change. A node that is shown an approved change which is still to come grants no leave for 15 s, and the command repeats that until it ends.
+So the leaves that were granted lapse within 30 s, and the command waits for that if it needs those nodes. One that is stopped meanwhile has the change refused. Without the governors' signatures nobody can shut a gate this way.
+
+**Cost.** A change can wait 45 s. Gates stay shut for 15 s after a change that was refused. Nodes of `441817a2` take no part, and the gates open 15 s after the command ends, even if its change is then still to become final.
+
+**Tests.** In `cli/tests/cli/margin.rs`: `a_removal_is_refused_if_the_rest_would_need_a_validator_that_has_leave_to_stop`, which now stops that validator since the command waits for it,
+`a_removal_outlasts_waits_at_a_gate_that_nobody_acts_on` and `no_gate_passes_on_a_validator_that_a_change_on_its_way_counts_on`.

@@ -7,7 +7,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use kestrel_ledger::{MeshKey, unix_ms};
+use kestrel_ledger::{Change, MeshKey, unix_ms};
 use kestrel_net::Peer;
 use tokio::time::Instant;
 
@@ -23,6 +23,7 @@ use crate::{
         own::{own_blocks, own_headers, rule, wanted_blocks, wanted_headers},
     },
     offers::{Claim, Lacking, Rule, size, without},
+    params::CHANGE_EXPECTED,
 };
 
 /// What a node lacks of the history that it is set to keep, and cannot count on others for.
@@ -104,6 +105,24 @@ impl Chain {
         let verdict = judge(&ahead);
         let may_go = copies.turn.lock().advance(verdict.is_ok(), notice, rule.now);
         verdict.map(|()| may_go)
+    }
+
+    /// Notes that `change` is on its way and counts on this node. Anyone can say so, so it must have
+    /// the governors' approval, and be still to come.
+    pub fn expect_change(&self, change: &Change) {
+        let (set, genesis) = (self.validators(), self.genesis());
+        let is_approved = || change.check_approved(genesis.chain_id(), set.governance(genesis));
+        if change.serial >= set.serial() && is_approved().is_ok() {
+            *self.shared.copies.expected_change.lock() = Some((change.serial, Instant::now()));
+        }
+    }
+
+    /// Whether such a change has been shown lately, and has not taken effect.
+    pub fn expects_a_change(&self) -> bool {
+        let expected = *self.shared.copies.expected_change.lock();
+        expected.is_some_and(|(serial, shown)| {
+            shown.elapsed() < CHANGE_EXPECTED && serial >= self.validators().serial()
+        })
     }
 
     /// If this node has leave to go, or is about to get it, whether its disk goes too.

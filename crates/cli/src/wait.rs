@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
-use kestrel_client::{Client, Error, ErrorCode, Overview, Status};
+use kestrel_client::{Client, Error, ErrorCode, Overview, Role, Status};
 use kestrel_node::health::{self, Verdict};
 use tokio::time::{Instant, sleep};
 
@@ -162,7 +162,8 @@ impl Args {
                     "{} cannot check its copies: upgrade that node first",
                     client.url()
                 );
-                health::safe_to_stop(status).map(|()| true)
+                let stays = members_stay(client, status).await;
+                health::safe_to_stop(status).and(stays).map(|()| true)
             }
             Err(error) => Err(format!("{:#}", explain(client, error))),
         })
@@ -181,6 +182,18 @@ impl Args {
             Some(Condition::History) => health::keeps_the_history(status),
         }
     }
+}
+
+/// The status of an earlier release does not tell of a final change that waits for its epoch.
+async fn members_stay(client: &Client, status: &Status) -> Verdict {
+    if status.role != Role::Validator || status.standby {
+        return Ok(());
+    }
+    let sets = client.validators().await.map_err(|it| format!("{:#}", explain(client, it)))?;
+    if sets.next.iter().eq(sets.current.iter()) {
+        return Ok(());
+    }
+    Err(format!("the validators change in epoch {}", sets.next.first_epoch()))
 }
 
 /// Only the node knows whether its peers have read what it lacks.

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use kestrel_ledger::{Action, Candidate, ChainId, Change, Readiness, Validator, ValidatorSet};
 use kestrel_node::census::{self, Health, NoReport, OLDEST_COPY_BLOCKS, Report};
 
-use crate::params::SURVEY_TIMEOUT;
+use crate::params::{LEAVERS_TIMEOUT, SURVEY_TIMEOUT};
 
 const NAMES_SHOWN: usize = 3;
 
@@ -29,10 +29,10 @@ impl<'a> Survey<'a> {
         tip: u64,
     ) -> Result<Self> {
         let began = Instant::now();
-        let switch = Some(change).filter(|it| matches!(it.action, Action::Switch(_)));
+        let mut patience = SURVEY_TIMEOUT;
         let protocol = after.switch().map_or(1, |switch| switch.protocol);
         loop {
-            let reports = census::take(chain, after.iter(), switch).await?;
+            let reports = census::take(chain, after.iter(), Some(change)).await?;
             let verdicts = after.iter().zip(&reports).map(async |(member, report)| {
                 let is_in_place = current.iter().any(|it| it == member);
                 let why = why_absent(member, report, is_in_place, protocol, tip).await?;
@@ -49,7 +49,17 @@ impl<'a> Survey<'a> {
                 unlinked.map(|it| format!("{} (lacks a link to another)", it.state_address));
             let absent = verdicts.into_iter().flatten().chain(unlinked).collect();
             let survey = Self { after, reports, absent };
-            if (is_known && survey.live() >= after.quorum()) || began.elapsed() >= SURVEY_TIMEOUT {
+            let has_quorum = survey.live() >= after.quorum();
+            let is_leaving = |it: &Report| it.health.leaving.is_some();
+            let awaits_leavers = survey.reports.iter().flatten().any(is_leaving)
+                && !(has_quorum && survey.ensure_state_survives(tip).is_ok());
+            if awaits_leavers {
+                if patience == SURVEY_TIMEOUT {
+                    eprintln!("waiting to see whether those that have leave to stop will use it");
+                }
+                patience = (began.elapsed() + SURVEY_TIMEOUT).min(LEAVERS_TIMEOUT);
+            }
+            if (is_known && has_quorum && !awaits_leavers) || began.elapsed() >= patience {
                 return Ok(survey);
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -110,6 +120,16 @@ impl<'a> Survey<'a> {
         Readiness::gather(signatures, chain, change, self.after).map_err(|error| {
             anyhow::anyhow!("{error}. Not ready: {}. Nothing was sent", self.names())
         })
+    }
+}
+
+/// Keeps the gates of the validators on which `change` counts shut, as a survey does. Never returns.
+pub async fn keep_gates_shut(chain: &ChainId, change: &Change, counted: &[Validator]) -> ! {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if !counted.is_empty() {
+            let _ = census::take(chain, counted, Some(change)).await;
+        }
     }
 }
 

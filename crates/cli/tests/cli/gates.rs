@@ -2,10 +2,14 @@
 
 use std::{fs, ops::Range, os::unix::fs::FileExt, thread, time::Duration};
 
-use kestrel_client::{ApiError, ErrorCode, Role, Status};
+use kestrel_client::{ApiError, ErrorCode, Role, Status, Validators};
+use kestrel_ledger::testing::Committee;
+use kestrel_trie::Hash;
+use serde_json::json;
 
 use crate::{
     fleet::{Fleet, home},
+    proxy::Proxy,
     shell::eventually,
 };
 
@@ -336,19 +340,34 @@ fn a_wait_on_two_nodes_ends_only_if_the_condition_holds_on_both_at_once() {
     assert!(wait.wait().success());
 }
 
-/// Like `441817a2`, the stand-ins name no key and have no `/v1/leave`.
+/// Like `441817a2`, the stand-in names no key, has no `/v1/leave`, and its status tells of no change.
+fn earlier_validator(started_ms: u64, next_size: usize) -> Proxy {
+    let (role, quorum_margin, other_copies) = (Role::Validator, Some(2), Some(6));
+    let status = Status { role, quorum_margin, other_copies, started_ms, ..Status::default() };
+    let overview = json!({ "status": status, "held": [], "votes": [], "peers": [], "missing": [] });
+    let [current, next] =
+        [7, next_size].map(|size| Committee::new(size, 8, Hash([0; 32])).set().clone());
+    let sets = Validators { height: 1, epoch: 0, current, next, pending: vec![], next_serial: 0 };
+    Proxy::inventing(move |path| {
+        let reply = match path {
+            "/v1/overview" => overview.clone(),
+            "/v1/validators" => json!(sets),
+            _ => json!(ApiError::new(ErrorCode::NotFound, "no such route")),
+        };
+        Some(reply.to_string().into())
+    })
+}
+
+#[test]
+fn a_validator_of_an_earlier_release_may_not_stop_while_a_final_change_waits() {
+    let node = earlier_validator(1, 6);
+    let wait = format!("wait --for safe-to-stop --timeout 0s --api {}", node.url);
+    crate::shell::Shell::new().fails(&wait, "the validators change");
+}
+
 #[test]
 fn a_wait_on_validators_of_an_earlier_release_passes_on_no_more_than_can_be_spared() {
-    let nodes = [1, 2, 3].map(|started_ms| {
-        let (role, quorum_margin, other_copies) = (Role::Validator, Some(2), Some(6));
-        let status = Status { role, quorum_margin, other_copies, started_ms, ..Status::default() };
-        let overview =
-            serde_json::json!({ "status": status, "held": [], "votes": [], "peers": [], "missing": [] });
-        crate::proxy::Proxy::inventing(move |path| {
-            let unknown = serde_json::json!(ApiError::new(ErrorCode::NotFound, "no such route"));
-            Some(if path == "/v1/overview" { &overview } else { &unknown }.to_string().into())
-        })
-    });
+    let nodes = [1, 2, 3].map(|started_ms| earlier_validator(started_ms, 7));
     let urls = nodes.each_ref().map(|it| it.url.as_str());
     let wait =
         |count| format!("wait --for safe-to-stop --timeout 0s --api {}", urls[..count].join(","));

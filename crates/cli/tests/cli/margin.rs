@@ -1,6 +1,18 @@
 //! Validators that are up, and yet cannot be counted on.
 
-use crate::{fleet::Fleet, runbook::await_margin, shell::Shell, slow_disk::start_with};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use crate::{
+    fleet::Fleet,
+    proxy::Proxy,
+    runbook::await_margin,
+    shell::{Shell, eventually},
+    slow_disk::start_with,
+};
 
 fn home(node: u16) -> String {
     format!("net/node{node}")
@@ -65,7 +77,48 @@ fn a_removal_is_refused_if_the_rest_would_need_a_validator_that_has_leave_to_sto
     let mut fleet = Fleet::new(7, 0, "--accounts 300 --copy-state --epoch-blocks 5");
     fleet.start(0..6);
     fleet.wait(1, "--for safe-to-stop");
-    fleet.shell.fails(&removal(&fleet.shell), "about to be stopped");
+    let removal = fleet.shell.start(&removal(&fleet.shell), "removal.log");
+    eventually(|| fleet.shell.read("removal.log").contains("have leave to stop"));
+    // Well within its turn, and after a plain survey would have ended.
+    thread::sleep(Duration::from_secs(10));
+    fleet.stop(1);
+    assert!(!removal.wait().success());
+    assert!(fleet.shell.read("removal.log").contains("this would halt the chain"));
+}
+
+#[test]
+fn a_removal_outlasts_waits_at_a_gate_that_nobody_acts_on() {
+    let mut fleet = Fleet::new(7, 0, "--accounts 300 --copy-state --epoch-blocks 5");
+    fleet.start(0..6);
+    fleet.wait(1, "--for safe-to-stop");
+    let mut removal = fleet.shell.start(&removal(&fleet.shell), "removal.log");
+    eventually(|| {
+        fleet.shell.request(1, "POST", "/v1/leave");
+        !removal.is_running()
+    });
+    assert!(removal.wait().success(), "{}", fleet.shell.read("removal.log"));
+}
+
+/// The only node that the command knows swallows the change, so that is on its way for as long as the test needs.
+#[test]
+fn no_gate_passes_on_a_validator_that_a_change_on_its_way_counts_on() {
+    static IS_SENT: AtomicBool = AtomicBool::new(false);
+    let mut fleet = Fleet::new(7, 0, "--accounts 300 --copy-state --epoch-blocks 5");
+    fleet.start(0..6);
+    await_margin(&fleet.shell, 0..6, 1);
+    let swallower = Proxy::lying(&fleet.shell.api(0), "/v1/validators", |reply| {
+        if reply.is_empty() {
+            IS_SENT.store(true, Relaxed);
+            return r#"{"serial":0}"#.into();
+        }
+        reply
+    });
+    let line = format!("{} --api {}", removal(&fleet.shell), swallower.url);
+    let _removal = fleet.shell.start(&line, "removal.log");
+    eventually(|| IS_SENT.load(Relaxed));
+    let wait = format!("wait --for safe-to-stop --timeout 20s --home {}", home(1));
+    assert!(!fleet.shell.start(&wait, "wait.log").wait().success());
+    assert!(fleet.shell.read("wait.log").contains("a change of the validators is on its way"));
 }
 
 /// Expected to fail: see `docs/known-issues.md`.

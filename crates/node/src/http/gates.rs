@@ -84,6 +84,11 @@ pub(super) async fn leave(
         judge(ahead).map_err(|why| format!("another node is about to go, and then {why}"))
     };
     let (wipes, notice) = (wipe_waited_ms.is_some(), health::notice(&status));
-    let granted = judge(&[]).and_then(|()| chain.take_turn(wipes, notice, in_turn));
+    let granted = judge(&[]).and_then(|()| {
+        if chain.expects_a_change() {
+            return Err("a change of the validators is on its way, and counts on it".into());
+        }
+        chain.take_turn(wipes, notice, in_turn)
+    });
     Ok(Json(Leave { granted: granted.map_err(Refusal::not_yet)? }))
 }
