@@ -14,3 +14,4 @@
 
 **Test.** `a_backup_takes_the_newest_blocks_although_their_slots_in_both_files_are_zeros` fails without the fix.
 `a_backup_fails_while_the_newest_blocks_cannot_be_read` hid blocks by their slots alone, and now damages their records too.
+A review noted that its old trigger, zeros in the slots of the blocks alone, was then in no test. It is back, and that backup must take every block.

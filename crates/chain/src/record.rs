@@ -3,7 +3,7 @@
 #[cfg(feature = "next-protocol")]
 mod next_protocol;
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use kestrel_ledger::{Block, Certificate, Header, Wire};
@@ -24,6 +24,8 @@ impl Record {
     pub(crate) const MAX_SIZE: usize = Block::MAX_SIZE + 1024;
     #[cfg(feature = "next-protocol")]
     pub(crate) const MAX_SIZE: usize = Block::MAX_SIZE + 1024 + next_protocol::MOST_GROWTH;
+    /// Its header ends within so many bytes.
+    pub(crate) const MAX_START: usize = 1024 + Header::MAX_SIZE;
 
     pub(crate) fn new(block: Arc<Block>, certificate: Option<Certificate>) -> Self {
         let mut out = Writer::default();
@@ -70,6 +72,17 @@ impl Record {
         let fields = if *start.first()? == 0 { start } else { &start[1..] };
         let (certificate_size, rest) = fields.split_first_chunk()?;
         Header::at_start_of(rest.get(u32::from_be_bytes(*certificate_size) as usize..)?.get(4..)?)
+    }
+
+    /// A quick test of whether a record of protocol 1 at one of these `heights` begins with these bytes.
+    pub(crate) fn may_begin(start: &[u8], heights: &RangeInclusive<u64>) -> bool {
+        let height = || {
+            let (certificate_size, rest) = start.split_first_chunk()?;
+            let size = Some(u32::from_be_bytes(*certificate_size)).filter(|it| *it < 1024)?;
+            Some(u64::from_be_bytes(*rest.get(size as usize + 4..)?.first_chunk()?))
+        };
+        height().is_some_and(|it| it > 0 && heights.contains(&it))
+            && Self::header_in(start).is_some()
     }
 
     pub(crate) fn height(&self) -> u64 {

@@ -13,8 +13,11 @@ use kestrel_net::Build;
 use rangemap::RangeInclusiveSet;
 
 use self::descent::Descent;
-use super::{Archive, Heights, length};
+use super::{Archive, HEIGHTS, Heights, length, segment::heights_of};
 use crate::{folders::Subfolder, record::Record};
+
+/// So many blocks may be missing at the end of their file, below the state, since a power cut has torn them.
+const TORN_BLOCKS: u64 = 4;
 
 /// The digests of blocks that an operator vouches for, by height.
 pub type Pins = BTreeMap<u64, Digest>;
@@ -58,6 +61,8 @@ pub enum CopyError {
     Handovers,
     #[error("the blocks above {0} are damaged or cannot be read: check the disk")]
     Unread(u64),
+    #[error("its state is at {reached}, and its blocks end at {top}: check its disk, and run it")]
+    BelowState { top: u64, reached: u64 },
     #[error("the newest blocks need protocol {0}: run the release that the node runs")]
     Protocol(u32),
     #[error(transparent)]
@@ -82,7 +87,8 @@ impl BlockFolder {
     }
 
     /// Fails if [`Self::height`] may have given `top` only because it could not read what is above.
-    pub fn ensure_end_at(&self, top: u64) -> Result<(), CopyError> {
+    /// It also fails if the height that the node's state had `reached` shows that later blocks are gone.
+    pub fn ensure_end_at(&self, top: u64, reached: u64) -> Result<(), CopyError> {
         let Archive { blocks, headers, .. } = &self.0;
         if self.0.protocol() > *Build::this().protocols.end() {
             return Err(CopyError::Protocol(self.0.protocol()));
@@ -90,7 +96,10 @@ impl BlockFolder {
         // A writer adds a record, then its slot, and then its header.
         let header = headers.newest(|it| Header::at_start_of(&it)).map(|it| it.height);
         let mut signs = blocks.claimed_above(top).chain(header.filter(|it| *it > top));
-        signs.all(|it| self.record(it).is_some()).then_some(()).ok_or(CopyError::Unread(top))
+        signs.all(|it| self.record(it).is_some()).then_some(()).ok_or(CopyError::Unread(top))?;
+        let may_be_torn = reached <= (top + TORN_BLOCKS).min(*heights_of(top / HEIGHTS).end());
+        let is_there = may_be_torn || self.record(reached).is_some();
+        is_there.then_some(()).ok_or(CopyError::BelowState { top, reached })
     }
 
     /// False if a file has gone that it has seen or written.

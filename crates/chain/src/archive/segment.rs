@@ -8,7 +8,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::Arc,
 };
 
@@ -22,6 +22,8 @@ use crate::record::Record;
 pub(crate) const HEIGHTS: u64 = 1024;
 const SLOT_SIZE: usize = 16;
 const TABLE_SIZE: u64 = HEIGHTS * SLOT_SIZE as u64;
+/// A search for records reads about so many bytes at once.
+const SEARCH_BYTES: usize = 1 << 20;
 
 pub(super) fn heights_of(file: u64) -> RangeInclusive<u64> {
     file * HEIGHTS..=file * HEIGHTS + (HEIGHTS - 1)
@@ -195,26 +197,26 @@ impl<'a> Segment<'a> {
     /// The heights of the blocks that no slot of `table` points at: those that were replaced, and
     /// those whose slots were wiped. The file's last record is left out, as after a crash it may never
     /// have had a slot. Only records in the encoding of protocol 1 are found.
-    pub(super) fn unnamed(&self, table: &Table) -> Vec<u64> {
-        let (unnamed, len) = (self.without_slots(table).into_iter(), self.size().unwrap_or(0));
-        unnamed.filter(|(_, slot)| slot.end() < len).map(|(height, _)| height).collect()
+    pub(super) fn unnamed(&self, number: u64, table: &Table) -> Vec<u64> {
+        let (unnamed, len) = (self.without_slots(number, table), self.size().unwrap_or(0));
+        unnamed.into_iter().filter(|(_, slot)| slot.end() < len).map(|(height, _)| height).collect()
     }
 
-    /// Each block that no slot of `table` points at, with the slot that would.
-    pub(super) fn without_slots(&self, table: &Table) -> Vec<(u64, Slot)> {
-        self.records_between(&Vec::from_iter(table.0.iter().flatten().copied())).0
+    /// Each block that no slot of `table` points at, with the slot that would. The file has that `number`.
+    pub(super) fn without_slots(&self, number: u64, table: &Table) -> Vec<(u64, Slot)> {
+        self.records_between(number, &Vec::from_iter(table.0.iter().flatten().copied())).0
     }
 
-    /// Those of the file's `heights` above `top` of which it has, or may have had, a block. Rot in a
+    /// Those of the file's heights above `top` of which it has, or may have had, a block. Rot in a
     /// slot that was never used is told by the records: they fill the file, and none is for that slot.
-    pub(super) fn used_above(&self, heights: RangeInclusive<u64>, top: u64) -> Vec<u64> {
+    pub(super) fn used_above(&self, number: u64, top: u64) -> Vec<u64> {
         let table = self.table();
-        let filled = heights.filter(|it| !table.slot(*it).is_some_and(Slot::is_empty));
+        let filled = heights_of(number).filter(|it| !table.slot(*it).is_some_and(Slot::is_empty));
         let (mut used, mut doubtful): (Vec<_>, Vec<_>) =
             filled.partition(|it| *it <= top || self.entry(*it, &table).is_some());
         if !doubtful.is_empty() {
             let named = Vec::from_iter(used.iter().filter_map(|it| table.slot(*it)));
-            let (unnamed, is_all) = self.records_between(&named);
+            let (unnamed, is_all) = self.records_between(number, &named);
             doubtful.retain(|height| {
                 let offset = self.slot(*height).map(|slot| slot.offset);
                 let was_cut_off =
@@ -229,21 +231,36 @@ impl<'a> Segment<'a> {
     }
 
     /// The height and the place of each block that is not `named`, and whether the file has nothing else.
-    fn records_between(&self, named: &[Slot]) -> (Vec<(u64, Slot)>, bool) {
+    fn records_between(&self, number: u64, named: &[Slot]) -> (Vec<(u64, Slot)>, bool) {
         let (len, mut found, mut is_all) = (self.size(), Vec::new(), true);
         let named = || named.iter().filter(|slot| !slot.is_empty());
         let starts: BTreeSet<_> = named().map(|slot| slot.offset).collect();
         for mut offset in named().map(|slot| slot.end()).chain([TABLE_SIZE]) {
-            while !starts.contains(&offset)
-                && let Some(record) = self.block_at(offset)
-            {
-                let slot = Entry::of_block(&record).slot_at(offset);
+            let end = starts.range(offset..).next().copied().or(len).unwrap_or(0);
+            while !starts.contains(&offset) && len.is_none_or(|len| offset < len) {
+                let next = self.block_at(offset).map(|it| (offset, it));
+                is_all &= next.is_some();
+                let later = || self.first_block_in(number, offset + 1..end);
+                let Some((start, record)) = next.or_else(later) else { break };
+                let slot = Entry::of_block(&record).slot_at(start);
                 found.push((record.height(), slot));
                 offset = slot.end();
             }
-            is_all &= starts.contains(&offset) || len.is_some_and(|len| offset >= len);
         }
         (found, is_all)
+    }
+
+    /// Tries each of the `offsets`, since a damaged record does not say where it ends.
+    fn first_block_in(&self, number: u64, offsets: Range<u64>) -> Option<(u64, Record)> {
+        let (len, heights) = (self.size()?, heights_of(number));
+        offsets.clone().step_by(SEARCH_BYTES).find_map(|first| {
+            let wanted = (SEARCH_BYTES + Record::MAX_START) as u64;
+            let mut bytes = vec![0; len.saturating_sub(first).min(wanted) as usize];
+            self.file.read_what_is_left(first, &mut bytes);
+            let places = (first..offsets.end).zip(0..bytes.len().min(SEARCH_BYTES));
+            let mut likely = places.filter(|it| Record::may_begin(&bytes[it.1..], &heights));
+            likely.find_map(|(offset, _)| Some((offset, self.block_at(offset)?)))
+        })
     }
 
     /// The record of a block is two fields, each after its length.

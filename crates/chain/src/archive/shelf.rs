@@ -268,7 +268,7 @@ impl Shelf {
             self.list(number);
             let (segment, mut found) = (self.segment(&self.name(number))?, Found::new());
             let table = segment.table();
-            for (height, slot) in segment.without_slots(&table) {
+            for (height, slot) in segment.without_slots(number, &table) {
                 let is_empty = table.slot(height).is_some_and(Slot::is_empty);
                 if height > top && height / HEIGHTS == number && is_empty {
                     self.inventory().listed(height, slot.certified);
@@ -287,7 +287,7 @@ impl Shelf {
     /// The heights above `top` whose slots are not known to be unused.
     pub(super) fn claimed_above(&self, top: u64) -> impl Iterator<Item = u64> {
         self.numbers_above(top).flat_map(move |number| match self.segment(&self.name(number)) {
-            Some(segment) => segment.used_above(heights_of(number), top),
+            Some(segment) => segment.used_above(number, top),
             None => heights_of(number).filter(|it| *it > top).collect(),
         })
     }

@@ -84,7 +84,7 @@ fn damaged_slots(blocks: &Shelf) -> (BTreeSet<u64>, BTreeSet<u64>) {
         let (segment, heights) = (blocks.segment(&blocks.name(number)), heights_of(number));
         let table = segment.as_ref().map(Segment::table).unwrap_or_default();
         // Zeros in a table pass for blocks that were never here, but their records give them away.
-        let unnamed = segment.map(|it| it.unnamed(&table)).unwrap_or_default();
+        let unnamed = segment.map(|it| it.unnamed(number, &table)).unwrap_or_default();
         let is_wiped =
             |it: &u64| heights.contains(it) && table.slot(*it).is_some_and(Slot::is_empty);
         wiped.extend(unnamed.into_iter().filter(is_wiped));

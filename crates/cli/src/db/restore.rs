@@ -93,7 +93,7 @@ impl Args {
         let blocks = BlockFolder::open(&from.join(BACKED_UP_BLOCKS))?;
         let top = (1..=newest).rfind(|it| blocks.certificate(*it).is_some()).unwrap_or(0);
         if top < newest {
-            if let Err(error @ CopyError::Protocol(_)) = blocks.ensure_end_at(newest) {
+            if let Err(error @ CopyError::Protocol(_)) = blocks.ensure_end_at(newest, 0) {
                 bail!(error);
             }
             let damage = CopyError::NoTop(newest);

@@ -218,6 +218,11 @@ pub(super) fn sound_end(segment: &[u8]) -> usize {
     slices(segment).last().map_or(0, |(_, body)| body.end)
 }
 
+/// That of the last intact slice in any part of a segment.
+pub(crate) fn last_header(part: &[u8]) -> Option<Header> {
+    slices(part).last().map(|(slice, _)| slice.header)
+}
+
 /// As much of a frame as was found in a segment.
 pub(crate) struct Found {
     pub header: Header,

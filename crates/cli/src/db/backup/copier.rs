@@ -127,7 +127,9 @@ impl Copier {
 
     /// Returns why the folder may lack the node's newest blocks or its handovers.
     fn take_blocks(&mut self) -> Result<Option<Error>> {
-        let expects_blocks = self.top > 0 || self.source.has_had_a_block();
+        // Before the blocks are listed, or a running node would get ahead of them.
+        let reached = kestrel_store::height_reached(&self.source.state_dir());
+        let expects_blocks = self.top > 0 || reached > 0 || self.source.has_had_a_block();
         let (from, top) = match self.source.blocks() {
             Ok(blocks) => blocks,
             Err(error) => return Ok(Some(error)),
@@ -139,12 +141,12 @@ impl Copier {
         let taken = self.pass.blocks.take(&from, 1..=top, &anchors, &self.pass.left_out, tell);
         let outcome = taken.and_then(|taken| {
             (self.top, self.pass.left_out) = (self.top.max(top), taken.left_out);
-            from.ensure_end_at(top)?;
+            from.ensure_end_at(top, reached)?;
             if taken.lacks_handovers { Err(CopyError::Handovers) } else { Ok(()) }
         });
-        use CopyError::{Disk, OtherHistory, Protocol};
+        use CopyError::{BelowState, Disk, OtherHistory, Protocol};
         match outcome {
-            Ok(()) if top == 0 && expects_blocks => {
+            Ok(()) | Err(BelowState { .. }) if top == 0 && expects_blocks => {
                 Ok(Some(anyhow!("the node has no blocks: check its disk, and start it")))
             }
             Ok(()) => Ok(None),

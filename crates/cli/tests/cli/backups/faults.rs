@@ -133,6 +133,12 @@ fn a_backup_fails_while_the_newest_blocks_cannot_be_read() {
     fs::remove_file(shell.path(too_new)).unwrap();
 
     let intact = fs::read(shell.path(BLOCKS)).unwrap();
+    // With only their slots gone, the headers show that there are more, and the records are found.
+    let put_back = hide(&shell, BLOCKS, kept + 1..=top);
+    shell.ok("db backup --home net/node0 other");
+    assert_eq!(height_of(&shell, "other"), Some(top));
+    put_back();
+
     for height in kept + 1..=top {
         open(&shell, BLOCKS).write_all_at(&[0; 8], offset_of(&shell, height)).unwrap();
     }
@@ -185,7 +191,10 @@ fn a_first_backup_fails_if_the_node_has_lost_all_its_blocks() {
     let (shell, ..) = halted_chain();
     fs::remove_dir_all(shell.path("net/node0/data/chain")).unwrap();
     fails(&shell, "db backup --home net/node0 other", "the node has no blocks");
-    shell.ok("db backup --home net/node4 of-genesis");
+    // Earlier releases left no note there.
+    fs::remove_dir_all(shell.path("net/node0/trust")).unwrap();
+    fails(&shell, "db backup --home net/node0 other", "the node has no blocks");
+    Shell::with_testnet("").ok("db backup --home net/node0 of-genesis");
 }
 
 /// A power cut can leave the same bytes, and may also tear the last record.
@@ -202,6 +211,36 @@ fn a_backup_takes_the_newest_blocks_although_their_slots_in_both_files_are_zeros
     file.set_len(file.metadata().unwrap().len() - 9).unwrap();
     shell.ok("db backup --home net/node0 other");
     assert!((kept + 1..top).contains(&height_of(&shell, "other").unwrap()));
+}
+
+#[test]
+fn a_backup_sees_the_blocks_without_slots_that_follow_a_damaged_one() {
+    let (shell, kept, top) = halted_chain();
+    open(&shell, BLOCKS).write_all_at(&[0xa5; 40], offset_of(&shell, kept + 2)).unwrap();
+    for file in [BLOCKS, HEADERS] {
+        open(&shell, file).write_all_at(&[0; 4096], 16 * (kept + 1)).unwrap();
+    }
+    let chain = kestrel_chain::verify_archive(&shell.path("net/node0/data/chain"), None).unwrap();
+    assert!(chain.damaged.contains(&(kept + 3)), "{chain:?}");
+    for seal in files_of_kind(&shell, "net/node0/data/state", "seal") {
+        fs::remove_file(seal).unwrap();
+    }
+    fails(&shell, BACK_UP, "restores no more than height");
+    let taken = kestrel_chain::BlockFolder::open(&shell.path("kept/blocks")).unwrap();
+    assert!(taken.block(top).is_some() && taken.block(kept + 2).is_none());
+}
+
+/// As when the newest files are gone, or an old copy shows where a disk is not mounted.
+#[test]
+fn a_backup_fails_if_the_blocks_end_far_below_the_state() {
+    let (shell, _, top) = halted_chain();
+    let old = [BLOCKS, HEADERS].map(|it| (it, fs::read(shell.path(it)).unwrap()));
+    let nodes = start_validators(&shell);
+    await_height(&shell, 0, top + 6);
+    drop(nodes);
+    old.into_iter().for_each(|(file, bytes)| shell.write(file, bytes));
+    fails(&shell, BACK_UP, &format!("its blocks end at {top}"));
+    assert_eq!(height_of(&shell, "kept"), Some(top));
 }
 
 /// Where the record of a block begins.
