@@ -185,6 +185,43 @@ fn the_mark_of_a_safety_violation_outlasts_a_missing_folder_of_blocks_but_no_wip
     }
 }
 
+#[test]
+fn the_mark_of_a_safety_violation_outlasts_its_blocks_beside_a_reset_or_an_empty_subfolder() {
+    for steps in [["lose", "voted"], ["lose", "reset"], ["reset", "lose"]] {
+        let shell = Shell::with_testnet("--copy-state");
+        let chain = shell.path(HOME).join("data/chain");
+        fs::create_dir_all(&chain).unwrap();
+        shell.write(&format!("{HOME}/data/chain/safety-violation-14-{}", "ab".repeat(32)), "");
+        assert_eq!(shell.start_node(HOME, "").wait().code(), Some(3));
+        for step in steps {
+            match step {
+                "lose" => fs::remove_dir_all(&chain).unwrap(),
+                "voted" => fs::create_dir_all(chain.join("voted")).unwrap(),
+                _ => _ = shell.ok(&format!("db reset --force --home {HOME}")),
+            }
+        }
+        let mut node = shell.start_node(HOME, "");
+        eventually(|| shell.read("net/node0.log").contains("started") || !node.is_running());
+        assert!(!node.is_running() && node.wait().code() == Some(3), "{steps:?}");
+    }
+}
+
+#[test]
+fn a_node_starts_once_the_mark_beside_its_blocks_is_deleted() {
+    let shell = Shell::with_testnet("--copy-state");
+    let nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status(HOME, |it| it["height"].as_u64() > Some(1));
+    drop(nodes);
+    let mark = format!("{HOME}/data/chain/safety-violation-1-{}", "ab".repeat(32));
+    shell.write(&mark, "");
+    assert_eq!(shell.start_node(HOME, "").wait().code(), Some(3));
+    fs::remove_file(shell.path(&mark)).unwrap();
+    shell.ok(&format!("db reset --force --home {HOME}"));
+    let mut node = shell.start_node(HOME, "");
+    eventually(|| shell.read("net/node0.log").contains("started") || !node.is_running());
+    assert!(node.is_running());
+}
+
 /// The chain's genesis has expired and its set has changed, so the node needs all that it has saved.
 fn damage_every_kind(damage: Damage) {
     let mut shell =

@@ -14,8 +14,10 @@ use kestrel_chain::durable;
 use kestrel_consensus::{MARKS_FOLDER, mark_damaged};
 
 use super::{
-    DATA_DIR, Home, HomeError, KEY_FILE, TRUST_DIR, data_folders,
-    names::{list, own_entries},
+    DATA_DIR, Home, HomeError, KEY_FILE, TRUST_DIR,
+    data::OLD_STATE,
+    data_folders,
+    names::{is_stamp, list, own_entries},
 };
 
 /// A folder is lost only if so many tries in a row fail, this far apart.
@@ -63,12 +65,25 @@ impl Home {
         Ok(())
     }
 
-    /// Their folder is gone or empty, as when its disk is not mounted. A wipe would have taken the state too.
+    /// Their folder is gone or has no data, as when its disk is not mounted. A wipe would have taken the
+    /// state too, and also one that `db reset` has set aside.
     fn has_lost_its_blocks(&self) -> bool {
-        let is_gone = own_entries(&self.chain_dir())
-            .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |it| it.is_empty());
-        let has_bytes = |it: &PathBuf| it.metadata().is_ok_and(|it| it.len() > 0);
-        is_gone && self.state_entries().is_ok_and(|all| all.iter().any(has_bytes))
+        let is_reset = |it: &PathBuf| {
+            it.file_name().is_some_and(|it| it.to_string_lossy().starts_with(OLD_STATE))
+        };
+        let has_old_state = |folder: &Path| list(folder).is_ok_and(|it| it.iter().any(is_reset));
+        let state = self.state_dir();
+        !may_have_data(&self.chain_dir())
+            && (may_have_data(&state) || has_old_state(&state) || has_old_state(&self.data))
+    }
+}
+
+/// Whether one of the node's files there has any bytes. Stamps and subfolders do not count.
+fn may_have_data(folder: &Path) -> bool {
+    let has_bytes = |it: &PathBuf| it.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+    match own_entries(folder) {
+        Ok(all) => all.iter().any(|it| !is_stamp(it) && has_bytes(it)),
+        Err(error) => error.kind() != io::ErrorKind::NotFound,
     }
 }
 

@@ -11,6 +11,8 @@ use regex::bytes::Regex;
 
 use super::Home;
 
+pub(super) const STAMP: &str = "origin-";
+
 const IN_ANY: &[&str] = &[
     r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?|inode-[0-9a-f]+)|key-[0-9a-f]{64}(\.votes)?",
     "restoring|(device-check|probe)-[0-9a-f]{16}",
@@ -43,6 +45,11 @@ impl Home {
     pub fn state_entries(&self) -> io::Result<Vec<PathBuf>> {
         own_entries(&self.state_dir())
     }
+}
+
+/// Whether `file` is one by which a node notices that its data was copied.
+pub fn is_stamp(file: &Path) -> bool {
+    file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(STAMP))
 }
 
 pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {

@@ -33,11 +33,10 @@ use kestrel_ledger::ChainId;
 use super::{
     Home, HomeError, TRUST_DIR, data,
     folders::{TRIES, TRY_AGAIN, list_if_there},
-    names::list,
+    names::{STAMP, is_stamp, list},
     owner,
 };
 
-const STAMP: &str = "origin-";
 /// The file in `data/` by which an operator says that the folder is a backup.
 pub const RESTORED_FILE: &str = "restored";
 
@@ -227,11 +226,6 @@ fn number_of(stamp: &Path) -> Option<u64> {
 
 fn stamps(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(list_if_there(folder)?.into_iter().filter(|file| is_stamp(file)).collect())
-}
-
-/// Whether `file` is one by which a node notices that its data was copied.
-pub fn is_stamp(file: &Path) -> bool {
-    file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(STAMP))
 }
 
 #[cfg(test)]
