@@ -10,7 +10,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | Lead | Basis | To try |
 |---|---|---|
-| `db backup` may succeed at a lower height if the newest files of both the blocks and the headers are gone | Read | Delete them before the next seal. Compare the top with the height of the state |
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
 
 ## Seen, and not explained
@@ -72,9 +71,3 @@ These are older. A later pass explains none of them.
 - About 600 validators behind one address may exceed its rate of datagrams.
 - A slow run of 410s may shrink a client's portions, which never grow while replies take over 2.5 s. Three long lists from nodes of `441817a2` passed a tester's time limits.
 - The TypeScript client bounds its requests only at a proxy that sends `Server`, which a browser probably cannot read across origins.
-
-## From the last attack on the operator's fixes
-
-- The mark of a violation is lost if `data/chain` keeps only an empty `voted/`, or after `db reset` with that folder missing.
-- With zeroed slots and one damaged record, a backup also skips the sound records after it, and succeeds.
-- A huge body with a wrong content type or an unknown path still gets a broken pipe.

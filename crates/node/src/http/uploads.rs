@@ -121,9 +121,6 @@ impl Bodies {
             while let Some(frame) = body.frame().await {
                 let Ok(data) = frame.map_err(Refusal::malformed)?.into_data() else { continue };
                 if bytes.len() + data.len() > limit {
-                    // Many clients read no reply until they have sent all.
-                    let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
-                    tokio::spawn(timeout(self.stall, discard));
                     let why = format!("the body is over {limit} bytes");
                     return Err(Refusal::new(ErrorCode::TooLarge, why));
                 }

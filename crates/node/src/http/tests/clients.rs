@@ -75,6 +75,44 @@ async fn a_client_that_sends_all_of_a_huge_body_first_can_read_its_refusal() {
 }
 
 #[tokio::test]
+async fn a_huge_body_that_nothing_reads_does_not_hide_its_refusal() {
+    const BYTES: usize = 32 << 20;
+    let rig = Rig::running();
+    for (request, status) in [
+        ("POST /v1/transfers", "415"),
+        ("POST /v1/accounts", "415"),
+        ("POST /v1/transfers?what=1", "400"),
+        ("POST /v1/nothing", "404"),
+        ("PUT /v1/transfers", "405"),
+    ] {
+        for connection in ["keep-alive", "close"] {
+            let mut stream = TcpStream::connect(rig.api.address()).await.unwrap();
+            let head = format!(
+                "{request} HTTP/1.1\r\nConnection: {connection}\r\nContent-Type: text/plain\r\n\
+                 Content-Length: {BYTES}\r\n\r\n"
+            );
+            stream.write_all(&[head.into_bytes(), vec![0; BYTES]].concat()).await.expect(request);
+            let mut reply = [0; 12];
+            stream.read_exact(&mut reply).await.expect(request);
+            assert_eq!(reply, format!("HTTP/1.1 {status}").as_bytes(), "{request}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_refused_body_is_not_asked_for_and_one_that_stalls_is_cut_off() {
+    let rig = Rig::starting(Limits { stall: Duration::from_millis(300), ..Limits::default() });
+    for expects in ["Expect: 100-continue\r\n", ""] {
+        let mut stream = TcpStream::connect(rig.api.address()).await.unwrap();
+        let head = format!("POST /v1/nothing HTTP/1.1\r\n{expects}Content-Length: 9999\r\n\r\n");
+        stream.write_all(head.as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        assert!(reply.starts_with("HTTP/1.1 404"), "{reply}");
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_stops_sending_is_cut_off() {
     let short = Duration::from_millis(300);
     let rig = Rig::starting(Limits { idle: short, stall: short, ..Limits::default() });
