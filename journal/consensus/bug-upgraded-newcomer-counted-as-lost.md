@@ -19,3 +19,5 @@ Another tester deleted the votes of three retired validators, gave them their su
 Counting marks would not tell a newcomer from one that has served a single epoch.
 
 `a_disk_of_format_2_whose_votes_are_gone_counts_as_lost` keeps the fork out. The expected failure is `a_newcomer_of_format_2_that_is_upgraded_before_its_first_vote_is_sound`.
+A review noted that both made the same disk, so no fix could have passed both. The second now halts a real chain at the block that adds its key. A trial rule that excused just such a disk made it stop failing, and left the first alone.
+We did not keep that rule: the disk would be the same if the newcomer had voted in views that made no block, and then lost those files.

@@ -17,4 +17,14 @@ Changing the owner only at the first signature was rejected unbuilt: the chain's
 
 We started four validators with wrong keys, gave them their own again, and rolled back to `441817a2`. All counted as lost, and the chain stood until this build ran again. With the wrong keys on `441817a2` it went on.
 That release reads no key in the data. So a disk that it takes for sound under the right key is sound for the wrong one too, which is [the fork](bug-disk-of-another-key.md), and this build cannot know which will come.
+
+**An attempt.** At a clean stop, a key that had not voted gave the disk back to its owner. We ran two of the testers' scripts, each with a rollback to `441817a2` added:
+
+| Before the rollback | This build | The attempt |
+|---|---|---|
+| The right keys are put back (`wrong_key_halts_the_chain.py`) | The chain stays halted | It goes on |
+| Retired validators keep their successors' keys (`home_under_another_key_forks.py`) | They make no block | Two final blocks at one height, and a final payment undone |
+
+Each ran once. Both leave the same data at the stop, and the fork is worse, so we dropped it. Sparing only keys of no known set would not help, since a stale disk need not know its successors.
+
 The expected failure is `a_start_with_a_wrong_key_leaves_a_disk_that_is_sound_after_a_rollback`.

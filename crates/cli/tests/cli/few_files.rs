@@ -176,6 +176,22 @@ fn a_start_that_runs_out_of_threads_says_so_wherever_that_happens() {
     }
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the node has ended")]
+fn a_validator_outlasts_a_system_that_refuses_new_threads() {
+    const NO_THREADS: &str = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <errno.h>
+        #include <unistd.h>
+        int pthread_create(void *thread, void *options, void *main, void *argument) {
+            int (*real)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+            return access("shortage", F_OK) ? real(thread, options, main, argument) : EAGAIN;
+        }"#;
+    outlasts(NO_THREADS);
+}
+
 /// A node does that only at its first seal, which is minutes away. This command writes a state the same way.
 #[test]
 fn a_file_of_the_state_gets_its_name_although_the_disk_refuses_that_at_first() {

@@ -470,24 +470,52 @@ fn a_newcomer_that_is_upgraded_before_its_first_vote_is_lost_only_without_its_lo
     assert_eq!([2, 3].map(|node| start_says_restored(&shell, node)), [false, true]);
 }
 
-/// A newcomer has that, and so has a validator whose votes are gone.
-fn format_2_with_only_a_mark_is_lost() -> bool {
-    let (shell, file) = (Shell::with_testnet("--copy-state"), "net/node3/data/identity.json");
-    stop_before_a_first_vote(&shell, 3);
-    in_homes(&shell, [3], "rm data/consensus/votes.*");
-    let identity = serde_json::json!({ "format": 2, "chain_id": shell.json(file)["chain_id"] });
-    shell.write(file, identity.to_string());
-    start_says_restored(&shell, 3)
+/// Leaves of its votes only the mark of view 0 in that `epoch`, in data of format 2, and starts it.
+fn format_2_with_only_a_mark_is_lost(shell: &Shell, node: u16, epoch: u64) -> bool {
+    let votes = "data/consensus/vote* data/consensus/marks/* trust/origin-voted-*";
+    let mark = format!("data/consensus/marks/{epoch:02x}00");
+    in_homes(shell, [node], &format!("rm -f data/*/key-* {votes} && touch {mark}"));
+    let file = format!("net/node{node}/data/identity.json");
+    let identity = serde_json::json!({ "format": 2, "chain_id": shell.json(&file)["chain_id"] });
+    shell.write(&file, identity.to_string());
+    start_says_restored(shell, node)
 }
 
 #[test]
 fn a_disk_of_format_2_whose_votes_are_gone_counts_as_lost() {
-    assert!(format_2_with_only_a_mark_is_lost());
+    let shell = Shell::with_testnet("--copy-state");
+    stop_before_a_first_vote(&shell, 3);
+    assert!(format_2_with_only_a_mark_is_lost(&shell, 3, 1));
 }
 
-/// Expected to fail: see `docs/known-issues.md`. A fix needs evidence that sets it apart from the test above.
+/// Expected to fail: see `docs/known-issues.md`. Unlike the disk above, this one ends with the block that adds its key.
 #[test]
 #[should_panic(expected = "it counts as lost")]
 fn a_newcomer_of_format_2_that_is_upgraded_before_its_first_vote_is_sound() {
-    assert!(!format_2_with_only_a_mark_is_lost(), "it counts as lost");
+    let shell = Shell::with_testnet("--copy-state --followers 1 --epoch-blocks 6");
+    let [_zero, _one, two] = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |it| it["ready"] == true);
+    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
+    // Three of five are no quorum, so the command may wait for a block that never comes.
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    let _adding =
+        shell.start(&format!("validator add new.json --home net/node0 {keys} --force"), "add");
+    let has_handover =
+        |node| shell.get(node, "/v1/handovers?from_epoch=0").1["handovers"][0].is_object();
+    crate::shell::eventually(|| has_handover(0) && has_handover(1));
+    drop(two);
+
+    let newcomer = shell.start_node("net/node4", "");
+    let last_block = |node| {
+        let blocks = shell.path(&format!("net/node{node}/data/chain"));
+        let blocks = kestrel_chain::BlockFolder::open(&blocks).unwrap();
+        blocks.header(blocks.height())
+    };
+    crate::shell::eventually(|| {
+        last_block(4).is_some_and(|it| !it.changes.is_empty() && Some(it) == last_block(0))
+            && shell.path("net/node4/data/consensus/marks").exists()
+    });
+    assert!(newcomer.stop(Signal::TERM).success());
+    let epoch = last_block(4).unwrap().epoch() + 1;
+    assert!(!format_2_with_only_a_mark_is_lost(&shell, 4, epoch), "it counts as lost");
 }
