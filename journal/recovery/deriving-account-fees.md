@@ -94,8 +94,8 @@ All but the last were only reasoned.
 The fee is due if the recipient's balance and nonce are both 0, whether or not the trie has its key. That is just what a later copy shows once the transfers are taken off, so no answer is in doubt
 and nothing is guessed. An account that was emptied has a nonce, so only those of an older genesis are affected. The price is one fee for each, which its first payer did not owe before.
 
-Execution and the roll ask the chain for the protocol of each block. The mempool and the clients reckon with the fee under either protocol. That is never too little, so nothing that they
-accept just before the switch can spoil a block after it.
+Execution and the roll ask the chain for the protocol of each block. The clients reckon with the fee under either protocol, as [the mempool once did](../mempool/bug-empty-account-needed-the-fee.md). That is never too little, so nothing that they
+sign just before the switch lacks funds after it.
 
 `from_protocol_2_on_a_roll_needs_no_older_piece_of_an_empty_account` is the example above, with 2,000 accounts. Under the old rule it was still at work when we stopped it after 150 s.
 From seed 1,000 on, half of the random storms have empty accounts beside any fee. Seeds 1,000 to 1,799 passed at their first run.

@@ -28,21 +28,20 @@ impl Accounts {
 }
 
 /// What the transfers that were chosen so far have made of their accounts.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Selection {
-    /// The newest protocol's, also before a switch, since no earlier one charges more.
-    fees: Tariff,
     changed: foldhash::HashMap<Key, Account>,
 }
 
 impl Selection {
-    pub fn new(fees: Fees) -> Self {
-        Self { fees: fees.into(), changed: Default::default() }
-    }
-
-    /// Those of `candidates` that apply, in order, after `parent` and those. So the result always executes.
+    /// Those of `candidates` that apply, in order, after `parent` and those. So the result executes under `tariff`.
     /// A transfer with an account that `parent` does not reveal is passed over.
-    pub fn select(&mut self, candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
+    pub fn select(
+        &mut self,
+        candidates: &[Transfer],
+        parent: &Fragment,
+        tariff: Tariff,
+    ) -> Vec<Transfer> {
         let Touched { keys, places } = Touched::by(candidates);
         #[cfg(feature = "hollow")]
         if let Some(hollow) = kestrel_ledger::hollow::get() {
@@ -56,7 +55,7 @@ impl Selection {
         let apply = |(transfer, [from, to]): &(&Transfer, [usize; 2])| {
             is_known[*from]
                 && is_known[*to]
-                && self.fees.apply(transfer, &mut accounts, [*from, *to]).is_ok()
+                && tariff.apply(transfer, &mut accounts, [*from, *to]).is_ok()
         };
         let (chosen, places): (_, Vec<_>) = candidates.iter().zip(places).filter(apply).unzip();
         let changed = places.into_iter().flatten().filter_map(|at| Some((keys[at], accounts[at]?)));
@@ -68,6 +67,12 @@ impl Selection {
 /// An account as transfers see it, if `state` reveals it.
 pub(crate) fn account(state: &Fragment, address: &Address) -> Option<Account> {
     read(state.get(&address.key())).map(Option::unwrap_or_default)
+}
+
+/// Whether a transfer to `address` is free of the account fee, if `state` reveals that.
+pub(crate) fn exists(state: &Fragment, address: &Address, tariff: Tariff) -> Option<bool> {
+    let found = read(state.get(&address.key()))?;
+    Some(found.is_some_and(|it| tariff.spares_empty || !it.is_empty()))
 }
 
 /// `None` if it is not revealed, and `Some(None)` if it is proven absent.
@@ -89,10 +94,10 @@ mod tests {
     use crate::testing::{pay, state};
 
     /// In two slices.
-    fn select(candidates: &[Transfer], parent: &Fragment, fees: Fees) -> Vec<Transfer> {
+    fn select(candidates: &[Transfer], parent: &Fragment, tariff: Tariff) -> Vec<Transfer> {
         let (mut selection, (a, b)) =
-            (Selection::new(fees), candidates.split_at(candidates.len() / 2));
-        [a, b].map(|slice| selection.select(slice, parent)).concat()
+            (Selection::default(), candidates.split_at(candidates.len() / 2));
+        [a, b].map(|slice| selection.select(slice, parent, tariff)).concat()
     }
 
     #[test]
@@ -100,7 +105,7 @@ mod tests {
         let parent = state([(1, 100, 2)]);
         let candidates = [(5, 1), (101, 2), (60, 2), (30, 2), (40, 3), (1, 4)]
             .map(|(amount, nonce)| pay(1, 2, amount, nonce).1);
-        assert_eq!(select(&candidates, &parent, Fees::ZERO), [candidates[2], candidates[4]]);
+        assert_eq!(select(&candidates, &parent, Fees::ZERO.into()), [candidates[2], candidates[4]]);
     }
 
     proptest! {
@@ -109,14 +114,16 @@ mod tests {
             picks in prop::collection::vec((0..12u64, 0..40u64, 0..60u64, 0..3u64), 0..80),
             revealed in 0..80usize,
             fees in (0..3u64, 0..50u64).prop_map(|(transfer, account)| Fees { transfer, account }),
+            protocol in 1..=2u32,
         ) {
             let candidates: Vec<_> =
                 picks.iter().map(|&(from, to, amount, nonce)| pay(from, to, amount, nonce).1).collect();
             let known = keys(&candidates[..revealed.min(candidates.len())]);
-            let parent = state((0..30).map(|index| (index, 100, 0)));
+            let parent = state((0..35).map(|index| (index, if index < 30 { 100 } else { 0 }, 0)));
             let parent = parent.prove(Position::ROOT, &known).unwrap();
-            let chosen = select(&candidates, &parent, fees);
-            prop_assert!(execute(parent, &chosen, fees).is_ok());
+            let tariff = fees.in_block(protocol, 1);
+            let chosen = select(&candidates, &parent, tariff);
+            prop_assert!(execute(parent, &chosen, tariff).is_ok());
         }
     }
 }

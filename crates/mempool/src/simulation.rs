@@ -185,8 +185,7 @@ fn run(case: Case) -> Figures {
             match happening {
                 Happening::Enter(entered) => {
                     (round, replan) = (entered, true);
-                    let draft =
-                        (Picking::after(Spent::by(&parent)), Selection::new(Fees::ZERO), vec![]);
+                    let draft = (Picking::after(Spent::by(&parent)), Selection::default(), vec![]);
                     match leader(round) < live {
                         true => after(0, Happening::Slice(draft.into())),
                         false => after(100, Happening::Enter(next_view(round))),
@@ -207,7 +206,7 @@ fn run(case: Case) -> Figures {
                     let (leader, (picking, selection, chosen)) = (leader(round), &mut *draft);
                     let pool = &mut nodes[leader].pool;
                     let slice = in_order(pool.take(picking, (limit - chosen.len()).min(limit / 3)));
-                    let selected = selection.select(&slice, &accounts);
+                    let selected = selection.select(&slice, &accounts, Fees::ZERO.into());
                     pool.inbox.refuse(&picking.on_selected(&slice, &selected));
                     chosen.extend(selected);
                     let left = (1000 * (halt + height)).saturating_sub(ms);

@@ -5,7 +5,7 @@ use kestrel_ledger::{Fees, Genesis, Tariff};
 use kestrel_node::home::Secret;
 use serde_json::Value;
 
-use crate::shell::{Shell, eventually};
+use crate::shell::{Running, Shell, eventually};
 
 /// Validator 3 has no state and validator 2 is down, so every block needs a vote that was
 /// computed from a witness.
@@ -99,6 +99,15 @@ fn found_in_protocol_1(shell: &Shell) {
     }
 }
 
+fn switch_to_protocol_2(shell: &Shell) {
+    let epoch = shell.validators(0)["epoch"].as_u64().unwrap() + 3;
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!(
+        "validator switch --home net/node0 --protocol 2 --epoch {epoch} {keys} --force"
+    ));
+    shell.await_status("net/node0", |status| status["protocol"] == 2);
+}
+
 #[test]
 fn an_empty_account_costs_the_fee_from_the_switch_on_for_votes_replays_and_restores() {
     let shell = Shell::new();
@@ -115,12 +124,7 @@ fn an_empty_account_costs_the_fee_from_the_switch_on_for_votes_replays_and_resto
     shell.ok(&send(&early, 1));
     assert_eq!(balance(0), "499");
 
-    let epoch = shell.validators(0)["epoch"].as_u64().unwrap() + 3;
-    let keys = "--key net/governance/0.key --key net/governance/1.key";
-    shell.ok(&format!(
-        "validator switch --home net/node0 --protocol 2 --epoch {epoch} {keys} --force"
-    ));
-    shell.await_status("net/node0", |status| status["protocol"] == 2);
+    switch_to_protocol_2(&shell);
     shell.fails(&send(&late, 450), "holds only 499");
     (0..2).for_each(|_| _ = shell.ok(&send(&late, 1)));
     assert_eq!(balance(0), "447");
@@ -133,6 +137,45 @@ fn an_empty_account_costs_the_fee_from_the_switch_on_for_votes_replays_and_resto
     shell.ok("db backup --home net/node0 kept");
     std::fs::remove_dir_all(shell.path("net/node3/data")).unwrap();
     shell.ok("db restore --home net/node3 kept");
+}
+
+/// A running chain of protocol 1, on which `poor` holds less than the account fee, and its two empty accounts.
+fn poor_beside_empty_accounts(shell: &Shell) -> ([String; 2], [Running; 4]) {
+    let [poor, early, late] = ["poor", "early", "late"].map(|it| shell.ok(&format!("keygen {it}")));
+    shell.write("accounts.csv", format!("address,balance\n{poor},2\n{early},0\n{late},0\n"));
+    found_in_protocol_1(shell);
+    let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(0));
+    ([early, late], nodes)
+}
+
+#[test]
+fn nodes_pay_an_empty_account_without_the_fee_in_hand_until_the_switch_and_then_park_that() {
+    let shell = Shell::new();
+    let ([early, late], _nodes) = poor_beside_empty_accounts(&shell);
+    let genesis: Genesis = serde_json::from_value(shell.json("net/node0/genesis.json")).unwrap();
+    let key = Secret::read(&shell.path("poor")).unwrap().account_key();
+    let (runtime, client) =
+        (tokio::runtime::Runtime::new().unwrap(), Client::new(&shell.api(0)).unwrap());
+    let pay = |to: &str, nonce, fate: &str| {
+        let transfer = key.transfer(genesis.chain_id(), to.parse().unwrap(), 1, nonce);
+        assert_eq!(runtime.block_on(client.submit(&[transfer])).unwrap().accepted, 1);
+        eventually(|| {
+            shell.get(0, &format!("/v1/transfers/{}", transfer.id())).1["status"] == fate
+        });
+    };
+    pay(&early, 0, "final");
+    switch_to_protocol_2(&shell);
+    pay(&late, 1, "parked");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "holds only 2")]
+fn until_the_switch_send_pays_an_empty_account_without_the_fee_in_hand() {
+    let shell = Shell::new();
+    let ([empty, _], _nodes) = poor_beside_empty_accounts(&shell);
+    shell.ok(&format!("send --home net/node0 --key poor --to {empty} --amount 1"));
 }
 
 #[test]

@@ -30,7 +30,7 @@ impl Mempool {
         let mut pool = self.0.pool.lock();
         pool.inbox.rewind();
         let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
-        let selection = Selection::new(self.0.genesis.fees());
+        let selection = Selection::default();
         Draft { mempool: self.clone(), serial, picking, selection, unhindered: None }
     }
 
@@ -71,7 +71,9 @@ impl Draft {
         earlier: &Fragment,
     ) -> (Vec<Transfer>, Vec<Transfer>) {
         let apart = candidates.iter().filter(|it| !self.picking.pending.touches(it));
-        let chosen = self.selection.select(&Vec::from_iter(apart.copied()), earlier);
+        // No earlier protocol charges more than the newest.
+        let newest = self.mempool.0.genesis.fees().into();
+        let chosen = self.selection.select(&Vec::from_iter(apart.copied()), earlier, newest);
         let mut rest = chosen.iter().peekable();
         candidates.retain(|it| rest.next_if_eq(&it).is_none());
         (chosen, candidates)
@@ -90,8 +92,8 @@ impl Draft {
         if plain.len() < candidates.len() {
             self.unhindered.get_or_insert_with(|| self.selection.clone());
         }
-        let chosen = self.selection.select(&plain, parent);
-        let valid = self.unhindered.as_mut().map(|it| it.select(candidates, parent));
+        let chosen = self.selection.select(&plain, parent, tariff);
+        let valid = self.unhindered.as_mut().map(|it| it.select(candidates, parent, tariff));
         let waiting = self.picking.excuse(&valid.unwrap_or_default(), &chosen);
         let refused = self.picking.on_selected(candidates, &chosen);
         if refused.len() + waiting.len() > 0
@@ -180,9 +182,7 @@ mod tests {
         assert_pays_an_empty_account(6, 7);
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "left out at height 7")]
     fn paying_an_empty_account_under_protocol_1_needs_no_fee_in_hand() {
         assert_pays_an_empty_account(1, 7);
     }

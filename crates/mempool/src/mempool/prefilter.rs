@@ -23,7 +23,7 @@ use crate::{
     Mempool, Unread,
     params::{SAMPLE, WASTE_A_BLOCK},
     pool::Origin,
-    select::{Accounts, account},
+    select::{Accounts, account, exists},
 };
 
 /// What a final block adds to the clock of the allowance, which knows no other time.
@@ -134,7 +134,8 @@ impl Mempool {
         let (height, state) =
             host.ok_or(Unread::Unavailable)?.accounts(&wanted, Some(origin)).await?;
         let known = senders.iter().filter_map(|it| Some((*it, account(&state, it)?))).collect();
-        recipients.retain(|it| account(&state, it).is_some_and(|it| it.is_empty()));
+        let tariff = self.next_tariff();
+        recipients.retain(|it| exists(&state, it, tariff) == Some(false));
         Ok(Accounts { height, known, absent: recipients, fees: self.0.genesis.fees() })
     }
 }
