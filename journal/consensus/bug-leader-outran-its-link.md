@@ -29,6 +29,16 @@ The test's model then showed that the round trip cannot be measured anew in each
 **The cost.** The first block of a burst on an idle chain is smaller, since the window has to grow from 512.
 
 **What remains.** On 3 Mbit/s five of the first 53 views still failed in the last run. We suspect the transfers that the next leader is sent, which are bounded only after a slice of its own was late.
-On 1 Mbit/s the first window alone outlasts a view. A smaller one would slow every burst on sound links. The expected failure is `no_turn_outlasts_its_view_on_a_link_of_1_mbit_s`.
+On 1 Mbit/s the first window alone outlasts a view. The expected failure is `no_turn_outlasts_its_view_on_a_link_of_1_mbit_s`. We tried smaller windows in its model:
+
+| First and least window | Turns of 19 that outlast their view on 1 Mbit/s | A burst's fifth turn on a fast link, with round trips of 330 ms |
+|---|--:|--:|
+| 512 and 256, as they are | 19 | 32,000 |
+| 512 and 128 | 1 | 32,000 |
+| 256 and 128 | 1 | 24,397 |
+| 128 and 128 | 0 | 12,516 |
+
+Only the last ends the failure, and it slows every burst on sound links, so that `a_fast_link_soon_carries_full_blocks_however_far_its_relays_are` fails.
+The second passes that file's tests, but halves what a sound link starts from after a stall. It has not run on real links, and was not kept.
 
 **The test** is `no_turn_outlasts_its_view_on_a_link_of_3_to_25_mbit_s`. The test of the old rules' figures was rewritten for the new ones, step for step.

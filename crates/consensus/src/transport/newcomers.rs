@@ -85,18 +85,6 @@ mod tests {
         assert_eq!(among(&newcomers, start + age / 2), [0; 0]);
     }
 
-    /// A known issue, which P22 demands: the first 99 are faulty, and one other has not restarted.
-    #[test]
-    #[should_panic(expected = "most who lead are faulty")]
-    fn half_of_those_who_lead_are_honest_after_two_thirds_have_restarted() {
-        let keys: Vec<_> = (0..300).map(|node| node_key(node).mesh().public_key()).collect();
-        let (start, age) = (Instant::now(), Duration::from_mins(1));
-        let mut newcomers = Newcomers::new(age);
-        newcomers.record(keys[100..].iter().cloned(), start, start);
-        let spared = newcomers.among(keys.iter().enumerate(), age, (99, age), start + age / 4);
-        assert!(300 - spared.len() >= 2 * 99, "most who lead are faulty");
-    }
-
     #[test]
     fn a_newcomer_is_spared_as_soon_as_the_others_have_settled() {
         let keys: Vec<_> = (0..4).map(|node| node_key(node).mesh().public_key()).collect();

@@ -217,6 +217,19 @@ mod tests {
         assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 4);
     }
 
+    /// A known issue, which P22 demands: the first f are faulty, and one other has not restarted.
+    #[test]
+    #[should_panic(expected = "most who lead are faulty")]
+    fn half_of_those_who_lead_are_honest_after_two_thirds_have_restarted() {
+        let roster = Roster::first_of(&Committee::new(22, 100, Hash([0; 32])));
+        let (voters, faults) = (roster.voters(), roster.set.faults());
+        let timing = Timing { block: Duration::from_secs(1) };
+        let routes = Routes::new(watch::channel(voters.iter().cloned().collect()).1, 0, timing);
+        voters.iter().skip(faults + 1).for_each(|it| routes.started(it.clone(), Instant::now()));
+        let leaders = voters.len() - routes.newcomers(&roster, timing.settling()).len();
+        assert!(leaders >= 2 * faults, "most who lead are faulty");
+    }
+
     #[test]
     fn validators_rest_while_they_fill_but_only_as_long_as_2f_others_are_complete() {
         let roster = Roster::first_of(&Committee::new(7, 100, Hash([0; 32])));

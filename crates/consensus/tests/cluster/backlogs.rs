@@ -55,16 +55,22 @@ async fn leaders_that_restart_behind_a_backlog_still_know_the_usual_load() {
     network.until("a block at the floor", |log| log.limits.contains(&(USUAL * 5 / 4))).await;
 }
 
-/// A known issue. With exactly a quorum up, no block is final that the slowest has not executed.
+/// A known issue. With exactly a quorum up, every block waits for the slowest. This one takes as long
+/// for any block, so smaller ones only carry less.
 #[tokio::test]
 #[should_panic(expected = "the slowest sets the size")]
 async fn one_slow_validator_does_not_lower_the_load_while_a_third_is_down() {
-    const LOAD: usize = 2000;
+    const LOAD: usize = 3000;
     let mut network = Network::new(4, 0, 1000);
-    (0..2).for_each(|node| network.behaviour(node).transfers.store(LOAD, SeqCst));
-    network.behaviour(2).executes_at_most.store(LOAD / 2, SeqCst);
+    network.block_time = crate::UNHURRIED;
+    let delay = network.block_time.as_millis() as u64 * 5 / 4;
+    (0..3).for_each(|node| network.behaviour(node).transfers.store(LOAD, SeqCst));
+    network.behaviour(2).execution_ms.store(delay, SeqCst);
+    // Or its own blocks would be samples that it has not delayed.
+    network.behaviour(2).passes.store(true, SeqCst);
     network.start(0..3);
-    let largest = |log: &Log| log.finals.values().map(|it| it.0.transfers().len()).max();
-    network.until("a block with transfers", |log| largest(log) > Some(0)).await;
-    assert_eq!(largest(&network.record.lock()), Some(LOAD), "the slowest sets the size");
+    network.blocks(16).await;
+    let log = network.record.lock();
+    let sizes = Vec::from_iter(log.finals.values().map(|it| it.0.transfers().len()));
+    assert!(sizes[12..].iter().all(|it| *it == LOAD), "the slowest sets the size: {sizes:?}");
 }
