@@ -35,6 +35,14 @@ Among 22 validators, the true margin was 6 or 7.
 
 Heavy loss gives what [the two nodes among 300](../recovery/showing-that-nothing-is-lost.md#the-margin-among-300) showed. The node counts too few, and is right again 4 s after the loss ends. The judge excuses only losses that the lab has caused. Before the first block, 14 validators of a quorum of 15 said -15.
 
+## The three drawn runs that broke P26
+
+`random-21`, `-24` and `-33` of the seed `6fece0bc` still draw the same faults as when they failed. With a release build of `4a41373f`, on four busy cores, all three passed, once each.
+A first run of `random-24` ended at once, since we had given it a build without liars.
+
+Their cause [was known](../recovery/showing-that-nothing-is-lost.md#old-transfers-after-a-jump): after a jump past a change of the set, a node refuses its old transfers until headers link their blocks to the new set.
+The slowest lookup that was answered took 1.7 s, where a lookup may wait 5 s. We did not force the rest of that bug on real processes, which takes a cut between the handover and the headers. Its expected failure does so in the chain's tests.
+
 ## Runs that were put down to load
 
 | Run | On two cores | Both on one core |
