@@ -108,13 +108,15 @@ impl Chain {
     }
 
     /// Notes that `change` is on its way and counts on this node. Anyone can say so, so it must have
-    /// the governors' approval, and be still to come.
-    pub fn expect_change(&self, change: &Change) {
+    /// the governors' approval, and be still to come. Returns whether that is so.
+    pub fn expect_change(&self, change: &Change) -> bool {
         let (set, genesis) = (self.validators(), self.genesis());
         let is_approved = || change.check_approved(genesis.chain_id(), set.governance(genesis));
-        if change.serial >= set.serial() && is_approved().is_ok() {
+        let is_genuine = change.serial >= set.serial() && is_approved().is_ok();
+        if is_genuine {
             *self.shared.copies.expected_change.lock() = Some((change.serial, Instant::now()));
         }
+        is_genuine
     }
 
     /// Whether such a change has been shown lately, and has not taken effect.

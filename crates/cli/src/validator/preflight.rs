@@ -35,7 +35,8 @@ impl<'a> Survey<'a> {
             let reports = census::take(chain, after.iter(), Some(change)).await?;
             let verdicts = after.iter().zip(&reports).map(async |(member, report)| {
                 let is_in_place = current.iter().any(|it| it == member);
-                let why = why_absent(member, report, is_in_place, protocol, tip).await?;
+                let why = why_absent(member, report, is_in_place, protocol, tip).await;
+                let why = why.or_else(|| objection(change, report.as_ref().ok()?, &reports))?;
                 Some(format!("{} ({why})", member.state_address))
             });
             let verdicts = join_all(verdicts).await;
@@ -156,6 +157,13 @@ pub fn is_behind(health: &Health, tip: u64) -> bool {
     health.complete && tip.saturating_sub(health.height) > OLDEST_COPY_BLOCKS
 }
 
+/// What the others hold against the node that gave `report`, if it is the newcomer of `change`.
+fn objection(change: &Change, report: &Report, all: &[Result<Report, NoReport>]) -> Option<String> {
+    change.action.newcomer().filter(|it| it.validator.mesh_key == report.key)?;
+    let mut others = all.iter().flatten().filter(|it| it.key != report.key && it.health.signing);
+    others.find_map(|it| it.objection_to(report)).map(str::to_owned)
+}
+
 /// A validator that `is_in_place` keeps its key and its addresses. Any other has yet to be connected.
 async fn why_absent(
     member: &Validator,
@@ -203,6 +211,8 @@ mod tests {
                 build,
                 health,
                 ready: None,
+                clock_ms: None,
+                reaches_newcomer: None,
                 is_standby: false,
                 standings: Vec::new(),
             });
@@ -230,6 +240,8 @@ mod tests {
                     build: Build::this().clone(),
                     health,
                     ready: None,
+                    clock_ms: None,
+                    reaches_newcomer: None,
                     is_standby: false,
                     standings: Vec::new(),
                 })

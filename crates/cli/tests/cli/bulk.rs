@@ -7,7 +7,10 @@ use kestrel_node::home::read_json;
 use serde_json::Value;
 use tokio::{runtime::Runtime, task::JoinSet};
 
-use crate::shell::Shell;
+use crate::{
+    fleet::Fleet,
+    shell::{Shell, eventually},
+};
 
 #[test]
 fn a_joiner_proves_many_balances_at_the_newest_height_or_one_that_is_kept() {
@@ -51,6 +54,34 @@ fn a_height_whose_state_is_no_longer_kept_is_refused_for_good() {
     shell.await_status("net/node0", |status| is_past(status) && status["unwritten_blocks"] == 0);
     let line = format!("balance {} --home net/node0 --height 1", "ab".repeat(32));
     shell.fails(&line, "does not keep the state at height 1");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "neither answered nor called gone")]
+fn a_height_that_no_peer_keeps_any_more_is_answered_or_called_gone() {
+    let mut fleet = Fleet::new(4, 1, "--accounts 20000 --copy-state");
+    let _ = std::fs::remove_dir_all(fleet.shell.path("net/node4/data"));
+    fleet.set(4, "fill", Some("false"));
+    fleet.start(0..5);
+    eventually(|| fleet.height(4) > 0);
+    let named = fleet.height(4);
+    let friend = fleet.shell.ok("keygen friend.key");
+    let key = "--key net/spenders/0.key --record paid.json";
+    fleet.shell.ok(&format!("send --home net/node0 {key} --to {friend} --amount 777"));
+    let paid = fleet.height(0);
+    eventually(|| fleet.height(0) > paid + 25);
+    (0..4).for_each(|node| fleet.stop(node));
+    fleet.start([0]);
+    let ask = |node| {
+        let line = format!("balance {} --no-verify --height {named}", "ab".repeat(32));
+        let output = fleet.shell.output(&format!("{line} --home net/node{node}"));
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    eventually(|| ask(0).1.contains("does not keep the state"));
+    let (is_answered, said) = ask(4);
+    let is_gone = said.contains("does not keep the state");
+    assert!(is_answered || is_gone, "neither answered nor called gone: {said}");
 }
 
 #[test]

@@ -14,6 +14,19 @@ use crate::{
     slow_disk::start_with,
 };
 
+/// Refuses the connections to one `PORT`.
+const CANNOT_DIAL: &str = r#"
+    #include <arpa/inet.h>
+    #include <errno.h>
+    #include <stdlib.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int connect(int socket, const struct sockaddr *to, socklen_t length) {
+        if (ntohs(((struct sockaddr_in *)to)->sin_port) == atoi(getenv("PORT")))
+            return errno = ECONNREFUSED, -1;
+        return syscall(SYS_connect, socket, to, length);
+    }"#;
+
 fn home(node: u16) -> String {
     format!("net/node{node}")
 }
@@ -49,17 +62,6 @@ fn removal(shell: &Shell) -> String {
 
 #[test]
 fn a_removal_is_refused_if_it_would_leave_a_quorum_with_a_broken_link() {
-    const CANNOT_DIAL: &str = r#"
-        #include <arpa/inet.h>
-        #include <errno.h>
-        #include <stdlib.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        int connect(int socket, const struct sockaddr *to, socklen_t length) {
-            if (ntohs(((struct sockaddr_in *)to)->sin_port) == atoi(getenv("PORT")))
-                return errno = ECONNREFUSED, -1;
-            return syscall(SYS_connect, socket, to, length);
-        }"#;
     let mut shell = five_validators();
     let [_asked, _leaving, fifth] = [0, 3, 4].map(|node| shell.start_node(&home(node), ""));
     let _apart = [(1, 2), (2, 1)].map(|(node, other)| {
@@ -69,7 +71,55 @@ fn a_removal_is_refused_if_it_would_leave_a_quorum_with_a_broken_link() {
     await_margin(&shell, [0, 3, 4], 1);
     shell.await_status(&home(1), |it| it["other_copies"] == 3);
     drop(fifth);
-    shell.fails(&removal(&shell), "lacks a link to another");
+    // Every try is refused. One that ends while a turn is failing finds no node in touch, and says that instead.
+    eventually(|| {
+        let output = shell.output(&removal(&shell));
+        assert_eq!(output.status.code(), Some(1));
+        String::from_utf8_lossy(&output.stderr).contains("lacks a link to another")
+    });
+}
+
+/// Three validators of four will be up, so a fifth must sign. Only two are started here.
+fn fleet_that_needs_a_newcomer() -> Fleet {
+    let mut fleet = Fleet::new(4, 1, "--accounts 300 --copy-state --epoch-blocks 5");
+    fleet.start([0, 1]);
+    fleet
+}
+
+fn assert_addition_is_refused(fleet: &Fleet, why: &str) {
+    await_margin(&fleet.shell, [0], 0);
+    eventually(|| fleet.height(4) > 1);
+    eventually(|| {
+        let output = fleet.shell.output(&fleet.addition_of(4).replace("node4", "node0"));
+        assert_eq!(output.status.code(), Some(1));
+        String::from_utf8_lossy(&output.stderr).contains(why)
+    });
+}
+
+#[test]
+fn an_addition_is_refused_if_it_needs_a_newcomer_that_a_validator_cannot_reach() {
+    let mut fleet = fleet_that_needs_a_newcomer();
+    fleet.start([4]);
+    fleet.shell.variables.push(("PORT", (fleet.shell.base_port + 3 * 4 + 1).to_string()));
+    let _apart = start_with(&mut fleet.shell, CANNOT_DIAL, &home(2), "");
+    assert_addition_is_refused(&fleet, "a validator cannot reach its ports");
+}
+
+#[test]
+fn an_addition_is_refused_if_it_needs_a_newcomer_whose_clock_is_far_off() {
+    const TWO_HOURS_AHEAD: &str = r#"
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec += 7200;
+            return result;
+        }"#;
+    let mut fleet = fleet_that_needs_a_newcomer();
+    fleet.start([2]);
+    let _ahead = start_with(&mut fleet.shell, TWO_HOURS_AHEAD, &home(4), "");
+    assert_addition_is_refused(&fleet, "its clock is an hour or more");
 }
 
 #[test]
