@@ -58,6 +58,7 @@
 - [A refused mark let the next start serve a forgery](bug-refused-mark-of-a-violation.md). If the disk refused the mark of a safety violation, the node exited, and whatever restarted it had it serve the false blocks again.
 - [`history_blocks` never deleted a replaced file of blocks](bug-replaced-files-never-pruned.md). A file of 1,024 blocks that had a bad sector stayed on the disk for ever, however short the history was.
 - [A reply that ended in junk made unwritten blocks count as held](bug-reply-that-ends-in-junk.md). The good blocks of a reply were kept in memory before its last record was checked.
+- [An empty subfolder or a reset cleared the mark of a safety violation](bug-reset-or-subfolder-took-the-mark.md). A node that had lost `data/chain` started again if an empty `voted/` was left there, or if `db reset` had set its state aside.
 - [An old balance passed for recent on the poll of a retired set](bug-retired-sets-poll.md). Validators that were cut off at their set's last block still attested that nothing came after it.
 - [Rot in an old block was never noticed](bug-rot-in-old-blocks.md). Nothing read an old block again, so a damaged one was lost with the other copy while every check passed.
 - [The runbook let the last copy of a block be removed](bug-runbook-removes-last-block.md). The runbook took a node that serves block 1 to hold the whole history, and its recipe for a new disk did not ask about history at all.

@@ -144,6 +144,7 @@
 - [Two clients at one address flooded the proxy with refused requests](bug-two-clients-at-one-address.md). Each TypeScript client sent 12 requests at a time, where the shipped nginx allows an address 16.
 - [Two clients fell into step at a balancer, and one always drew the cut-off node](bug-two-clients-fell-into-step.md). `proxies.test.ts` failed now and then, since `send` drew the cut-off node for 30 s on end.
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
+- [A huge body that no route read still got a broken pipe](bug-unread-body-broke-the-pipe.md). With a wrong content type or an unknown path, the sender of a huge body could not read its refusal.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [Reads that wait for a height held up payments](bug-waiting-reads-held-up-payments.md). At a proxy, the TypeScript client's requests now take turns by their route and the height that they wait for.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.

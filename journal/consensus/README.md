@@ -81,6 +81,7 @@
 - [A slow disk under the home slowed the chain in silence](bug-slow-home-unwarned.md). Since votes wait for their note, the home's disk matters too, and nothing timed it.
 - [A validator was slow to return to a long halt](bug-slow-return-to-a-halt.md). It fetched each missed view's certificate in a message of its own, at 16 a second from each peer.
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.
+- [With a third of the validators down, the slowest lowers the load](bug-slowest-sets-the-size.md). Blocks then shrink to what the slowest validator votes for in a block time, even if smaller blocks make it no quicker.
 - [Old votes passed beside a current home](bug-snapshot-beside-a-current-home.md). The note in `trust/` had only the number of a start, and was held only against the blocks.
 - [A snapshot from the time of a rollback goes unnoticed](bug-snapshot-during-a-rollback.md). Open, and no rule in this build can close it.
 - [A snapshot from just before a crash passed for the current disk](bug-snapshot-of-the-last-view.md). The home's note followed the votes by a block or two, named only a round, and was never synced.

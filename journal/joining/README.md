@@ -48,6 +48,7 @@
 - [Offers that brought nothing kept the sweep from a part of the state](bug-offers-starved-the-sweep.md). While the fill has had no supply for 3 s, a scan of the sweep now drops the queued offers first.
 - [One stranger could stop the fill of every follower](bug-one-stranger-stops-the-fill.md). What validators give a crowd of followers is shared among origins.
 - [An overload kept joiners out](bug-overload-kept-joiners-out.md). On a chain that was offered more than it carried, some joiners never came on duty.
+- [A height that a node holds in part is neither answered nor called `gone`](bug-partial-height-neither-answered-nor-gone.md). If no peer keeps that height any more, the node refuses with `not_yet_available` until the height leaves `retain_blocks`.
 - [Restarted leaders forgot the floor](bug-restarted-leaders-forgot-the-floor.md). After all leaders restarted beside one slow validator, they held a steady load of 2,000 transfers a second at 500 a block for a minute.
 - [A starved fill may never end](bug-starved-fill-never-ends.md). With a fifteenth of a core, a joiner fetched 1 to 3 MB in 240 s, and each jump set it back.
 - [A joiner's vote waited for peers, for paths that were on its own disk](bug-vote-waited-for-its-own-paths.md). With stalled peers, a vote waited up to 2 s for paths in sparse cells.

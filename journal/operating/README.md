@@ -18,7 +18,9 @@
 - [The recipe for a declared fork stranded followers](bug-abandoned-checkpoint-stranded-followers.md). A follower that had lost its data kept the checkpoint of an abandoned set, and took every validator for a liar.
 - [A node aborted while it ended](bug-abort-at-exit.md). A node that ended while it dialled over QUIC could die of `SIGABRT` in place of giving its exit code.
 - [A start that ran out of threads aborted](bug-abort-for-lack-of-threads.md). It ended with tokio's panic "Cannot drop a runtime", or with no message.
+- [An addition counted on a newcomer that the validators could not talk to](bug-addition-counted-an-unreachable-newcomer.md). With one of four down, `validator add` passed and the chain halted at the handover, since a firewall or a wrong clock kept the newcomer from signing.
 - [An addition left too few complete validators](bug-addition-left-too-few-copies.md). `kestrel validator add` counted the complete validators only if one was leaving.
+- [A backup succeeded far below its node's height](bug-backup-ended-below-the-state.md). If the newest blocks were gone with their headers, `db backup` took the rest for all, and exited with 0.
 - [A passing error made a backup forget that it lacked the state](bug-backup-forgot-its-retry.md). If its node was wiped while it copied the state, `db backup --follow` raised no height for up to an hour, in silence.
 - [A backup went on in an empty mount point](bug-backup-into-an-empty-mount-point.md). When its disk was unmounted, `db backup --follow` made the folder again, and raised `height-N` over no state.
 - [A backup vouched for a block that its restore refused](bug-backup-kept-a-false-certificate.md). `db backup` said `every block` of a folder with a false certificate, and never mended it.
@@ -36,6 +38,7 @@
 - [A check left a seal in a home of `385e602`](bug-check-left-a-seal.md). That build later deleted the seal's run, and this one then reported a damaged file on a sound disk.
 - [A chain that halted at a change of the set could not be restarted with a checkpoint](bug-checkpoint-at-a-handover.md). A checkpoint could name a set that had signed nothing, and a node that was given it never voted.
 - [`validator remove` counted validators that were cut off](bug-cut-off-validators-counted.md). A removal passed its check and halted the chain.
+- [One damaged record hid all later blocks without slots](bug-damaged-record-hid-later-blocks.md). If the newest slots were zeros and one of those records was damaged, `db backup` ended below it, and succeeded.
 - [One damaged byte in a small file ended every start](bug-damaged-small-files.md). A flipped bit in `identity.json` or in a node's own checkpoint ended every start, and the error advised removing the data.
 - [The documents contradicted each other](bug-documents-contradicted-each-other.md). A review of the manual listed 31 places where two statements could not both be true, and this is how each was settled.
 - [`safe-to-stop` passed on an earlier release's validator while a change waited](bug-earlier-validator-stopped-before-a-change.md). In a half upgraded network, the gate passed although a key's rotation was final, and the chain halted at the handover.
@@ -77,6 +80,7 @@
 - [Quotas gave no warning](bug-quotas-gave-no-warning.md). Under a quota of its user or group, a node ran out of room with no warning, and its downloads were not rationed.
 - [The recipe for a lost home named a file that a backup may lack](bug-recipe-named-a-missing-checkpoint.md). On a chain with its first set and no trusting period, a backup has no `checkpoint.json`, so the recipe's `init` failed.
 - [One refused file ended a node](bug-refused-file-ended-a-node.md). If the disk gave an error of input or output for a new file of the state or the votes, the node exited.
+- [A thread that the system refuses ends a node](bug-refused-thread-ends-a-node.md). A running node exits with 1, and names the limit, if it cannot start a thread.
 - [`validator remove` passed beside a broken link](bug-removal-beside-a-broken-link.md). With two validators unable to reach each other, the command could remove one that their quorum needed.
 - [A removal counted on a validator that had leave to stop](bug-removal-counted-a-leaver.md). With one of seven down, one operator passed `safe-to-stop` and another `validator remove`, and the chain halted at the handover.
 - [The recipes that renamed `data/` could delete the live data](bug-renaming-data-deleted-it.md). With a mount point or a link in `data/`, "Replace a disk" and "Restore a backup" ended by deleting the files that the node used.

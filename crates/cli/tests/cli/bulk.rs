@@ -66,6 +66,7 @@ fn a_height_that_no_peer_keeps_any_more_is_answered_or_called_gone() {
     fleet.start(0..5);
     eventually(|| fleet.height(4) > 0);
     let named = fleet.height(4);
+    eventually(|| fleet.height(4) > named + 8);
     let friend = fleet.shell.ok("keygen friend.key");
     let key = "--key net/spenders/0.key --record paid.json";
     fleet.shell.ok(&format!("send --home net/node0 {key} --to {friend} --amount 777"));
@@ -74,7 +75,7 @@ fn a_height_that_no_peer_keeps_any_more_is_answered_or_called_gone() {
     (0..4).for_each(|node| fleet.stop(node));
     fleet.start([0]);
     let ask = |node| {
-        let line = format!("balance {} --no-verify --height {named}", "ab".repeat(32));
+        let line = format!("balance {friend} --no-verify --height {named}");
         let output = fleet.shell.output(&format!("{line} --home net/node{node}"));
         (output.status.success(), String::from_utf8(output.stderr).unwrap())
     };
