@@ -1,9 +1,12 @@
-"""After `--abandon-above`, honest nodes of this build still answer from the abandoned history. By
-default a standby has missed the abandonment. Other cases: --two two followers have, at different
-heights, and one catches up from the other --validator a validator that was taken for lost comes
-back with its disk --equal one follower has, and the new chain reaches its height --innocent one
-follower has, and another, which has left the history as the runbook says, is asked --control in
-any case: all nodes leave the abandoned history first
+"""After `--abandon-above`, honest nodes answer from the abandoned history, or spread it.
+
+By default a standby has missed the abandonment. Other cases:
+
+    --two        two followers have, at different heights, and one catches up from the other
+    --validator  a validator that was taken for lost comes back with its disk
+    --equal      one follower has, and the new chain reaches its height
+    --innocent   one follower has, and another, which has left the history, is asked
+    --control    in any case: all nodes leave the abandoned history first
 """
 
 import sys
@@ -80,6 +83,8 @@ def test():
             return wrong
         time.sleep(0.002)
     say("exit codes:", [it.process.poll() for it in net.nodes], asked.brief())
+    if any(it.process.poll() == 3 for it in restored):
+        return "restored validators have exited with 3"
     if CASE == "innocent" and not asked.status().get("ready"):
         return "the follower that left the history was drawn back into it"
 

@@ -14,6 +14,6 @@ Otherwise the node refuses queries and warns. The tester's script then showed no
 **The cost.** A follower that alone has the certificate of the newest block refuses until a validator has it too. No message changes.
 
 **What remains.** A liar, or a follower on an earlier build, can still show a client an abandoned height until the new chain passes it. The same check in the client would not help, since that node
-can have the validators attest to its own height. They would have to sign their true tips, which changes the poll. One lying validator can also keep such a follower current, and [a second tester found honest cases](bug-member-current-on-abandoned-blocks.md).
+can have the validators attest to its own height. They would have to sign their true tips, which changes the poll. One lying validator can also keep such a follower current, and a second tester found honest cases, for which [the check was widened](bug-member-current-on-abandoned-blocks.md).
 
 **The tests** are `a_follower_is_not_current_on_blocks_that_the_validators_have_abandoned`, and `a_quorum_that_has_gone_back_does_not_vouch_for_an_abandoned_height`, which is expected to fail.

@@ -14,6 +14,9 @@ pub const LEASE: Duration = Duration::from_millis(3500);
 pub const VOTE_GRACE: Duration = Duration::from_secs(1);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
+/// How far the tip may be above all that polls have shown validators to have. No more blocks are due during
+/// a lease and the grace before it, so a higher tip may be of an abandoned history, and waits for the next poll.
+const MAX_LEAD: u64 = 10;
 /// How long after a lease has ended the state may still be at its height, while a later lease runs.
 const STATE_LAG: Duration = Duration::from_secs(1);
 
@@ -32,6 +35,8 @@ pub struct Freshness {
     pending: Vec<(u64, Instant)>,
     /// The highest verified header.
     known: u64,
+    /// The highest block that a poll has shown another validator to have.
+    confirmed: u64,
 }
 
 impl Freshness {
@@ -40,14 +45,16 @@ impl Freshness {
         Self { tip, known: tip, ..Self::default() }
     }
 
-    /// Whether a lease is running, and no far newer header is known.
+    /// Whether a lease is running, no far newer header is known, and the tip is not far ahead of the polls.
     pub fn is_current(&self, now: Instant) -> bool {
         self.was_current_within(Duration::ZERO, now)
     }
 
     /// Whether it is current, or its lease ran out less than `grace` ago.
     pub fn was_current_within(&self, grace: Duration, now: Instant) -> bool {
-        self.until().is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
+        self.until().is_some_and(|until| now < until + grace)
+            && self.known <= self.tip + MAX_LAG
+            && self.tip <= self.confirmed + MAX_LEAD
     }
 
     /// The height of the highest verified header.
@@ -62,9 +69,17 @@ impl Freshness {
         recent.map(|(height, _)| *height).min().unwrap_or(self.tip)
     }
 
-    /// The tip, if no voter of that block can have attested to a lower height in a poll that was `asked` then.
-    pub fn settled_tip(&self, asked: Instant) -> Option<u64> {
-        self.moved.is_none_or(|at| at + 2 * VOTE_GRACE <= asked).then_some(self.tip)
+    /// The tip, if another validator must have reached it for a poll that is `asked` now to count. If none has,
+    /// that block may be abandoned. A current node is excused while the block's voters may still attest to less.
+    pub fn tip_to_confirm(&self, asked: Instant) -> Option<u64> {
+        let is_new = self.moved.is_some_and(|at| asked < at + 2 * VOTE_GRACE);
+        let is_excused = self.tip == 0 || (is_new && self.is_current(asked));
+        (!is_excused).then_some(self.tip)
+    }
+
+    /// A poll has shown that another validator has reached `height`.
+    pub fn confirm(&mut self, height: u64) {
+        self.confirmed = self.confirmed.max(height.min(self.known));
     }
 
     /// A header at this height has been verified. Its block may not be here.
@@ -116,11 +131,27 @@ mod tests {
     }
 
     #[test]
-    fn a_tip_is_settled_at_a_start_and_otherwise_only_after_its_voters_grace() {
+    fn a_tip_is_to_be_confirmed_unless_it_is_new_and_the_node_is_current() {
         let (mut freshness, now) = (Freshness::new(5), Instant::now());
-        assert_eq!(freshness.settled_tip(now), Some(5));
+        assert_eq!(freshness.tip_to_confirm(now), Some(5));
         freshness.advanced(6, now);
-        assert_eq!([1, 2].map(|it| freshness.settled_tip(now + it * VOTE_GRACE)), [None, Some(6)]);
+        assert_eq!(freshness.tip_to_confirm(now), Some(6));
+        freshness.attested(6, now, now);
+        let to_confirm = [1, 2].map(|it| freshness.tip_to_confirm(now + it * VOTE_GRACE));
+        assert_eq!(to_confirm, [None, Some(6)]);
+    }
+
+    #[test]
+    fn a_lease_does_not_cover_a_tip_that_is_far_ahead_of_the_polls() {
+        let (mut freshness, now) = (Freshness::new(5), Instant::now());
+        freshness.confirm(u64::MAX);
+        freshness.attested(5, now, now);
+        for (tip, is_current) in [(5 + MAX_LEAD, true), (6 + MAX_LEAD, false)] {
+            freshness.advanced(tip, now);
+            assert_eq!(freshness.is_current(now), is_current);
+        }
+        freshness.confirm(6);
+        assert!(freshness.is_current(now));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Asks the members of a set for their attestation, one call each.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc};
 
 use commonware_cryptography::ed25519::Signature;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -45,11 +45,11 @@ impl Answer {
 
 /// Asks until enough have answered. `None` if too few did, at whatever height. The `tally` is then
 /// no evidence, and has the provisional attestations too, so that it can tell why. Those who have `brought` an
-/// answer are not asked.
+/// answer are not asked. A member attests to at least `after`, even if its own height is lower.
 pub(super) async fn ask_members(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
-    nonce: Nonce,
+    (nonce, after): (Nonce, u64),
     brought: &BTreeMap<MeshKey, Answer>,
     tally: &mut Tally,
 ) -> Option<Answers> {
@@ -58,7 +58,7 @@ pub(super) async fn ask_members(
     let ask = async |index| match brought.get(&set.get(index)?.mesh_key) {
         _ if Some(index) == me => Some(own_answer(shared, index, nonce)),
         Some(answer) => Some(answer.clone()),
-        None => ask_member(shared, set, index, nonce).await,
+        None => ask_member(shared, set, index, (nonce, after)).await,
     };
     let mut calls: FuturesUnordered<_> = (0..set.len()).map(ask).collect();
     let (mut attestations, mut with_provisional) = (Vec::new(), tally.clone());
@@ -99,25 +99,14 @@ pub(super) fn own_answer(shared: &Shared, signer: usize, nonce: Nonce) -> Answer
     Answer { signed, is_provisional: to_sign != nonce }
 }
 
-/// The tip of a follower, if some member of each quorum must have reached it in a poll that was `asked` then.
-/// If none has, that block was abandoned, or more disks were lost than may be.
-pub(super) fn tip_to_confirm(shared: &Shared, set: &ValidatorSet, asked: Instant) -> Option<u64> {
-    let tip = shared.freshness.borrow().settled_tip(asked)?;
-    let is_of_set = tip >= shared.genesis.epochs().first(set.first_epoch()).max(1);
-    (is_of_set && set.index_of(&shared.key.mesh_key()).is_none()).then_some(tip)
-}
-
 /// One validator's attestation. The head and the handovers that come with it are taken if they hold.
 async fn ask_member(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
     index: usize,
-    nonce: Nonce,
+    (nonce, after): (Nonce, u64),
 ) -> Option<Answer> {
     let peer = address(set.get(index)?)?;
-    // A validator attests to at least this height, even if its own is lower.
-    let to_confirm = tip_to_confirm(shared, set, kestrel_work::clock::now());
-    let after = to_confirm.map_or_else(|| shared.height(), |tip| tip - 1);
     let reply =
         HeadReply::decode(ask(shared, &peer, after, Want::Attestation(nonce)).await?).ok()?;
     let (height, signature) = (reply.height().max(after), reply.signature.clone()?);
