@@ -13,11 +13,13 @@ A missed node can still hand its blocks to others, and so halt restored validato
 | A wiped follower beside a stale one | The same answers | A lease covered any later tip | It covers ten blocks above what polls have confirmed |
 | One follower | One false answer as the new chain reached its height, in one run of two | A relay passes on only heights | At its start and after a refusal, a node compares the relay's head with its own if the heights are equal |
 
-Reading the code gave a sixth case: the check skipped a tip that is the handover to the newest set. That exception is gone.
+Another tester (a model) showed a sixth case: the check skipped a tip that is the handover to the newest set, so a lone follower that had stopped there gave false balances. That exception is gone.
 
 **Voting is as before.** A member that alone has the newest certificate cannot tell that from an abandonment, and the chain may need it. So a poll that fails only this check still lets it vote.
 
 **What failed.** With the first four fixes, the wiped follower still gave one false answer in one run of two, as the new chain reached the height to which it had been drawn. That led to the fifth.
+
+The check also disarmed the tests' liar, whose old head was now too low: with a poll's quorum cut to f + 1, its victims still refused. It now confirms a validator's tip, and they are fooled again.
 
 **A wrong guess.** Attestations that name a block were thought to end all cases. The restored validators exit over a head that they have fetched, whatever the polls say.
 
