@@ -199,6 +199,17 @@ def balancer(port, nodes):
     return f"http://127.0.0.1:{port}"
 
 
+def by_path(port, nodes):
+    """haproxy with `balance uri`, and no health checks."""
+    lines = ["global", "maxconn 500", "listen pool", f"bind 127.0.0.1:{port}", "mode http"]
+    lines += ["balance uri", *(f"timeout {it} 60s" for it in ("connect", "client", "server"))]
+    lines += [f"server s{at} {it.host}:{it.port}" for at, it in enumerate(nodes)]
+    (WORK / f"haproxy{port}").write_text("\n".join(lines) + "\n")
+    subprocess.Popen(["/usr/sbin/haproxy", "-db", "-f", WORK / f"haproxy{port}"])
+    time.sleep(1)
+    return f"http://127.0.0.1:{port}"
+
+
 GOVERNORS = ["--key", "net/governance/0.key", "--key", "net/governance/1.key"]
 
 

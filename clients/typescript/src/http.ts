@@ -4,6 +4,7 @@ import { join } from "./bytes.js";
 import { ApiError, check, given, InputError, printable, VerificationError } from "./errors.js";
 import { Gate } from "./gate.js";
 import { Portion } from "./portion.js";
+import { respelling } from "./spelling.js";
 
 /** The most addresses, and the most transfers, in one request. */
 export const MAX_ADDRESSES = 10_000;
@@ -60,7 +61,7 @@ export class Http {
     // An `@` that is left ends a login with a slash, whose parts were taken for a host and a path.
     if (!/^https?:[^?#@]*$/.test(this.url))
       throw new InputError(`${shown} is not the URL of an API`);
-    this.#fetch = reconnecting(login === ":" ? send : withLogin(send, login));
+    this.#fetch = reconnecting(respelling(login === ":" ? send : withLogin(send, login)));
   }
 
   /** With a body, this is a POST. */

@@ -7,6 +7,7 @@ import { ApiError, check } from "./errors.js";
 import { decodeHeader } from "./header.js";
 import { type Http, insist, POOL_MS, POOL_TRIES, sleep } from "./http.js";
 import type { Nodes } from "./nodes.js";
+import { spell } from "./spelling.js";
 
 /**
  * After so long, a node that shows a linked header is believed if it agrees about the wanted block, and no
@@ -61,11 +62,11 @@ export class Lineage {
         // Another node behind the same URL may have the abandoned headers.
         const deadline = performance.now() + POOL_MS;
         for (
-          let [tries, zeros] = [0, 0];
+          let tries = 0;
           this.#descendants.get(wanted.digest) !== head.digest;
           tries++
         ) {
-          const headers = await insist(() => page(node, top.height, bottom, signal, zeros++));
+          const headers = await insist(() => page(node, top.height, bottom, signal));
           // Another call may have taken the same page.
           if (this.#parents.has(top.digest) || this.#descend(top, bottom, headers)) return false;
           const goesOn = tries < POOL_TRIES && performance.now() < deadline;
@@ -97,15 +98,15 @@ function keep(links: Map<Hex, Hex>, from: Hex, to: Hex): void {
     for (const oldest of [...links.keys()].slice(0, KEPT_LINKS / 2)) links.delete(oldest);
 }
 
-/** With `zeros` before the height, since a balancer may choose its node by the path. */
+/** With the `nth` spelling of the height, since a balancer may choose its node by the path. */
 export async function page(
   node: Http,
   top: number,
   bottom: number,
   signal: AbortSignal,
-  zeros = 0,
+  nth = 0,
 ): Promise<Hex[]> {
-  const path = `/v1/headers/${"0".repeat(zeros)}${top}?down_to=${bottom}`;
+  const path = `/v1/headers/${spell(top, nth)}?down_to=${bottom}`;
   return (await node.json<{ headers: Hex[] }>(path, signal)).headers;
 }
 
@@ -126,8 +127,8 @@ function wordOfAll(nodes: Nodes, linked: Named, wanted: Named): Promise<boolean 
 /** What one URL says of the wanted block, if it has the linked one. It throws if a request is refused. */
 async function wordOf(node: Http, linked: Named, wanted: Named): Promise<boolean | undefined> {
   const { signal } = new AbortController();
-  const has = async ({ height, digest }: Named, zeros = 0) => {
-    const [first] = await page(node, height, height, signal, zeros);
+  const has = async ({ height, digest }: Named, nth = 0) => {
+    const [first] = await page(node, height, height, signal, nth);
     return decodeHeader(first!).digest === digest;
   };
   // A node whose chain ends below the wanted block is not the one that has the linked one.

@@ -12,8 +12,11 @@ import type { Verifier } from "./verifier.js";
 
 /** No chain is restored in so short a time. */
 const FRESH_MS = 5000;
-/** Each URL is asked for all these, since a balancer may choose its node by the path. */
-const ANYONE = ["00", "01", "02", "03"].map((it) => it.repeat(32));
+/**
+ * Each URL is asked for all these, since a balancer may choose its node by the path. They differ in the
+ * last digit alone, so that haproxy's hashes of them are in a row.
+ */
+const ANYONE = [..."0123"].map((it) => it.padStart(64, "0"));
 const PROOF_MS = 10_000;
 /** For so long a current block is used, or the lack of one is put up with. */
 const KEPT_MS = 60_000;

@@ -32,6 +32,7 @@ use crate::{
         REFUSALS_A_CONNECTION,
     },
     portion::Portions,
+    spelling::{Spellings, spell},
 };
 
 /// A connection to one node's API. Clones share their sockets.
@@ -51,6 +52,7 @@ pub struct Client {
     was_held: Arc<AtomicBool>,
     /// What was last refused for now.
     refused: Arc<Mutex<Option<Url>>>,
+    spellings: Arc<Spellings>,
     pub(crate) portions: Arc<Portions>,
 }
 
@@ -103,6 +105,7 @@ impl Client {
             refusals: Arc::default(),
             was_held: Arc::default(),
             refused: Arc::default(),
+            spellings: Arc::default(),
             portions: Arc::default(),
         })
     }
@@ -239,14 +242,14 @@ impl Client {
         self.headers_by_path(top, bottom, 0).await
     }
 
-    /// The same with `zeros` before the height, since a balancer may choose its node by the path.
+    /// The same with the `nth` spelling of the height, since a balancer may choose its node by the path.
     pub(crate) async fn headers_by_path(
         &self,
         top: u64,
         bottom: u64,
-        zeros: usize,
+        nth: usize,
     ) -> Result<Vec<kestrel_ledger::Header>, Error> {
-        let path = format!("/v1/headers/{}{top}?down_to={bottom}", "0".repeat(zeros));
+        let path = format!("/v1/headers/{}?down_to={bottom}", spell(top, nth));
         let (portion, count) = (&self.portions.headers, crate::Headers::page(top, bottom).count());
         let ask = || portion.measure(count, self.timeout, self.json(self.get(&path)));
         let crate::Headers { headers } = self.past_pruned(ask).await?;
@@ -361,13 +364,17 @@ impl Client {
         if closes {
             request = request.header(CONNECTION, "close");
         }
-        let (began, response) = (Instant::now(), request.send().await?);
+        let (http, request) = request.build_split();
+        let mut request = request?;
+        let url = request.url().clone();
+        self.spellings.vary(request.url_mut());
+        let (began, response) = (Instant::now(), http.execute(request).await?);
         let status = response.status().as_u16();
         let is_held = status >= 502 && !closes && began.elapsed() >= HELD_REFUSAL;
         let was_held = self.was_held.swap(is_held, Relaxed);
         if status >= 502 {
-            *self.refused.lock() = Some(response.url().clone());
-        } else if status < 300 && self.refused.lock().take_if(|it| it == response.url()).is_some() {
+            *self.refused.lock() = Some(url);
+        } else if status < 300 && self.refused.lock().take_if(|it| *it == url).is_some() {
             // It was only asked too early.
             self.refusals.store(0, Relaxed);
         }

@@ -32,6 +32,7 @@ mod nodes;
 mod params;
 mod payment;
 mod portion;
+mod spelling;
 mod types;
 mod verify;
 mod verifying;

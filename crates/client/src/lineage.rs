@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -125,10 +125,9 @@ impl Walk<'_> {
         }
         let bottom = top.saturating_sub(self.count).max(height) + 1;
         // Another node behind the same URL may have the abandoned headers.
-        let (mut repeats, tries) = (self.node.repeats(), AtomicUsize::new(0));
-        let ask = || self.node.headers_by_path(top, bottom, tries.fetch_add(1, Relaxed));
+        let mut repeats = self.node.repeats();
         let mut headers = loop {
-            let headers = insist(ask).await?;
+            let headers = insist(|| self.node.headers(top, bottom)).await?;
             if headers.first().is_some_and(|it| it.digest() == digest) || repeats.next().is_none() {
                 break headers.into_iter();
             }
@@ -166,9 +165,9 @@ impl Walk<'_> {
     }
 
     /// `None` from a node whose chain ends below the wanted block. That is not the one which showed the head.
-    async fn word(&self, zeros: usize) -> Result<Option<bool>, Error> {
+    async fn word(&self, nth: usize) -> Result<Option<bool>, Error> {
         let (height, digest) = self.wanted;
-        match self.node.headers_by_path(height, height, zeros).await {
+        match self.node.headers_by_path(height, height, nth).await {
             Err(Error::Api(ApiError { searched: Some(_), .. })) => Ok(None),
             headers => Ok(Some(headers?.iter().any(|header| header.digest() == digest))),
         }

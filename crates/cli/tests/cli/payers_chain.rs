@@ -15,7 +15,10 @@ use kestrel_trie::{Hash, Leaf};
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
 
-use crate::{proxy::Proxy, shell::Shell};
+use crate::{
+    proxy::{Proxy, plain},
+    shell::Shell,
+};
 
 pub const FUNDS: u64 = 1_000_000;
 
@@ -164,12 +167,6 @@ impl Chain {
     }
 }
 
-/// Without zeros before a header's height.
-fn plain(path: &str) -> String {
-    let rest = path.strip_prefix("/v1/headers/");
-    rest.map_or(path.into(), |it| format!("/v1/headers/{}", it.trim_start_matches('0')))
-}
-
 /// A shell with the account's key in `my.key`, whose commands ask that node.
 pub struct Wallet {
     pub shell: Shell,
@@ -196,7 +193,7 @@ impl Wallet {
         }));
         chain.lock().step();
         let served = chain.clone();
-        let node = Proxy::answering(move |path, body| served.lock().answer(&plain(path), body));
+        let node = Proxy::answering(move |path, body| served.lock().answer(path, body));
         shell.write("genesis.json", json!(founded.genesis()).to_string());
         shell.variables.push(("KESTREL_GENESIS", "genesis.json".into()));
         shell.variables.push(("KESTREL_API", node.url.clone()));
@@ -215,13 +212,13 @@ impl Wallet {
         self.node_by_exact_path(move |path, body| first(&plain(path), body))
     }
 
-    /// The same, but `first` sees any zeros before a height.
+    /// The same, but `first` sees how a height is spelt.
     pub fn node_by_exact_path(
         &self,
         first: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
     ) -> Proxy {
         let chain = self.chain.clone();
-        Proxy::answering(move |path, body| {
+        Proxy::by_exact_path(move |path, body| {
             first(path, body).or_else(|| chain.lock().answer(&plain(path), body))
         })
     }

@@ -37,6 +37,15 @@ fn listen() -> (Runtime, TcpListener, u16) {
     (runtime, listener, port)
 }
 
+/// Without a sign or zeros before a height.
+pub fn plain(path: &str) -> String {
+    let without = |route| {
+        let rest = path.strip_prefix(route)?.trim_start_matches(['+', '0']);
+        rest.starts_with(|it: char| it.is_ascii_digit()).then(|| format!("{route}{rest}"))
+    };
+    ["/v1/blocks/", "/v1/headers/"].into_iter().find_map(without).unwrap_or(path.into())
+}
+
 impl Proxy {
     /// Serves `node` at `https://localhost`. Also returns its certificate's new authority, in PEM.
     pub fn https(node: &str) -> (Self, String) {
@@ -76,6 +85,13 @@ impl Proxy {
     pub fn answering(
         answer: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
     ) -> Self {
+        Self::by_exact_path(move |path, body| answer(&plain(path), body))
+    }
+
+    /// The same, but `answer` sees how a height is spelt.
+    pub fn by_exact_path(
+        answer: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
+    ) -> Self {
         let (runtime, listener, port) = listen();
         let reply = async move |uri: Uri, body: Bytes| {
             let body = answer(&uri.to_string(), &body).ok_or(StatusCode::NOT_FOUND)?;
@@ -97,7 +113,9 @@ impl Proxy {
         let (node, has_left) = (node.to_owned(), Arc::new(AtomicBool::new(false)));
         let reply = async move |uri: Uri, headers: HeaderMap| {
             let closes = headers.get("connection").is_some_and(|it| it == "close");
-            if let (false, Some(answer)) = (has_left.fetch_or(closes, SeqCst), first(uri.path())) {
+            if let (false, Some(answer)) =
+                (has_left.fetch_or(closes, SeqCst), first(&plain(uri.path())))
+            {
                 let Ok(refusal) = serde_json::from_str::<ApiError>(answer) else {
                     return (StatusCode::OK, answer.into());
                 };
@@ -118,7 +136,7 @@ impl Proxy {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let node = node.to_owned();
         let pass_on = async move |method: Method, uri: Uri, body: Bytes| {
-            let is_target = uri.path().contains(route);
+            let is_target = plain(uri.path()).contains(route);
             if is_target && method == Method::POST {
                 return (StatusCode::ACCEPTED, lie(Vec::new()));
             }

@@ -11,7 +11,10 @@ use kestrel_client::{
 use kestrel_ledger::Address;
 use serde_json::{Value, json};
 
-use crate::{payers_chain::Wallet, proxy::Proxy};
+use crate::{
+    payers_chain::Wallet,
+    proxy::{Proxy, plain},
+};
 
 const FRIEND: Address = Address([7; 32]);
 
@@ -102,6 +105,73 @@ fn a_balancer_that_goes_by_the_path_does_not_give_every_question_to_the_old_node
     });
     wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
     assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+/// The node that haproxy's `balance uri` picks of two.
+fn haproxy(path: &str) -> u32 {
+    let path = path.bytes().take_while(|it| *it != b'?');
+    path.fold(0_u32, |hash, it| hash.wrapping_mul(65_599).wrapping_add(it.into())) % 2
+}
+
+#[test]
+fn haproxy_before_two_nodes_does_not_give_every_question_to_the_old_one() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send("--once invoice"));
+    let header = wallet.chain().answer("/v1/headers/2?down_to=2", &[]);
+    replace_the_payment(&wallet);
+    (0..20).for_each(|_| wallet.chain().step());
+    let pool = wallet.node_by_exact_path(move |path, _| {
+        let is_word = plain(path).contains("/headers/2?");
+        if path.contains("/headers/") && !is_word {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        header.clone().filter(|_| is_word && haproxy(path) == haproxy("/v1/headers/2"))
+    });
+    wallet.shell.ok(&send(&format!("--once invoice --api {}", pool.url)));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
+}
+
+#[test]
+fn a_watch_gets_past_a_node_to_which_haproxy_gives_the_path_of_its_block() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send(""));
+    let abandoned = wallet.chain().answer("/v1/blocks/2", &[]);
+    replace_the_payment(&wallet);
+    let [early, gone] = [ErrorCode::NotYetAvailable, ErrorCode::Gone]
+        .map(|it| serde_json::to_vec(&ApiError::new(it, "it is not here")).ok());
+    for (bad, block) in
+        [0, 1].into_iter().flat_map(|it| [&abandoned, &early, &gone].map(|x| (it, x)))
+    {
+        let (block, early) = (block.clone(), early.clone());
+        let absent = of_a_stranger(wallet.chain().fresh_answer());
+        let pool = wallet.node_by_exact_path(move |path, _| {
+            if haproxy(path) == bad {
+                return if path.contains("/blocks/") { block.clone() } else { early.clone() };
+            }
+            let newest = json!({"headers": absent["proof"]["headers"]});
+            let reply = path.contains("/accounts/").then_some(&absent);
+            let reply = reply.or(plain(path).contains("/headers/3").then_some(&newest));
+            reply.map(|it| it.to_string().into())
+        });
+        let client =
+            VerifyingClient::new(Client::new(&pool.url).unwrap(), wallet.founded.genesis());
+        let mut watch = client.watch([FRIEND], 2);
+        let given = tokio::runtime::Runtime::new().unwrap().block_on(watch.next()).unwrap();
+        assert_eq!(given.transfers[0].amount, 11);
+    }
+}
+
+/// A known issue: only a height can be spelt in many ways.
+#[test]
+#[should_panic(expected = "cut off")]
+fn a_payment_gets_past_a_node_to_which_haproxy_gives_the_path_of_its_account() {
+    let wallet = Wallet::new();
+    let bad = haproxy(&format!("/v1/accounts/{}", wallet.key.address().to_hex()));
+    let refusal = serde_json::to_vec(&ApiError::not_yet("cut off")).ok();
+    let pool = wallet.node_by_exact_path(move |path, _| {
+        refusal.clone().filter(|_| path.contains("/accounts/") && haproxy(path) == bad)
+    });
+    wallet.shell.ok(&send(&format!("--api {}", pool.url)));
 }
 
 #[test]

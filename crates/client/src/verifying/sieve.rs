@@ -17,7 +17,8 @@ use crate::{
 
 /// No chain is restored in so short a time.
 const FRESH_MS: u64 = 5000;
-/// Each URL is asked for so many accounts, since a balancer may choose its node by the path.
+/// Each URL is asked for so many accounts, since a balancer may choose its node by the path. They differ
+/// in the last digit alone, so that haproxy's hashes of them are in a row.
 const PATHS: u8 = 4;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
@@ -86,7 +87,11 @@ impl VerifyingClient {
 
     /// The first answer of about now. It may be lower than an abandoned block that was read.
     async fn current_head(&self) -> Result<Verified, Error> {
-        let ask = |node, path| self.clone().current_head_from(node, Address([path; 32])).boxed();
+        let ask = |node, path| {
+            let mut anyone = Address([0; 32]);
+            anyone.0[31] = path;
+            self.clone().current_head_from(node, anyone).boxed()
+        };
         let mut asked = Vec::new();
         for node in self.nodes.all() {
             asked.extend((0..PATHS).map(|path| ask(node, path)));

@@ -98,8 +98,10 @@ async fn a_refusal_of_a_coming_header_says_where_the_chain_ends() {
     assert_eq!((refusal.retryable, refusal.searched), (true, Some(vec![(0..=1).into()])));
     // Clients vary the path so.
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    let url = format!("{}/v1/headers/{:032}", rig.client.url(), 1);
-    assert_eq!(http.get(url).send().await.unwrap().status(), 200);
+    let paths = ["headers/+1", "blocks/+01", "blocks/+01/raw", &format!("headers/{:032}", 1)];
+    for url in paths.map(|it| format!("{}/v1/{it}", rig.client.url())) {
+        assert_eq!(http.get(&url).send().await.unwrap().status(), 200, "{url}");
+    }
 }
 
 #[tokio::test]
