@@ -61,11 +61,7 @@ export class Lineage {
       const step = nodes.askAny(signal(), async (node, signal) => {
         // Another node behind the same URL may have the abandoned headers.
         const deadline = performance.now() + POOL_MS;
-        for (
-          let tries = 0;
-          this.#descendants.get(wanted.digest) !== head.digest;
-          tries++
-        ) {
+        for (let tries = 0; this.#descendants.get(wanted.digest) !== head.digest; tries++) {
           const headers = await insist(() => page(node, top.height, bottom, signal));
           // Another call may have taken the same page.
           if (this.#parents.has(top.digest) || this.#descend(top, bottom, headers)) return false;

@@ -85,6 +85,8 @@ export class Settlement {
   readonly #abandoned = new Set<Hex>();
   /** Whether a node is seen to keep such blocks. A search then checks each block, and not just its last. */
   #hasTwoHistories = false;
+  /** Whether one of the transfers is shown to have been signed at an abandoned height. */
+  #isSignedAbove = false;
   #sought?: Promise<void>;
   #proofMs = LONGEST_PROOF_MS;
 
@@ -138,7 +140,7 @@ export class Settlement {
     const first = this.#outcomes.length;
     for (let transfer; (transfer = this.#transfers[this.#outcomes.length]);) {
       const found = byNonce.get(transfer.nonce);
-      const isPossible = this.#outcomes.length === first || height > (savedHeight(transfer) ?? 0);
+      const isPossible = this.#outcomes.length === first || height > (this.#saved(transfer) ?? 0);
       if (!found || !isPossible) return;
       this.#outcomes.push(this.#outcome(transfer, found, height));
     }
@@ -157,21 +159,37 @@ export class Settlement {
 
   /** The block itself, if it uses the transfer's nonce. Throws if that is a forgery. */
   #ifUses(transfer: Transfer, block: Block): Block | undefined {
-    const found = block.transfers.find(
-      (it) => it.from === this.#from && it.nonce === transfer.nonce,
-    );
-    return found && this.#outcome(transfer, found, block.header.height) && block;
+    return this.#outcomeIn(transfer, block) && block;
+  }
+
+  #outcomeIn(transfer: Transfer, { header, transfers }: Block): Outcome | undefined {
+    const found = transfers.find((it) => it.from === this.#from && it.nonce === transfer.nonce);
+    return found && this.#outcome(transfer, found, header.height);
   }
 
   /** The newest height at which the transfer's nonce is known to have been unused. */
   #unusedAt(transfer: Transfer): number | undefined {
-    // To lower the saved height would let a retired set sign a receipt at one of its own heights.
-    // A new one counts only up to its signers' handover, which may be learnt at any time.
-    const heights = this.#sightings
-      .filter(({ nonce }) => nonce <= transfer.nonce)
-      .map(({ height, set }) => Math.min(height, this.#trust.lastHeightOf(set)))
-      .concat(savedHeight(transfer) ?? []);
+    const heights = this.#seenUnused(transfer).concat(this.#saved(transfer) ?? []);
     return heights.length > 0 ? Math.max(...heights) : undefined;
+  }
+
+  /** Each counts only up to its signers' handover, which may be learnt at any time. */
+  #seenUnused(transfer: Transfer): number[] {
+    return this.#sightings
+      .filter(({ nonce }) => nonce <= transfer.nonce)
+      .map(({ height, set }) => Math.min(height, this.#trust.lastHeightOf(set)));
+  }
+
+  #saved(transfer: Transfer): number | undefined {
+    return this.#isSignedAbove && this.#isPassed(transfer) ? 0 : savedHeight(transfer);
+  }
+
+  /**
+   * Whether the head is above the transfer's saved height. Keys that can sign such a block can put the
+   * transfer there too. Until then, a retired set could sign a receipt at one of its own heights.
+   */
+  #isPassed(transfer: Transfer): boolean {
+    return this.#hasReached((savedHeight(transfer) ?? Infinity) + 1);
   }
 
   #sender(node: Http, signal: AbortSignal, minHeight = 0) {
@@ -334,6 +352,8 @@ export class Settlement {
     const isUnusedAt = (it: Sighting) =>
       it.nonce <= transfer.nonce && it.height >= fate.height && it.set === this.#trust.firstHeight;
     if (this.#sightings.some(isUnusedAt)) return unknown();
+    // That height may have been abandoned, which only a search shows.
+    if (this.#isPassed(transfer) && fate.height <= this.#saved(transfer)!) return "unknown";
     // A retired set could still sign a false block for one of its own heights.
     check(fate.height > (this.#unusedAt(transfer) ?? 0), complaint);
     // An abandoned block may be above the chain's end, and no answer is taken from below one that was read.
@@ -396,9 +416,37 @@ export class Settlement {
       throw gap;
     }
     if (!gap && !checksEach && last && !(await this.#stands(last))) return undefined;
-    if (!gap) throw new InputError("the payment's nonce was used at or before its `unusedAt`");
+    if (!gap) return this.#searchDownwards(transfer, last);
     this.#missingBelow = this.#sightings[0]!.nonce;
     throw gap;
+  }
+
+  /** Goes on below the saved height, which the chain may have abandoned. The search above ended at `last`. */
+  async #searchDownwards(transfer: Transfer, last?: Block): Promise<Block> {
+    const firstIn = (block?: Block) => block?.transfers.find((it) => it.from === this.#from)?.nonce;
+    const floor = Math.max(0, ...this.#seenUnused(transfer));
+    let [lowest, due] = [firstIn(last) ?? this.#sightings[0]!.nonce, ""];
+    for (let height = this.#saved(transfer) ?? 0; height > floor && this.#isPassed(transfer);) {
+      const block = await this.#read(height, false).catch((error) => {
+        this.#missingBelow = lowest;
+        throw error;
+      });
+      if (!(due ? due === block.header.digest : await this.#stands(block))) {
+        this.#abandoned.add(block.header.digest);
+        continue;
+      }
+      const outcome = this.#outcomeIn(transfer, block);
+      if (outcome && this.#isPassed(transfer)) {
+        // The head's history may be the one that was abandoned. That could hold a rival here, but not
+        // the transfer, and makes no new blocks.
+        if (outcome.status !== "paid" && !isOfAboutNow(this.#verifier.head!)) break;
+        this.#isSignedAbove = true;
+        return block;
+      }
+      [height, due, lowest] = [height - 1, block.header.parent, firstIn(block) ?? lowest];
+      if (firstIn(block) !== undefined && lowest < transfer.nonce) break;
+    }
+    throw new InputError("the payment's nonce was used at or before its `unusedAt`");
   }
 
   /** With `isHasty`, each node is asked only once. */

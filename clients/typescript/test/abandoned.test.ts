@@ -13,7 +13,7 @@ const pay = (amount: bigint, by = key) =>
   by.sign(genesis.chain_id, { to: hash(), amount, nonce: 0n });
 const [own, rival, strangers] = [pay(10n), pay(11n), pay(1n, AccountKey.generate())];
 
-/** Zeros before a height are moved behind a `#`. */
+/** A sign and zeros before a height are moved behind a `#`. */
 type Node = (url: string) => Promise<Response>;
 
 function refusal(searched?: object[]): Response {
@@ -32,7 +32,7 @@ function node(transfer: Transfer, height: number, newest: number, ageMs = 0): No
       return refusal(url.includes("/headers/") ? [{ from: 0, to: newest }] : undefined);
     if (url.includes("/raw"))
       return new Response(
-        rawOf(chain(url) as BlockAnswer, held[Number(url.split("/")[5]) - 1]!).slice(),
+        rawOf(chain(url) as BlockAnswer, held[parseInt(url.split("/")[5]!) - 1]!).slice(),
       );
     return Response.json(chain(url) ?? { status: transfer === own ? "final" : "dropped", height });
   };
@@ -54,6 +54,17 @@ function balancer(often: Node, seldom: Node): Node {
   };
 }
 
+/** The node that haproxy's `balance uri` picks of two. */
+function placeOf(url: string): number {
+  const { pathname, hash: spelling } = new URL(url);
+  const path = pathname.replace(/(blocks|headers)\//, `$&${spelling.slice(1)}`);
+  return Buffer.from(path).reduce((sum, it) => (Math.imul(sum, 65_599) + it) >>> 0, 0) % 2;
+}
+
+function haproxy(bad: Node, place: number, good: Node): Node {
+  return (url) => (placeOf(url) === place ? bad : good)(url);
+}
+
 /** A client turns to any quicker one. */
 function lazy(quick: Node): Node {
   return (url) => sleep(300).then(() => quick(url));
@@ -72,7 +83,7 @@ function clientOf(...nodes: Node[]) {
   const url = nodes.map((_, at) => `http://${at}.test`);
   const fetch = (to: unknown) =>
     nodes[url.findIndex((it) => `${to}`.startsWith(it))]!(
-      `${to}`.replace(/headers\/(0+)(.*)/, "headers/$2#$1"),
+      `${to}`.replace(/(blocks|headers)\/([+0]+)(.*)/, "$1/$3#$2"),
     );
   return new Client({ url, genesis, fetch });
 }
@@ -166,7 +177,7 @@ timed("a watch gives no abandoned block beside a node that is current", async ()
 timed("a watch of old blocks takes one word for a whole page", async () => {
   const [good, asked] = [node(own, 1010, 3000, 10_000), new Set<number>()];
   const noted: Node = (url) => {
-    if (url.includes("#")) asked.add(Number(url.match(/headers\/(\d+)/)![1]));
+    if (/headers.*#/.test(url)) asked.add(Number(url.match(/headers\/(\d+)/)![1]));
     return slow(good)(url);
   };
   assert.deepEqual(await watched(clientOf(cutOff(rival, 1009, 1012), noted), 1008, 6), [10n]);
@@ -179,7 +190,7 @@ timed("a watch is misled by no balancer that gives its first paths to the old no
   const pool: Node = (url) => {
     const isOld = url.includes("/blocks/")
       ? blocks++ === 0
-      : /accounts\/00|headers[^#]*$/.test(url);
+      : /accounts\/0{64}|headers[^#]*$/.test(url);
     return (isOld ? old : good)(url);
   };
   assert.deepEqual(await watched(clientOf(pool), 2, 1), [11n]);
@@ -215,13 +226,69 @@ timed("a block is read though the request after each lookup goes to a node that 
   assert.equal((await send(pool)).height, 3);
 });
 
-// A known issue: that bound also keeps retired keys from making up a receipt.
-timed(
-  "expected to fail: a payment that was signed at an abandoned height is settled below it",
-  () =>
-    assert.rejects(clientOf(node(own, 3, 9)).send({ ...own, unusedAt: 5 }), {
-      message: /not in the block that the node named/,
-    }),
+timed("a watch gets past a node to which haproxy gives the path of its block", async () => {
+  const gone: Node = async () => Response.json({ code: "gone", retryable: false }, { status: 410 });
+  for (const bad of [cutOff(own, 2, 4), cutOff(own, 1, 1), gone])
+    for (const place of [0, 1])
+      assert.deepEqual(await watched(clientOf(haproxy(bad, place, node(rival, 2, 9))), 2, 3), [
+        11n,
+      ]);
+});
+
+timed("haproxy before two nodes does not give every question to the old one", () => {
+  const [old, good] = [cutOff(own, 20, 22), slow(node(rival, 21, 400))];
+  const words = haproxy(old, placeOf("http://0.test/v1/headers/20"), good);
+  const pool: Node = (url) =>
+    (/transfers\/|blocks\/20$/.test(url) ? old : url.includes("/headers/20?") ? words : good)(url);
+  return assert.rejects(clientOf(pool).send({ ...own, unusedAt: 19 }), { name: "ConflictError" });
+});
+
+timed("a payment that was signed at an abandoned height is settled below it", async () => {
+  const sendTo = (...nodes: Node[]) => clientOf(...nodes).send({ ...own, unusedAt: 5 });
+  for (const height of [1, 3, 5])
+    assert.equal((await sendTo(node(own, height, 9, 600_000))).height, height);
+  await assert.rejects(sendTo(node(rival, 3, 9)), { name: "ConflictError", height: 3 });
+  const [old, good] = [cutOff(rival, 4, 5), node(own, 3, 9)];
+  for (const nodes of [[old, lazy(good)], [balancer(old, good)]])
+    assert.equal((await sendTo(...nodes)).height, 3);
+});
+
+timed("many such payments are settled, as far as their blocks are kept", async () => {
+  const payments = [0n, 1n, 2n, 3n].map((nonce) => ({
+    ...key.sign(genesis.chain_id, { to: hash(), amount: 1n, nonce }),
+    unusedAt: 6,
+  }));
+  const [first, second, third, fourth] = payments;
+  const held = [first!, second!, strangers, third!, strangers, strangers, fourth!];
+  const start = { set: new Trust(genesis).checkpoint.set, signers: 3, height: 1 };
+  const chain = forgeChain(genesis, own.from, held, start);
+  for (const [oldest, heights] of [
+    [1, [1, 2, 4, 7]],
+    [3, ["open", "open", 4, 7]],
+  ] as const) {
+    const pruned: Node = async (url) =>
+      Number(url.match(/blocks\/(\d+)/)?.[1]) < oldest
+        ? Response.json({ code: "gone", retryable: false }, { status: 410 })
+        : Response.json(chain(url) ?? { status: "dropped" });
+    const outcomes = await clientOf(pruned).sendAll(payments);
+    assert.deepEqual(
+      outcomes.map((it) => (it.status === "paid" ? it.height : it.status)),
+      heights,
+    );
+  }
+});
+
+timed("no rival below that height is taken from a history that has ended", () =>
+  assert.rejects(clientOf(node(rival, 3, 9, 600_000)).send({ ...own, unusedAt: 5 }), {
+    mayBePaid: true,
+  }),
+);
+
+// A known issue: that bound also keeps retired keys from making up a receipt at one of their own heights.
+timed("expected to fail: such a payment is settled before the chain has passed that height", () =>
+  assert.rejects(clientOf(node(own, 3, 5)).send({ ...own, unusedAt: 5 }), {
+    message: /not in the block that the node named/,
+  }),
 );
 
 // A known issue: old blocks must be readable without a current one.

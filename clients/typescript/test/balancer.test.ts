@@ -7,9 +7,10 @@ import type { AddressInfo, Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { hash, join, list, text, uint } from "../src/bytes.js";
 import { Http } from "../src/http.js";
-import { AccountKey, Client, Trust } from "../src/index.js";
+import { AccountKey, Trust } from "../src/index.js";
 import { encodeGovernance } from "../src/validators.js";
 import { certify, forge, forgeChain, forgeGenesis } from "./forge.js";
+import { Client } from "./plain.js";
 
 const [genesis, to] = [forgeGenesis(86_400), hash(text("customer"))];
 const byFounders = { set: new Trust(genesis).checkpoint.set, signers: 4 };

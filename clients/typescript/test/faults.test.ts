@@ -7,9 +7,10 @@ import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { hash, text } from "../src/bytes.js";
 import { type Downloads, Http } from "../src/http.js";
-import { AccountKey, Client, type Transfer, Trust } from "../src/index.js";
+import { AccountKey, type Transfer, Trust } from "../src/index.js";
 import { verifyPoll } from "../src/poll.js";
 import { attest, forge, forgeBlock, forgeChain, forgeGenesis } from "./forge.js";
+import { Client } from "./plain.js";
 
 const genesis = forgeGenesis(86_400);
 const signed = { set: new Trust(genesis).checkpoint.set, signers: 4 };

@@ -6,12 +6,13 @@ import { Ancestors, PAGE } from "../src/ancestors.js";
 import { fromHex, hash, join, list, text, toHex, uint } from "../src/bytes.js";
 import { ApiError } from "../src/errors.js";
 import { decodeHeader } from "../src/header.js";
-import { AccountKey, Client, encodeTransfer, isAnyones, Trust } from "../src/index.js";
+import { AccountKey, encodeTransfer, isAnyones, Trust } from "../src/index.js";
 import { type BlockAnswer, verifyAccount, verifyBlock } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
 import { lookUp } from "../src/trie.js";
 import { encodeGovernance } from "../src/validators.js";
 import { attest, certify, forge, forgeBlock, forgeChain, forgeGenesis, rawOf } from "./forge.js";
+import { Client } from "./plain.js";
 
 const DAY_MS = 86_400_000;
 const genesis = forgeGenesis(DAY_MS / 1000);

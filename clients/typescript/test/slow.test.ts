@@ -4,11 +4,12 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { fromHex, hash, join, list, text, uint } from "../src/bytes.js";
 import { sleep } from "../src/http.js";
-import { AccountKey, Client, type Transfer, Trust } from "../src/index.js";
+import { AccountKey, type Transfer, Trust } from "../src/index.js";
 import { encodeTransfer } from "../src/transfer.js";
 import { encodeGovernance } from "../src/validators.js";
 import { timed } from "./clock.js";
 import { certify, forge, forgeBlock, forgeGenesis } from "./forge.js";
+import { Client } from "./plain.js";
 
 const customer = hash(text("customer"));
 /** The state that `forge` gives the customer. */

@@ -124,7 +124,7 @@ impl Payer {
             };
             match self.client.send_in_steps(&payments, depth, tell).await {
                 Ok(()) => break failure.map_or(Ok(()), |it| Err(it.into())),
-                // They were signed at a height that the chain has abandoned.
+                // They were signed at an abandoned height, and the client has not dared to look below it.
                 Err(Error::InvalidPayment(InvalidPayment::UnusedAt))
                     if open.iter().any(|it| it.unused_at > 0) =>
                 {

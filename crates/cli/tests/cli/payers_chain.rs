@@ -108,6 +108,14 @@ impl Chain {
         answer
     }
 
+    /// Dates the newest block now. No other must be made after it.
+    pub fn end_now(&mut self) {
+        let (Tip { block, set, certificate, .. }, _, chain) = self.blocks.last_mut().unwrap();
+        let header = Header { timestamp: unix_ms(), ..block.header().clone() };
+        *certificate = chain.certify(&header, set, 0..3);
+        *block = Block::seal(header, block.transfers().into()).into();
+    }
+
     fn account(&self) -> Option<Value> {
         let (Tip { block, certificate, .. }, account, _) = self.blocks.last()?;
         let leaf = self.leaf(*account);

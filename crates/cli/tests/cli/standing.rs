@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use kestrel_client::{
-    ApiError, Client, Error, ErrorCode, Nodes, Payment, Receipt, VerifyingClient,
+    ApiError, Client, Error, ErrorCode, Nodes, Payment, Receipt, Sent, VerifyingClient,
 };
 use kestrel_ledger::Address;
 use serde_json::{Value, json};
@@ -295,6 +295,50 @@ fn by_the_library(wallet: &Wallet, nodes: &[&Proxy]) -> Result<Receipt, Error> {
     let mut client = VerifyingClient::new(nodes, wallet.founded.genesis());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(runtime.spawn(async move { client.send(&payment).await })).unwrap()
+}
+
+/// What the library makes of three payments that were signed at the abandoned height 6. Blocks 3 to 5 use
+/// their nonces, for a rival at `lost`, and the chain ends at `newest`.
+fn signed_at_an_abandoned_height(lost: Option<u64>, newest: u64, is_current: bool) -> Vec<String> {
+    let wallet = Wallet::new();
+    let pay = |amount, nonce| {
+        wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, amount, nonce)
+    };
+    wallet.chain().step();
+    (0..3).for_each(|it| wallet.chain().include(&[pay(10 + u64::from(lost == Some(it)), it)]));
+    (5..newest).for_each(|_| wallet.chain().step());
+    if is_current {
+        wallet.chain().end_now();
+    }
+    wallet.chain().refuses = Box::new(move |it| it.contains(&format!("min_height={}", newest + 1)));
+    let mut client =
+        VerifyingClient::new(Client::new(&wallet.node.url).unwrap(), wallet.founded.genesis());
+    let payments = [0, 1, 2].map(|it| Payment { transfer: pay(10, it), unused_at: 6 });
+    let sent = tokio::runtime::Runtime::new().unwrap().block_on(client.send_all(&payments));
+    let word = |sent| match sent {
+        Sent::Paid(Receipt { height, .. }) => format!("paid {height}"),
+        Sent::Never { height, .. } => format!("never {height}"),
+        Sent::Open(_) => "open".into(),
+    };
+    sent.unwrap().into_iter().map(word).collect()
+}
+
+#[test]
+fn the_library_settles_payments_below_the_abandoned_height_at_which_they_were_signed() {
+    assert_eq!(signed_at_an_abandoned_height(Some(1), 7, false), ["paid 3", "never 4", "paid 5"]);
+    assert_eq!(signed_at_an_abandoned_height(Some(0), 7, true), ["never 3", "paid 4", "paid 5"]);
+}
+
+#[test]
+fn the_library_takes_no_rival_below_that_height_from_a_history_that_has_ended() {
+    assert_eq!(signed_at_an_abandoned_height(Some(0), 7, false)[0], "open");
+}
+
+/// A known issue: that bound also keeps retired keys from making up a receipt at one of their own heights.
+#[test]
+#[should_panic(expected = r#"["open", "open", "open"]"#)]
+fn the_library_settles_such_payments_before_the_chain_has_passed_that_height() {
+    assert_eq!(signed_at_an_abandoned_height(None, 6, true), ["paid 3", "paid 4", "paid 5"]);
 }
 
 #[test]

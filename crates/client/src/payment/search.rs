@@ -50,6 +50,48 @@ impl VerifyingClient {
         self.share_trust();
         found
     }
+
+    /// Reads these blocks downwards until one has used the nonce, and finds only one that `lineage` has.
+    pub(super) async fn search_downwards(
+        &mut self,
+        lineage: &Lineage,
+        transfer: Transfer,
+        heights: RangeInclusive<u64>,
+    ) -> Found {
+        let (mut client, mut lowest, mut due) = (self.clone(), None, None);
+        let search = async {
+            let (bottom, mut height) = heights.into_inner();
+            while height >= bottom {
+                let block = client.linked_block(height).await?;
+                let stands = match due {
+                    Some(digest) => digest == block.digest(),
+                    None => lineage.has((height, block.digest()), client.retry_timeout).await?,
+                };
+                if !stands {
+                    client.rule_out(block.digest());
+                    continue;
+                }
+                (height, due) = (height - 1, Some(block.header().parent));
+                let Some(first) = nonces(&block, transfer).next() else { continue };
+                lowest = Some(block);
+                if first <= transfer.nonce {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        let gap = search.await.err();
+        self.share_trust();
+        Found { block: lowest, gap }
+    }
+}
+
+impl Found {
+    /// The transfer in the block that has the nonce of `own`.
+    pub fn with_nonce_of(&self, own: Transfer) -> Option<&Transfer> {
+        let transfers = self.block.as_ref()?.transfers();
+        transfers.iter().find(|it| (it.from, it.nonce) == (own.from, own.nonce))
+    }
 }
 
 struct Search<'a> {
