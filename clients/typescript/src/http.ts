@@ -3,6 +3,7 @@
 import { join } from "./bytes.js";
 import { ApiError, check, given, InputError, printable, VerificationError } from "./errors.js";
 import { Gate } from "./gate.js";
+import { pastHung } from "./hung.js";
 import { Portion } from "./portion.js";
 import { respelling } from "./spelling.js";
 
@@ -61,7 +62,7 @@ export class Http {
     // An `@` that is left ends a login with a slash, whose parts were taken for a host and a path.
     if (!/^https?:[^?#@]*$/.test(this.url))
       throw new InputError(`${shown} is not the URL of an API`);
-    this.#fetch = reconnecting(respelling(login === ":" ? send : withLogin(send, login)));
+    this.#fetch = reconnecting(pastHung(respelling(login === ":" ? send : withLogin(send, login))));
   }
 
   /** With a body, this is a POST. */

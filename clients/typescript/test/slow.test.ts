@@ -232,24 +232,33 @@ timed("reads that wait for many coming heights hold up no other at a proxy", asy
   await waiting;
 });
 
-// A known issue.
-timed(
-  "expected to fail: calls get on though a proxy gives every third request to a node that hangs",
-  () => {
-    let asked = 0;
-    const fetch = async (_: unknown, request?: RequestInit) => {
-      await sleep(++asked % 3 ? 50 : 60_000, request!.signal!);
-      request!.signal!.throwIfAborted();
-      const answer = { ...held, height: 0, proof: { path: held.proof.path, headers: [] } };
-      return Response.json(answer, { headers: { server: "nginx" } });
-    };
-    const client = new Client({ url: "http://a", genesis, fetch });
-    const calls = Array.from({ length: 150 }, () => client.account(customer));
-    return Promise.allSettled(calls).then(() =>
-      assert.rejects(Promise.all(calls), { code: "timeout" }),
-    );
-  },
-);
+/** Makes 150 calls through a proxy at which the nth request takes `delay`. Gives the requests in all, and the most at once. */
+async function throughProxy(delay: (nth: number) => number) {
+  let [asked, open, most] = [0, 0, 0];
+  const fetch = async (_: unknown, request?: RequestInit) => {
+    most = Math.max(most, ++open);
+    await sleep(delay(++asked), request!.signal!);
+    open--;
+    request!.signal!.throwIfAborted();
+    const answer = { ...held, height: 0, proof: { path: held.proof.path, headers: [] } };
+    return Response.json(answer, { headers: { server: "nginx" } });
+  };
+  const client = new Client({ url: "http://a", genesis, fetch });
+  await Promise.all(Array.from({ length: 150 }, () => client.account(customer)));
+  return { asked, most };
+}
+
+timed("calls get on though a proxy gives every third request to a node that hangs", async () => {
+  assert.equal((await throughProxy((nth) => (nth % 3 ? 50 : 60_000))).most, 12);
+});
+
+timed("no request is repeated beside a node that only holds some", async () => {
+  assert.equal((await throughProxy((nth) => (nth % 50 === 1 ? 2000 : 50))).asked, 150);
+});
+
+timed("slow requests are still answered after one has hung", async () => {
+  await throughProxy((nth) => (nth === 1 ? 60_000 : nth % 2 ? 50 : 1000));
+});
 
 timed("a connection to a node that is cut off is given up after three requests", async () => {
   let [refused, isLeft] = [0, false];
