@@ -6,7 +6,7 @@
 
 **Cause, by reading and by the test below.** Calls that begin together reach their 10 s together. Each that was ended freed a place for the next in line, which dialled and was ended at once.
 
-**A wrong guess.** We first blamed only [the repeats of slow requests](bug-paused-node-behind-a-balancer.md), and undid those. The three failures came after that.
+**A wrong guess.** We first blamed only [the repeats of slow requests](bug-paused-node-behind-a-balancer.md), and undid those for a time. The three failures came after that.
 
 **Cost.** At a proxy, a place is idle for 0.5 s after each such request.
 

@@ -17,3 +17,17 @@ and is killed just after `final at`. The first caller's `--resume ID` succeeded,
 **Cost.** One more write of the record, only while two payments share an id. A caller that is killed twice at just those steps must pass the ticket. The record has a new, optional field.
 
 **Test.** `two_equal_payments_that_are_resumed_by_id_are_each_made_once` was the expected failure. Its callers now pass their tickets when the error asks for that.
+
+## The id alone cannot do
+
+A caller that keeps only the id still ends at "pass the ticket". No answer of `--resume` can mend that, since a print and a write to the record are two steps, and these two runs leave the same files:
+
+| | The first command was killed | The second, which is paid, was killed | Who asks by the id | The right answer |
+|---|---|---|---|---|
+| A | just after it printed the id | just after `final at` | the first caller | not paid |
+| B | just before it printed the id | just before `final at` | the second caller | paid |
+
+We built both answers, and ran `two_equal_payments_whose_callers_keep_only_the_id_are_each_made_once` on each. With "paid", two callers had receipts for one payment.
+With "not paid" to the first who asks and "paid" to the next, two callers paid three times. One more write only moves the gap.
+
+What is left is never to share an id. That takes the transfer to the sender, with its fee, or a `transfer` line that is no id, which would break programs that look it up. So the test stays an expected failure.

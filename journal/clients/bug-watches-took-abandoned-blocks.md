@@ -12,7 +12,7 @@
 
 **What another tester (a model) found.** A TypeScript client that kept a head from the minute before the abandonment refused the true blocks for good. It now refuses a block only by a head that is newer than the read.
 Behind `balance uri`, the fixed paths of the head and of a step could all go to the follower. Four accounts are now asked for, and each repeat of a step has [another path](bug-balancer-by-path-gave-one-word.md).
-If the block's own path goes to the follower, the watch then waits for good, as it did in the tester's script.
+So has [each repeat of a request for a block](bug-watch-stuck-behind-a-balancer-by-path.md).
 
 **What stays open.** Old blocks must be readable on a halted chain and beside liars, so the certificate still counts unless the proof comes. That is so if no node is current within 3 s, this clock is wrong by 30 s,
 the headers take over 10 s, or the chain has yet to reach the block. A watch that has given one block of the new history takes none of the old. So stop every node that has the abandoned history.

@@ -27,6 +27,8 @@ import { isOfAboutNow, type Verifier } from "./verifier.js";
 const POLL_MS = 200;
 /** A URL that names a wrong block more often in a row is a liar. */
 const MISNAMED_TRIES = 8;
+/** After so many offers of a transfer in vain, one URL gets it so many times in a row. */
+const [LOST_OFFERS, OFFERS_IN_A_ROW] = [4, 8];
 /** The most transfers that a node holds for one sender. */
 const WINDOW = 16_384;
 const ADVICE =
@@ -267,13 +269,19 @@ export class Settlement {
   async #follow(transfer: Transfer, signal: AbortSignal) {
     const ask = <T>(question: (node: Http) => Promise<T>) => this.#nodes.ask(signal, question);
     const sender = (node: Http) => this.#sender(node, signal);
-    let [turnBegan, hasAskedAll] = [performance.now(), false];
+    let [turnBegan, hasAskedAll, offers] = [performance.now(), false, 0];
+    const offer = async (node: Http) => {
+      await this.#submit(node, signal);
+      // A balancer that takes turns may have given each of the last ones to a node that is cut off.
+      if (++offers % LOST_OFFERS === 0)
+        for (let copy = 0; copy < OFFERS_IN_A_ROW; copy++) await submit(node, [transfer], signal);
+    };
     for (let known = false; ; await sleep(POLL_MS, signal)) {
       if (performance.now() - turnBegan > TURN_MS) {
         [turnBegan, hasAskedAll] = [performance.now(), false];
         this.#nodes.passOver();
       }
-      if (!known) await ask((node) => this.#submit(node, signal));
+      if (!known) await ask(offer);
       const fate = await ask(async (node) => {
         // With no height to search from, only a node can find it. Another may, also behind this URL.
         const deadline = performance.now() + POOL_MS;

@@ -5,7 +5,7 @@
 
 import { type Named, PAGE } from "./ancestors.js";
 import { decodeHeader, type Header } from "./header.js";
-import { insist, sleep } from "./http.js";
+import { type Http, insist, sleep } from "./http.js";
 import { LONGEST_PROOF_MS, page } from "./lineage.js";
 import { type Nodes, TURN_MS } from "./nodes.js";
 import type { Verifier } from "./verifier.js";
@@ -13,21 +13,27 @@ import type { Verifier } from "./verifier.js";
 /** No chain is restored in so short a time. */
 const FRESH_MS = 5000;
 /**
- * Each URL is asked for all these, since a balancer may choose its node by the path. They differ in the
- * last digit alone, so that haproxy's hashes of them are in a row.
+ * Each URL is asked for so many accounts at once, since a balancer may choose its node by the path. They
+ * differ in the last digit alone, so that haproxy's hashes of them are in a row.
  */
-const ANYONE = [..."0123"].map((it) => it.padStart(64, "0"));
+const PATHS = 4;
 const PROOF_MS = 10_000;
 /** For so long a current block is used, or the lack of one is put up with. */
 const KEPT_MS = 60_000;
 
-/** With the last blocks of pages from which the head is known to descend, by height. */
-type Current = { sought: number; head: Header | undefined; tops: Map<number, Named> };
+type Current = {
+  sought: number;
+  /** When the chain was last seen to have the head. */
+  seen: number;
+  head: Header | undefined;
+  /** The last blocks of pages from which the head is known to descend, by height. */
+  tops: Map<number, Named>;
+};
 
 export class Sieve {
   readonly #nodes: Nodes;
   readonly #verifier: Verifier;
-  #current: Current = { sought: -Infinity, head: undefined, tops: new Map() };
+  #current: Current = { sought: -Infinity, seen: -Infinity, head: undefined, tops: new Map() };
 
   constructor(nodes: Nodes, verifier: Verifier) {
     [this.#nodes, this.#verifier] = [nodes, verifier];
@@ -36,20 +42,23 @@ export class Sieve {
   /** Also true if the signal has cut the check short. */
   async refuses(header: Header, signal: AbortSignal): Promise<boolean> {
     const before = this.#current;
-    const isKept = performance.now() - before.sought < KEPT_MS;
-    if (!isKept || (this.#current.head?.height ?? Infinity) < header.height) {
+    const isKept =
+      performance.now() - before.sought < KEPT_MS &&
+      (before.head?.height ?? Infinity) >= header.height;
+    if (!isKept || (before.head && performance.now() - before.seen >= FRESH_MS)) {
       if (Math.abs(Date.now() - header.timestamp) < FRESH_MS) return false;
-      const head = await within(TURN_MS, signal, (signal) =>
-        Promise.any(
-          this.#nodes
-            .all()
-            .flatMap((node) =>
-              ANYONE.map((it) => insist(() => this.#verifier.currentHead(node, it, signal()))),
-            ),
-        ),
-      );
+      const head = await within(TURN_MS, signal, (signal) => this.#currentHead(signal));
+      // The kept head may have been abandoned, and stays only if the new one descends from it.
+      const stays =
+        isKept &&
+        head &&
+        (await within(TURN_MS, signal, (signal) =>
+          this.#verifier.lineage.leadsTo(this.#nodes, head, before.head!, signal, LONGEST_PROOF_MS),
+        ));
       if (signal.aborted) return true;
-      this.#current = { sought: performance.now(), head, tops: new Map() };
+      const now = performance.now();
+      if (stays) before.seen = now;
+      else this.#current = { sought: now, seen: now, head, tops: new Map() };
     }
     const current = this.#current;
     const { head, tops } = current;
@@ -74,6 +83,16 @@ export class Sieve {
     // The kept head may be what was abandoned.
     current.sought = -Infinity;
     return this.refuses(header, signal);
+  }
+
+  #currentHead(signal: () => AbortSignal): Promise<Header> {
+    const askAll = (node: Http) => {
+      let asked = 0;
+      const anyone = () => (asked++).toString(16).padStart(64, "0");
+      const ask = () => this.#verifier.currentHead(node, anyone(), signal());
+      return Array.from({ length: PATHS }, () => insist(ask));
+    };
+    return Promise.any(this.#nodes.all().flatMap(askAll));
   }
 }
 

@@ -1,11 +1,12 @@
 // Payments beside a node that keeps blocks which the operators have abandoned. No network runs.
 
 import assert from "node:assert/strict";
-import { hash } from "../src/bytes.js";
+import { hash, join, list, uint } from "../src/bytes.js";
 import { sleep } from "../src/http.js";
 import { AccountKey, type BlockAnswer, Client, type Transfer, Trust } from "../src/index.js";
+import { encodeGovernance } from "../src/validators.js";
 import { timed } from "./clock.js";
-import { forgeChain, forgeGenesis, rawOf } from "./forge.js";
+import { certify, forgeBlock, forgeChain, forgeGenesis, rawOf } from "./forge.js";
 
 const genesis = forgeGenesis(86_400);
 const key = AccountKey.generate();
@@ -204,6 +205,19 @@ timed("a head from just before the abandonment does not keep out the true blocks
   assert.deepEqual(await watched(client, 2, 1), [11n]);
 });
 
+timed("a head from just before the abandonment lets no abandoned block in", async () => {
+  let current = node(own, 2, 9, 20_000);
+  const before = current;
+  const client = clientOf(
+    async (url) => (url.includes("/accounts/") ? refusal() : before(url)),
+    lazy((url) => current(url)),
+  );
+  await watched(client, 1, 1);
+  current = node(rival, 2, 9, 10_000);
+  await sleep(5000);
+  assert.deepEqual(await watched(client, 2, 1), [11n]);
+});
+
 timed(
   "a payment is made again though a node behind the URL names its abandoned height",
   async () => {
@@ -290,6 +304,43 @@ timed("expected to fail: such a payment is settled before the chain has passed t
     message: /not in the block that the node named/,
   }),
 );
+
+// A known issue: to this client, the current node's head is the word of retired keys.
+timed(
+  "expected to fail: a watch gives no abandoned block that follows an abandoned handover",
+  async () => {
+    const trust = new Trust(genesis);
+    const change = join(
+      new Uint8Array(40),
+      uint(1, 4),
+      encodeGovernance(genesis.governance),
+      list([]),
+    );
+    const inOffice = () => ({ set: trust.checkpoint.set, signers: 3, ageMs: 600_000 });
+    const handover = certify(genesis, { ...inOffice(), height: 3, changes: list([change]) });
+    trust.advance(handover);
+    const block = rawOf(forgeBlock(genesis, own, { ...inOffice(), height: 5 }), own);
+    const old: Node = async (url) => {
+      if (url.includes("/handovers"))
+        return Response.json({ handovers: url.endsWith("=0") ? [handover] : [] });
+      return url.includes("/blocks/5/") ? new Response(block.slice()) : refusal();
+    };
+    assert.deepEqual(await watched(clientOf(old, node(rival, 5, 20)), 5, 1), [10n]);
+  },
+);
+
+timed("a payment reaches the one good node of a balancer that takes turns", async () => {
+  const [before, after] = [node(rival, 9, 2), node(own, 3, 3)];
+  let [asked, isSent] = [0, false];
+  const pool: Node = async (url) => {
+    const [isGood, isPost] = [asked++ % 4 === 0, url.endsWith("/transfers")];
+    if (!isGood)
+      return isPost ? Response.json({}) : refusal(url.includes("/transfers/") ? [] : undefined);
+    isSent ||= isPost;
+    return (isSent ? after : before)(url);
+  };
+  assert.equal((await send(pool)).height, 3);
+});
 
 // A known issue: old blocks must be readable without a current one.
 timed("expected to fail: a watch gives no abandoned block while no node is current", async () => {

@@ -161,6 +161,57 @@ fn a_watch_gets_past_a_node_to_which_haproxy_gives_the_path_of_its_block() {
     }
 }
 
+#[test]
+fn a_watch_goes_by_no_head_from_before_the_abandonment() {
+    for is_old_first in [false, true] {
+        let wallet = Wallet::new();
+        let pay =
+            |amount| wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, amount, 0);
+        let head = Arc::new(parking_lot::Mutex::new(Value::Null));
+        let make_history = |amount| {
+            let mut chain = wallet.chain();
+            chain.abandon_above(1);
+            chain.include(&[pay(amount)]);
+            chain.step();
+            chain.end_now();
+            let answer = chain.answer("/v1/accounts/0?min_height=0", &[]).unwrap();
+            *head.lock() = of_a_stranger(serde_json::from_slice(&answer).unwrap());
+        };
+        make_history(10);
+        let (block, shown) = (wallet.chain().answer("/v1/blocks/2", &[]), head.clone());
+        let old = wallet
+            .another_node(move |path, _| block.clone().filter(|_| path.contains("/blocks/2/")));
+        let good = wallet.another_node(move |path, _| {
+            path.contains("/accounts/").then(|| shown.lock().to_string().into())
+        });
+        let nodes = if is_old_first { [&old, &good] } else { [&good, &old] };
+        let nodes = Nodes::new(nodes.map(|it| Client::new(&it.url).unwrap())).unwrap();
+        let mut watch = VerifyingClient::new(nodes, wallet.founded.genesis()).watch([FRIEND], 1);
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(watch.next()).unwrap();
+        make_history(11);
+        if is_old_first {
+            // No chain is restored sooner.
+            std::thread::sleep(std::time::Duration::from_secs(5));
+        }
+        assert_eq!(runtime.block_on(watch.next()).unwrap().transfers[0].amount, 11);
+    }
+}
+
+#[test]
+fn a_payment_reaches_the_one_good_node_of_a_balancer_that_takes_turns() {
+    let wallet = Wallet::new();
+    let asked = Arc::new(AtomicUsize::new(0));
+    let pool = wallet.another_node(move |path, _| {
+        if asked.fetch_add(1, Relaxed).is_multiple_of(4) {
+            return None;
+        }
+        let accepted = (path == "/v1/transfers").then(|| json!({"accepted": 1, "rejected": []}));
+        Some(accepted.unwrap_or(json!(ApiError::not_yet("cut off"))).to_string().into())
+    });
+    wallet.shell.ok(&send(&format!("--api {}", pool.url)));
+}
+
 /// A known issue: only a height can be spelt in many ways.
 #[test]
 #[should_panic(expected = "cut off")]

@@ -9,7 +9,7 @@ use super::{Finding, Payment, Receipt, Sent, Settlement, search::Found};
 use crate::{
     AccountQuery, ApiError, Client, Error, ErrorCode, InvalidPayment, Lineage, MAX_BATCH,
     RejectCode, Verified, VerifyError, VerifyingClient,
-    params::{OFFER_BLOCKS, PAYMENTS_IN_FLIGHT, STALE_ANSWER_SECONDS},
+    params::{OFFER_BLOCKS, OFFERS_IN_A_ROW, PAYMENTS_IN_FLIGHT, STALE_ANSWER_SECONDS},
 };
 
 impl VerifyingClient {
@@ -201,6 +201,15 @@ impl VerifyingClient {
                 // A node can accept a transfer and drop it unnoticed, so each gets the first in turn.
                 (given, round) = (None, round + 1);
                 self.offer(&mut offers, round, &open, MAX_BATCH.min(window));
+                if (round - last_progress).is_multiple_of(OFFER_BLOCKS) {
+                    // A balancer that takes turns may have given each of those to a node that is cut off.
+                    let node = self.nodes.nth(round);
+                    offers.spawn(async move {
+                        for _ in 0..OFFERS_IN_A_ROW {
+                            let Ok(_) = node.submit(&[first.transfer]).await else { return };
+                        }
+                    });
+                }
             }
             seen = Some((sender.height, signers));
         }

@@ -3,7 +3,10 @@
 //! Old blocks must be readable on a halted chain, and beside liars. So a block is refused only on proof
 //! that the chain has gone on without it, and the time for that proof is limited.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU8, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{FutureExt, future::select_ok};
 use kestrel_ledger::{Address, Block, Header, unix_ms};
@@ -12,12 +15,12 @@ use tokio::time::{Instant, timeout};
 use super::VerifyingClient;
 use crate::{
     AccountQuery, AccountsAnswer, Client, Error, Headers, Lineage, Verified, VerifyError, insist,
-    params::STALE_ANSWER_SECONDS, verify::accounts_by_own_set,
+    lineage::Named, params::STALE_ANSWER_SECONDS, verify::accounts_by_own_set,
 };
 
 /// No chain is restored in so short a time.
-const FRESH_MS: u64 = 5000;
-/// Each URL is asked for so many accounts, since a balancer may choose its node by the path. They differ
+const FRESH: Duration = Duration::from_secs(5);
+/// Each URL is asked for so many accounts at once, since a balancer may choose its node by the path. They differ
 /// in the last digit alone, so that haproxy's hashes of them are in a row.
 const PATHS: u8 = 4;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,9 +30,9 @@ const KEPT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(crate) struct Sieve {
-    sought: Option<Instant>,
-    /// With its height.
-    current: Option<(u64, Lineage)>,
+    /// When the current block was sought, and when the chain was last seen to have it.
+    sought: Option<(Instant, Instant)>,
+    current: Option<(Named, Lineage)>,
 }
 
 impl Sieve {
@@ -48,16 +51,38 @@ impl Sieve {
     }
 
     async fn is_abandoned(&mut self, client: &VerifyingClient, header: &Header) -> bool {
-        let is_kept = self.sought.is_some_and(|it| it.elapsed() < KEPT);
-        if !is_kept || self.current.as_ref().is_some_and(|it| it.0 < header.height) {
-            if unix_ms().abs_diff(header.timestamp) < FRESH_MS {
+        let is_kept = self.sought.is_some_and(|it| it.0.elapsed() < KEPT)
+            && self.current.as_ref().is_none_or(|((height, _), _)| *height >= header.height);
+        let is_seen = self.sought.is_some_and(|it| it.1.elapsed() < FRESH);
+        if is_kept && (is_seen || self.current.is_none()) {
+            if !self.lacks(client, header).await {
                 return false;
             }
-            let head = timeout(HEAD_TIMEOUT, client.current_head()).await.ok().and_then(Result::ok);
-            self.current = head.map(|head| (head.height, Lineage::of(&head, &client.nodes)));
-            self.sought = Some(Instant::now());
+        } else if unix_ms().abs_diff(header.timestamp) < FRESH.as_millis() as u64 {
+            return false;
         }
-        let reached = self.current.as_ref().filter(|it| it.0 >= header.height);
+        self.seek(client, is_kept).await;
+        self.lacks(client, header).await
+    }
+
+    /// Takes a new current block. The old one may have been abandoned, and stays only if that descends from it.
+    async fn seek(&mut self, client: &VerifyingClient, may_keep: bool) {
+        let head = timeout(HEAD_TIMEOUT, client.current_head()).await.ok().and_then(Result::ok);
+        let new = head.map(|it| ((it.height, it.block), Lineage::of(&it, &client.nodes)));
+        if may_keep
+            && let (Some((old, _)), Some((head, lineage))) = (&self.current, &new)
+            && head.0 >= old.0
+            && let Ok(Ok(true)) = timeout(HEAD_TIMEOUT, lineage.has(*old, HEAD_TIMEOUT)).await
+        {
+            self.sought = self.sought.map(|it| (it.0, Instant::now()));
+        } else {
+            (self.current, self.sought) = (new, Some((Instant::now(), Instant::now())));
+        }
+    }
+
+    /// Whether the current block is shown not to descend from `header`.
+    async fn lacks(&mut self, client: &VerifyingClient, header: &Header) -> bool {
+        let reached = self.current.as_ref().filter(|((height, _), _)| *height >= header.height);
         let Some((_, lineage)) = reached else { return false };
         let check = async {
             // If the nodes' word must be taken, one for the page's last block serves all of it.
@@ -87,11 +112,7 @@ impl VerifyingClient {
 
     /// The first answer of about now. It may be lower than an abandoned block that was read.
     async fn current_head(&self) -> Result<Verified, Error> {
-        let ask = |node, path| {
-            let mut anyone = Address([0; 32]);
-            anyone.0[31] = path;
-            self.clone().current_head_from(node, anyone).boxed()
-        };
+        let ask = |node, path| self.clone().current_head_from(node, path).boxed();
         let mut asked = Vec::new();
         for node in self.nodes.all() {
             asked.extend((0..PATHS).map(|path| ask(node, path)));
@@ -99,13 +120,15 @@ impl VerifyingClient {
         Ok(select_ok(asked).await?.0)
     }
 
-    async fn current_head_from(
-        mut self,
-        node: &Client,
-        anyone: Address,
-    ) -> Result<Verified, Error> {
+    async fn current_head_from(mut self, node: &Client, path: u8) -> Result<Verified, Error> {
         let query = AccountQuery { proof: true, ..Default::default() };
-        let answer = AccountsAnswer::from(insist(|| node.account(&anyone, query)).await?);
+        let next = AtomicU8::new(path);
+        let ask = || async {
+            let mut anyone = Address([0; 32]);
+            anyone.0[31] = next.fetch_add(PATHS, Relaxed);
+            Ok((anyone, AccountsAnswer::from(node.account(&anyone, query).await?)))
+        };
+        let (anyone, answer) = insist(ask).await?;
         let head =
             self.verify(node, |trust| accounts_by_own_set(trust, &[anyone], &answer)).await?[0];
         let seconds = head.seconds_from_now();
