@@ -124,7 +124,8 @@ impl Commas {
             let is_prose = |place| is_spaced(place + 1) && is_unquoted(row, place);
             mark(&mut self.after_prose, !is_spaced(amount + 1) && (from..amount).any(is_prose));
             mark(&mut self.after_thousands, (from..amount).any(|it| has_thousands(row, it)));
-            mark(&mut self.after_text, is_text(previous));
+            let is_split = (from..amount).any(|it| is_unquoted(row, it));
+            mark(&mut self.after_text, is_split && is_text(previous));
         }
     }
 

@@ -194,6 +194,18 @@ fn a_cut_amount_is_refused_beside_any_column_that_is_not_of_numbers() {
 }
 
 #[test]
+fn no_comma_puts_a_row_in_doubt_whose_fields_are_all_quoted() {
+    const CELLS: [&str; 6] = ["", "77", "500", "A12", "EUR", "Doe, Jo"];
+    for mix in 0..CELLS.len().pow(4) {
+        let [a, b, c, d] = [0, 1, 2, 3].map(|it| CELLS[mix / CELLS.len().pow(it) % CELLS.len()]);
+        let lines = [["@", a, "750", b], ["@", c, "1500", d]].map(|it| it.join("\",\""));
+        let text = format!("address,ref,amount,bonus\n\"{}\"\n", lines.join("\"\n\""));
+        let read = rows(&text, String::into_bytes).expect(&text);
+        assert_eq!(Vec::from_iter(read.iter().map(|it| it.1)), [750, 1500], "{text}");
+    }
+}
+
+#[test]
 fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
     for text in [
         "address,amount,hours\n@,750,40\n@,1500,8\n",
