@@ -44,7 +44,7 @@
 - [Anyone could sign for the address of all zeros](bug-keys-of-small-order.md). One fixed signature holds for each of 14 addresses, so a stranger could spend from them, or govern as one.
 - [Five strangers stopped a follower's download of old blocks](bug-liars-in-turn.md). Five followers that sent junk in turn kept a follower from ever asking a validator for old blocks.
 - [A lost folder took the mark of a safety violation with it](bug-lost-folder-took-the-mark.md). A node that set aside a `data/` or `data/chain` that it could not list started again, although it had stopped over a violation.
-- [A validator or standby is current on abandoned blocks](bug-member-current-on-abandoned-blocks.md). The check that stops a follower leaves out nodes whose key is in the set, and tips that have just moved.
+- [A validator or standby was current on abandoned blocks](bug-member-current-on-abandoned-blocks.md). The check that stops a follower left out nodes whose key is in the set, and tips that had just moved.
 - [A missing folder of blocks cleared the mark of a safety violation](bug-missing-folder-took-the-mark.md). A node that had stopped over a violation started again if `data/chain` was gone or empty, as when its disk is not mounted.
 - [A node from a checkpoint said that there were no earlier handovers](bug-no-earlier-handovers.md). It answered with an empty list, so a client with an older checkpoint could verify none of its answers and called it a liar.
 - [A node answers from an old height after a pause that no clock shows](bug-old-answer-after-a-hidden-pause.md). Open.

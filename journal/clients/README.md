@@ -18,6 +18,7 @@
 ## Bugs
 
 - [An abandoned block settled a payment again](bug-abandoned-block-settled-a-payment.md). `send` noticed that its block was abandoned, searched anew, and took the same block from a node that still had it.
+- [After an abandoned change of the set, watches take abandoned blocks beside a current node](bug-abandoned-handover-hides-the-head.md). This is open.
 - [An abandoned history had a paid file paid again](bug-abandoned-head-reopened-a-paid-file.md). Beside a follower that had missed `--abandon-above`, a `--once` file that the new chain had paid was paid twice.
 - [`send --once` called a payment final whose block was abandoned](bug-abandoned-payment-called-final.md). After `db restore --abandon-above`, a payer's file still spoke for a block that the chain had taken back.
 - [The lower rows of an abandoned payroll were called paid](bug-abandoned-rows-were-called-paid.md). Once a payroll's newest block is shown to be abandoned, a lower one stands only if it is proven to.
@@ -105,7 +106,7 @@
 - [`send --once` paid twice through a symbolic link](bug-paid-twice-through-a-link.md). When a payment had lost its nonce, the command replaced the link and not the file.
 - [Parked payments kept out the one that funds them](bug-parked-payments-kept-their-places.md). Calls of the TypeScript client keep their places at a crowded proxy only while some call ends now and then.
 - [A proxy's password was printed](bug-password-in-warnings.md). With a URL such as `https://bob:secret@host`, warnings and errors showed the password.
-- [One paused node behind a balancer times out most payments](bug-paused-node-behind-a-balancer.md). Through nginx with one of three nodes paused, 81 of 100 payments of the TypeScript client timed out.
+- [One paused node behind a balancer timed out most payments](bug-paused-node-behind-a-balancer.md). Through nginx with one of three nodes paused, 81 of 100 payments of the TypeScript client timed out.
 - [One old answer left a payment that nobody could settle](bug-payment-on-an-old-nonce.md). A payment could be signed on an answer of any age, if no other node had a newer one just then.
 - [An open payment could not be settled once its set had expired](bug-payment-outlived-its-set.md). Both clients now prove a payment's block by the headers from the newest set, so a payment of any age is settled from today's checkpoint.
 - [A payment that waited longer than the history could not be proven](bug-payment-that-outwaited-the-history.md). Both clients gave up at the first block that was gone, although a later block held the payment.
@@ -113,6 +114,7 @@
 - [Through nginx, all 32 tries reached the same pruned node](bug-proxy-hid-a-closed-connection.md). A node closes the connection after `gone`, but that holds for one hop.
 - [A lone quotation mark dropped a row of a table](bug-quotation-mark-dropped-a-row.md). The CSV reader trimmed away the line end by which a swallowed row is recognised.
 - [Stray quotation marks swallowed a row with a mistyped address](bug-quotation-marks-hid-a-mistyped-row.md). A row of several lines is refused if two of its lines look like rows, whether or not their addresses parse.
+- [A payroll whose fields were all quoted was refused](bug-quoted-payroll-was-refused.md). The error advised quoting the fields.
 - [An older copy of a file of `385e602` paid a second time](bug-random-successor-paid-twice.md). A `--once` file that an earlier release began is no longer signed anew once an equal payment has used its nonce or a later one.
 - [Reads held up the same address's batches](bug-reads-held-up-batches.md). Beside 100 readers of long lists, a payroll was never sent.
 - [The TypeScript client took a receipt from a set that it knew to be retired](bug-receipt-from-a-retired-set.md). Once `send` asked several nodes at a time, an answer could arrive after the client had learnt that its signers had retired.
@@ -131,7 +133,7 @@
 - [The search for one address held up all of an exchange's credits](bug-search-held-up-all-credits.md). The guide's program credited nobody while it read backwards for a new address, and began that anew after each kill.
 - [The TypeScript client could never settle an old payment](bug-search-never-ends.md). `send` read all blocks since a payment was prepared under one timeout, and began again at each call.
 - [Two kills made `kestrel send` pay twice](bug-second-kill-pays-twice.md). A command that finished the payment of a killed one recorded that before it said so.
-- [The libraries cannot settle a payment below the height at which it was signed](bug-signed-at-an-abandoned-height.md). This is open.
+- [The libraries could not settle a payment below the height at which it was signed](bug-signed-at-an-abandoned-height.md). After `--abandon-above`, a saved payment that was sent again could become final below its `unusedAt`, and every call left it `open`.
 - [What retired keys said of a later height outlasted the news of their handover](bug-signers-judged-by-height.md). Both clients told a retired set's answers from the next set's by their height, which a forger chooses.
 - [A column of signs or dates passed for one of numbers](bug-signs-and-dates-passed-for-numbers.md). `1,500` was paid as 1 or as 500 beside a column of `€`, of dates, or of words that are not in UTF-8.
 - [One slow node used up a payment's time before any other had it](bug-slow-node-used-up-a-payments-time.md). The Rust client checked its deadline before it offered a payment to the other nodes.
@@ -140,6 +142,7 @@
 - [A stalled upload stopped everyone behind the same proxy](bug-stalled-upload-held-the-turn.md). A body took its address's turn before its first byte had come, and kept it for 10 s.
 - [A client that read steadily was cut off](bug-steady-reader-was-cut-off.md). The node took a socket that was not writable for a client that read nothing.
 - [A node that was stuck in the past kept a receipt back](bug-stuck-node-kept-a-receipt-back.md). The TypeScript client's `send` never got its receipt if one node gave only old answers and the honest one was slow.
+- [A balancer that takes turns gave every submission to a node that was cut off](bug-submissions-in-step-with-a-balancer.md). Behind nginx with one good node and two cut-off ones, `send` never paid.
 - [A successor can pay twice after blocks are abandoned](bug-successors-outlive-an-abandonment.md). The first of these three cases is open.
 - [Two clients at one address flooded the proxy with refused requests](bug-two-clients-at-one-address.md). Each TypeScript client sent 12 requests at a time, where the shipped nginx allows an address 16.
 - [Two clients fell into step at a balancer, and one always drew the cut-off node](bug-two-clients-fell-into-step.md). `proxies.test.ts` failed now and then, since `send` drew the cut-off node for 30 s on end.
@@ -147,7 +150,9 @@
 - [A huge body that no route read still got a broken pipe](bug-unread-body-broke-the-pipe.md). With a wrong content type or an unknown path, the sender of a huge body could not read its refusal.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [Reads that wait for a height held up payments](bug-waiting-reads-held-up-payments.md). At a proxy, the TypeScript client's requests now take turns by their route and the height that they wait for.
+- [A watch went by a head from before the abandonment](bug-watch-kept-an-abandoned-head.md). For a minute, a watch that was behind refused true blocks and printed an abandoned payment, beside a current node.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.
+- [Behind a balancer that goes by the path, a watch waited for good](bug-watch-stuck-behind-a-balancer-by-path.md). Each repeat of a request for a block had the same path, and so met the same bad node.
 - [Watches and `kestrel transfer` took abandoned blocks](bug-watches-took-abandoned-blocks.md). Beside a cut-off follower with the old history, the exchange's program credited 70 to an address that held nothing.
 - [A withdrawal to an address of small order was retried for ever](bug-withdrawal-that-loops.md). The guide's loop could not tell a hopeless withdrawal from one that may yet be paid.
 - [With a wrong clock and hung nodes, a payment was never sent](bug-wrong-clock-kept-a-payment-unsent.md). The TypeScript client's `send` spent all of its time in search of a newer account.
