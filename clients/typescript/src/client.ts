@@ -20,6 +20,8 @@ import { Watch } from "./watch.js";
 /** A node is blamed for such an answer if it lacks the blocks of so long, at the chain's usual pace. */
 const BEHIND_MS = 5000;
 const BLOCK_MS = 1000;
+/** If no other block comes for so long, a watch checks the one that it has refused again. */
+const REFUSED_MS = 10_000;
 /** After so many signatures, the program's other work gets a turn. */
 const SIGNED_AT_ONCE = 256;
 /** Nearly 25 days. A longer timer would fire at once. */
@@ -297,14 +299,19 @@ export class Client {
     this.#trust.checkAge();
     const watch = new Watch(this.#trust, first, async (height) => {
       const [signal, refused] = [forBlock(), new Set<Hex>()];
-      for (;;) {
+      for (let doubtsFrom = 0; ; doubtsFrom = performance.now() + REFUSED_MS) {
         const block = await this.#nodes.ask(signal, async (node) => {
           const block = await this.#verifier.linkedBlock(node, height, signal);
-          if (refused.has(block.header.digest)) throw new AbandonedError();
+          if (refused.has(block.header.digest) && performance.now() < doubtsFrom)
+            throw new AbandonedError();
           return block;
         });
-        if (!(await this.#sieve.refuses(block.header, signal))) return block;
-        refused.add(block.header.digest);
+        const [{ header }, sieve] = [block, this.#sieve];
+        const isRefused = refused.has(header.digest)
+          ? sieve.stillRefuses(header, signal)
+          : sieve.refuses(header, signal);
+        if (!(await isRefused)) return block;
+        refused.add(header.digest);
       }
     });
     for (const address of addresses) watch.add(address);

@@ -31,6 +31,11 @@ export class Lineage {
     keep(this.#parents, digest, parent);
   }
 
+  /** Keeps only what is proven. */
+  forgetWords(): void {
+    this.#descendants.clear();
+  }
+
   /** Whether `head` is `wanted` or descends from it. Each step has a `signal` of its own. */
   async leadsTo(
     nodes: Nodes,

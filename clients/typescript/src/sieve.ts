@@ -39,15 +39,22 @@ export class Sieve {
     [this.#nodes, this.#verifier] = [nodes, verifier];
   }
 
+  /** The same for a block that was refused, perhaps on a liar's word. That stands while no head is above it. */
+  stillRefuses(header: Header, signal: AbortSignal): Promise<boolean> {
+    this.#verifier.lineage.forgetWords();
+    this.#current.sought = -Infinity;
+    return this.refuses(header, signal, true);
+  }
+
   /** Also true if the signal has cut the check short. */
-  async refuses(header: Header, signal: AbortSignal): Promise<boolean> {
+  async refuses(header: Header, signal: AbortSignal, withoutHead = false): Promise<boolean> {
     const before = this.#current;
     const isKept =
       performance.now() - before.sought < KEPT_MS &&
       (before.head?.height ?? Infinity) >= header.height;
     if (!isKept || (before.head && performance.now() - before.seen >= FRESH_MS)) {
       if (Math.abs(Date.now() - header.timestamp) < FRESH_MS) return false;
-      const head = await within(TURN_MS, signal, (signal) => this.#currentHead(signal));
+      const head = await this.#currentHead(signal);
       // The kept head may have been abandoned, and stays only if the new one descends from it.
       const stays =
         isKept &&
@@ -62,7 +69,7 @@ export class Sieve {
     }
     const current = this.#current;
     const { head, tops } = current;
-    if (!head || header.height > head.height) return false;
+    if (!head || header.height > head.height) return withoutHead;
     const stands = await within(PROOF_MS, signal, async (signal) => {
       const leadsTo = (from: Named, to: Named) =>
         this.#verifier.lineage.leadsTo(this.#nodes, from, to, signal, LONGEST_PROOF_MS);
@@ -82,17 +89,23 @@ export class Sieve {
     if (stands !== false || current !== before) return stands === false;
     // The kept head may be what was abandoned.
     current.sought = -Infinity;
-    return this.refuses(header, signal);
+    return this.refuses(header, signal, withoutHead);
   }
 
-  #currentHead(signal: () => AbortSignal): Promise<Header> {
-    const askAll = (node: Http) => {
-      let asked = 0;
-      const anyone = () => (asked++).toString(16).padStart(64, "0");
-      const ask = () => this.#verifier.currentHead(node, anyone(), signal());
-      return Array.from({ length: PATHS }, () => insist(ask));
-    };
-    return Promise.any(this.#nodes.all().flatMap(askAll));
+  /** If the newest set gives none, one of an earlier set will do. That can only keep blocks out. */
+  async #currentHead(signal: AbortSignal): Promise<Header | undefined> {
+    let rival: Header | undefined;
+    const head = await within(TURN_MS, signal, (signal) => {
+      const askAll = (node: Http) => {
+        let asked = 0;
+        const anyone = () => (asked++).toString(16).padStart(64, "0");
+        const ask = () =>
+          this.#verifier.currentHead(node, anyone(), signal(), (it) => (rival = it));
+        return Array.from({ length: PATHS }, () => insist(ask));
+      };
+      return Promise.any(this.#nodes.all().flatMap(askAll));
+    });
+    return head ?? rival;
   }
 }
 

@@ -15,7 +15,7 @@ import { UnfinishedError, UnknownSetError, VerificationError } from "./errors.js
 import { decodeHeader, type Header } from "./header.js";
 import { type Http, insist, POOL_MS, POOL_TRIES, readJson } from "./http.js";
 import { Lineage } from "./lineage.js";
-import type { Handover, Trust } from "./trust.js";
+import { type Handover, Trust } from "./trust.js";
 
 /** So many blocks are kept, since the payments of many senders end in the same ones. */
 const KEPT_BLOCKS = 4;
@@ -202,14 +202,28 @@ export class Verifier {
     return { account, set };
   }
 
-  /** The block of an answer of about now. It may be lower than an abandoned block that was read. */
-  async currentHead(node: Http, anyone: Hex, signal: AbortSignal): Promise<Header> {
-    const answer = await node.json<AccountAnswer>(`/v1/accounts/${anyone}?proof=true`, signal);
-    const { headers, certificate } = answer.proof;
+  /**
+   * The block of an answer of about now. It may be lower than an abandoned block that was read. `onRival`
+   * gets one that would hold if the client had not taken its handovers, which may be abandoned too.
+   */
+  async currentHead(node: Http, anyone: Hex, signal: AbortSignal, onRival: (head: Header) => void) {
+    const { proof } = await node.json<AccountAnswer>(`/v1/accounts/${anyone}?proof=true`, signal);
+    check(isOfAboutNow(decodeHeader(proof.headers[0]!)), "the answer is old");
+    return this.#headOf(node, proof, signal).catch(async (error) => {
+      const first = this.#trust.checkpointAt(0);
+      if (error instanceof VerificationError && first.set !== this.#trust.checkpoint.set) {
+        const anew = new Verifier(new Trust(this.#trust.genesis, first), Infinity);
+        onRival(await anew.#headOf(node, proof, signal));
+      }
+      throw error;
+    });
+  }
+
+  async #headOf(node: Http, { headers, certificate }: AccountAnswer["proof"], signal: AbortSignal) {
     const head = await this.#verify(node, signal, () =>
       this.#trust.verifyFinal(headers, certificate!),
     );
-    check(head.height >= this.#trust.firstHeight && isOfAboutNow(head), "the answer is old");
+    check(head.height >= this.#trust.firstHeight, "a retired set signed it");
     return head;
   }
 

@@ -305,29 +305,62 @@ timed("expected to fail: such a payment is settled before the chain has passed t
   }),
 );
 
-// A known issue: to this client, the current node's head is the word of retired keys.
+/** A node that is cut off. Its block 5 is signed by a set to which an abandoned handover leads. */
+function beyondHandover(): Node {
+  const trust = new Trust(genesis);
+  const change = join(
+    new Uint8Array(40),
+    uint(1, 4),
+    encodeGovernance(genesis.governance),
+    list([]),
+  );
+  const inOffice = () => ({ set: trust.checkpoint.set, signers: 3, ageMs: 600_000 });
+  const handover = certify(genesis, { ...inOffice(), height: 3, changes: list([change]) });
+  trust.advance(handover);
+  const block = rawOf(forgeBlock(genesis, own, { ...inOffice(), height: 5 }), own);
+  return async (url) => {
+    if (url.includes("/handovers"))
+      return Response.json({ handovers: url.endsWith("=0") ? [handover] : [] });
+    return url.includes("/blocks/5/") ? new Response(block.slice()) : refusal();
+  };
+}
+
+timed("a watch gives no abandoned block that follows an abandoned handover", async () => {
+  const given = watched(clientOf(beyondHandover(), node(rival, 5, 20)), 5, 1);
+  assert.notDeepEqual(await given.catch(() => {}), [10n]);
+});
+
+// A known issue: to this client, the true blocks are the word of retired keys.
+timed("expected to fail: a watch goes on after it has taken an abandoned handover", () =>
+  assert.rejects(watched(clientOf(beyondHandover(), node(rival, 5, 20)), 5, 1), {
+    code: "timeout",
+  }),
+);
+
 timed(
-  "expected to fail: a watch gives no abandoned block that follows an abandoned handover",
+  "a watch goes on once a liar that has had a true block refused is no longer alone",
   async () => {
-    const trust = new Trust(genesis);
-    const change = join(
-      new Uint8Array(40),
-      uint(1, 4),
-      encodeGovernance(genesis.governance),
-      list([]),
-    );
-    const inOffice = () => ({ set: trust.checkpoint.set, signers: 3, ageMs: 600_000 });
-    const handover = certify(genesis, { ...inOffice(), height: 3, changes: list([change]) });
-    trust.advance(handover);
-    const block = rawOf(forgeBlock(genesis, own, { ...inOffice(), height: 5 }), own);
-    const old: Node = async (url) => {
-      if (url.includes("/handovers"))
-        return Response.json({ handovers: url.endsWith("=0") ? [handover] : [] });
-      return url.includes("/blocks/5/") ? new Response(block.slice()) : refusal();
-    };
-    assert.deepEqual(await watched(clientOf(old, node(rival, 5, 20)), 5, 1), [10n]);
+    const good = node(own, 1010, 3000, 10_000);
+    // It gives each old header for the one above it.
+    const liar: Node = (url) =>
+      slow(good)(
+        url.replace(/(headers\/|down_to=)(10[012]\d)\b/g, (_, before, it) => `${before}${it - 1}`),
+      );
+    const honest: Node = (url) => (performance.now() < 15_000 ? Promise.reject() : good(url));
+    assert.deepEqual(await watched(clientOf(honest, liar), 1010, 1), [10n]);
+    assert.ok(performance.now() > 15_000, "the lie had no effect");
   },
 );
+
+timed("a block stays refused while the current node is away", async () => {
+  const good = node(rival, 2, 9, 10_000);
+  const away: Node = (url) => {
+    const isAway =
+      performance.now() < 40_000 && (performance.now() > 3000 || url.includes("/blocks/"));
+    return isAway ? Promise.reject() : good(url);
+  };
+  assert.deepEqual(await watched(clientOf(cutOff(own, 2, 4), away), 2, 1), [11n]);
+});
 
 timed("a payment reaches the one good node of a balancer that takes turns", async () => {
   const [before, after] = [node(rival, 9, 2), node(own, 3, 3)];

@@ -305,6 +305,31 @@ fn a_watch_takes_no_deposit_from_a_set_that_it_has_seen_retire() {
 }
 
 #[test]
+fn no_payment_is_shown_from_beyond_an_abandoned_handover_beside_a_current_node() {
+    let mut chain = Committee::new(4, 2, EMPTY);
+    let (mut restored, change) = (chain.clone(), chain.change(Action::Add(candidate(4))));
+    let handover = chain.extend(EMPTY, Vec::new(), vec![change]).handover();
+    let gift = account_key(0).transfer(chain.genesis().chain_id(), Address([7; 32]), 70, 0);
+    let Tip { block, certificate, .. } = chain.extend(EMPTY, vec![gift], Vec::new());
+    let proof = FinalProof { headers: vec![block.header().clone()], certificate };
+    let block = ProvenBlock { proof, block: Block::clone(&block) }.to_bytes();
+    let (shell, old) = node_of(&restored, move |path| match path {
+        "/v1/handovers?from_epoch=0" => Some(json!({"handovers": [handover]}).to_string().into()),
+        "/v1/handovers?from_epoch=1" => Some(json!({"handovers": []}).to_string().into()),
+        _ => path.starts_with("/v1/blocks/2/").then(|| block.clone()),
+    });
+    let line = format!("transfer {} --height 2 --api {}", gift.id(), old.url);
+    shell.ok(&line);
+
+    let tip = (0..2).map(|_| restored.step()).last().unwrap();
+    let head = no_account_at(&mut restored, &tip, unix_ms());
+    let (_shell, current) = node_of(&restored, move |path| {
+        path.contains("/accounts/").then(|| head.to_string().into())
+    });
+    assert!(shell.output(&format!("{line},{}", current.url)).stdout.is_empty());
+}
+
+#[test]
 fn a_client_takes_no_balance_from_below_a_block_that_its_watch_has_given() {
     let mut chain = Committee::new(4, 8, EMPTY);
     let [old, new] = [chain.step(), chain.step()];

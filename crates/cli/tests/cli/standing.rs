@@ -199,6 +199,47 @@ fn a_watch_goes_by_no_head_from_before_the_abandonment() {
 }
 
 #[test]
+fn a_watch_goes_on_once_a_liar_that_has_had_a_true_block_refused_is_no_longer_alone() {
+    let wallet = Wallet::new();
+    (0..2100).for_each(|_| wallet.chain().step());
+    let absent = of_a_stranger(wallet.chain().fresh_answer());
+    let page = |path: &str| -> Value {
+        serde_json::from_slice(&wallet.chain().answer(path, &[]).unwrap()).unwrap()
+    };
+    let (mut newest, low) =
+        (page("/v1/headers/2101?down_to=0"), page("/v1/headers/1022?down_to=1"));
+    newest["headers"][0] = absent["proof"]["headers"][0].clone();
+    let lies = Arc::new(AtomicUsize::new(1));
+    let is_alone = lies.clone();
+    let node = wallet.another_node(move |path, _| {
+        let top =
+            path.strip_prefix("/v1/headers/").and_then(|it| it.split('?').next()?.parse().ok());
+        let reply = match (top, is_alone.load(Relaxed)) {
+            (None, _) => path.contains("/accounts/").then(|| absent.clone()),
+            (Some(2101), _) => Some(newest.clone()),
+            (_, 0) => None,
+            // It gives each old header for the one above it, and is slow with the others.
+            (Some(top @ ..1024_usize), _) => {
+                let bottom: usize = path.split_once("down_to=")?.1.parse().ok()?;
+                Some(json!({"headers": low["headers"].as_array()?[1023 - top..=1023 - bottom]}))
+            }
+            _ => {
+                std::thread::sleep(std::time::Duration::from_secs(1));
+                None
+            }
+        };
+        reply.map(|it| it.to_string().into())
+    });
+    let client = VerifyingClient::new(Client::new(&node.url).unwrap(), wallet.founded.genesis());
+    let mut watch = client.with_retry_timeout(std::time::Duration::ZERO).watch([FRIEND], 1020);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // A slow machine may run out of time for the false proof.
+    let height = 1020 + u64::from(runtime.block_on(watch.next()).is_ok());
+    lies.store(0, Relaxed);
+    assert_eq!(runtime.block_on(watch.next()).unwrap().height, height);
+}
+
+#[test]
 fn a_payment_reaches_the_one_good_node_of_a_balancer_that_takes_turns() {
     let wallet = Wallet::new();
     let asked = Arc::new(AtomicUsize::new(0));

@@ -9,7 +9,8 @@ use std::{
 };
 
 use futures::{FutureExt, future::select_ok};
-use kestrel_ledger::{Address, Block, Header, unix_ms};
+use kestrel_ledger::{Address, Block, Digest, Header, unix_ms};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::VerifyingClient;
@@ -33,6 +34,8 @@ pub(crate) struct Sieve {
     /// When the current block was sought, and when the chain was last seen to have it.
     sought: Option<(Instant, Instant)>,
     current: Option<(Named, Lineage)>,
+    /// What was refused since a block was last given.
+    refused: Vec<Digest>,
 }
 
 impl Sieve {
@@ -41,12 +44,19 @@ impl Sieve {
         client: &mut VerifyingClient,
         height: u64,
     ) -> Result<Block, Error> {
+        if !self.refused.is_empty() {
+            // No other block has come, and the refusal may rest on a liar's word.
+            self.sought = None;
+        }
         let (mut block, mut wary) = (client.linked_block(height).await?, None);
         while self.is_abandoned(client, block.header()).await {
             let wary = wary.get_or_insert_with(|| client.clone());
             wary.rule_out(block.digest());
+            self.refused.retain(|it| *it != block.digest());
+            self.refused.push(block.digest());
             block = wary.linked_block(height).await?;
         }
+        self.refused.clear();
         Ok(block)
     }
 
@@ -67,7 +77,7 @@ impl Sieve {
 
     /// Takes a new current block. The old one may have been abandoned, and stays only if that descends from it.
     async fn seek(&mut self, client: &VerifyingClient, may_keep: bool) {
-        let head = timeout(HEAD_TIMEOUT, client.current_head()).await.ok().and_then(Result::ok);
+        let head = client.current_head().await;
         let new = head.map(|it| ((it.height, it.block), Lineage::of(&it, &client.nodes)));
         if may_keep
             && let (Some((old, _)), Some((head, lineage))) = (&self.current, &new)
@@ -80,10 +90,10 @@ impl Sieve {
         }
     }
 
-    /// Whether the current block is shown not to descend from `header`.
+    /// Whether the current block is shown not to descend from `header`. Without one, a refusal stands.
     async fn lacks(&mut self, client: &VerifyingClient, header: &Header) -> bool {
         let reached = self.current.as_ref().filter(|((height, _), _)| *height >= header.height);
-        let Some((_, lineage)) = reached else { return false };
+        let Some((_, lineage)) = reached else { return self.refused.contains(&header.digest()) };
         let check = async {
             // If the nodes' word must be taken, one for the page's last block serves all of it.
             let top = header.height | (Headers::PAGE - 1);
@@ -111,16 +121,25 @@ impl VerifyingClient {
     }
 
     /// The first answer of about now. It may be lower than an abandoned block that was read.
-    async fn current_head(&self) -> Result<Verified, Error> {
-        let ask = |node, path| self.clone().current_head_from(node, path).boxed();
-        let mut asked = Vec::new();
+    ///
+    /// If the newest set gives none, a handover may have been abandoned, so one of an earlier set will do.
+    /// That can only keep blocks out.
+    async fn current_head(&self) -> Option<Verified> {
+        let (rival, mut asked) = (&Mutex::new(None), Vec::new());
+        let ask = |node, path| self.clone().current_head_from(node, path, rival).boxed();
         for node in self.nodes.all() {
             asked.extend((0..PATHS).map(|path| ask(node, path)));
         }
-        Ok(select_ok(asked).await?.0)
+        let head = timeout(HEAD_TIMEOUT, select_ok(asked)).await.ok().and_then(Result::ok);
+        head.map(|it| it.0).or(*rival.lock())
     }
 
-    async fn current_head_from(mut self, node: &Client, path: u8) -> Result<Verified, Error> {
+    async fn current_head_from(
+        mut self,
+        node: &Client,
+        path: u8,
+        rival: &Mutex<Option<Verified>>,
+    ) -> Result<Verified, Error> {
         let query = AccountQuery { proof: true, ..Default::default() };
         let next = AtomicU8::new(path);
         let ask = || async {
@@ -129,10 +148,30 @@ impl VerifyingClient {
             Ok((anyone, AccountsAnswer::from(node.account(&anyone, query).await?)))
         };
         let (anyone, answer) = insist(ask).await?;
+        let head = self.head_of(node, anyone, &answer).await;
+        let first = self.trust.checkpoint_at(0);
+        if matches!(head, Err(Error::Verify(_)))
+            && first.set != *self.trust.latest()
+            && let Ok(mut anew) = Self::pinned(node.clone(), self.trust.genesis(), &first)
+            && let Ok(head) = anew.head_of(node, anyone, &answer).await
+        {
+            *rival.lock() = Some(head);
+        }
+        head
+    }
+
+    async fn head_of(
+        &mut self,
+        node: &Client,
+        anyone: Address,
+        answer: &AccountsAnswer,
+    ) -> Result<Verified, Error> {
         let head =
-            self.verify(node, |trust| accounts_by_own_set(trust, &[anyone], &answer)).await?[0];
-        let seconds = head.seconds_from_now();
-        let is_current = head.height >= self.set_begins() && seconds < STALE_ANSWER_SECONDS;
-        is_current.then_some(head).ok_or(Error::Old { seconds })
+            self.verify(node, |trust| accounts_by_own_set(trust, &[anyone], answer)).await?[0];
+        let (height, least, seconds) = (head.height, self.set_begins(), head.seconds_from_now());
+        if seconds >= STALE_ANSWER_SECONDS {
+            return Err(Error::Old { seconds });
+        }
+        (height >= least).then_some(head).ok_or(VerifyError::TooOld { height, least }.into())
     }
 }
