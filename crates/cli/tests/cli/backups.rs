@@ -158,6 +158,22 @@ fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_f
 }
 
 #[test]
+fn a_backup_of_a_home_from_before_there_were_seals_asks_for_the_upgrade() {
+    let shell = Shell::with_testnet("--copy-state");
+    let nodes = start_validators(&shell);
+    await_height(&shell, 0, 3);
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    let state = files(shell.path("net/node0/data/state")).into_keys();
+    let seals = state.filter(|it| it.extension().is_some_and(|it| it == "seal"));
+    seals.for_each(|seal| fs::remove_file(seal).unwrap());
+    let (back_up, identity) = ("db backup --home net/node0 kept", "net/node0/data/identity.json");
+    fails(&shell, back_up, "of the state has a sound copy");
+    let old = serde_json::json!({"format": 2, "chain_id": shell.json(identity)["chain_id"]});
+    shell.write(identity, old.to_string());
+    fails(&shell, back_up, "no seals: upgrade the node");
+}
+
+#[test]
 fn bad_input_changes_nothing_and_a_second_backup_repairs_the_first() {
     let (shell, other) =
         (Shell::with_testnet("--followers 1"), Shell::with_testnet("--seed other"));

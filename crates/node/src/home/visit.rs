@@ -9,7 +9,7 @@ use std::{
 
 use kestrel_chain::durable::sync_folder;
 
-use super::{Home, data, names::list};
+use super::{DATA_DIR, Home, data, names::list, state_dir};
 
 /// When dropped, deletes the seals that such a state has gained. Close the store first.
 pub struct Visit<'a> {
@@ -21,11 +21,15 @@ pub struct Visit<'a> {
 impl Home {
     /// `None` if the state needs no such care.
     pub fn visit_state(&self) -> Option<Visit<'_>> {
-        let has = |ending| Some(!ending_in(&self.state_dir(), ending)?.is_empty());
-        let had_anchor = has("anchor")?;
-        (data::has_oldest_format(&self.data) && !has("seal")?)
-            .then(|| Visit { home: self, had_anchor })
+        let had_anchor = !ending_in(&self.state_dir(), "anchor")?.is_empty();
+        predates_seals(self.path()).then(|| Visit { home: self, had_anchor })
     }
+}
+
+/// Whether the state in `home` is still as a build that knew no seals has written it.
+pub fn predates_seals(home: &Path) -> bool {
+    data::has_oldest_format(&home.join(DATA_DIR))
+        && ending_in(&state_dir(home), "seal").is_some_and(|seals| seals.is_empty())
 }
 
 impl Drop for Visit<'_> {

@@ -168,6 +168,13 @@ impl Copier {
         if matches!(lower, Some(Some(Step::Busy))) {
             return Ok(Step::Busy);
         }
+        if self.source.predates_seals() {
+            return Ok(Step::Behind(anyhow!(
+                "the node's state is from an earlier build, which made no seals: upgrade the node, \
+                 and run it until `kestrel wait --for durable` succeeds. For a copy from before the \
+                 upgrade, stop it and use `kestrel db snapshot`"
+            )));
+        }
         Ok(Step::Behind(anyhow!(
             "only about {:.1}% of the state has a sound copy with all later blocks: run the node \
              until `kestrel wait --for durable` succeeds, or `kestrel db verify` if that does",

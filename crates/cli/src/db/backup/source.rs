@@ -8,7 +8,8 @@ use kestrel_ledger::{Checkpoint, Genesis};
 use kestrel_node::{
     config::Config,
     home::{
-        GENESIS_FILE, chain_dir, checkpoints, has_had_a_block, read_config, read_json, state_dir,
+        GENESIS_FILE, chain_dir, checkpoints, has_had_a_block, predates_seals, read_config,
+        read_json, state_dir,
     },
 };
 
@@ -36,6 +37,10 @@ impl Source {
 
     pub fn state_dir(&self) -> PathBuf {
         state_dir(&self.home)
+    }
+
+    pub fn predates_seals(&self) -> bool {
+        predates_seals(&self.home)
     }
 
     pub fn has_had_a_block(&self) -> bool {
