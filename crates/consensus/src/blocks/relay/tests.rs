@@ -167,6 +167,39 @@ async fn at_an_epochs_end_only_pieces_of_the_next_epoch_are_excused() {
     assert_eq!([0, 1].map(convicts), [true, false]);
 }
 
+/// Whether a node that expects its set to stay blocks the first leader that the next epoch would have among
+/// more validators, for a piece that this one has signed or has `forged`.
+fn blocks_a_leader_of_another_set(forged: bool) -> bool {
+    let (bench, round) = (Bench::among(SIZE), round(1, 1));
+    let next = |size| {
+        let set = Committee::new(size, 100, Hash([0; 32])).set().clone();
+        Roster::new(round.epoch(), set, &node_key(0).mesh_key())
+    };
+    let expected = next(SIZE);
+    bench.relay.expect(&expected).unwrap();
+    let other =
+        (SIZE + 1..).map(next).find(|it| it.leader(round) != expected.leader(round)).unwrap();
+    let (leader, counts) = (other.leader(round), shard_counts(&other.set));
+    let Loads { size, root, mut each } = Loads::of(&bench.transfers(1), counts, &Sequential);
+    let key = (0..).map(node_key).find(|key| key.mesh().public_key() == *leader).unwrap();
+    let label = Label { round, number: 0, size, root };
+    let signature = Label { number: forged.into(), ..label }.sign(key.mesh(), &bench.relay.genesis);
+    let piece = Piece { label, signature, load: each.remove(0) };
+    bench.relay.convicts(leader, Message::Piece(piece.into(), None).encode())
+}
+
+#[tokio::test]
+async fn an_honest_leader_of_a_set_that_this_node_has_not_heard_of_is_not_blocked() {
+    assert!(!blocks_a_leader_of_another_set(false));
+}
+
+/// An open bug: see `journal/consensus/bug-invalid-pieces-excused.md`.
+#[tokio::test]
+#[should_panic(expected = "the liar is excused")]
+async fn a_liar_is_blocked_for_a_forged_piece_of_the_next_epoch() {
+    assert!(blocks_a_leader_of_another_set(true), "the liar is excused");
+}
+
 #[tokio::test]
 async fn a_slice_counts_only_as_its_leader_signed_it() {
     let bench = Bench::among(SIZE);
