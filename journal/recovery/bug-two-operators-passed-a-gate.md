@@ -7,7 +7,7 @@
 **Cause.** A wait only read, and reserved nothing.
 
 **Fix.** The wait calls `POST /v1/leave`, and the node judges. While it can be spared, it says in its claim of copies that it is leaving, and grants leave only after 10 s of that.
-A claim counts for 8 s, so of any two nodes the later one has heard of the other, and counts without it. It goes on saying so for 30 s after the grant.
+A claim counts for 8 s, so of any two nodes the later one has heard of the other, and counts without it. It goes on saying so for 30 s after the grant, now [also after a crash](bug-crash-ended-a-turn.md).
 
 | Option | Why not. None was built |
 |---|---|

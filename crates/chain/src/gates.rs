@@ -9,7 +9,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use kestrel_ledger::{Change, MeshKey, unix_ms};
 use kestrel_net::Peer;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Chain,
@@ -23,7 +23,7 @@ use crate::{
         own::{own_blocks, own_headers, rule, wanted_blocks, wanted_headers},
     },
     offers::{Claim, Lacking, Rule, size, without},
-    params::CHANGE_EXPECTED,
+    params::{CHANGE_EXPECTED, TURN_NOTED_EVERY},
 };
 
 /// What a node lacks of the history that it is set to keep, and cannot count on others for.
@@ -104,7 +104,26 @@ impl Chain {
         ahead.dedup();
         let verdict = judge(&ahead);
         let may_go = copies.turn.lock().advance(verdict.is_ok(), notice, rule.now);
+        self.shared.turn_note.outdated.notify_one();
         verdict.map(|()| may_go)
+    }
+
+    /// Keeps the note of this node's turn up to date. No gate waits for the disk.
+    pub(crate) async fn note_turns(self) {
+        loop {
+            self.shared.turn_note.outdated.notified().await;
+            let turn = self.shared.copies.turn.lock().prolonged().map(|(at, wipes)| {
+                (unix_ms().saturating_sub(at.elapsed().as_millis() as u64), wipes)
+            });
+            self.shared.blocking(move |shared| shared.turn_note.set(turn)).await;
+            sleep(TURN_NOTED_EVERY).await;
+        }
+    }
+
+    /// Says that the node has been told to stop, which uses up its turn. After any other end, the next
+    /// start resumes that.
+    pub async fn end_turn(&self) {
+        self.shared.blocking(|shared| shared.turn_note.end()).await;
     }
 
     /// Notes that `change` is on its way and counts on this node. Anyone can say so, so it must have

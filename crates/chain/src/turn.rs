@@ -1,8 +1,10 @@
-//! This node's place among those that operators wait to stop or wipe. No I/O.
+//! This node's place among those that operators wait to stop or wipe. Only the [`note`] does I/O.
 //!
 //! A node says that it is leaving, and may go only after all peers have had time to hear that. So of two
 //! that try at once, one at least counts without the other. Tickets settle who goes first, and no more than
 //! that rests on the clocks. `journal/recovery/bug-two-operators-passed-a-gate.md` has the reasons.
+
+pub(crate) mod note;
 
 use std::time::Duration;
 
@@ -44,6 +46,12 @@ impl Turn {
         let is_leaving = has_leave || self.leaving_since.is_some();
         let intent = Intent { ticket: self.ticket, is_leaving, wipes: self.wipes };
         (has_leave || self.held.is_some_and(|at| now - at < CLAIM_LASTS)).then_some(intent)
+    }
+
+    /// From when a process that takes over after a crash is to count the turn, and whether it wipes. The
+    /// notice counts too, so that the note is on the disk long before the grant.
+    pub(crate) fn prolonged(&self) -> Option<(Instant, bool)> {
+        self.leaving_since.and(self.held).or(self.granted).map(|at| (at, self.wipes))
     }
 
     /// Joins the line or stays in it, and returns the ticket. Anyone can ask, so a node that has not

@@ -56,6 +56,12 @@ impl Fleet {
         assert!(self.running.remove(&node).unwrap().stop(Signal::TERM).success());
     }
 
+    /// Kills the node and starts it again, as a supervisor would after a crash.
+    pub fn crash(&mut self, node: u16) {
+        self.running.remove(&node).unwrap().stop(Signal::KILL);
+        self.start([node]);
+    }
+
     /// Starts the node anew on an empty disk.
     pub fn wipe(&mut self, node: u16) {
         self.stop(node);

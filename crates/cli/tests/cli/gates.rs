@@ -1,6 +1,12 @@
 //! No gate lets the last copy go or the chain halt, and each opens once that is sure.
 
-use std::{fs, ops::Range, os::unix::fs::FileExt, thread, time::Duration};
+use std::{
+    fs,
+    ops::Range,
+    os::unix::fs::FileExt,
+    thread,
+    time::{Duration, Instant},
+};
 
 use kestrel_client::{ApiError, ErrorCode, Role, Status, Validators};
 use kestrel_ledger::testing::Committee;
@@ -292,6 +298,29 @@ fn of_two_validators_that_cannot_both_be_spared_one_at_a_time_is_safe_to_stop() 
     fleet.start(0..4);
     (0..4).for_each(|node| fleet.await_ready(node));
     assert_one_passes(&fleet, [0, 1], "safe-to-stop");
+}
+
+#[test]
+fn a_turn_outlasts_a_crash_and_ends_with_a_stop() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300");
+    fleet.start(0..4);
+    let is_noted = |fleet: &Fleet| {
+        let mut files = fs::read_dir(fleet.shell.path("net/node0/data/chain")).unwrap();
+        files.any(|it| it.unwrap().file_name().to_string_lossy().starts_with("turn-to-stop-"))
+    };
+    fleet.wait(0, "--for safe-to-stop");
+    let passed = Instant::now();
+    fleet.crash(0);
+    // A refusal early on proves nothing, since it may rest on the word of the first process.
+    eventually(|| {
+        let said = fleet.shell.text(1, "POST", "/v1/leave").1;
+        let is_over = passed.elapsed() >= Duration::from_secs(30);
+        assert!(is_over || !said.contains(r#""granted":true"#), "both have leave");
+        is_over
+    });
+    assert!(is_noted(&fleet));
+    fleet.stop(0);
+    assert!(!is_noted(&fleet));
 }
 
 #[test]

@@ -1,0 +1,145 @@
+//! Carries a node's turn over a crash, after which its operator may still stop it.
+//!
+//! The *note* is an empty file whose name says when the turn was last prolonged. So it cannot be torn, and
+//! needs no free block of the disk. A node can do without it: `journal/recovery/bug-crash-ended-a-turn.md`.
+
+use std::{io, sync::Arc, time::Duration};
+
+use kestrel_disk::Disk;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+
+use super::Turn;
+
+pub(crate) struct Note {
+    disk: Arc<dyn Disk>,
+    /// The notes that may be on the disk. `None` once the node has been told to stop.
+    files: Mutex<Option<Vec<String>>>,
+    pub(crate) outdated: Notify,
+}
+
+impl Note {
+    /// Also returns what is left of an earlier process's turn. The `clock` shows `now` in Unix milliseconds.
+    pub(crate) fn open(disk: Arc<dyn Disk>, now: Instant, clock: u64) -> (Self, Turn) {
+        let mut files = disk.list().unwrap_or_default();
+        files.retain(|it| parse(it).is_some());
+        let turn = files.iter().filter_map(|it| parse(it)).max().and_then(|(at, wipes)| {
+            let granted = now.checked_sub(Duration::from_millis(clock.saturating_sub(at)))?;
+            Some(Turn { ticket: at, wipes, granted: Some(granted), ..Turn::default() })
+        });
+        let note = Self { disk, files: Mutex::new(Some(files)), outdated: Notify::new() };
+        (note, turn.unwrap_or_default())
+    }
+
+    /// Notes a turn that was prolonged `at` a Unix time, and whether it `wipes`, or that there is none.
+    pub(crate) fn set(&self, turn: Option<(u64, bool)>) {
+        if let Some(files) = &mut *self.files.lock() {
+            self.replace(files, turn.map(name));
+        }
+    }
+
+    /// Removes the note, and takes no other.
+    pub(crate) fn end(&self) {
+        if let Some(files) = &mut self.files.lock().take() {
+            self.replace(files, None);
+        }
+    }
+
+    fn replace(&self, files: &mut Vec<String>, new: Option<String>) {
+        let mut attempt = || -> io::Result<()> {
+            if files.iter().eq(&new) {
+                return Ok(());
+            }
+            if let Some(new) = new.as_ref().filter(|it| !files.contains(it)) {
+                self.disk.create(new)?;
+                files.push(new.clone());
+            }
+            files.retain(|it| {
+                Some(it) == new.as_ref()
+                    || self.disk.remove(it).is_err_and(|it| it.kind() != io::ErrorKind::NotFound)
+            });
+            self.disk.sync()
+        };
+        if let Err(error) = attempt() {
+            tracing::warn!(%error, "cannot note this node's turn at the gate: check the disk");
+        }
+    }
+}
+
+fn name((at, wipes): (u64, bool)) -> String {
+    format!("turn-to-{}-{at}", if wipes { "wipe" } else { "stop" })
+}
+
+fn parse(file: &str) -> Option<(u64, bool)> {
+    let at = file.rsplit_once('-')?.1.parse().ok()?;
+    [(at, false), (at, true)].into_iter().find(|it| name(*it) == file)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_disk::MemoryDisk;
+
+    use super::*;
+    use crate::params::LEAVE_LASTS;
+
+    const AT: u64 = 1_000_000;
+
+    fn noted() -> (Arc<MemoryDisk>, Note) {
+        let disk = Arc::new(MemoryDisk::new());
+        let (note, _) = Note::open(disk.clone(), Instant::now(), 0);
+        note.set(Some((AT - 1000, false)));
+        note.set(Some((AT, true)));
+        (disk, note)
+    }
+
+    /// Whether a node that starts at `clock` is leaving so much `later`, and then whether it wipes.
+    fn resumed(disk: &Arc<MemoryDisk>, clock: u64, later: Duration) -> Option<bool> {
+        let now = Instant::now();
+        let intent = Note::open(disk.clone(), now, clock).1.intent(now + later);
+        intent.filter(|it| it.is_leaving).map(|it| it.wipes)
+    }
+
+    #[test]
+    fn a_start_resumes_the_rest_of_a_turn_and_no_more_than_a_whole_one_if_the_clock_went_back() {
+        let ((disk, _), ms) = (noted(), Duration::from_millis(1));
+        assert_eq!(disk.list().unwrap(), ["turn-to-wipe-1000000"]);
+        for (clock, rest) in [(AT + 100, LEAVE_LASTS - 100 * ms), (0, LEAVE_LASTS)] {
+            let turns = [rest - ms, rest].map(|later| resumed(&disk, clock, later));
+            assert_eq!(turns, [Some(true), None]);
+        }
+        assert_eq!(resumed(&disk, u64::MAX, Duration::ZERO), None);
+    }
+
+    #[test]
+    fn a_stop_ends_the_turn_also_if_a_write_comes_late() {
+        let (disk, note) = noted();
+        note.end();
+        note.set(Some((AT, false)));
+        assert!(disk.list().unwrap().is_empty());
+    }
+
+    /// Expected to fail: see `docs/known-issues.md`.
+    #[test]
+    #[should_panic(expected = "the turn is forgotten")]
+    fn a_turn_that_the_disk_never_took_outlasts_a_crash() {
+        let disk = Arc::new(MemoryDisk::new());
+        let (note, _) = Note::open(disk.clone(), Instant::now(), AT);
+        disk.fail_after(Some(0));
+        note.set(Some((AT, false)));
+        disk.fail_after(None);
+        assert!(resumed(&disk, AT, Duration::ZERO).is_some(), "the turn is forgotten");
+    }
+
+    #[test]
+    fn a_refused_write_leaves_a_note_and_the_next_tidies_up() {
+        for steps in 0..3 {
+            let (disk, note) = noted();
+            disk.fail_after(Some(steps));
+            note.set(Some((AT + 1, true)));
+            disk.fail_after(None);
+            assert_eq!(resumed(&disk, AT, Duration::ZERO), Some(true));
+            note.set(Some((AT + 2, true)));
+            assert_eq!(disk.list().unwrap(), ["turn-to-wipe-1000002"]);
+        }
+    }
+}
