@@ -29,7 +29,8 @@ def test():
     code, said = govern(via, f"remove {key}")
     late_in_its_turn.join()
     say(f"{now() - passed:.1f} s after the gate:", code, said)
-    goal = height(via) + 10 if code else int(re.search(r"at height (\d+)", said)[1]) + 1
+    handover = 0 if code else int(re.search(r"at height (\d+)", said)[1])
+    goal = max(height(via) + 10, handover + 1)
     if not wait(lambda: height(via) >= goal, 70):
         return f"both guards passed, and the chain has halted at {height(via)}"
 

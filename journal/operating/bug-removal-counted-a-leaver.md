@@ -11,10 +11,14 @@
 - **It refused sound changes.** The outside check of the promises passes gates all the time and stops nothing, as a monitor might. It found P34 broken in 3 of 6 changes. Its records were lost, and in two shorter runs it got only warnings of leavers, so this is the likely cause and not a proven one. Each new wait prolongs a leave, so waiting alone would not have helped.
 - **It guarded only one order.** A change had the gate's 10 s of notice to become final. With a dead machine first in `--api` it took 13 to 14 s, and an independent tester (a model) halted a chain so in 2 runs of 2.
 
-**Fix.** The census now carries the change. A node that is shown an approved change which is still to come grants no leave for 15 s, and the command repeats that until it ends.
-So the leaves that were granted lapse within 30 s, and the command waits for that if it needs those nodes. One that is stopped meanwhile has the change refused. Without the governors' signatures nobody can shut a gate this way.
+**Fix.** The census now carries the change. A node that is shown one which is still to come grants no leave for 15 s, and the command repeats that until it ends.
+So the leaves that were granted lapse within 30 s, and the command waits for that if it needs those nodes. One that is stopped meanwhile has the change refused. 
 
-**Cost.** A change can wait 45 s. Gates stay shut for 15 s after a change that was refused. Nodes of `441817a2` take no part, and the gates open 15 s after the command ends, even if its change is then still to become final.
+**What that fix broke.** At first the census carried the governors' approvals, before the verdict and in clear text. An independent tester (a model) recorded them at the port of a candidate that was refused, submitted them, and halted the chain in 2 runs of 2.
+The census now has only a *notice*: one governor's signature under another namespace, which approves nothing. Showing fewer approvals than the threshold was rejected, since that may be 1.
+A notice has no date, because governors may sign offline days before. Whoever has seen one can repeat it, so a gate is shut for at most two minutes in three.
+
+**Cost.** A change can wait 45 s. Gates stay shut for 15 s after a change that was refused. A change's file has a field that `441817a2` refuses. Nodes of that release take no part, nor do files that only it has signed, and the gates open 15 s after the command ends, even if its change is then still to become final.
 
 **Tests.** In `cli/tests/cli/margin.rs`: `a_removal_is_refused_if_the_rest_would_need_a_validator_that_has_leave_to_stop`, which now stops that validator since the command waits for it,
-`a_removal_outlasts_waits_at_a_gate_that_nobody_acts_on` and `no_gate_passes_on_a_validator_that_a_change_on_its_way_counts_on`.
+`a_removal_outlasts_waits_at_a_gate_that_nobody_acts_on`, `no_gate_passes_on_a_validator_that_a_change_on_its_way_counts_on` and `a_change_that_is_refused_has_shown_its_approvals_to_nobody`. The limit is tested in `chain/src/expected_change.rs`.

@@ -28,8 +28,7 @@ pub(crate) struct Copies {
     /// When somebody last asked whether this node may go.
     pub(crate) gate_asked: Mutex<Option<Instant>>,
     pub(crate) turn: Mutex<Turn>,
-    /// The serial number of an approved change that is on its way, and when it was last shown.
-    pub(crate) expected_change: Mutex<Option<(u64, Instant)>>,
+    pub(crate) expected_change: Mutex<crate::expected_change::ExpectedChange>,
     pub(crate) wipe: Mutex<Option<Wipe>>,
     pub(crate) reliance: Mutex<Reliance>,
 }

@@ -7,7 +7,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use kestrel_ledger::{Change, MeshKey, unix_ms};
+use kestrel_ledger::{Change, MeshKey, Validator, unix_ms};
 use kestrel_net::Peer;
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +23,7 @@ use crate::{
         own::{own_blocks, own_headers, rule, wanted_blocks, wanted_headers},
     },
     offers::{Claim, Lacking, Rule, size, without},
-    params::{CHANGE_EXPECTED, TURN_NOTED_EVERY},
+    params::TURN_NOTED_EVERY,
 };
 
 /// What a node lacks of the history that it is set to keep, and cannot count on others for.
@@ -126,24 +126,33 @@ impl Chain {
         self.shared.blocking(|shared| shared.turn_note.end()).await;
     }
 
-    /// Notes that `change` is on its way and counts on this node. Anyone can say so, so it must have
-    /// the governors' approval, and be still to come. Returns whether that is so.
-    pub fn expect_change(&self, change: &Change) -> bool {
-        let (set, genesis) = (self.validators(), self.genesis());
-        let is_approved = || change.check_approved(genesis.chain_id(), set.governance(genesis));
-        let is_genuine = change.serial >= set.serial() && is_approved().is_ok();
-        if is_genuine {
-            *self.shared.copies.expected_change.lock() = Some((change.serial, Instant::now()));
+    /// Notes that `change` is on its way and counts on this node, and returns the members that are new
+    /// once it has taken effect. Anyone can ask, so it must have a governor's notice, and be still to come.
+    pub fn expect_change(&self, change: &Change) -> Vec<Validator> {
+        let (set, genesis, tip) = (self.validators(), self.genesis(), self.tip().borrow().clone());
+        let coming =
+            tip.and_then(|it| it.next_set.upcoming(it.block.header(), genesis.epochs()).ok());
+        let coming = coming.as_ref().unwrap_or(&set);
+        if change.serial < set.serial()
+            || ![&set, coming]
+                .iter()
+                .any(|it| change.is_announced(genesis.chain_id(), it.governance(genesis)))
+        {
+            return Vec::new();
         }
-        is_genuine
+        self.shared.copies.expected_change.lock().show(change.serial, Instant::now());
+        let members = change.action.newcomer().map(|it| &it.validator).into_iter();
+        members
+            .chain(coming.iter())
+            .filter(|it| !set.iter().any(|old| old == *it))
+            .cloned()
+            .collect()
     }
 
-    /// Whether such a change has been shown lately, and has not taken effect.
+    /// Whether such a change keeps this node's gate shut.
     pub fn expects_a_change(&self) -> bool {
-        let expected = *self.shared.copies.expected_change.lock();
-        expected.is_some_and(|(serial, shown)| {
-            shown.elapsed() < CHANGE_EXPECTED && serial >= self.validators().serial()
-        })
+        let serial = self.validators().serial();
+        self.shared.copies.expected_change.lock().shuts_the_gate(serial, Instant::now())
     }
 
     /// If this node has leave to go, or is about to get it, whether its disk goes too.

@@ -20,7 +20,8 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// `current` is in office at `tip`, and `after` will be once `change` has taken effect.
+    /// `current` is in office at `tip`, and `after` will be once `change` has taken effect. All
+    /// members see that, so it must have no approvals.
     pub async fn take(
         chain: &ChainId,
         change: &Change,
@@ -36,7 +37,8 @@ impl<'a> Survey<'a> {
             let verdicts = after.iter().zip(&reports).map(async |(member, report)| {
                 let is_in_place = current.iter().any(|it| it == member);
                 let why = why_absent(member, report, is_in_place, protocol, tip).await;
-                let why = why.or_else(|| objection(change, report.as_ref().ok()?, &reports))?;
+                let newcomer = report.as_ref().ok().filter(|_| !is_in_place);
+                let why = why.or_else(|| objection(newcomer?, &reports))?;
                 Some(format!("{} ({why})", member.state_address))
             });
             let verdicts = join_all(verdicts).await;
@@ -157,11 +159,10 @@ pub fn is_behind(health: &Health, tip: u64) -> bool {
     health.complete && tip.saturating_sub(health.height) > OLDEST_COPY_BLOCKS
 }
 
-/// What the others hold against the node that gave `report`, if it is the newcomer of `change`.
-fn objection(change: &Change, report: &Report, all: &[Result<Report, NoReport>]) -> Option<String> {
-    change.action.newcomer().filter(|it| it.validator.mesh_key == report.key)?;
-    let mut others = all.iter().flatten().filter(|it| it.key != report.key && it.health.signing);
-    others.find_map(|it| it.objection_to(report)).map(str::to_owned)
+/// What those who sign hold against a `newcomer`.
+fn objection(newcomer: &Report, all: &[Result<Report, NoReport>]) -> Option<String> {
+    let mut others = all.iter().flatten().filter(|it| it.key != newcomer.key && it.health.signing);
+    others.find_map(|it| it.objection_to(newcomer)).map(str::to_owned)
 }
 
 /// A validator that `is_in_place` keeps its key and its addresses. Any other has yet to be connected.
@@ -212,7 +213,7 @@ mod tests {
                 health,
                 ready: None,
                 clock_ms: None,
-                reaches_newcomer: None,
+                unreached: Vec::new(),
                 is_standby: false,
                 standings: Vec::new(),
             });
@@ -241,7 +242,7 @@ mod tests {
                     health,
                     ready: None,
                     clock_ms: None,
-                    reaches_newcomer: None,
+                    unreached: Vec::new(),
                     is_standby: false,
                     standings: Vec::new(),
                 })

@@ -1,10 +1,16 @@
 //! Validators that are up, and yet cannot be counted on.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
+
+use kestrel_ledger::{Change, ChangeError, Genesis, Wire};
+use kestrel_net::{Config, Network, ServiceId};
 
 use crate::{
     fleet::Fleet,
@@ -86,11 +92,10 @@ fn fleet_that_needs_a_newcomer() -> Fleet {
     fleet
 }
 
-fn assert_addition_is_refused(fleet: &Fleet, why: &str) {
-    await_margin(&fleet.shell, [0], 0);
-    eventually(|| fleet.height(4) > 1);
+fn assert_addition_is_refused(fleet: &Fleet, node: u16, why: &str) {
+    fleet.wait(0, "--height 2");
     eventually(|| {
-        let output = fleet.shell.output(&fleet.addition_of(4).replace("node4", "node0"));
+        let output = fleet.shell.output(&fleet.addition_of(node).replace(&home(node), &home(0)));
         assert_eq!(output.status.code(), Some(1));
         String::from_utf8_lossy(&output.stderr).contains(why)
     });
@@ -102,7 +107,50 @@ fn an_addition_is_refused_if_it_needs_a_newcomer_that_a_validator_cannot_reach()
     fleet.start([4]);
     fleet.shell.variables.push(("PORT", (fleet.shell.base_port + 3 * 4 + 1).to_string()));
     let _apart = start_with(&mut fleet.shell, CANNOT_DIAL, &home(2), "");
-    assert_addition_is_refused(&fleet, "a validator cannot reach its ports");
+    assert_addition_is_refused(&fleet, 4, "a validator cannot reach its ports");
+}
+
+/// The first addition passes, since the four old validators are a quorum of five.
+#[test]
+fn a_second_addition_counts_on_no_first_newcomer_that_a_validator_cannot_reach() {
+    let mut fleet = Fleet::new(4, 2, "--accounts 300 --copy-state --epoch-blocks 1000");
+    fleet.start([0, 1, 3, 4]);
+    fleet.shell.variables.push(("PORT", (fleet.shell.base_port + 3 * 4 + 1).to_string()));
+    let _apart = start_with(&mut fleet.shell, CANNOT_DIAL, &home(2), "");
+    await_margin(&fleet.shell, 0..4, 1);
+    fleet.shell.ok(&fleet.addition_of(4));
+    eventually(|| fleet.status(2)["members_change_at_height"] == 1000);
+    // Node 5 is down, so a quorum of six needs node 4.
+    assert_addition_is_refused(&fleet, 5, "a validator cannot reach its ports");
+}
+
+/// The stand-in passes for the newcomer's state port, and records what the command sends there.
+#[test]
+fn a_change_that_is_refused_has_shown_its_approvals_to_nobody() {
+    let mut fleet = fleet_that_needs_a_newcomer();
+    fleet.start([2]);
+    let heard = Arc::new(Mutex::new(Vec::new()));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let genesis: Genesis = serde_json::from_value(fleet.shell.json("net/genesis.json")).unwrap();
+    let _stand_in = runtime.block_on(async {
+        let listen = ([127, 0, 0, 1], fleet.shell.base_port + 3 * 4 + 2).into();
+        let network_id = genesis.chain_id().0;
+        let config = Config { network_id, listen, advertise: None, seeds: Vec::new() };
+        let (network, heard) = (Network::bind(config).unwrap(), heard.clone());
+        network.register(
+            ServiceId::new("census").max_request(2048),
+            move |_, _, it: axum::body::Bytes| {
+                heard.lock().unwrap().push(Change::from_bytes(&it).unwrap());
+                std::future::ready(axum::body::Bytes::new())
+            },
+        );
+        network
+    });
+    assert_addition_is_refused(&fleet, 4, "Nothing was sent");
+    let (chain, governors) = (genesis.chain_id(), genesis.governance());
+    let shown = heard.lock().unwrap().pop().unwrap();
+    assert!(matches!(shown.check_approved(chain, governors), Err(ChangeError::BadApproval(_))));
+    assert!(shown.is_announced(chain, governors));
 }
 
 #[test]
@@ -119,7 +167,7 @@ fn an_addition_is_refused_if_it_needs_a_newcomer_whose_clock_is_far_off() {
     let mut fleet = fleet_that_needs_a_newcomer();
     fleet.start([2]);
     let _ahead = start_with(&mut fleet.shell, TWO_HOURS_AHEAD, &home(4), "");
-    assert_addition_is_refused(&fleet, "its clock is an hour or more");
+    assert_addition_is_refused(&fleet, 4, "its clock is an hour or more");
 }
 
 #[test]
@@ -127,13 +175,13 @@ fn a_removal_is_refused_if_the_rest_would_need_a_validator_that_has_leave_to_sto
     let mut fleet = Fleet::new(7, 0, "--accounts 300 --copy-state --epoch-blocks 5");
     fleet.start(0..6);
     fleet.wait(1, "--for safe-to-stop");
+    let late_in_its_turn = Instant::now() + Duration::from_secs(23);
     let removal = fleet.shell.start(&removal(&fleet.shell), "removal.log");
-    eventually(|| fleet.shell.read("removal.log").contains("have leave to stop"));
-    // Well within its turn, and after a plain survey would have ended.
-    thread::sleep(Duration::from_secs(10));
+    thread::sleep(late_in_its_turn.saturating_duration_since(Instant::now()));
     fleet.stop(1);
     assert!(!removal.wait().success());
-    assert!(fleet.shell.read("removal.log").contains("this would halt the chain"));
+    let said = fleet.shell.read("removal.log");
+    assert!(said.contains("have leave to stop") && said.contains("this would halt the chain"));
 }
 
 #[test]
@@ -169,6 +217,22 @@ fn no_gate_passes_on_a_validator_that_a_change_on_its_way_counts_on() {
     let wait = format!("wait --for safe-to-stop --timeout 20s --home {}", home(1));
     assert!(!fleet.shell.start(&wait, "wait.log").wait().success());
     assert!(fleet.shell.read("wait.log").contains("a change of the validators is on its way"));
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "it has left one complete validator of five")]
+fn an_addition_is_refused_if_it_leaves_under_f_plus_1_complete_validators() {
+    let mut fleet = Fleet::new(4, 1, "--accounts 20000 --copy-state");
+    for node in 1..5 {
+        let _ = std::fs::remove_dir_all(fleet.shell.path(&home(node)).join("data/state"));
+        fleet.set(node, "fill", Some("false"));
+    }
+    fleet.start(0..5);
+    await_margin(&fleet.shell, [0], 1);
+    assert_eq!(fleet.status(0)["complete_validators"], 1);
+    let is_added = fleet.shell.output(&fleet.addition_of(4)).status.success();
+    assert!(!is_added, "it has left one complete validator of five");
 }
 
 /// Expected to fail: see `docs/known-issues.md`.

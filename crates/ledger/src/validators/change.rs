@@ -61,15 +61,44 @@ impl Change {
         governors: &Governance,
         key: &AccountKey,
     ) -> Result<(), ChangeError> {
+        let new = self.sign(&namespace(chain), governors, key)?;
+        self.approvals.retain(|approval| approval.governor != new.governor);
+        self.approvals.push(new);
+        self.approvals.sort_by_key(|approval| approval.governor);
+        Ok(())
+    }
+
+    /// A governor's word that this change may be on its way. It approves nothing, so anyone may see it.
+    pub fn notice(
+        &self,
+        chain: &ChainId,
+        governors: &Governance,
+        key: &AccountKey,
+    ) -> Result<Approval, ChangeError> {
+        self.sign(&notice_namespace(chain), governors, key)
+    }
+
+    /// Whether it has one governor's [notice](Self::notice) in the place of approvals.
+    pub fn is_announced(&self, chain: &ChainId, governors: &Governance) -> bool {
+        matches!(&self.approvals[..], [it] if self.is_signed(&notice_namespace(chain), governors, it))
+    }
+
+    fn sign(
+        &self,
+        namespace: &[u8],
+        governors: &Governance,
+        key: &AccountKey,
+    ) -> Result<Approval, ChangeError> {
         let (governor, _) = (0..)
             .zip(&governors.keys)
             .find(|(_, address)| **address == key.address())
             .ok_or(ChangeError::NotGovernor(key.address()))?;
-        let signature = key.sign(&namespace(chain), &self.message());
-        self.approvals.retain(|approval| approval.governor != governor);
-        self.approvals.push(Approval { governor, signature });
-        self.approvals.sort_by_key(|approval| approval.governor);
-        Ok(())
+        Ok(Approval { governor, signature: key.sign(namespace, &self.message()) })
+    }
+
+    fn is_signed(&self, namespace: &[u8], governors: &Governance, by: &Approval) -> bool {
+        let key = governors.keys.get(usize::from(by.governor));
+        key.is_some_and(|key| signatures::holds(key, namespace, &self.message(), &by.signature))
     }
 
     /// Checks all that needs no validator set: the approvals, and a newcomer's proof.
@@ -78,18 +107,15 @@ impl Change {
         chain: &ChainId,
         governors: &Governance,
     ) -> Result<(), ChangeError> {
-        let Governance { threshold, keys } = governors;
         if !self.approvals.is_sorted_by(|a, b| a.governor < b.governor) {
             return Err(ChangeError::RepeatedApproval);
         }
-        let (namespace, message) = (namespace(chain), self.message());
-        for Approval { governor, signature } in &self.approvals {
-            let key = keys.get(usize::from(*governor));
-            if !key.is_some_and(|key| signatures::holds(key, &namespace, &message, signature)) {
-                return Err(ChangeError::BadApproval(*governor));
-            }
+        let namespace = namespace(chain);
+        let mut approvals = self.approvals.iter();
+        if let Some(bad) = approvals.find(|it| !self.is_signed(&namespace, governors, it)) {
+            return Err(ChangeError::BadApproval(bad.governor));
         }
-        let (have, need) = (self.approvals.len(), usize::from(*threshold));
+        let (have, need) = (self.approvals.len(), usize::from(governors.threshold));
         if have < need {
             return Err(ChangeError::TooFewApprovals { have, need });
         }
@@ -124,6 +150,10 @@ impl fmt::Display for Change {
 
 fn namespace(chain: &ChainId) -> Vec<u8> {
     [b"kestrel/change/v2".as_slice(), &chain.0].concat()
+}
+
+fn notice_namespace(chain: &ChainId) -> Vec<u8> {
+    [b"kestrel/change-notice/v1".as_slice(), &chain.0].concat()
 }
 
 impl Write for Change {
