@@ -18,7 +18,7 @@
 ## Bugs
 
 - [An abandoned block settled a payment again](bug-abandoned-block-settled-a-payment.md). `send` noticed that its block was abandoned, searched anew, and took the same block from a node that still had it.
-- [After an abandoned change of the set, watches take abandoned blocks beside a current node](bug-abandoned-handover-hides-the-head.md). This is open.
+- [After an abandoned change of the set, watches took abandoned blocks beside a current node](bug-abandoned-handover-hides-the-head.md). If the abandoned blocks held a handover, `kestrel transfer` and watches learnt it from a node that still had them, and called an abandoned payment verified.
 - [An abandoned history had a paid file paid again](bug-abandoned-head-reopened-a-paid-file.md). Beside a follower that had missed `--abandon-above`, a `--once` file that the new chain had paid was paid twice.
 - [`send --once` called a payment final whose block was abandoned](bug-abandoned-payment-called-final.md). After `db restore --abandon-above`, a payer's file still spoke for a block that the chain had taken back.
 - [The lower rows of an abandoned payroll were called paid](bug-abandoned-rows-were-called-paid.md). Once a payroll's newest block is shown to be abandoned, a lower one stands only if it is proven to.
@@ -71,6 +71,7 @@
 - [Behind a balancer, a change of the set made honest nodes look like liars](bug-lagging-node-behind-a-balancer.md). The answer came from one node, and an empty list of handovers from another that was cut off.
 - [A lagging node behind a balancer had all headers read](bug-lagging-node-voided-a-word.md). Beside a cut-off node behind the same URL, a paid `--once` file read every header since its block.
 - [One large block stopped `kestrel watch` on a slow link](bug-large-block-on-a-slow-link.md). Every attempt to download a block had 10 s, and began from nothing.
+- [A liar that was alone for 20 s stopped a watch for good](bug-liars-word-stopped-a-watch.md). A TypeScript watch, and so the exchange's program, refused a true block until it was restarted.
 - [The libraries gave a receipt from an abandoned block](bug-libraries-believed-an-abandoned-block.md). Both libraries now settle a payment only by a block to which headers lead down from a current answer.
 - [Two limits on queries went to whoever came first](bug-limits-on-queries-by-arrival.md). One address could take all 256 fetches for batches, or all room for unstored paths.
 - [An incomplete node fetched a list anew at each try](bug-list-fetched-at-each-try.md). Below its newest height, no try got further than the last.

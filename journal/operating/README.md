@@ -18,8 +18,10 @@
 - [The recipe for a declared fork stranded followers](bug-abandoned-checkpoint-stranded-followers.md). A follower that had lost its data kept the checkpoint of an abandoned set, and took every validator for a liar.
 - [A node aborted while it ended](bug-abort-at-exit.md). A node that ended while it dialled over QUIC could die of `SIGABRT` in place of giving its exit code.
 - [A start that ran out of threads aborted](bug-abort-for-lack-of-threads.md). It ended with tokio's panic "Cannot drop a runtime", or with no message.
+- [An addition passes while under f + 1 validators are complete](bug-addition-beside-few-copies.md). P34 has `kestrel validator` refuse any change that leaves so few, but it refuses only a removal, or an addition that raises f.
 - [An addition counted on a newcomer that the validators could not talk to](bug-addition-counted-an-unreachable-newcomer.md). With one of four down, `validator add` passed and the chain halted at the handover, since a firewall or a wrong clock kept the newcomer from signing.
 - [An addition left too few complete validators](bug-addition-left-too-few-copies.md). `kestrel validator add` counted the complete validators only if one was leaving.
+- [A backup of an earlier build's home gave advice that could not help](bug-backup-before-the-upgrade.md). `db backup` on a home of `385e602` said to wait for `durable`, and not that the node must be upgraded first.
 - [A backup succeeded far below its node's height](bug-backup-ended-below-the-state.md). If the newest blocks were gone with their headers, `db backup` took the rest for all, and exited with 0.
 - [A passing error made a backup forget that it lacked the state](bug-backup-forgot-its-retry.md). If its node was wiped while it copied the state, `db backup --follow` raised no height for up to an hour, in silence.
 - [A backup went on in an empty mount point](bug-backup-into-an-empty-mount-point.md). When its disk was unmounted, `db backup --follow` made the folder again, and raised `height-N` over no state.

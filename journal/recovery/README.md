@@ -24,6 +24,7 @@
 - [Without direct reads, a check dropped the last good copy](bug-check-dropped-the-last-copy.md). On a file system such as ext4 with `data=journal`, looking for rot destroyed the cached copy from which it could have been mended.
 - [A claimed piece had a joiner list all of its holes](bug-claimed-piece-listed-every-hole.md). One peer could raise a slow joiner's memory by over 100 MB, just by saying that it was busy.
 - [A copy that nobody synced](bug-copy-never-synced.md). At its start, a node now syncs each file system that has its state, its blocks or its checkpoint.
+- [A crash ended a node's turn at the gate](bug-crash-ended-a-turn.md). A validator that crashed after `safe-to-stop`, and was restarted at once, forgot its turn, so a second one of four passed too.
 - [`kestrel db` left files of root in a node's state](bug-db-commands-as-root.md). `kestrel db` now refuses to run as any user but the node's own.
 - [Blocks that were about to be dropped counted as copies](bug-doomed-blocks-were-copies.md). On a young chain `safe-to-wipe` passed on the only keeper, and its first blocks were lost.
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
