@@ -11,7 +11,7 @@ A missed node can still hand its blocks to others, and so halt restored validato
 | A validator | The same. Then two or three of the three restored validators exited with 3 | The same | The same, for the answers |
 | Two followers at different heights | The same answers, for 5.4 s | Polls went unchecked for 2 s after the tip had moved | Only a node that is current has that grace |
 | A wiped follower beside a stale one | The same answers | A lease covered any later tip | It covers ten blocks above what polls have confirmed |
-| One follower | One false answer as the new chain reached its height, in one run of two | A relay passes on only heights | At its start and after a refusal, a node compares the relay's head with its own if the heights are equal |
+| One follower | One false answer as the new chain reached its height, in one run of two | A relay passes on only heights | At its start, after a refusal and [once its lease has ended](bug-paused-follower-current-on-an-abandoned-block.md), a node compares the relay's head with its own if the heights are equal |
 
 Another tester (a model) showed a sixth case: the check skipped a tip that is the handover to the newest set, so a lone follower that had stopped there gave false balances. That exception is gone.
 

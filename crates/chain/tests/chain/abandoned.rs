@@ -141,6 +141,36 @@ async fn a_follower_does_not_become_current_when_the_new_chain_reaches_its_heigh
     eventually(async || node.chain.halted().now_or_never().is_some()).await;
 }
 
+#[tokio::test]
+async fn a_follower_that_was_cut_off_is_not_current_on_another_block_at_its_height() {
+    let mut world = world_of(4);
+    let validators = restored(&mut world).await;
+    let abandoned = &world.tips[KEPT..];
+    join_all(validators.iter().map(|node| node.add(abandoned))).await;
+    let node = hiding_its_head(world.start_full(FOLLOWER).await);
+    eventually(async || node.chain.is_current()).await;
+    let addresses = Vec::from_iter(validators.into_iter().map(|it| it.network.address().clone()));
+    for (index, address) in addresses.iter().enumerate() {
+        world.reserve(index, address).await;
+    }
+    eventually(async || !node.chain.is_current()).await;
+
+    // No poll may find them below its tip, so they get their blocks under another key and address.
+    let rival = rival(&mut world);
+    let history = [&world.tips[..KEPT], &rival].concat();
+    let mut dirs = Vec::new();
+    for index in FOLLOWER + 1..FOLLOWER + 4 {
+        let node = world.start_founder(index).await;
+        node.add(&history).await;
+        dirs.push(Some(node.stop()));
+    }
+    let start = |(index, dir)| world.start(index, Options { dir, ..Options::default() });
+    let _validators = Vec::from_iter(dirs.into_iter().enumerate().map(start));
+    let has_halted = || node.chain.halted().now_or_never().is_some();
+    eventually(async || has_halted() || node.chain.is_current()).await;
+    assert!(has_halted(), "it is current on an abandoned block");
+}
+
 /// Expected to fail: see `docs/known-issues.md`.
 #[tokio::test]
 #[should_panic(expected = "a restored validator has halted")]
