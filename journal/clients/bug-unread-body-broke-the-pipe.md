@@ -6,7 +6,7 @@
 
 **Cause.** That fix sat in the one branch that counts bytes. Every other refusal dropped the body, which closes the connection.
 
-**Fix.** The server wraps each body, and reads on when it is dropped unfinished. That ends 10 s after its first read, so a body that has timed out gets no more time.
+**Fix.** The server wraps each body, and reads on when it is dropped unfinished. That ends [10 s after the refusal](bug-slow-sender-lost-its-413.md), but a body that has timed out gets no more time.
 A client that waits for `100 Continue` is not asked for a refused body. The earlier branch is gone.
 
 **Cost.** Such a request can hold its connection for those 10 s. A body that is refused as `busy` is read too, though it takes no room.

@@ -27,14 +27,22 @@ pub(super) struct Drained {
     /// Such a client sends nothing until the body is first read.
     awaits_leave: bool,
     first_read: Option<Instant>,
+    /// Whether its reader is waiting for more.
+    is_awaited: bool,
     patience: Duration,
 }
 
 impl Drained {
-    /// Nothing is read later than `patience` after the first read.
+    /// The rest is read for `patience`. If the reader gave up waiting for it, that counts from its first read.
     pub fn request(request: Request<Incoming>, patience: Duration) -> Request<Self> {
         let awaits_leave = request.headers().contains_key(EXPECT);
-        request.map(|body| Self { rest: Some(body), awaits_leave, first_read: None, patience })
+        request.map(|body| Self {
+            rest: Some(body),
+            awaits_leave,
+            first_read: None,
+            is_awaited: false,
+            patience,
+        })
     }
 }
 
@@ -48,7 +56,9 @@ impl Body for Drained {
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         self.first_read.get_or_insert_with(Instant::now);
         let Some(rest) = &mut self.rest else { return Poll::Ready(None) };
-        let frame = ready!(Pin::new(rest).poll_frame(cx));
+        let frame = Pin::new(rest).poll_frame(cx);
+        self.is_awaited = frame.is_pending();
+        let frame = ready!(frame);
         if !matches!(frame, Some(Ok(_))) {
             self.rest = None;
         }
@@ -70,9 +80,9 @@ impl Drop for Drained {
         if let Some(mut rest) = self.rest.take().filter(|_| is_coming)
             && let Ok(runtime) = Handle::try_current()
         {
-            let deadline = self.first_read.unwrap_or_else(Instant::now) + self.patience;
+            let since = self.first_read.filter(|_| self.is_awaited).unwrap_or_else(Instant::now);
             let discard = async move { while let Some(Ok(_)) = rest.frame().await {} };
-            runtime.spawn(timeout_at(deadline, discard));
+            runtime.spawn(timeout_at(since + self.patience, discard));
         }
     }
 }

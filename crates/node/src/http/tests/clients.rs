@@ -75,6 +75,24 @@ async fn a_client_that_sends_all_of_a_huge_body_first_can_read_its_refusal() {
 }
 
 #[tokio::test]
+async fn the_time_to_reach_the_limit_is_not_taken_from_the_time_to_send_the_rest() {
+    const BYTES: usize = 32 << 20;
+    let rig = Rig::running();
+    let mut stream = TcpStream::connect(rig.api.address()).await.unwrap();
+    let head = format!(
+        "POST /v1/transfers HTTP/1.1\r\nContent-Type: {BINARY}\r\nContent-Length: {BYTES}\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    for bytes in [FULL_BODY + 1, BYTES - FULL_BODY - 1] {
+        sleep(Limits::default().stall.mul_f32(0.6)).await;
+        stream.write_all(&vec![0; bytes]).await.unwrap();
+    }
+    let mut reply = [0; 12];
+    stream.read_exact(&mut reply).await.unwrap();
+    assert_eq!(&reply, b"HTTP/1.1 413");
+}
+
+#[tokio::test]
 async fn a_huge_body_that_nothing_reads_does_not_hide_its_refusal() {
     const BYTES: usize = 32 << 20;
     let rig = Rig::running();
