@@ -50,6 +50,7 @@
 - [One node could block changes of the set by showing one as pending](bug-false-pending-change.md). `kestrel validator` numbered its change after those that its first node showed as pending.
 - [A node that caught up during a halt called the last block new](bug-fetched-block-counted-as-new.md). Only the first block of a process was aged by its timestamp.
 - [A change of the set that was final was reported as failed](bug-final-change-reported-as-failed.md). If no node confirmed that it had taken the change, `kestrel validator` ended without a look at the blocks.
+- [A first backup of a node with one damaged block restored nothing](bug-first-backup-restored-nothing.md). The command rightly failed, but the folder did not even restore the sound blocks below the damage.
 - [A follower never synced the name of its data folder](bug-folder-names-never-synced.md). A node that makes the folder of its state now syncs `data/` and its home.
 - [A folder that could not be listed ended every start](bug-folder-that-cannot-be-listed.md). One damaged byte in the list of names of `data/chain`, `data/state` or `data/consensus` ended every start.
 - [An upgraded follower kept the old format's number](bug-follower-kept-the-old-format.md). So `385e602` still ran on data that it misreads.

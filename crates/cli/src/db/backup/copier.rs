@@ -163,8 +163,14 @@ impl Copier {
         if let Some(step) = self.take_state_for(self.top)? {
             return Ok(step);
         }
-        // What it has restored so far may still lead up to a gap.
-        let lower = self.folder.height()?.map(|it| self.take_state_for(it)).transpose()?;
+        // What it has restored so far may still lead up to a gap, and so may the state of a first backup.
+        let below_newest_gap = match &self.pass.blocks.gaps(1..=self.top)[..] {
+            [.., older, _] => Some(older.end() + 1),
+            [only] if *only.start() > 1 => Some(0),
+            _ => None,
+        };
+        let lower = self.folder.height()?.or(below_newest_gap);
+        let lower = lower.map(|it| self.take_state_for(it)).transpose()?;
         if matches!(lower, Some(Some(Step::Busy))) {
             return Ok(Step::Busy);
         }

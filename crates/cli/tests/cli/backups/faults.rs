@@ -230,6 +230,18 @@ fn a_backup_sees_the_blocks_without_slots_that_follow_a_damaged_one() {
     assert!(taken.block(top).is_some() && taken.block(kept + 2).is_none());
 }
 
+#[test]
+fn a_first_backup_restores_the_blocks_below_a_damaged_one() {
+    let (shell, kept, _) = halted_chain();
+    open(&shell, BLOCKS).write_all_at(&[0xa5; 40], offset_of(&shell, kept + 2)).unwrap();
+    fs::remove_dir_all(shell.path("kept")).unwrap();
+    fails(&shell, BACK_UP, "restores no more than height");
+    // A block may have no certificate of its own.
+    let height = height_of(&shell, "kept").unwrap();
+    assert!((kept..=kept + 1).contains(&height), "{height}");
+    assert!(shell.ok(RESTORE).contains(&format!("height {height}, and every block")));
+}
+
 /// As when the newest files are gone, or an old copy shows where a disk is not mounted.
 #[test]
 fn a_backup_fails_if_the_blocks_end_far_below_the_state() {
