@@ -11,6 +11,9 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | Lead | Basis | To try |
 |---|---|---|
 | The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
+| Two followers of `441817a2` at different abandoned heights may pass for a history that goes on, so that `send` reopens a payment | Read | Put both behind one balancer |
+| TypeScript's `client.block` never asks whether a block was abandoned | Read | Ask a follower that missed `--abandon-above` |
+| The victim in `one-liar-stale.toml` is starved from its start, so it may never be in a state to be fooled | Read | See whether it ever answers |
 
 ## Seen, and not explained
 
@@ -57,7 +60,8 @@ These are older. A later pass explains none of them.
 - **The core:** protocol 1 with empty accounts, XFS, a file system without birth times, a whole disk that fails its reads for a while, and sets of over 20 under damage.
 - **Failovers** in sets of over four, or from a primary on `441817a2` to a standby of this build.
 - **Operation:** real systemd, Docker and Kubernetes, and the alert rules in Prometheus.
-- **The last check of a record against the promises** left out P33 and P45, and P4 but for power cuts. It checked P9 to P11 and P38 to P46 only in part, or at a smaller size, and about half of the manual's other statements.
+- **The last check of a record against the promises** found 42 of 187 held, 61 held as far as they were checked, and 13 broken. It left out 71, among them the real size, power cuts, switches of protocol, bounds on memory and `validator move`.
+- **The check of a tip by polls** has met no tester in a set of over 14, or on delayed links.
 
 ## Causes that a review expects to breed more bugs
 
