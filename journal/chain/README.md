@@ -52,6 +52,7 @@
 - [A retired set's blocks were refused after each start](bug-old-blocks-refused-after-a-start.md). They were a 503 until the walk through the headers reached them, which takes 5 to 7 minutes for a year.
 - [Two seconds of read errors hid every block of the newest file](bug-outage-emptied-the-archive.md). A write that met a read error copied the file's readable blocks to a new file, and in an outage there were none.
 - [A slow fetch of the past handovers started again from nothing](bug-past-handovers-start-again.md). A node that starts from a checkpoint threw away the earlier handovers that it had verified, every 30 s and whenever a call failed.
+- [A follower that was paused was current on an abandoned block](bug-paused-follower-current-on-an-abandoned-block.md). A follower that was paused or cut off during `--abandon-above`, and came back as the new chain stood at its own height, answered from its abandoned block.
 - [`history_blocks` deleted blocks that a power cut made the state need again](bug-pruned-before-the-state-was-synced.md). A node kept the blocks above its state as written, and not as synced.
 - [Read errors at a start gave a tip below the checkpoint](bug-read-errors-gave-a-tip-below-the-checkpoint.md). Once its disk worked again, a node took its newest block for the tip, although only a retired set had signed it.
 - [A change that was final was reported as refused](bug-refused-change-was-final.md). The command took `invalid_change` as proof that no node had the change.
