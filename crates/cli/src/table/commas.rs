@@ -124,8 +124,7 @@ impl Commas {
             let is_prose = |place| is_spaced(place + 1) && is_unquoted(row, place);
             mark(&mut self.after_prose, !is_spaced(amount + 1) && (from..amount).any(is_prose));
             mark(&mut self.after_thousands, (from..amount).any(|it| has_thousands(row, it)));
-            let is_split = (from..amount).any(|it| is_unquoted(row, it));
-            mark(&mut self.after_text, is_split && is_text(previous));
+            mark(&mut self.after_text, is_text(previous) && !is_all_quoted(row));
         }
     }
 
@@ -175,6 +174,14 @@ fn is_text(cell: &str) -> bool {
 fn is_unquoted(row: &Row, place: usize) -> bool {
     let pair = [&row.fields[place], &row.fields[place + 1]].join(&b',');
     row.text.windows(pair.len()).any(|it| it == pair)
+}
+
+/// Whether each field is written in quotation marks, with nothing beside those.
+fn is_all_quoted(row: &Row) -> bool {
+    let double =
+        |field: &[u8]| Vec::from_iter(field.split(|it| *it == b'"')).join(b"\"\"".as_slice());
+    let fields = Vec::from_iter((0..row.width()).map(|it| double(&row.fields[it])));
+    row.text.trim_ascii() == [b"\"", &fields.join(b"\",\"".as_slice())[..], b"\""].concat()
 }
 
 /// Whether some comma may belong within a cell, and another field may be the amount or a part of it.

@@ -170,6 +170,8 @@ fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
         "address,name,hours,amount,x\n@,Doe, John,40,1 500\n",
         "address,name,hours,amount,x\n@,Doe, John,40,1500\n",
         "address,name,hours,amount,x\n@,Doe,John,40,1500\n@,Ann,38,1400,\n",
+        "address,ref,amount,x\n@,\"Acme\" Inc,77,5000\n@,12,4000,\n",
+        "address,ref,amount,x\n@,\"A12\" ,77,5000\n@,12,4000,\n",
         "address,rate,amount,x\n@,1,200,48000\n@,900,36000,\n",
     ] {
         let said = rows(text, String::into_bytes).expect_err(text);
@@ -195,7 +197,7 @@ fn a_cut_amount_is_refused_beside_any_column_that_is_not_of_numbers() {
 
 #[test]
 fn no_comma_puts_a_row_in_doubt_whose_fields_are_all_quoted() {
-    const CELLS: [&str; 6] = ["", "77", "500", "A12", "EUR", "Doe, Jo"];
+    const CELLS: [&str; 6] = ["", "77", "500", "A\"\"12", "EUR", "Doe, Jo"];
     for mix in 0..CELLS.len().pow(4) {
         let [a, b, c, d] = [0, 1, 2, 3].map(|it| CELLS[mix / CELLS.len().pow(it) % CELLS.len()]);
         let lines = [["@", a, "750", b], ["@", c, "1500", d]].map(|it| it.join("\",\""));
