@@ -36,6 +36,7 @@
 - [One bad sector in the node's state ended a backup](bug-bad-sector-ended-a-backup.md). A read error in a piece ended `db backup`, although the folder's own pieces would have done.
 - [A log that nobody read froze a validator](bug-blocked-log.md). One thread writes the log from a queue of 4 MiB, which drops and counts what does not fit.
 - [Calling off a switch printed a false height](bug-called-off-switch-had-a-height.md). `kestrel validator switch` said "in effect from epoch 5000" of a change that called a switch off.
+- [A change that only an earlier release has signed is checked as that release did](bug-change-without-a-notice.md). Its file has no notice, so no validator dials its newcomer or shuts its gate, and it can halt the chain.
 - [A check failed with "0 cells and 0 files are damaged"](bug-check-counted-no-damage.md). `db verify` said that if a log of the state was gone.
 - [A check left a seal in a home of `385e602`](bug-check-left-a-seal.md). That build later deleted the seal's run, and this one then reported a damaged file on a sound disk.
 - [A chain that halted at a change of the set could not be restarted with a checkpoint](bug-checkpoint-at-a-handover.md). A checkpoint could name a set that had signed nothing, and a node that was given it never voted.

@@ -11,7 +11,7 @@
 **Fix.** The census [carries the change](bug-removal-counted-a-leaver.md). A node that finds a governor's notice on it dials both ports of each newcomer, and reports the result and its own time. The newcomer is not counted if a signing validator cannot reach it, or their clocks are an hour apart.
 
 **What the first fix missed.** A second tester halted chains with two additions in one epoch, since only the last newcomer was dialled, and with an addition just after a change of the governors, whose signatures the nodes did not know yet.
-Nodes now go by the set that the final changes lead to. A newcomer whose change is not final yet is still dialled only for its own change.
+Nodes now go by the set that the final changes lead to. A third tester got through with `--no-wait`, since the first change was not final yet. A node now says so, and the command asks again for up to 5 s. No test forces that.
 
 **Cost.** A census takes 2 s longer if the newcomer's packets are dropped. A newcomer that only dials out is not counted, and a liar can deny that it reaches one. Both matter only if the quorum needs it, and `--force` overrules that. Validators of `441817a2` test nothing.
 

@@ -17,6 +17,7 @@ So the leaves that were granted lapse within 30 s, and the command waits for tha
 **What that fix broke.** At first the census carried the governors' approvals, before the verdict and in clear text. An independent tester (a model) recorded them at the port of a candidate that was refused, submitted them, and halted the chain in 2 runs of 2.
 The census now has only a *notice*: one governor's signature under another namespace, which approves nothing. Showing fewer approvals than the threshold was rejected, since that may be 1.
 A notice has no date, because governors may sign offline days before. Whoever has seen one can repeat it, so a gate is shut for at most two minutes in three.
+A further tester then halted a chain by retrying a refused removal until the gates opened, since the command was not told. A node now says half a minute ahead that its gate opens, and is then not counted. A later change begins a new period.
 
 **Cost.** A change can wait 45 s. Gates stay shut for 15 s after a change that was refused. A change's file has a field that `441817a2` refuses. Nodes of that release take no part, nor do files that only it has signed, and the gates open 15 s after the command ends, even if its change is then still to become final.
 

@@ -1,5 +1,8 @@
 //! A change of the set that is on its way, and for which this node grants no leave to stop. No I/O.
 
+use std::time::Duration;
+
+use kestrel_ledger::Validator;
 use tokio::time::Instant;
 
 use crate::params::{CHANGE_EXPECTED, GATE_SHUT_AT_MOST, GATE_THEN_OPEN};
@@ -14,28 +17,63 @@ struct Shown {
     last: Instant,
 }
 
+impl Shown {
+    fn phase(&self, now: Instant) -> Duration {
+        let cycle = (GATE_SHUT_AT_MOST + GATE_THEN_OPEN).as_secs();
+        Duration::from_secs((now - self.first).as_secs() % cycle)
+    }
+}
+
+/// What a node makes of a change that it is shown.
+#[derive(Clone, Debug, Default)]
+pub struct Expectation {
+    /// The members that are new once the change has taken effect, as far as it knows.
+    pub newcomers: Vec<Validator>,
+    /// A change before this one is not final yet, and may bring more.
+    pub awaits_earlier: bool,
+    /// It has been shown the change for so long that it may soon grant leave to stop.
+    pub gate_opens: bool,
+}
+
 impl ExpectedChange {
     pub(crate) fn show(&mut self, serial: u64, now: Instant) {
-        let first = self.0.filter(|it| now - it.last < GATE_THEN_OPEN).map_or(now, |it| it.first);
-        self.0 = Some(Shown { serial, first, last: now });
+        let same = self.0.filter(|it| now - it.last < GATE_THEN_OPEN && it.serial >= serial);
+        self.0 =
+            Some(Shown { last: now, ..same.unwrap_or(Shown { serial, first: now, last: now }) });
+    }
+
+    /// Whether the gate would open before a change that is sent `now` is likely to be final, though it is shown on.
+    pub(crate) fn is_wearing_off(&self, now: Instant) -> bool {
+        self.0.is_some_and(|it| it.phase(now) + 2 * CHANGE_EXPECTED >= GATE_SHUT_AT_MOST)
     }
 
     /// `serial` is that of the set in office, which has passed the change's once that has taken effect.
     pub(crate) fn shuts_the_gate(&self, serial: u64, now: Instant) -> bool {
         self.0.is_some_and(|it| {
-            let phase = (now - it.first).as_secs() % (GATE_SHUT_AT_MOST + GATE_THEN_OPEN).as_secs();
             it.serial >= serial
                 && now - it.last < CHANGE_EXPECTED
-                && phase < GATE_SHUT_AT_MOST.as_secs()
+                && it.phase(now) < GATE_SHUT_AT_MOST
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+
+    #[test]
+    fn a_gate_says_half_a_minute_ahead_that_it_opens_and_a_later_change_shuts_it_again() {
+        let (began, mut expected) = (Instant::now(), ExpectedChange::default());
+        let at = |second| began + Duration::from_secs(second);
+        for second in 0..150 {
+            expected.show(3, at(second));
+            assert_eq!(expected.is_wearing_off(at(second)), second >= 90);
+        }
+        expected.show(2, at(150));
+        assert!(!expected.shuts_the_gate(2, at(150)));
+        expected.show(4, at(151));
+        assert!(expected.shuts_the_gate(4, at(151)) && !expected.is_wearing_off(at(151)));
+    }
 
     #[test]
     fn a_notice_that_is_shown_again_at_any_pace_lets_the_gate_open_for_longer_than_a_wait() {

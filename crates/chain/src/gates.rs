@@ -7,12 +7,12 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use kestrel_ledger::{Change, MeshKey, Validator, unix_ms};
+use kestrel_ledger::{Change, MeshKey, unix_ms};
 use kestrel_net::Peer;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Chain,
+    Chain, Expectation,
     archive::set_of,
     copies::{
         Wipe,
@@ -126,9 +126,9 @@ impl Chain {
         self.shared.blocking(|shared| shared.turn_note.end()).await;
     }
 
-    /// Notes that `change` is on its way and counts on this node, and returns the members that are new
-    /// once it has taken effect. Anyone can ask, so it must have a governor's notice, and be still to come.
-    pub fn expect_change(&self, change: &Change) -> Vec<Validator> {
+    /// Notes that `change` is on its way and counts on this node. Anyone can say so, so it must have
+    /// a governor's notice, and be still to come.
+    pub fn expect_change(&self, change: &Change) -> Expectation {
         let (set, genesis, tip) = (self.validators(), self.genesis(), self.tip().borrow().clone());
         let coming =
             tip.and_then(|it| it.next_set.upcoming(it.block.header(), genesis.epochs()).ok());
@@ -138,15 +138,17 @@ impl Chain {
                 .iter()
                 .any(|it| change.is_announced(genesis.chain_id(), it.governance(genesis)))
         {
-            return Vec::new();
+            return Expectation::default();
         }
-        self.shared.copies.expected_change.lock().show(change.serial, Instant::now());
+        let (mut expected, now) = (self.shared.copies.expected_change.lock(), Instant::now());
+        expected.show(change.serial, now);
         let members = change.action.newcomer().map(|it| &it.validator).into_iter();
-        members
-            .chain(coming.iter())
-            .filter(|it| !set.iter().any(|old| old == *it))
-            .cloned()
-            .collect()
+        let newcomers = members.chain(coming.iter()).filter(|it| !set.iter().any(|old| old == *it));
+        Expectation {
+            newcomers: newcomers.cloned().collect(),
+            awaits_earlier: coming.serial() < change.serial,
+            gate_opens: expected.is_wearing_off(now),
+        }
     }
 
     /// Whether such a change keeps this node's gate shut.

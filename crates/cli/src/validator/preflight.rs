@@ -44,8 +44,9 @@ impl<'a> Survey<'a> {
             let verdicts = join_all(verdicts).await;
             let signers = reports.iter().zip(&verdicts).filter(|(_, why)| why.is_none());
             let signers = Vec::from_iter(signers.filter_map(|(report, _)| report.as_ref().ok()));
-            // A validator tells of no links in its first seconds.
-            let is_known = signers.iter().all(|it| !it.health.signing || !it.standings.is_empty());
+            // A validator tells of no links in its first seconds, and dials only the newcomers of final changes.
+            let is_known = signers.iter().all(|it| !it.health.signing || !it.standings.is_empty())
+                && !signers.iter().any(|it| it.awaits_earlier);
             let unlinked = census::poorly_linked(current, &signers);
             let unlinked = after.iter().filter(|it| unlinked.contains(&it.mesh_key));
             let unlinked =
@@ -173,7 +174,7 @@ async fn why_absent(
     protocol: u32,
     tip: u64,
 ) -> Option<String> {
-    let Report { build, health, is_standby, .. } = match report {
+    let Report { build, health, is_standby, gate_opens, .. } = match report {
         Ok(report) => report,
         Err(why) => return Some(why.to_string()),
     };
@@ -185,6 +186,8 @@ async fn why_absent(
         Some("runs as a standby".into())
     } else if health.leaving.is_some() {
         Some("about to be stopped".into())
+    } else if *gate_opens {
+        Some("has been shown this change for too long: try again after a minute".into())
     } else if is_in_place {
         (!health.signing).then(|| "not signing".into())
     } else {
@@ -214,6 +217,8 @@ mod tests {
                 ready: None,
                 clock_ms: None,
                 unreached: Vec::new(),
+                awaits_earlier: false,
+                gate_opens: false,
                 is_standby: false,
                 standings: Vec::new(),
             });
@@ -243,6 +248,8 @@ mod tests {
                     ready: None,
                     clock_ms: None,
                     unreached: Vec::new(),
+                    awaits_earlier: false,
+                    gate_opens: false,
                     is_standby: false,
                     standings: Vec::new(),
                 })

@@ -124,6 +124,25 @@ fn a_second_addition_counts_on_no_first_newcomer_that_a_validator_cannot_reach()
     assert_addition_is_refused(&fleet, 5, "a validator cannot reach its ports");
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "it has counted on the newcomer")]
+fn a_file_that_only_an_earlier_release_has_signed_counts_on_no_unreachable_newcomer() {
+    let mut fleet = fleet_that_needs_a_newcomer();
+    fleet.start([4]);
+    fleet.shell.variables.push(("PORT", (fleet.shell.base_port + 3 * 4 + 1).to_string()));
+    let _apart = start_with(&mut fleet.shell, CANNOT_DIAL, &home(2), "");
+    assert_addition_is_refused(&fleet, 4, "a validator cannot reach its ports");
+    fleet.shell.ok(&format!("{} --out change.json", fleet.addition_of(4)));
+    let mut file = fleet.shell.json("change.json");
+    file.as_object_mut().unwrap().remove("notice").unwrap();
+    fleet.shell.write("change.json", file.to_string());
+    for _ in 0..3 {
+        let submitted = fleet.shell.output("validator submit change.json --home net/node0");
+        assert!(!submitted.status.success(), "it has counted on the newcomer");
+    }
+}
+
 /// The stand-in passes for the newcomer's state port, and records what the command sends there.
 #[test]
 fn a_change_that_is_refused_has_shown_its_approvals_to_nobody() {
@@ -179,7 +198,7 @@ fn a_removal_is_refused_if_the_rest_would_need_a_validator_that_has_leave_to_sto
     let removal = fleet.shell.start(&removal(&fleet.shell), "removal.log");
     thread::sleep(late_in_its_turn.saturating_duration_since(Instant::now()));
     fleet.stop(1);
-    assert!(!removal.wait().success());
+    assert_eq!(removal.wait().code(), Some(1));
     let said = fleet.shell.read("removal.log");
     assert!(said.contains("have leave to stop") && said.contains("this would halt the chain"));
 }
