@@ -49,6 +49,7 @@
 - [An equal payment replaced the record of an unproven one](bug-equal-payment-took-the-record.md). The record of a payment whose outcome is unproven now gives way only to a later nonce.
 - [The guide for an exchange stopped working after two weeks](bug-expired-exchange-guide.md). Once a chain's genesis had expired, every command of the guide failed, and a payment that was unsettled across a change of the set blocked its key.
 - [An expired genesis was believed at height 0](bug-expired-genesis-at-height-0.md). The TypeScript client now checks the age of its trust for every answer about an account.
+- [A check that failed halfway lifted a refusal](bug-failed-check-lifted-a-refusal.md). A watch that had refused an abandoned block on proof gave it later.
 - [The TypeScript client did not report a node that hung, or a liar behind it](bug-faults-that-went-untold.md). When a later node answered first, `onFault` heard nothing of the others.
 - [A payment whose file was gone was settled in silence](bug-fileless-payment-settled-in-silence.md). If the file of an unsettled `--once` payment is gone, the key's next `send` now stops once to say that the payment is paid, as it does for a payment that never had a file.
 - [An earlier build refused the files of `kestrel send`](bug-files-after-a-rollback.md). The build of `59d6e77` failed with `unknown field` on a payment's file that this build wrote.

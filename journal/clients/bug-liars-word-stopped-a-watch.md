@@ -10,7 +10,7 @@
 |---|---|
 | Refuse only by a whole walk from the head | Far behind it takes too long, so abandoned blocks would pass |
 | Let a refusal lapse | An abandoned block would pass while the good node restarts |
-| **Forget the words and check again, and without a current head let the refusal stand** | TypeScript does so after 10 s, and Rust at the next call |
+| **Forget the words and check again, and without a current head let the refusal stand** | TypeScript does so after 10 s, and Rust at the next call. It [also stands if the check fails](bug-failed-check-lifted-a-refusal.md) |
 
 **Cost.** A watch that gets only a refused block repeats the check. We did not run the tester's script, which takes 36 minutes. The tests tell the same lie.
 

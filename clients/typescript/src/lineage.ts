@@ -125,6 +125,12 @@ function wordOfAll(nodes: Nodes, linked: Named, wanted: Named): Promise<boolean 
   }).finally(() => over.abort());
 }
 
+/** Resolves once a URL that has the linked block agrees about the wanted one, whatever the others say. */
+export function anyVouches(nodes: Nodes, linked: Named, wanted: Named): Promise<boolean> {
+  const ask = async (node: Http) => (await wordOf(node, linked, wanted)) || Promise.reject();
+  return Promise.any(nodes.all().map(ask));
+}
+
 /** What one URL says of the wanted block, if it has the linked one. It throws if a request is refused. */
 async function wordOf(node: Http, linked: Named, wanted: Named): Promise<boolean | undefined> {
   const { signal } = new AbortController();

@@ -6,7 +6,7 @@
 import { type Named, PAGE } from "./ancestors.js";
 import { decodeHeader, type Header } from "./header.js";
 import { type Http, insist, sleep } from "./http.js";
-import { LONGEST_PROOF_MS, page } from "./lineage.js";
+import { anyVouches, LONGEST_PROOF_MS, page } from "./lineage.js";
 import { type Nodes, TURN_MS } from "./nodes.js";
 import type { Verifier } from "./verifier.js";
 
@@ -39,7 +39,7 @@ export class Sieve {
     [this.#nodes, this.#verifier] = [nodes, verifier];
   }
 
-  /** The same for a block that was refused, perhaps on a liar's word. That stands while no head is above it. */
+  /** The same for a block that was refused, perhaps on a liar's word. That stands until a current node has it. */
   stillRefuses(header: Header, signal: AbortSignal): Promise<boolean> {
     this.#verifier.lineage.forgetWords();
     this.#current.sought = -Infinity;
@@ -47,7 +47,7 @@ export class Sieve {
   }
 
   /** Also true if the signal has cut the check short. */
-  async refuses(header: Header, signal: AbortSignal, withoutHead = false): Promise<boolean> {
+  async refuses(header: Header, signal: AbortSignal, wasRefused = false): Promise<boolean> {
     const before = this.#current;
     const isKept =
       performance.now() - before.sought < KEPT_MS &&
@@ -69,7 +69,7 @@ export class Sieve {
     }
     const current = this.#current;
     const { head, tops } = current;
-    if (!head || header.height > head.height) return withoutHead;
+    if (!head || header.height > head.height) return wasRefused;
     const stands = await within(PROOF_MS, signal, async (signal) => {
       const leadsTo = (from: Named, to: Named) =>
         this.#verifier.lineage.leadsTo(this.#nodes, from, to, signal, LONGEST_PROOF_MS);
@@ -86,10 +86,13 @@ export class Sieve {
     });
     if (stands === undefined && signal.aborted) return true;
     if (stands === undefined) current.head = undefined;
+    // A liar's denial can force a walk that is too long, so another node's word will do.
+    if (stands === undefined && wasRefused)
+      return !(await within(PROOF_MS, signal, () => anyVouches(this.#nodes, head, header)));
     if (stands !== false || current !== before) return stands === false;
     // The kept head may be what was abandoned.
     current.sought = -Infinity;
-    return this.refuses(header, signal, withoutHead);
+    return this.refuses(header, signal, wasRefused);
   }
 
   /** If the newest set gives none, one of an earlier set will do. That can only keep blocks out. */

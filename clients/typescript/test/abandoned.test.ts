@@ -362,6 +362,35 @@ timed("a block stays refused while the current node is away", async () => {
   assert.deepEqual(await watched(clientOf(cutOff(own, 2, 4), away), 2, 1), [11n]);
 });
 
+timed("a block stays refused if the current node shows its head and then no headers", async () => {
+  const good = node(rival, 2, 9, 10_000);
+  const halfAway: Node = (url) => {
+    const isAway =
+      performance.now() < 40_000 &&
+      (url.includes("/blocks/") || (performance.now() > 3000 && url.includes("/headers/")));
+    return isAway ? Promise.reject() : good(url);
+  };
+  // The chain goes on, so that the headers of the first check do not suffice.
+  const later = node(rival, 2, 30, 10_000);
+  const current: Node = (url) =>
+    performance.now() > 3000 && url.includes("/accounts/") ? later(url) : halfAway(url);
+  assert.deepEqual(await watched(clientOf(cutOff(own, 2, 4), current), 2, 1), [11n]);
+});
+
+timed(
+  "a liar's word is taken back although its denial forces a walk that is too long",
+  async () => {
+    const good = slow(node(own, 1010, 5000, 10_000));
+    const liar: Node = (url) =>
+      good(
+        url.replace(/(headers\/|down_to=)(10[012]\d)\b/g, (_, before, it) => `${before}${it - 1}`),
+      );
+    const honest: Node = (url) => (performance.now() < 15_000 ? Promise.reject() : good(url));
+    assert.deepEqual(await watched(clientOf(honest, liar), 1010, 1), [10n]);
+    assert.ok(performance.now() > 15_000, "the lie had no effect");
+  },
+);
+
 timed("a payment reaches the one good node of a balancer that takes turns", async () => {
   const [before, after] = [node(rival, 9, 2), node(own, 3, 3)];
   let [asked, isSent] = [0, false];

@@ -62,6 +62,22 @@ impl Lineage {
         Ok(select_ok(Vec::from_iter(self.nodes.all().iter().map(walk))).await?.0)
     }
 
+    /// Whether a node that shows a linked header agrees about the block, whatever the others say.
+    pub(crate) async fn any_vouches(&self, wanted: Named) -> bool {
+        let ask = |node| {
+            let mut walk = Walk { lineage: self, node, wanted, count: FIRST_HEADERS, agrees: None };
+            async move {
+                let vouches = walk.step().await.is_ok() && walk.ask_for_word(WORDS).await;
+                vouches.then_some(()).ok_or(())
+            }
+            .boxed()
+        };
+        let asked = Vec::from_iter(self.nodes.all().iter().map(ask));
+        let (has_word, nearest) = (select_ok(asked).await.is_ok(), self.nearest(wanted.0));
+        // The step may have ended the walk.
+        nearest == wanted || (has_word && nearest.0 > wanted.0)
+    }
+
     /// The lowest block from `height` up that is linked to the head, or else the head.
     pub(crate) fn nearest(&self, height: u64) -> Named {
         self.linked.lock().range(height..).next().map_or(self.head, |(at, digest)| (*at, *digest))

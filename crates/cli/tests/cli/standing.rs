@@ -240,6 +240,33 @@ fn a_watch_goes_on_once_a_liar_that_has_had_a_true_block_refused_is_no_longer_al
 }
 
 #[test]
+fn a_block_stays_refused_if_the_current_node_shows_its_head_and_then_no_headers() {
+    let wallet = Wallet::new();
+    wallet.shell.ok(&send(""));
+    let block = wallet.chain().answer("/v1/blocks/2", &[]);
+    replace_the_payment(&wallet);
+    let absent = of_a_stranger(wallet.chain().fresh_answer());
+    let round = Arc::new(AtomicUsize::new(0));
+    let seen = round.clone();
+    let pool = wallet.another_node(move |path, _| match (path, seen.load(Relaxed)) {
+        _ if path.contains("/accounts/") => Some(absent.to_string().into()),
+        (_, 0 | 1) if path.contains("/blocks/") => block.clone(),
+        (_, 1) if path.contains("/headers/") => serde_json::to_vec(&ApiError::not_yet("away")).ok(),
+        _ => path
+            .contains("/headers/3")
+            .then(|| json!({"headers": absent["proof"]["headers"]}).to_string().into()),
+    });
+    let client = VerifyingClient::new(Client::new(&pool.url).unwrap(), wallet.founded.genesis());
+    let mut watch = client.with_retry_timeout(std::time::Duration::ZERO).watch([FRIEND], 2);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for _ in 0..2 {
+        assert!(runtime.block_on(watch.next()).is_err(), "given in round {round:?}");
+        round.fetch_add(1, Relaxed);
+    }
+    assert_eq!(runtime.block_on(watch.next()).unwrap().transfers[0].amount, 11);
+}
+
+#[test]
 fn a_payment_reaches_the_one_good_node_of_a_balancer_that_takes_turns() {
     let wallet = Wallet::new();
     let asked = Arc::new(AtomicUsize::new(0));

@@ -90,10 +90,12 @@ impl Sieve {
         }
     }
 
-    /// Whether the current block is shown not to descend from `header`. Without one, a refusal stands.
+    /// Whether the current block is shown not to descend from `header`. A refusal stands until a current node has it.
     async fn lacks(&mut self, client: &VerifyingClient, header: &Header) -> bool {
         let reached = self.current.as_ref().filter(|((height, _), _)| *height >= header.height);
-        let Some((_, lineage)) = reached else { return self.refused.contains(&header.digest()) };
+        let named = (header.height, header.digest());
+        let was_refused = self.refused.contains(&named.1);
+        let Some((_, lineage)) = reached else { return was_refused };
         let check = async {
             // If the nodes' word must be taken, one for the page's last block serves all of it.
             let top = header.height | (Headers::PAGE - 1);
@@ -106,11 +108,17 @@ impl Sieve {
                     lineage.link(last);
                 }
             }
-            lineage.has((header.height, header.digest()), HEAD_TIMEOUT).await
+            lineage.has(named, HEAD_TIMEOUT).await
         };
         let stands = timeout(PROOF_TIMEOUT, check).await.ok().and_then(Result::ok);
-        self.current.take_if(|_| stands.is_none());
-        stands == Some(false)
+        if let Some(stands) = stands {
+            return !stands;
+        }
+        // A liar's denial can force a walk that is too long, so another node's word will do.
+        let lacks =
+            was_refused && timeout(PROOF_TIMEOUT, lineage.any_vouches(named)).await != Ok(true);
+        self.current = None;
+        lacks
     }
 }
 
