@@ -140,6 +140,7 @@
 - [A column of signs or dates passed for one of numbers](bug-signs-and-dates-passed-for-numbers.md). `1,500` was paid as 1 or as 500 beside a column of `€`, of dates, or of words that are not in UTF-8.
 - [One slow node used up a payment's time before any other had it](bug-slow-node-used-up-a-payments-time.md). The Rust client checked its deadline before it offered a payment to the other nodes.
 - [A slow sender of too large a body lost its 413](bug-slow-sender-lost-its-413.md). The fix for unread bodies shortened the time in which a refused body may still arrive.
+- [The spellings of a height missed one of four nodes](bug-spellings-missed-one-of-four-nodes.md). Behind haproxy's `balance uri` with one good node of four, abandoned payments passed for final, and some old blocks could not be read.
 - [Amounts in the new spellings were cut or moved](bug-spelt-amounts-were-cut-or-moved.md). A payroll's `1,500.00` was paid as 500 if its row also lacked a cell.
 - [The TypeScript client gave up a receipt on one node's word](bug-stale-nonce-on-one-nodes-word.md). For a transfer that the caller had numbered, `send` failed with `stale_nonce` if its first node could not find it.
 - [A stalled upload stopped everyone behind the same proxy](bug-stalled-upload-held-the-turn.md). A body took its address's turn before its first byte had come, and kept it for 10 s.

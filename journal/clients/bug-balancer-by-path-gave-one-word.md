@@ -18,6 +18,6 @@ Another tester (a model) saw `send --once` call 2 to 4 of 16 abandoned payments 
 haproxy's hash is `h * 65599 + c`, so with two nodes only the parity of the characters' sum counts, and `0` is even. The four accounts of [the sieve](bug-watches-took-abandoned-blocks.md) repeated one byte 32 times, and so all went to one node too.
 
 Every other spelling now has a `+`, which is odd, and which nodes have always read. The accounts differ in their last digit, and each repeat has a new one. A step that is begun again goes on to
-[new spellings](bug-watch-stuck-behind-a-balancer-by-path.md). The tester's script then showed no wrong answer with two nodes in either order, with four, or with a mixed hash.
+[new spellings](bug-watch-stuck-behind-a-balancer-by-path.md). The tester's script then showed no wrong answer with two nodes in either order, with three good ones of four, or with a mixed hash. [One good node of four](bug-spellings-missed-one-of-four-nodes.md) could still be missed.
 
 The test is `haproxy_before_two_nodes_does_not_give_every_question_to_the_old_one`, with its like in TypeScript. Their mocks compute that hash.

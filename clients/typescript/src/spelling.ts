@@ -7,11 +7,12 @@ const KEPT = 1024;
 const HEIGHT = /(\/v1\/(?:blocks|headers)\/)([1-9]\d*)/;
 
 /**
- * Each of the first 32 differs, and nodes read all alike. Zeros alone would never change the parity of
- * haproxy's hash, which decides between two nodes.
+ * Each of the first 32 differs, and nodes read all alike. In haproxy's hash modulo 16, a zero only flips
+ * the sign, `+` changes the parity, and each `0%30` moves it by two.
  */
 export function spell(height: number | string, nth: number): string {
-  return `${"+".repeat(nth % 2)}${"0".repeat((nth % SPELLINGS) >> 1)}${height}`;
+  const [sign, pairs] = ["+".repeat(nth % 2), "0%30".repeat((nth % SPELLINGS) >> 2)];
+  return `${sign}${pairs}${"0".repeat((nth >> 1) % 2)}${height}`;
 }
 
 /** Gives a request for a block or for headers another path each time. The first is the plain one. */

@@ -55,11 +55,11 @@ function balancer(often: Node, seldom: Node): Node {
   };
 }
 
-/** The node that haproxy's `balance uri` picks of two. */
-function placeOf(url: string): number {
+/** The node that haproxy's `balance uri` picks. */
+function placeOf(url: string, nodes = 2): number {
   const { pathname, hash: spelling } = new URL(url);
   const path = pathname.replace(/(blocks|headers)\//, `$&${spelling.slice(1)}`);
-  return Buffer.from(path).reduce((sum, it) => (Math.imul(sum, 65_599) + it) >>> 0, 0) % 2;
+  return Buffer.from(path).reduce((sum, it) => (Math.imul(sum, 65_599) + it) >>> 0, 0) % nodes;
 }
 
 function haproxy(bad: Node, place: number, good: Node): Node {
@@ -84,7 +84,7 @@ function clientOf(...nodes: Node[]) {
   const url = nodes.map((_, at) => `http://${at}.test`);
   const fetch = (to: unknown) =>
     nodes[url.findIndex((it) => `${to}`.startsWith(it))]!(
-      `${to}`.replace(/(blocks|headers)\/([+0]+)(.*)/, "$1/$3#$2"),
+      `${to}`.replace(/(blocks|headers)\/((?:[+0]|%30)+)(.*)/, "$1/$3#$2"),
     );
   return new Client({ url, genesis, fetch });
 }
@@ -247,6 +247,15 @@ timed("a watch gets past a node to which haproxy gives the path of its block", a
       assert.deepEqual(await watched(clientOf(haproxy(bad, place, node(rival, 2, 9))), 2, 3), [
         11n,
       ]);
+});
+
+timed("a watch reaches the only one of four nodes behind haproxy that has its block", async () => {
+  const [good, gone] = [node(own, 2, 9), () => Response.json({ code: "gone" }, { status: 410 })];
+  for (const place of [0, 1, 2, 3]) {
+    const pool: Node = async (url) =>
+      url.includes("/blocks/") && placeOf(url, 4) !== place ? gone() : good(url);
+    assert.deepEqual(await watched(clientOf(pool), 2, 1), [10n]);
+  }
 });
 
 timed("haproxy before two nodes does not give every question to the old one", () => {

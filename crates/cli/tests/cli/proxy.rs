@@ -40,7 +40,8 @@ fn listen() -> (Runtime, TcpListener, u16) {
 /// Without a sign or zeros before a height.
 pub fn plain(path: &str) -> String {
     let without = |route| {
-        let rest = path.strip_prefix(route)?.trim_start_matches(['+', '0']);
+        let rest = path.strip_prefix(route)?.replace("%30", "0");
+        let rest = rest.trim_start_matches(['+', '0']);
         rest.starts_with(|it: char| it.is_ascii_digit()).then(|| format!("{route}{rest}"))
     };
     ["/v1/blocks/", "/v1/headers/"].into_iter().find_map(without).unwrap_or(path.into())

@@ -99,6 +99,7 @@ async fn a_refusal_of_a_coming_header_says_where_the_chain_ends() {
     // Clients vary the path so.
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let paths = ["headers/+1", "blocks/+01", "blocks/+01/raw", &format!("headers/{:032}", 1)];
+    let paths = paths.into_iter().chain(["headers/+0%3001", "blocks/0%301", "blocks/0%301/raw"]);
     for url in paths.map(|it| format!("{}/v1/{it}", rig.client.url())) {
         assert_eq!(http.get(&url).send().await.unwrap().status(), 200, "{url}");
     }
