@@ -38,15 +38,14 @@ impl<'a> Survey<'a> {
                 let is_in_place = current.iter().any(|it| it == member);
                 let why = why_absent(member, report, is_in_place, protocol, tip).await;
                 let newcomer = report.as_ref().ok().filter(|_| !is_in_place);
-                let why = why.or_else(|| objection(newcomer?, &reports))?;
+                let why = why.or_else(|| objection(newcomer?, change, &reports))?;
                 Some(format!("{} ({why})", member.state_address))
             });
             let verdicts = join_all(verdicts).await;
             let signers = reports.iter().zip(&verdicts).filter(|(_, why)| why.is_none());
             let signers = Vec::from_iter(signers.filter_map(|(report, _)| report.as_ref().ok()));
-            // A validator tells of no links in its first seconds, and dials only the newcomers of final changes.
-            let is_known = signers.iter().all(|it| !it.health.signing || !it.standings.is_empty())
-                && !signers.iter().any(|it| it.awaits_earlier);
+            // A validator tells of no links in its first seconds.
+            let is_known = signers.iter().all(|it| !it.health.signing || !it.standings.is_empty());
             let unlinked = census::poorly_linked(current, &signers);
             let unlinked = after.iter().filter(|it| unlinked.contains(&it.mesh_key));
             let unlinked =
@@ -160,10 +159,19 @@ pub fn is_behind(health: &Health, tip: u64) -> bool {
     health.complete && tip.saturating_sub(health.height) > OLDEST_COPY_BLOCKS
 }
 
-/// What those who sign hold against a `newcomer`.
-fn objection(newcomer: &Report, all: &[Result<Report, NoReport>]) -> Option<String> {
+/// What those who sign hold against a `newcomer`, which `change` or an earlier one brings.
+fn objection(
+    newcomer: &Report,
+    change: &Change,
+    all: &[Result<Report, NoReport>],
+) -> Option<String> {
+    let is_own = change.action.newcomer().is_some_and(|it| it.validator.mesh_key == newcomer.key);
     let mut others = all.iter().flatten().filter(|it| it.key != newcomer.key && it.health.signing);
-    others.find_map(|it| it.objection_to(newcomer)).map(str::to_owned)
+    let why = others.find_map(|it| {
+        let is_untried = it.awaits_earlier && !is_own;
+        it.objection_to(newcomer).or(is_untried.then_some("untried until all changes are final"))
+    });
+    why.map(str::to_owned)
 }
 
 /// A validator that `is_in_place` keeps its key and its addresses. Any other has yet to be connected.

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -93,9 +93,14 @@ fn fleet_that_needs_a_newcomer() -> Fleet {
 }
 
 fn assert_addition_is_refused(fleet: &Fleet, node: u16, why: &str) {
+    assert_is_refused(fleet, &fleet.addition_of(node).replace(&home(node), &home(0)), why);
+}
+
+/// Every try must be refused. One may find the nodes not ready, and give that as its reason.
+fn assert_is_refused(fleet: &Fleet, line: &str, why: &str) {
     fleet.wait(0, "--height 2");
     eventually(|| {
-        let output = fleet.shell.output(&fleet.addition_of(node).replace(&home(node), &home(0)));
+        let output = fleet.shell.output(line);
         assert_eq!(output.status.code(), Some(1));
         String::from_utf8_lossy(&output.stderr).contains(why)
     });
@@ -141,6 +146,30 @@ fn a_file_that_only_an_earlier_release_has_signed_counts_on_no_unreachable_newco
         let submitted = fleet.shell.output("validator submit change.json --home net/node0");
         assert!(!submitted.status.success(), "it has counted on the newcomer");
     }
+}
+
+/// The node that is asked shows the first addition as pending, and no validator ever gets it.
+#[test]
+fn a_second_addition_counts_on_no_newcomer_whose_own_is_not_final() {
+    static FIRST: OnceLock<serde_json::Value> = OnceLock::new();
+    let mut fleet = Fleet::new(4, 2, "--accounts 300 --copy-state");
+    fleet.start(0..5);
+    await_margin(&fleet.shell, 0..4, 1);
+    fleet.shell.ok(&format!("{} --out first.json", fleet.addition_of(4)));
+    let mut first = fleet.shell.json("first.json");
+    first.as_object_mut().unwrap().retain(|name, _| name != "notice" && name != "endorsement");
+    FIRST.set(first).unwrap();
+    let holder = Proxy::lying(&fleet.shell.api(0), "/v1/validators", |reply| {
+        let Ok(mut known) = serde_json::from_slice::<serde_json::Value>(&reply) else {
+            return r#"{"serial":1}"#.into();
+        };
+        known["pending"] = serde_json::json!([FIRST.get()]);
+        known["next_serial"] = 1.into();
+        known.to_string().into()
+    });
+    // Node 5 is down, so a quorum of six needs node 4.
+    let line = format!("{} --no-wait --api {}", fleet.addition_of(5), holder.url);
+    assert_is_refused(&fleet, &line, "until all changes are final");
 }
 
 /// The stand-in passes for the newcomer's state port, and records what the command sends there.
