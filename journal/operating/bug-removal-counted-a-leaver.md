@@ -19,6 +19,8 @@ The census now has only a *notice*: one governor's signature under another names
 A notice has no date, because governors may sign offline days before. Whoever has seen one can repeat it, so a gate is shut for at most two minutes in three.
 A further tester then halted a chain by retrying a refused removal until the gates opened, since the command was not told. A node now says half a minute ahead that its gate opens, and is then not counted. A later change begins a new period.
 
+The notice is a new field in a change's file, so nodes refused a file that a program posted as it was. The outside check of the promises found that (P104). They now ignore the field, as `a_node_takes_the_signed_file_of_a_change_as_it_is` shows.
+
 **Cost.** A change can wait 45 s. Gates stay shut for 15 s after a change that was refused. A change's file has a field that `441817a2` refuses. Nodes of that release take no part, nor do files that only it has signed, and the gates open 15 s after the command ends, even if its change is then still to become final.
 
 **Tests.** In `cli/tests/cli/margin.rs`: `a_removal_is_refused_if_the_rest_would_need_a_validator_that_has_leave_to_stop`, which now stops that validator since the command waits for it,

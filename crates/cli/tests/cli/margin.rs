@@ -172,6 +172,26 @@ fn a_second_addition_counts_on_no_newcomer_whose_own_is_not_final() {
     assert_is_refused(&fleet, &line, "until all changes are final");
 }
 
+#[test]
+fn a_node_takes_the_signed_file_of_a_change_as_it_is() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300 --copy-state");
+    fleet.start(0..4);
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    fleet.wait(0, "--height 2");
+    fleet.shell.ok(&format!("validator block-limit 5000 {keys} --home net/node0 --out it.json"));
+    let url = format!("{}/v1/validators/changes", fleet.shell.api(0));
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually(|| {
+        let request = http.post(&url).header("content-type", "application/json");
+        let reply =
+            runtime.block_on(async { request.body(fleet.shell.read("it.json")).send().await });
+        let status = reply.unwrap().status().as_u16();
+        assert!([202, 503].contains(&status), "{status}");
+        status == 202
+    });
+}
+
 /// The stand-in passes for the newcomer's state port, and records what the command sends there.
 #[test]
 fn a_change_that_is_refused_has_shown_its_approvals_to_nobody() {

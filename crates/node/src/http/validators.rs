@@ -50,6 +50,20 @@ pub(super) async fn validators(State(api): State<Api>) -> Reply<Json<Validators>
     Ok(Json(Validators { height, epoch, current, next, pending, next_serial }))
 }
 
+/// A change, or its file. That also has a `notice`, which is of no use once the change is sent.
+#[derive(Deserialize)]
+#[serde(try_from = "serde_json::Value")]
+struct Submitted(Change);
+
+impl TryFrom<serde_json::Value> for Submitted {
+    type Error = serde_json::Error;
+
+    fn try_from(mut json: serde_json::Value) -> Result<Self, Self::Error> {
+        json.as_object_mut().map(|fields| fields.remove("notice"));
+        serde_json::from_value(json).map(Self)
+    }
+}
+
 /// Takes a change of the validator set that enough governors have approved.
 #[utoipa::path(post, path = "/v1/validators/changes", request_body = schema::Change, responses(
     (status = 202, description = "It is on its way to a block", body = ChangeAccepted),
@@ -65,10 +79,10 @@ pub(super) async fn change(
     headers: HeaderMap,
     body: Body,
 ) -> Reply<(StatusCode, Json<ChangeAccepted>)> {
-    let (change, mut upload) = api
+    let (Submitted(change), mut upload) = api
         .0
         .bodies
-        .read_json::<Change>(Kind::Submission, &sender, &headers, body, MAX_JSON_BYTES)
+        .read_json::<Submitted>(Kind::Submission, &sender, &headers, body, MAX_JSON_BYTES)
         .await?;
     upload.turn_to_submit().await?;
     current_chain(&api)?;
