@@ -288,6 +288,15 @@ class Fees:
         return b"" if self == Fees() else b"\1" + u64(self.transfer) + u64(self.account)
 
 
+def encode_continues(fields: dict) -> bytes:
+    """The part of a chain id's input that names the earlier chains."""
+    ancestors = [
+        bytes.fromhex(each["chain_id"]) + u64(each["height"]) + bytes.fromhex(each["digest"])
+        for each in fields["ancestors"]
+    ]
+    return b"\3" + listed(ancestors) + bytes.fromhex(fields["salt"])
+
+
 class Genesis:
     """The rules that differ from one chain to the next."""
 
@@ -310,6 +319,7 @@ class Genesis:
             self.governance.encode() + listed(candidates),
             self.fees.encode(),
             b"\2" + u64(trusting["period_s"]) + u64(trusting["since_ms"]) if trusting else b"",
+            encode_continues(fields["continues"]) if "continues" in fields else b"",
         )
 
     def header(self) -> Header:

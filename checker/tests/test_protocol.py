@@ -25,8 +25,8 @@ def certified(fields: dict) -> tuple[Certificate, Header]:
 
 
 def test_genesis():
-    trusting = VECTORS["genesis_with_a_trusting_period"]
-    assert Genesis(trusting).chain_id.hex() == trusting["chain_id"]
+    for name in "genesis_with_a_trusting_period", "genesis_that_continues":
+        assert Genesis(VECTORS[name]).chain_id.hex() == VECTORS[name]["chain_id"]
     assert GENESIS.chain_id.hex() == VECTORS["genesis"]["chain_id"]
     assert GENESIS.header().digest.hex() == VECTORS["blocks"][0]["digest"]
     leaders = [GENESIS.set.members.index(GENESIS.set.leader(0, view)) for view in range(1, 9)]

@@ -14,8 +14,9 @@ use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BLOCK_LIMIT, Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header,
-    PROTOCOL, Trusting, ValidatorSet,
+    Ancestor, BLOCK_LIMIT, Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees,
+    Governance, Header, PROTOCOL, Trusting, ValidatorSet,
+    continues::Continues,
     engine::{self, Context},
     params::FIRST_BLOCK_LIMIT,
     validators::Amendments,
@@ -47,6 +48,8 @@ struct File {
     fees: Fees,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     trusting: Option<Trusting>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    continues: Option<Continues>,
     /// Chains that began with protocol 1 do not say so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     protocol: Option<NonZeroU32>,
@@ -64,6 +67,8 @@ pub enum GenesisError {
     EpochLength,
     #[error("a trusting period must have {:?} seconds", Trusting::PERIODS_S)]
     TrustingPeriod,
+    #[error("continues must name at least one earlier chain, and none twice")]
+    Ancestors,
     #[error(transparent)]
     Rules(#[from] ChangeError),
 }
@@ -84,6 +89,7 @@ impl Genesis {
             validators,
             fees: Fees::ZERO,
             trusting: None,
+            continues: None,
             protocol: NonZeroU32::new(PROTOCOL),
             block_limit: Some(BLOCK_LIMIT),
         })
@@ -93,6 +99,12 @@ impl Genesis {
     #[cfg(feature = "testing")]
     pub(crate) fn in_first_protocol(self) -> Self {
         let file = File { protocol: None, block_limit: None, ..self.into() };
+        Self::build(file).expect("all else was checked before")
+    }
+
+    /// The same genesis for a chain that begins with this protocol.
+    pub fn with_protocol(self, protocol: NonZeroU32) -> Self {
+        let file = File { protocol: Some(protocol), ..self.into() };
         Self::build(file).expect("all else was checked before")
     }
 
@@ -110,6 +122,23 @@ impl Genesis {
     /// The same genesis with this trusting period, and so with another chain id.
     pub fn with_trusting(self, trusting: Option<Trusting>) -> Result<Self, GenesisError> {
         Self::build(File { trusting, ..self.into() })
+    }
+
+    /// The same genesis for a chain that goes on from the block with this `height` and `digest` of
+    /// `parent`. The `salt` must be random.
+    pub fn continuing(
+        self,
+        parent: &Self,
+        height: u64,
+        digest: Digest,
+        salt: [u8; 32],
+    ) -> Result<Self, GenesisError> {
+        let last = Ancestor { chain_id: *parent.chain_id(), height, digest };
+        let ancestors = [parent.ancestors(), &[last]].concat();
+        Self::build(File {
+            continues: Some(Continues { ancestors, salt: Digest(salt) }),
+            ..self.into()
+        })
     }
 
     /// Checks `file` and gives it its true chain id.
@@ -132,6 +161,13 @@ impl Genesis {
             }
             (2u8, period_s, since_ms).write(&mut bytes);
         }
+        if let Some(continues) = &file.continues {
+            if !continues.is_sound() {
+                return Err(GenesisError::Ancestors);
+            }
+            3u8.write(&mut bytes);
+            continues.write(&mut bytes);
+        }
         file.chain_id = ChainId(tagged_hash("kestrel/genesis/v1", &bytes));
 
         let block = Arc::new(first_block(&file, &validators));
@@ -152,6 +188,21 @@ impl Genesis {
         &self.0.file.chain_id
     }
 
+    /// The chains that this one continues, oldest first. Most chains have none.
+    pub fn ancestors(&self) -> &[Ancestor] {
+        self.0.file.continues.as_ref().map_or(&[], |it| &it.ancestors)
+    }
+
+    /// The one of them that has this id.
+    pub fn ancestor(&self, chain_id: &ChainId) -> Option<&Ancestor> {
+        self.ancestors().iter().find(|it| it.chain_id == *chain_id)
+    }
+
+    /// The id of the oldest ancestor, or else this chain's. No refounding changes it.
+    pub fn first_chain_id(&self) -> &ChainId {
+        self.ancestors().first().map_or(self.chain_id(), |it| &it.chain_id)
+    }
+
     /// The state at height 0.
     pub fn state_root(&self) -> Hash {
         self.0.block.header().state_root
@@ -160,6 +211,11 @@ impl Genesis {
     /// The first validator set.
     pub fn validators(&self) -> &ValidatorSet {
         &self.0.validators
+    }
+
+    /// The same with their proofs of possession, in the file's order.
+    pub fn candidates(&self) -> &[Candidate] {
+        &self.0.file.validators
     }
 
     /// The first governors.

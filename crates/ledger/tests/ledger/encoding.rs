@@ -122,6 +122,37 @@ fn the_chain_id_covers_all_of_genesis() {
 }
 
 #[test]
+fn the_chain_id_covers_every_ancestor_and_the_salt() {
+    let first = committee().genesis().clone();
+    let after = |parent: &Genesis, salt| {
+        first.clone().continuing(parent, 7, kestrel_ledger::Digest([7; 32]), [salt; 32]).unwrap()
+    };
+    let second = after(&first, 1);
+    let third = after(&second, 1);
+    assert_ne!(second.chain_id(), after(&first, 2).chain_id());
+    let ids = Vec::from_iter(third.ancestors().iter().map(|it| &it.chain_id));
+    assert_eq!(ids, [first.chain_id(), second.chain_id()]);
+    assert!([&first, &second, &third].iter().all(|it| it.first_chain_id() == first.chain_id()));
+
+    let read = |json: Value| serde_json::from_value::<Genesis>(json);
+    assert_eq!(read(json!(third)).unwrap().block(), third.block());
+    let other = json!("00".repeat(32));
+    for (place, value, objection) in [
+        ("/continues/salt", other.clone(), "chain_id"),
+        ("/continues/ancestors/0/chain_id", other.clone(), "chain_id"),
+        ("/continues/ancestors/0/height", json!(8), "chain_id"),
+        ("/continues/ancestors/1/digest", other, "chain_id"),
+        ("/continues", Value::Null, "chain_id"),
+        ("/continues/ancestors", json!([]), "at least one"),
+        ("/continues/ancestors/1/chain_id", json!(first.chain_id()), "none twice"),
+    ] {
+        let mut json = json!(third);
+        *json.pointer_mut(place).unwrap() = value;
+        assert!(read(json).unwrap_err().to_string().contains(objection), "{place}");
+    }
+}
+
+#[test]
 fn an_unsound_genesis_is_refused() {
     let governance = committee().genesis().governance().clone();
     let four: Vec<Candidate> = (0..4).map(candidate).collect();

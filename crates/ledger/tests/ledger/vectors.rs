@@ -106,6 +106,9 @@ fn vectors() -> Value {
         json!({"balance": balance.to_string(), "nonce": nonce.to_string(), "value": value})
     });
     let trusting = kestrel_ledger::Trusting { period_s: 1_209_600, since_ms: 1_800_000_000_000 };
+    let child = genesis.clone().continuing(&genesis, 1, paid.block.digest(), [1; 32]).unwrap();
+    let continued = genesis.clone().with_trusting(Some(trusting)).unwrap();
+    let continued = continued.continuing(&child, 0, child.block().digest(), [2; 32]).unwrap();
     let transfer_namespace = [b"kestrel/transfer/v1".as_slice(), &id.0].concat();
     json!({
         "population": people,
@@ -131,6 +134,7 @@ fn vectors() -> Value {
             "after_handover": under_amended.certified(),
         },
         "genesis_with_a_trusting_period": genesis.clone().with_trusting(Some(trusting)).unwrap(),
+        "genesis_that_continues": continued,
         "must_fail": {
             "short_of_a_quorum": changed[1].certified(),
             "retired_set_after_handover": {"header": by_retired, "certificate": retired},
