@@ -22,7 +22,7 @@ use crate::{Error, InvalidPayment, Verified, VerifyingClient, params::STALE_ANSW
 pub struct Payment {
     /// What goes into a block.
     pub transfer: Transfer,
-    /// A height at which its nonce was unused, so that only later blocks can hold it, unless it was abandoned.
+    /// A height at which its nonce was unused, so that only later blocks can hold it.
     pub unused_at: u64,
 }
 

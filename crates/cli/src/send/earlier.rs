@@ -2,15 +2,15 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use kestrel_ledger::Address;
 
 use super::{
     Payer, Plain, files,
     record::{self, Entry, Heard, Stage},
-    saved::{Row, Saved},
-    settle::{Gap, Scope, reach_set},
-    verdict::{self, Verdict},
+    saved::Row,
+    settle::{Scope, reach_set},
+    verdict::{self},
 };
 use crate::AlreadySaid;
 
@@ -21,15 +21,7 @@ impl Payer {
         let Some(mut last) = self.record.last().cloned() else { return Ok(()) };
         let height = match last.closed_at() {
             Some(height) => height,
-            None if !self.can_go_on(&last.saved).await? => {
-                let next = self.next_nonce(0).await?;
-                return self.record.withdraw(next, Some(&last.saved));
-            }
-            None => match self.close(&mut last, rows).await.map_err(anyhow::Error::downcast) {
-                Ok(height) => height,
-                Err(Ok(Gap { next, .. })) => return self.record.withdraw(next, None),
-                Err(Err(error)) => return Err(error),
-            },
+            None => self.close(&mut last, rows).await?,
         };
         for entry in self.record.entries().to_vec().iter_mut().filter(|it| it.closed_at().is_some())
         {
@@ -41,45 +33,25 @@ impl Payer {
                 }
             } else if entry.heard == Heard::Nobody && entry.saved.pays(rows) {
                 // This may be its command run again, after another has settled it.
-                if !self.stands(&entry.saved).await? {
-                    let next = self.next_nonce(0).await?;
-                    self.record.withdraw(next, Some(&entry.saved))?;
-                    bail!(Verdict::taken_back(&entry.saved));
-                }
                 self.tell(entry, Stage::Signed, true)?;
             }
         }
-        let reached = reach_set(&mut self.client, &last.saved, self.accept_abandoned).await;
+        let reached = reach_set(&mut self.client, &last.saved).await;
         reached.context("cannot go on from the key's last payment")?;
         // A node that is behind would name a nonce that is used.
-        let sender = self.sender_after(height).await?;
-        let next = sender.account.unwrap_or_default().nonce;
+        self.next_nonce(height).await?;
         let last = last.saved;
-        if next <= last.last_nonce() {
-            return self.record.withdraw(next, None);
-        }
-        // In another history, successors may have these nonces. It is always safe to skip none.
-        if let Some(from) = last.no_successor_from.filter(|_| last.rows().all(Row::is_paid))
-            && self.is_proven(&last, &sender, height).await
-        {
+        if let Some(from) = last.no_successor_from.filter(|_| last.rows().all(Row::is_paid)) {
             self.plain = Plain { nonces: from..last.last_nonce() + 1, height, block: last.block };
         }
         Ok(())
-    }
-
-    /// Whether another command may send these open payments: a successor is due only while its loss stands.
-    async fn can_go_on(&mut self, saved: &Saved) -> Result<bool> {
-        let checked = async {
-            reach_set(&mut self.client, saved, self.accept_abandoned).await?;
-            self.stands(saved).await
-        };
-        checked.await.with_context(|| verdict::still_open(saved))
     }
 
     /// Returns a height by which the nonces were used.
     async fn close(&mut self, last: &mut Entry, rows: &[(Address, u64)]) -> Result<u64> {
         let saved = &mut last.saved;
         let settled = async {
+            reach_set(&mut self.client, saved).await?;
             // Asked first, since nobody has looked for the block of a nonce that is used only after a failure.
             let scope = Scope { deferrable: Some(self.next_nonce(0).await?), ..Scope::OWN };
             self.admit(saved).await?;

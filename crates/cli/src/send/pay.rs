@@ -1,9 +1,12 @@
 //! The steps of this command's own payments: recorded, named to the caller, sent, settled, reported.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use kestrel_client::Settlement;
+use kestrel_client::{Client, Settlement};
 use kestrel_ledger::TransferId;
 
 use super::{
@@ -11,7 +14,7 @@ use super::{
     record::{Entry, Heard, Stage},
     saved::Saved,
     settle::{Scope, reach_set},
-    verdict::{UNPROVEN, Verdict, follow_up},
+    verdict::{Disputed, UNPROVEN, Verdict, follow_up},
 };
 
 impl Payer {
@@ -47,26 +50,15 @@ impl Payer {
 
     /// Checks payments that an earlier run has saved against the chain as it is now.
     pub(super) async fn take_up(&mut self, own: &mut Entry) -> Result<()> {
-        let mut is_abandoned =
-            !reach_set(&mut self.client, &own.saved, self.accept_abandoned).await?;
-        if is_abandoned {
-            own.saved.checkpoint = Some(self.client.trust().checkpoint());
+        reach_set(&mut self.client, &own.saved).await?;
+        for entry in self.record.entries().iter().filter(|it| it.stage != Stage::Withdrawn) {
+            own.saved.learn(&entry.saved);
         }
-        // The file is checked alone first, since the record may be of another history.
-        is_abandoned |= self.reopen_abandoned(&mut own.saved).await?;
-        let standing = self.record.entries().iter().filter(|it| it.stage != Stage::Withdrawn);
-        if standing.filter(|it| own.saved.learn(&it.saved)).count() > 0 {
-            is_abandoned |= self.reopen_abandoned(&mut own.saved).await?;
-        }
-        if is_abandoned {
-            eprintln!(
-                "warning: the chain has abandoned blocks from the time of {}",
-                own.saved.describe()
-            );
-            let next = self.next_nonce(0).await?;
-            self.record.withdraw(next, Some(&own.saved))?;
-            files::replace(&own.saved)?;
-            own.stage = Stage::Withdrawn;
+        if let Some((height, digest)) = own.saved.block {
+            self.next_nonce(height).await?;
+            let ask = |node: Client| async move { node.headers(height, height).await };
+            let headers = self.client.nodes().ask(Duration::ZERO, ask).await.unwrap_or_default();
+            ensure!(headers.iter().all(|it| it.digest() == digest), Disputed::Block(height));
         }
         if own.saved.outcome().is_some() {
             return Ok(());

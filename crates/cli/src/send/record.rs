@@ -248,21 +248,6 @@ impl Record {
         self.replace(entries)
     }
 
-    /// Once the chain has abandoned blocks, no command is to send unasked what has a nonce from `next` up.
-    /// The `reopened` payments take the place of their copies.
-    pub fn withdraw(&mut self, next: u64, reopened: Option<&Saved>) -> Result<()> {
-        let mut entries = self.entries.clone();
-        for entry in &mut entries {
-            let reopened =
-                reopened.filter(|it| entry.saved.first.signed_first() == it.first.signed_first());
-            if reopened.is_some() || entry.saved.last_nonce() >= next && entry.stage.holds_nonce() {
-                entry.stage = Stage::Withdrawn;
-            }
-            reopened.inspect(|it| entry.saved.clone_from(it));
-        }
-        self.replace(entries)
-    }
-
     fn replace(&mut self, mut entries: Vec<Entry>) -> Result<()> {
         let Some(last) = entries.pop() else { return Ok(()) };
         let id = |it: &Entry| it.saved.first.transfer.id();

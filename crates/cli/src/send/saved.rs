@@ -46,11 +46,6 @@ impl Row {
             .or(self.lost)
     }
 
-    /// The same for a payment and all its successors.
-    pub fn signed_first(&self) -> Transfer {
-        self.origin.map_or(self.transfer, |it| it.transfer)
-    }
-
     pub fn is_paid(&self) -> bool {
         self.paid_at.is_some()
     }
@@ -58,11 +53,6 @@ impl Row {
     pub fn settle(&mut self, outcome: Settlement) {
         self.paid_at = outcome.paid.then_some(outcome.height);
         self.lost = (!outcome.paid).then_some(outcome);
-    }
-
-    /// Forgets an outcome whose block the chain has abandoned.
-    pub fn reopen(&mut self) {
-        (self.paid_at, self.lost) = (None, None);
     }
 
     /// Becomes its successor, with a nonce that no block below `height` has used.

@@ -3,9 +3,9 @@
 //! They are saved with the validator set of their time, because the command that settles them may
 //! start from an earlier set, whose keys have retired.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_client::{
-    AccountQuery, Error, ErrorCode, ErrorKind, Finding, InvalidPayment, Payment, VerifyingClient,
+    AccountQuery, Error, ErrorCode, ErrorKind, Finding, Payment, VerifyingClient,
 };
 use kestrel_ledger::Checkpoint;
 
@@ -27,14 +27,6 @@ pub struct Scope {
     pub deferrable: Option<u64>,
 }
 
-/// The chain has abandoned the payments that came before these.
-#[derive(Debug, thiserror::Error)]
-#[error("its nonce is {free}, and the key has yet to use nonce {next}")]
-pub struct Gap {
-    free: u64,
-    pub next: u64,
-}
-
 impl Scope {
     pub const OWN: Self = Self { below: u64::MAX, used: 0, deferrable: None };
 }
@@ -44,10 +36,7 @@ impl Payer {
     /// can apply.
     pub(super) async fn admit(&mut self, saved: &mut Saved) -> Result<()> {
         let signed_at = saved.rows().map(|it| it.unused_at).fold(0, u64::max);
-        let sender = self.sender_after(signed_at).await?;
-        // That is lower only if the chain has abandoned blocks.
-        saved.rows_mut().for_each(|it| it.unused_at = it.unused_at.min(sender.height));
-        let mut next = sender.account.unwrap_or_default().nonce;
+        let mut next = self.next_nonce(signed_at).await?;
         loop {
             let free = saved.rows().map(|it| it.transfer.nonce).filter(|it| *it >= next).min();
             let Some(free) = free else { return Ok(()) };
@@ -61,9 +50,7 @@ impl Payer {
                     .map(drop)
                     .context("no more of it is sent before the funds are seen to suffice")
             } else {
-                // The node is behind, unless the chain has abandoned blocks.
-                self.client.recent_account(&self.key.address(), 0).await?;
-                Err(Gap { free, next }.into())
+                Err(anyhow!("its nonce is {free}, and the key has yet to use nonce {next}"))
             };
             // Rows that are paid meanwhile have left the balance, and must not be counted again.
             let now = if checked.is_ok() { next } else { self.next_nonce(0).await? };
@@ -86,7 +73,7 @@ impl Payer {
         open.retain(|row| row.transfer.nonce < below);
         let (mut failure, mut newest) = (None, None);
         let depth = if deferrable.is_none() { u64::MAX } else { NEWEST_BLOCKS };
-        let result = loop {
+        let result = {
             let payments = Vec::from_iter(open.iter().map(|row| row.payment()));
             let tell = |finding| {
                 match finding {
@@ -123,14 +110,8 @@ impl Payer {
                 Ok(None)
             };
             match self.client.send_in_steps(&payments, depth, tell).await {
-                Ok(()) => break failure.map_or(Ok(()), |it| Err(it.into())),
-                // They were signed at an abandoned height, and the client has not dared to look below it.
-                Err(Error::InvalidPayment(InvalidPayment::UnusedAt))
-                    if open.iter().any(|it| it.unused_at > 0) =>
-                {
-                    open.iter_mut().for_each(|it| it.unused_at = 0);
-                }
-                Err(error) => break Err(error.into()),
+                Ok(()) => failure.map_or(Ok(()), |it| Err(it.into())),
+                Err(error) => Err(error.into()),
             }
         };
         saved.block = saved.block.max(newest);
@@ -153,13 +134,8 @@ fn is_unanswered(error: &Error) -> bool {
 
 /// Has a client that starts from an earlier set learn the one that is saved with a payment, so that it
 /// believes no keys which had retired by then. The saved set itself never overrules the checkpoint.
-/// False if that set is abandoned, which only the caller can tell from a history that retired keys have forged.
-pub async fn reach_set(
-    client: &mut VerifyingClient,
-    saved: &Saved,
-    accept_abandoned: bool,
-) -> Result<bool> {
-    let Some(Checkpoint { set, .. }) = &saved.checkpoint else { return Ok(true) };
+pub async fn reach_set(client: &mut VerifyingClient, saved: &Saved) -> Result<()> {
+    let Some(Checkpoint { set, .. }) = &saved.checkpoint else { return Ok(()) };
     let is_reached = |client: &VerifyingClient| {
         client.trust().set_for(set.first_epoch()).is_none_or(|it| it == set)
     };
@@ -172,6 +148,6 @@ pub async fn reach_set(
     if !is_reached(client) {
         client.follow_sets().await?;
     }
-    ensure!(is_reached(client) || accept_abandoned, Disputed::Set);
-    Ok(is_reached(client))
+    ensure!(is_reached(client), Disputed::Set);
+    Ok(())
 }

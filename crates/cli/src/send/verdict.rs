@@ -84,13 +84,7 @@ pub enum Disputed {
     #[error("no node confirms that the chain still has block {0}")]
     Block(u64),
     #[error(
-        "the nodes' chain ends below block {0}, which was seen to be final: try again later, or if the \
-         operators say that they have abandoned it, pass --accept-abandoned"
-    )]
-    Height(u64),
-    #[error(
-        "the nodes show a history without the validators under which it was signed: ask another node, \
-         or if the operators say that they have abandoned a change of the set, pass --accept-abandoned"
+        "the nodes show a history without the validators under which it was signed: ask another node"
     )]
     Set,
 }
@@ -133,26 +127,6 @@ impl Verdict {
         let words = "pass the ticket, since two payments have this id: one was never sent, and the \
                      other's command ended just as it was calling that one final";
         Self(words.into())
-    }
-
-    /// Of a file that may hold a successor, and does not say of what.
-    pub fn abandoned(saved: &Saved) -> Self {
-        Self(format!(
-            "{NOTHING_NEW}: the chain has abandoned a block that had settled {}, and an earlier release's \
-             file cannot safely be paid again. Put it and its copies away, see with `kestrel transfer ID` \
-             what stands, and pay the rest with a new file",
-            saved.describe()
-        ))
-    }
-
-    /// Of an equal payment, whose command has reported nothing.
-    pub fn taken_back(saved: &Saved) -> Self {
-        Self(format!(
-            "{NOTHING_NEW}: the chain has abandoned the block that had settled {}, whose command did not \
-             finish. {} sees it through. Run this again only to make another payment",
-            saved.describe(),
-            follow_up(saved)
-        ))
     }
 
     pub fn unknown() -> Self {

@@ -1,13 +1,5 @@
 //! Known issues: `send --once` beside nodes that cannot show it the blocks that it needs.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
-
 use kestrel_client::{ApiError, ErrorCode};
 use kestrel_ledger::Address;
 use serde_json::json;
@@ -45,25 +37,4 @@ fn a_payment_is_settled_though_its_block_is_gone() {
 #[should_panic(expected = "the nodes have dropped the blocks")]
 fn a_payment_that_lost_its_nonce_is_made_though_a_later_block_of_its_key_is_gone() {
     pay_after(&[11, 12]);
-}
-
-#[test]
-#[should_panic(expected = "all headers were read")]
-fn a_paid_file_is_confirmed_without_all_headers_since_beside_a_cut_off_node_behind_its_url() {
-    let wallet = Wallet::new();
-    pay(&wallet, "");
-    (0..200).for_each(|_| wallet.chain().step());
-    let not_yet = json!(ApiError::new(ErrorCode::NotYetAvailable, "it is cut off")).to_string();
-    let (asked, (walked, walks)) = (Arc::new(AtomicUsize::new(0)), std::sync::mpsc::channel());
-    let pool = wallet.another_node(move |path, _| {
-        let (top, bottom) = path.strip_prefix("/v1/headers/")?.split_once("?down_to=")?;
-        if top == "2" {
-            return (asked.fetch_add(1, Relaxed) % 2 == 0).then(|| not_yet.clone().into());
-        }
-        // The walk outlasts the time for a proof.
-        std::thread::sleep(Duration::from_secs(1));
-        walked.send(bottom.parse::<u64>().unwrap()).ok().and(None)
-    });
-    pay(&wallet, &format!("--api {}", pool.url));
-    assert!(walks.try_iter().all(|bottom| bottom > 3), "all headers were read");
 }

@@ -72,18 +72,9 @@ impl Chain {
         self.step();
     }
 
-    pub fn abandon_above(&mut self, height: u64) {
+    /// As an earlier release could make a chain do.
+    pub fn forget_above(&mut self, height: u64) {
         self.blocks.truncate(height as usize);
-    }
-
-    /// The node and its quorum know of no block above `height`, and make none, until the result is called.
-    pub fn hide_above(&mut self, height: u64) -> impl FnOnce(&mut Self) + use<> {
-        let (hidden, next) = (self.blocks.split_off(height as usize), height + 1);
-        self.refuses = Box::new(move |path| path.contains(&format!("min_height={next}")));
-        |chain| {
-            chain.blocks.extend(hidden);
-            chain.refuses = Box::new(|_| false);
-        }
     }
 
     /// The amounts that `to` has had, once all that is pending has had its chance.
@@ -106,14 +97,6 @@ impl Chain {
         answer["proof"]["certificate"] = json!(chain.certify(&header, &set, 0..3));
         answer["proof"]["headers"] = json!([header]);
         answer
-    }
-
-    /// Dates the newest block now. No other must be made after it.
-    pub fn end_now(&mut self) {
-        let (Tip { block, set, certificate, .. }, _, chain) = self.blocks.last_mut().unwrap();
-        let header = Header { timestamp: unix_ms(), ..block.header().clone() };
-        *certificate = chain.certify(&header, set, 0..3);
-        *block = Block::seal(header, block.transfers().into()).into();
     }
 
     fn account(&self) -> Option<Value> {

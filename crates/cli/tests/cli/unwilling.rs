@@ -3,13 +3,14 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
 
 use kestrel_client::{ApiError, Client, ErrorCode, Nodes, Payment, Sent, VerifyingClient};
 use kestrel_ledger::{Address, Transfer};
+use serde_json::json;
 
 use crate::{payers_chain::Wallet, proxy::Proxy};
 
@@ -87,4 +88,41 @@ fn a_transfer_is_found_though_one_node_behind_the_url_does_not_know_it() {
         }
     });
     wallet.shell.ok(&format!("transfer {} --api {}", transfer.id(), pool.url));
+}
+
+fn send(flags: &str) -> String {
+    format!("send --key my.key --to {FRIEND} --amount 10 {flags}")
+}
+
+#[test]
+fn a_payment_reaches_the_one_good_node_of_a_balancer_that_takes_turns() {
+    let wallet = Wallet::new();
+    let asked = Arc::new(AtomicUsize::new(0));
+    let pool = wallet.another_node(move |path, _| {
+        if asked.fetch_add(1, Ordering::Relaxed).is_multiple_of(4) {
+            return None;
+        }
+        let accepted = (path == "/v1/transfers").then(|| json!({"accepted": 1, "rejected": []}));
+        Some(accepted.unwrap_or(json!(ApiError::not_yet("cut off"))).to_string().into())
+    });
+    wallet.shell.ok(&send(&format!("--api {}", pool.url)));
+}
+
+/// The node that haproxy's `balance uri` picks of two.
+fn haproxy(path: &str) -> u32 {
+    let path = path.bytes().take_while(|it| *it != b'?');
+    path.fold(0_u32, |hash, it| hash.wrapping_mul(65_599).wrapping_add(it.into())) % 2
+}
+
+/// A known issue: such a balancer gives each query for one account to the same node.
+#[test]
+#[should_panic(expected = "cut off")]
+fn a_payment_gets_past_a_node_to_which_haproxy_gives_the_path_of_its_account() {
+    let wallet = Wallet::new();
+    let bad = haproxy(&format!("/v1/accounts/{}", wallet.key.address().to_hex()));
+    let refusal = serde_json::to_vec(&ApiError::not_yet("cut off")).ok();
+    let pool = wallet.node_by_exact_path(move |path, _| {
+        refusal.clone().filter(|_| path.contains("/accounts/") && haproxy(path) == bad)
+    });
+    wallet.shell.ok(&send(&format!("--api {}", pool.url)));
 }

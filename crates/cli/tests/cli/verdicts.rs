@@ -3,7 +3,7 @@
 use std::fs;
 
 use kestrel_client::{Client, Payment, Sent, VerifyingClient};
-use kestrel_ledger::{Action, Address, Transfer, testing::candidate};
+use kestrel_ledger::{Address, Transfer};
 use serde_json::json;
 
 use crate::{
@@ -124,28 +124,10 @@ fn an_outcome_that_its_file_could_not_take_outlasts_the_block_and_later_payments
 }
 
 #[test]
-fn a_payment_whose_block_was_abandoned_is_made_again_before_it_is_called_final() {
-    for (rivals, has_digest) in [(&[][..], true), (&[11], true), (&[11], false)] {
-        let wallet = Wallet::new();
-        wallet.shell.ok(&send("--once invoice"));
-        let mut invoice = wallet.shell.json("invoice");
-        invoice.as_object_mut().unwrap().retain(|name, _| has_digest || name != "block");
-        wallet.shell.write("invoice", invoice.to_string());
-        wallet.chain().abandon_above(1);
-        rivals.iter().for_each(|amount| pay_from_a_copy(&wallet, *amount));
-        wallet.chain().step();
-        for _ in 0..2 {
-            wallet.shell.ok(&send("--once invoice"));
-            assert_eq!(wallet.chain().paid_to(FRIEND), [rivals, &[10]].concat());
-        }
-    }
-}
-
-#[test]
-fn an_abandoned_payment_is_not_called_final_once_the_block_in_its_place_is_dropped() {
+fn a_saved_digest_that_a_header_contradicts_is_an_error() {
     let wallet = Wallet::new();
     wallet.shell.ok(&send("--once invoice"));
-    wallet.chain().abandon_above(1);
+    wallet.chain().forget_above(1);
     pay_from_a_copy(&wallet, 11);
     wallet.chain().oldest = 3;
     let (printed, said) = wallet.failure(&send("--once invoice"));
@@ -153,145 +135,9 @@ fn an_abandoned_payment_is_not_called_final_once_the_block_in_its_place_is_dropp
     assert_eq!(wallet.chain().paid_to(FRIEND), [11]);
 }
 
+/// The payment loses nonce 0, and its successor skips nonce 1, which the key has used since.
 #[test]
-fn a_key_goes_on_paying_after_its_last_payments_were_abandoned() {
-    // Without the flag it first waits for the chain to reach the height that its record has seen.
-    let accept = "--accept-abandoned";
-    for (last, flag, height) in
-        [("", "", 4), ("--no-wait", "", 3), ("", accept, 2), ("--no-wait", accept, 2)]
-    {
-        let wallet = Wallet::new();
-        wallet.shell.ok(&send(""));
-        wallet.shell.ok(&send(last));
-        wallet.chain().step();
-        wallet.chain().abandon_above(1);
-        let printed = wallet.shell.ok(&send(&format!("--no-wait {flag}")));
-        let ticket = printed.rsplit(' ').next().unwrap();
-        assert!(
-            wallet
-                .shell
-                .ok(&format!("send --key my.key --resume {ticket}"))
-                .ends_with(&format!("at {height}"))
-        );
-        assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
-    }
-}
-
-/// An open payment of 1 in the files `run` and `copy`, whose nonce the key's record saw taken in block 2.
-fn with_lost_copies() -> Wallet {
-    let wallet = Wallet::new();
-    let transfer = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 1, 0);
-    let saved = json!({"transfer": transfer, "unused_at": 1, "no_successor_from": 0, "knows_successors": true});
-    for file in ["run", "copy"] {
-        wallet.shell.write(file, saved.to_string());
-    }
-    wallet.shell.ok(&send(""));
-    wallet
-}
-
-fn pay_lost(flags: &str) -> String {
-    send(&format!("--once {flags}")).replace(" 10 ", " 1 ")
-}
-
-#[test]
-fn a_successor_skips_no_nonce_for_a_payment_that_was_abandoned() {
-    for (before, after) in [(None, None), (None, Some("")), (Some("--no-wait"), None)] {
-        let wallet = with_lost_copies();
-        wallet.shell.ok(&send(""));
-        before.inspect(|it| drop(wallet.shell.ok(&send(it))));
-        wallet.chain().abandon_above(2);
-        wallet.chain().step();
-        wallet.shell.ok(&pay_lost("run --record other"));
-        after.inspect(|it| drop(wallet.shell.ok(&send(it))));
-        let paid = wallet.chain().paid_to(FRIEND);
-        assert_eq!(paid[..2], [10, 1]);
-        wallet.shell.ok(&pay_lost("copy"));
-        assert_eq!(wallet.chain().paid_to(FRIEND), paid);
-    }
-}
-
-#[test]
-fn a_payment_that_was_signed_at_an_abandoned_height_is_settled() {
-    for (is_sent_by_a_stranger, flag, height) in
-        [(false, "", 7), (false, "--accept-abandoned", 2), (true, "", 2)]
-    {
-        let wallet = with_payroll(&[1, 2]);
-        (0..5).for_each(|_| wallet.chain().step());
-        let transfers = save_payroll(&wallet, "");
-        wallet.chain().abandon_above(1);
-        if is_sent_by_a_stranger {
-            wallet.chain().include(&transfers);
-            (0..9).for_each(|_| wallet.chain().step());
-        }
-        let results = wallet.shell.ok(&format!("{PAYROLL} {flag}"));
-        assert_eq!(results.matches(&format!(",paid,{height},")).count(), 2, "{results}");
-    }
-}
-
-#[test]
-fn copies_of_a_file_pay_once_though_the_loss_of_its_nonce_is_abandoned() {
-    for is_successor_paid in [true, false] {
-        let wallet = with_payroll(&[1, 2]);
-        let transfers = save_payroll(&wallet, "");
-        wallet.shell.write("copy", wallet.shell.read("run"));
-        pay_from_a_copy(&wallet, 11);
-        wallet.chain().include(&transfers[1..]);
-        let run = wallet.shell.path("run");
-        wallet.chain().refuses = Box::new(move |path| {
-            let has_successor = fs::read_to_string(&run).unwrap().contains(r#""nonce":"2""#);
-            path == "/v1/transfers" && has_successor && !is_successor_paid
-        });
-        assert_eq!(wallet.shell.output(PAYROLL).status.success(), is_successor_paid);
-        wallet.refuse(None);
-
-        wallet.chain().abandon_above(1);
-        let results = wallet.shell.ok(&PAYROLL.replace("run", "copy --record other"));
-        assert_eq!(wallet.shell.ok(PAYROLL), results);
-        assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2]);
-    }
-}
-
-/// A known issue (`docs/known-issues.md`): the original and its successor are both valid again.
-#[test]
-#[should_panic(expected = "paid [1, 1]")]
-fn a_payment_is_made_once_though_a_stranger_sends_its_abandoned_successor() {
-    let wallet = with_payroll(&[1]);
-    save_payroll(&wallet, "");
-    pay_from_a_copy(&wallet, 11);
-    wallet.shell.ok(PAYROLL);
-    let successor = serde_json::from_value(wallet.shell.json("run")["transfer"].clone()).unwrap();
-
-    wallet.chain().abandon_above(1);
-    wallet.shell.ok(PAYROLL);
-    assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
-    wallet.chain().include(&[successor]);
-    let paid = wallet.chain().paid_to(FRIEND);
-    assert!(paid == [1], "paid {paid:?}");
-}
-
-#[test]
-fn the_keys_next_command_sends_no_successor_whose_loss_is_abandoned() {
-    let wallet = with_payroll(&[1]);
-    save_payroll(&wallet, "");
-    wallet.shell.write("copy", wallet.shell.read("run"));
-    pay_from_a_copy(&wallet, 11);
-    let run = wallet.shell.path("run");
-    wallet.chain().refuses = Box::new(move |path| {
-        path == "/v1/transfers" && fs::read_to_string(&run).unwrap().contains(r#""nonce":"1""#)
-    });
-    wallet.failure(PAYROLL);
-    wallet.refuse(None);
-
-    wallet.chain().abandon_above(1);
-    wallet.shell.ok(&PAYROLL.replace("run", "copy --record other"));
-    wallet.shell.ok(&format!("send --key my.key --to {} --amount 10", Address([8; 32])));
-    let paid = wallet.chain().paid_to(FRIEND);
-    assert!(paid == [1], "paid {paid:?}");
-}
-
-/// The payment loses nonce 0 at height 2. Its successor skips nonce 1, which the key used at height 3,
-/// and stays open. Then the file and a copy of it are run on the chain up to `kept`.
-fn check_open_successor(kept: u64) {
+fn copies_of_a_file_pay_once_though_an_open_successor_has_skipped_a_nonce() {
     let wallet = with_payroll(&[1]);
     save_payroll(&wallet, "");
     wallet.shell.write("copy", wallet.shell.read("run"));
@@ -299,39 +145,10 @@ fn check_open_successor(kept: u64) {
     wallet.shell.ok(&format!("send --key my.key --to {} --amount 10", Address([8; 32])));
     assert_eq!(save_payroll(&wallet, "")[0].nonce, 2);
 
-    wallet.chain().abandon_above(kept);
     wallet.shell.ok(&PAYROLL.replace("run", "copy --record other"));
     wallet.shell.ok(PAYROLL);
     let paid = wallet.chain().paid_to(FRIEND);
     assert!(paid == [11, 1], "paid {paid:?}");
-}
-
-#[test]
-fn copies_of_a_file_pay_once_though_an_open_successor_has_skipped_a_nonce() {
-    check_open_successor(3);
-}
-
-#[test]
-fn copies_of_a_file_pay_once_though_the_block_of_a_skipped_nonce_is_abandoned() {
-    check_open_successor(2);
-}
-
-#[test]
-fn a_payment_under_an_abandoned_set_is_in_doubt_until_the_caller_accepts_that() {
-    let wallet = Wallet::new();
-    wallet.shell.ok(&send("--once invoice"));
-    let mut chain = wallet.founded.clone();
-    let change = chain.change(Action::Add(candidate(4)));
-    let mut invoice = wallet.shell.json("invoice");
-    invoice["checkpoint"]["set"] = json!(chain.step().set.apply(&[change], 1).unwrap());
-    wallet.shell.write("invoice", invoice.to_string());
-    wallet.chain().abandon_above(1);
-    wallet.shell.fails(&send("--once invoice"), "may or may not be paid");
-    wallet.shell.fails(&send("--once invoice"), "pass --accept-abandoned");
-
-    wallet.shell.ok(&send("--once invoice --accept-abandoned"));
-    wallet.shell.ok(&send("--once invoice"));
-    assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
 }
 
 #[cfg(target_os = "linux")]

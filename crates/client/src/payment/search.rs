@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use kestrel_ledger::{Block, Transfer, TransferId};
 use tokio::task::JoinSet;
 
-use crate::{Client, Error, ErrorKind, Lineage, TransferFate, VerifyingClient, lineage::Named};
+use crate::{Client, Error, ErrorKind, TransferFate, VerifyingClient};
 
 /// What a search has read.
 pub(super) struct Found {
@@ -16,114 +16,25 @@ pub(super) struct Found {
 }
 
 impl VerifyingClient {
-    /// Reads these blocks upwards, and finds only one that `lineage` has. A node's word only decides which
-    /// is read first. Above a block that cannot be had, it reads only the newest `depth`.
+    /// Reads these blocks upwards. A node's word only decides which is read first. Above a block that
+    /// cannot be had, it reads only the newest `depth`.
     pub(super) async fn search(
         &mut self,
-        lineage: &Lineage,
         transfer: Transfer,
         heights: RangeInclusive<u64>,
         depth: u64,
     ) -> Found {
-        // What the clone rules out rests on one answer about the chain's head, and so must not last.
-        let mut search = Search {
-            client: self.clone(),
-            lineage,
-            last: None,
-            has_two_histories: false,
-            must_end: false,
-        };
-        let mut found = search.upwards(transfer, heights.clone(), depth).await;
-        if !search.has_two_histories {
-            let block = found.block.as_ref().map(|it| (it.height(), it.digest()));
-            if let Some(decisive) = block.or(search.last.filter(|_| found.gap.is_none())) {
-                match lineage.has(decisive, self.retry_timeout).await {
-                    Ok(stands) => search.has_two_histories = !stands,
-                    Err(error) => found = Found { block: None, gap: Some(error) },
-                }
-            }
-        }
-        if search.has_two_histories {
-            search.must_end = false;
-            found = search.upwards(transfer, heights, depth).await;
-        }
-        self.share_trust();
-        found
-    }
-
-    /// Reads these blocks downwards until one has used the nonce, and finds only one that `lineage` has.
-    pub(super) async fn search_downwards(
-        &mut self,
-        lineage: &Lineage,
-        transfer: Transfer,
-        heights: RangeInclusive<u64>,
-    ) -> Found {
-        let (mut client, mut lowest, mut due) = (self.clone(), None, None);
-        let search = async {
-            let (bottom, mut height) = heights.into_inner();
-            while height >= bottom {
-                let block = client.linked_block(height).await?;
-                let stands = match due {
-                    Some(digest) => digest == block.digest(),
-                    None => lineage.has((height, block.digest()), client.retry_timeout).await?,
-                };
-                if !stands {
-                    client.rule_out(block.digest());
-                    continue;
-                }
-                (height, due) = (height - 1, Some(block.header().parent));
-                let Some(first) = nonces(&block, transfer).next() else { continue };
-                lowest = Some(block);
-                if first <= transfer.nonce {
-                    break;
-                }
-            }
-            Ok(())
-        };
-        let gap = search.await.err();
-        self.share_trust();
-        Found { block: lowest, gap }
-    }
-}
-
-impl Found {
-    /// The transfer in the block that has the nonce of `own`.
-    pub fn with_nonce_of(&self, own: Transfer) -> Option<&Transfer> {
-        let transfers = self.block.as_ref()?.transfers();
-        transfers.iter().find(|it| (it.from, it.nonce) == (own.from, own.nonce))
+        Search { client: self }.upwards(transfer, heights, depth).await
     }
 }
 
 struct Search<'a> {
-    client: VerifyingClient,
-    lineage: &'a Lineage,
-    /// The block that was read last.
-    last: Option<Named>,
-    /// Whether a node is seen to keep abandoned blocks. Each block is then checked, and not just the last.
-    has_two_histories: bool,
-    /// Whether the last error is one that later blocks would not get past.
-    must_end: bool,
+    client: &'a mut VerifyingClient,
 }
 
 impl Search<'_> {
     async fn read(&mut self, height: u64) -> Result<Block, Error> {
-        loop {
-            let block = self.client.linked_block(height).await?;
-            let (named, parent) = ((height, block.digest()), block.header().parent);
-            if !self.has_two_histories {
-                let before = self.last.replace(named).filter(|it| it.0 + 1 == height);
-                if before.is_none_or(|it| it.1 == parent) {
-                    return Ok(block);
-                }
-                (self.has_two_histories, self.must_end) = (true, true);
-                return Err(Error::Fork { height: height - 1 });
-            }
-            let stands = self.lineage.has(named, self.client.retry_timeout).await;
-            if stands.inspect_err(|_| self.must_end = true)? {
-                return Ok(block);
-            }
-            self.client.rule_out(named.1);
-        }
+        self.client.linked_block(height).await
     }
 
     async fn upwards(
@@ -146,7 +57,6 @@ impl Search<'_> {
                     return Found { block: Some(block), gap };
                 }
                 Ok(_) => height += 1,
-                Err(error) if self.must_end => return Found { block: None, gap: Some(error) },
                 Err(error) => {
                     let is_first = gap.is_none();
                     widen(&mut gap, error);

@@ -7,9 +7,9 @@ use tokio::{task::JoinSet, time::Instant};
 
 use super::{Finding, Payment, Receipt, Sent, Settlement, search::Found};
 use crate::{
-    AccountQuery, ApiError, Client, Error, ErrorCode, InvalidPayment, Lineage, MAX_BATCH,
-    RejectCode, Verified, VerifyError, VerifyingClient,
-    params::{OFFER_BLOCKS, OFFERS_IN_A_ROW, PAYMENTS_IN_FLIGHT, STALE_ANSWER_SECONDS},
+    AccountQuery, ApiError, Client, Error, ErrorCode, InvalidPayment, MAX_BATCH, RejectCode,
+    VerifyError, VerifyingClient,
+    params::{OFFER_BLOCKS, OFFERS_IN_A_ROW, PAYMENTS_IN_FLIGHT},
 };
 
 impl VerifyingClient {
@@ -146,27 +146,11 @@ impl VerifyingClient {
             let signers = self.trust().latest().first_epoch();
             let next = sender.account.unwrap_or_default().nonce;
             if next > first.transfer.nonce {
-                let mut proven = self.seen_unused(seen);
-                let mut unused_at = proven.unwrap_or(first.unused_at);
-                let mut is_abandoned = false;
-                let lineage = Lineage::of(&sender, &self.nodes);
+                let mut unused_at = self.seen_unused(seen).unwrap_or(first.unused_at);
                 while let used @ 1.. = open.partition_point(|it| it.transfer.nonce < next) {
                     let Payment { transfer, unused_at: saved } = open[0];
-                    // Keys that can sign a block above that height can put the payment there too, so
-                    // only one that descends from such a block is believed below it.
-                    let is_passed = sender.height > saved;
-                    let saved = if is_abandoned && is_passed { 0 } else { saved };
                     let heights = unused_at.max(saved).saturating_add(1)..=sender.height;
-                    let mut found = self.search(&lineage, transfer, heights, depth).await;
-                    if is_passed && found.gap.is_none() && found.with_nonce_of(transfer).is_none() {
-                        let heights = proven.unwrap_or(0) + 1..=saved;
-                        let below = self.search_downwards(&lineage, transfer, heights).await;
-                        if is_believed(&below, transfer, &sender) {
-                            is_abandoned = true;
-                            found = Found { block: below.block.or(found.block), gap: below.gap };
-                        }
-                    }
-                    let Found { block, gap } = found;
+                    let Found { block, gap } = self.search(transfer, heights, depth).await;
                     let found = block.iter().flat_map(|it| it.transfers());
                     let mut found = found.filter(|it| it.from == transfer.from).peekable();
                     let missed = match found.peek() {
@@ -189,7 +173,7 @@ impl VerifyingClient {
                         {
                             let settlement = self.compare(&own.transfer, found, height)?;
                             open.extend(tell(Finding::Settled(settlement, digest))?);
-                            (unused_at, proven) = (height, Some(height));
+                            unused_at = height;
                         }
                     }
                 }
@@ -280,12 +264,4 @@ impl VerifyingClient {
         }
         Ok(Settlement { paid, height, has_same_id: paid || found.id() == own.id() })
     }
-}
-
-/// Whether to go by what was found below the height at which `own` was signed. The history of `head` may be
-/// the one that was abandoned. That could hold a rival there, but not `own`, and makes no new blocks.
-fn is_believed(below: &Found, own: Transfer, head: &Verified) -> bool {
-    let (found, is_current) =
-        (below.with_nonce_of(own), head.seconds_from_now() < STALE_ANSWER_SECONDS);
-    found == Some(&own) || is_current && (found.is_some() || below.gap.is_some())
 }
