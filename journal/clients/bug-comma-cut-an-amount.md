@@ -1,5 +1,7 @@
 # `1,500` was paid as 1
 
+> **Replaced.** [A stated total](payroll-totals.md) has taken the place of all guessing about commas.
+
 **A row whose amount a comma may have cut or moved is refused, unless the header and the other rows clear it.**
 
 **How it showed.** An independent tester (a model) typed `Bob,ADDRESS,1,500` under `name,address,amount,note` (M6). Bob

@@ -1,5 +1,7 @@
 # A payroll whose fields were all quoted was refused
 
+> **Replaced.** [A stated total](payroll-totals.md) has taken the place of all guessing about commas.
+
 **The error advised quoting the fields.** Such a row is no longer in doubt.
 
 **How it showed.** An independent tester (a model) had 11 of 5,146 random quoted files refused. `441817a2` pays them, so this came with [the rules for commas](bug-comma-cut-an-amount.md).

@@ -1,5 +1,7 @@
 # A column of signs or dates passed for one of numbers
 
+> **Replaced.** [A stated total](payroll-totals.md) has taken the place of all guessing about commas.
+
 **`1,500` was paid as 1 or as 500 beside a column of `€`, of dates, or of words that are not in UTF-8.** Any cell that is not a number now counts as text.
 
 **How it showed.** An independent tester (a model) wrote such payrolls, each with one row that lacked a cell. They were paid, with exit code 0.

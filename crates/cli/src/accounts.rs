@@ -17,6 +17,8 @@ use kestrel_store::Store;
 use kestrel_trie::{Hash, Key, Leaf, stream};
 use rayon::prelude::*;
 
+use crate::table::Control;
+
 /// An address or a key, then a big-endian balance.
 type Record = [u8; RECORD];
 const RECORD: usize = 40;
@@ -28,7 +30,7 @@ pub struct Accounts {
     empty: u64,
     supply: u64,
     /// The file that they came from, if it can be read again.
-    source: Option<PathBuf>,
+    source: Option<(PathBuf, Control)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -38,32 +40,38 @@ struct ListedTwice(Key);
 impl Accounts {
     /// Reads an accounts file, in any order. `scratch` needs room for 40 bytes an account.
     pub fn read(path: &Path, scratch: &Path) -> Result<Self> {
-        Self::read_checked(path, scratch, |_, _| Ok(()))
+        Self::read_checked(path, scratch, Control { total: None, is_binding: false }, |_, _| Ok(()))
     }
 
     /// The same for a chain that is being founded, whose money must not start where anyone can take it.
-    pub fn read_to_found(path: &Path, scratch: &Path) -> Result<Self> {
-        Self::read_checked(path, scratch, |address, balance| {
-            ensure!(
-                balance == 0 || !address.is_anyones(),
-                "anyone can spend from {}, without a key: leave it out",
-                address.to_hex()
-            );
-            Ok(())
-        })
+    pub fn read_to_found(path: &Path, total: Option<u64>, scratch: &Path) -> Result<Self> {
+        Self::read_checked(
+            path,
+            scratch,
+            Control { total, is_binding: true },
+            |address, balance| {
+                ensure!(
+                    balance == 0 || !address.is_anyones(),
+                    "anyone can spend from {}, without a key: leave it out",
+                    address.to_hex()
+                );
+                Ok(())
+            },
+        )
     }
 
     fn read_checked(
         path: &Path,
         scratch: &Path,
+        control: Control,
         check: impl Fn(Address, u64) -> Result<()>,
     ) -> Result<Self> {
         let mut accounts = Self::new(scratch)?;
-        file::read(path, |address, balance| {
+        file::read(path, control, |address, balance| {
             check(address, balance).and_then(|()| accounts.push(address.key(), balance))
         })
         .with_context(|| format!("cannot take the accounts from {}", path.display()))?;
-        Ok(Self { source: path.is_file().then(|| path.into()), ..accounts })
+        Ok(Self { source: path.is_file().then(|| (path.into(), control)), ..accounts })
     }
 
     /// Works out a test network's accounts, on all cores.
@@ -137,17 +145,19 @@ impl Accounts {
             Leaf { key: Key(key), value: Account { balance, nonce: 0 }.to_value() }
         }));
         let Some(failure) = failure else { return root };
-        if let (Some(ListedTwice(key)), Some(path)) = (failure.downcast_ref(), self.source) {
-            name_second_record(&path, key)?;
+        if let (Some(ListedTwice(key)), Some((path, control))) =
+            (failure.downcast_ref(), self.source)
+        {
+            name_second_record(&path, control, key)?;
         }
         Err(failure)
     }
 }
 
 /// Only keys are sorted, so the address and its line are looked up afterwards.
-fn name_second_record(path: &Path, key: &Key) -> Result<()> {
+fn name_second_record(path: &Path, control: Control, key: &Key) -> Result<()> {
     let mut count = 0;
-    file::read(path, |address, _| {
+    file::read(path, control, |address, _| {
         count += u32::from(address.key() == *key);
         ensure!(count < 2, "{} is listed twice: keep one of its records", address.to_hex());
         Ok(())

@@ -1,21 +1,22 @@
 //! CSV files with a column of addresses, as spreadsheets save them and as people type them.
 //!
-//! Money moves by these files, so a row is either read as it was meant or refused with its line.
+//! Money moves by these files. Checksums guard their addresses, and a stated total their amounts.
 
 mod amount;
-mod commas;
 mod rows;
 #[cfg(test)]
 mod tests;
+mod total;
 
 use std::{cmp::Reverse, fs::File, io::Read, path::Path};
 
+use amount::as_thousands;
 pub use amount::number;
-use anyhow::{Context, Result, bail, ensure};
-use commas::Commas;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs_io::DecodeReaderBytes;
-use kestrel_ledger::Address;
+use kestrel_ledger::{Address, AddressError};
 use rows::{Row, Rows};
+pub use total::{Control, Tally};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header is sought in so many bytes.
@@ -23,54 +24,94 @@ const START: u64 = 1 << 16;
 /// A word with so many letters and digits is taken for an address, even if it is mistyped.
 const LONG_WORD: usize = 28;
 
-/// The column `address` of a table, or else the addresses of a list with one on each line.
+/// The addresses of a table, or of a list with one on each line. They may be in either form.
 pub fn addresses(path: &Path) -> Result<Vec<Address>> {
-    let mut all = Vec::new();
-    read(path, ["address"], |_, [it]| Ok(it.parse().map(|it| all.push(it))?))?;
-    Ok(all)
+    let (mut all, mut tally) = (Vec::new(), Tally::default());
+    read(path, None, &mut tally, |header, row, _| {
+        if !header.is_total(row) {
+            all.push(header.address(row, false)?);
+        }
+        Ok(())
+    })?;
+    tally.doubt.map_or(Ok(all), Err)
 }
 
-/// Calls `each` with every row's last line and its fields in the columns `names`: that of the
-/// addresses, then any of amounts. Other columns, empty rows and titles above the header are passed
-/// over. Act on no row until this has succeeded, since a later one may put it in doubt.
-pub fn read<const N: usize>(
+/// Calls `each` with every row's last line, its address, and its amount in the column `name`.
+/// Act on no row until this has succeeded, since only the total shows that they are right.
+pub fn amounts(
     path: &Path,
-    names: [&str; N],
-    mut each: impl FnMut(u64, [&str; N]) -> Result<()>,
+    name: &str,
+    control: Control,
+    mut each: impl FnMut(u64, Address, u64) -> Result<()>,
+) -> Result<()> {
+    let (mut tally, mut has_ended) = (Tally::default(), false);
+    read(path, Some(name), &mut tally, |header, row, tally| {
+        ensure!(!has_ended, "it follows the row `total`, which must be the last");
+        has_ended = header.is_total(row);
+        if has_ended {
+            match header.total(row) {
+                Ok(total) => tally.stated = Some(total),
+                Err(cause) => tally.doubt = Some(cause.context(format!("line {}", row.line))),
+            }
+            return Ok(());
+        }
+        let (address, cell) = (header.address(row, control.is_binding)?, header.amount(row));
+        let amount = number(cell).or_else(|unclear| {
+            let Some(guess) = as_thousands(cell) else { return Err(unclear) };
+            tally.doubt.get_or_insert(unclear.context(format!("line {}", row.line)));
+            Ok(guess)
+        })?;
+        tally.add(amount);
+        each(row.last_line(), address, amount)
+    })?;
+    control.check(tally)
+}
+
+/// Calls `each` with every row below the header. Empty rows and titles are passed over.
+fn read(
+    path: &Path,
+    amount: Option<&str>,
+    tally: &mut Tally,
+    mut each: impl FnMut(&Header, &Row, &mut Tally) -> Result<()>,
 ) -> Result<()> {
     let (mut text, mut start) = (DecodeReaderBytes::new(File::open(path)?), Vec::new());
     text.by_ref().take(START).read_to_end(&mut start)?;
-    let unnamed = || format!("its first line must name the columns, as in `{}`", names.join(","));
-    let delimiter = find_delimiter(&start, &names);
+    let names = Vec::from_iter(["address"].into_iter().chain(amount)).join(",");
+    let unnamed = || format!("its first line must name the columns, as in `{names}`");
+    let delimiter = find_delimiter(&start, amount);
     let is_list = delimiter.is_none();
-    ensure!(!is_list || N == 1, unnamed());
+    ensure!(!is_list || amount.is_none(), unnamed());
 
     let mut rows = Rows::new(start.chain(text), delimiter.unwrap_or(b','));
-    let (mut header, mut commas) = (is_list.then_some(Header { columns: [0; N], width: 1 }), None);
+    let mut header =
+        is_list.then_some(Header { address: 0, is_hex: false, amount: None, width: 1 });
     while let Some(row) = rows.next()? {
+        ensure!(!is_list || row.width() == 1, "line {}: {}", row.line, unnamed());
+        let look = header.as_ref().map_or_else(|| look_at_title(row), |it| it.look_at(row));
         let mut take = || {
             let Some(header) = &header else {
-                header = Header::of(row, names)?;
-                commas = header.as_ref().and_then(|it| Commas::under(row, &it.columns));
-                return Ok(());
+                return Header::of(row, amount).map(|it| header = it);
             };
-            ensure!(!is_list || row.width() == 1, unnamed());
-            let fields = header.fields(row)?;
-            commas.iter_mut().for_each(|it| it.note(row));
-            each(row.last_line(), fields)
+            each(header, row, tally)
         };
-        take().with_context(|| format!("line {}", row.line))?;
+        let line = || format!("line {}", row.line);
+        match (take(), look) {
+            // What is odd about the row is the cause, and the bad cell only its effect.
+            (Err(_), Err(cause)) => return Err(cause).with_context(line),
+            (Ok(()), Err(doubt)) => _ = tally.doubt.get_or_insert(doubt.context(line())),
+            (taken, _) => taken.with_context(line)?,
+        }
     }
-    commas.map_or(Ok(()), Commas::conclude)
+    Ok(())
 }
 
 /// The one that gives the first header, and then the widest.
-fn find_delimiter(start: &[u8], names: &[&str]) -> Option<u8> {
+fn find_delimiter(start: &[u8], amount: Option<&str>) -> Option<u8> {
     let header = |delimiter: u8| {
         let mut rows = Rows::new(start, delimiter);
         loop {
             let row = rows.next().ok()??;
-            if names.iter().all(|name| places(row, name).next().is_some()) {
+            if !matches!(Header::of(row, amount), Ok(None)) {
                 return Some(((row.line, Reverse(row.width())), delimiter));
             }
         }
@@ -78,35 +119,81 @@ fn find_delimiter(start: &[u8], names: &[&str]) -> Option<u8> {
     DELIMITERS.into_iter().filter_map(header).min_by_key(|it| it.0).map(|it| it.1)
 }
 
-fn places(row: &Row, name: &str) -> impl Iterator<Item = usize> {
-    (0..row.width()).filter(move |&place| row.cell(place).eq_ignore_ascii_case(name))
+fn look_at_title(row: &Row) -> Result<()> {
+    ensure!(
+        !row.lines().any(has_address),
+        "a row is above the names of the columns, or a quotation mark among those takes it in"
+    );
+    Ok(())
 }
 
-struct Header<const N: usize> {
-    /// The places of the columns that are read.
-    columns: [usize; N],
+/// The places of the columns that are read.
+struct Header {
+    address: usize,
+    /// Whether that column is `address_hex`, by which a program says that it needs no checksum.
+    is_hex: bool,
+    amount: Option<usize>,
     width: usize,
 }
 
-impl<const N: usize> Header<N> {
+impl Header {
     /// `None` for a title.
-    fn of(row: &Row, names: [&str; N]) -> Result<Option<Self>> {
-        ensure!(
-            !row.lines().any(has_address),
-            "a row is above the names of the columns, or a quotation mark among those takes it in"
-        );
-        let mut columns = [0; N];
-        for (column, name) in columns.iter_mut().zip(names) {
-            match Vec::from_iter(places(row, name))[..] {
-                [place] => *column = place,
-                [] => return Ok(None),
-                _ => bail!("two columns are named `{name}`"),
-            }
+    fn of(row: &Row, amount: Option<&str>) -> Result<Option<Self>> {
+        let places = |name: &str| {
+            Vec::from_iter((0..row.width()).filter(|it| row.cell(*it).eq_ignore_ascii_case(name)))
+        };
+        let is_hex = places("address").is_empty();
+        let names = [if is_hex { "address_hex" } else { "address" }].into_iter().chain(amount);
+        let columns = Vec::from_iter(names.map(|name| (name, places(name))));
+        if columns.iter().any(|it| it.1.is_empty()) {
+            return Ok(None);
         }
-        Ok(Some(Self { columns, width: row.width() }))
+        if let Some((name, _)) = columns.iter().find(|it| it.1.len() > 1) {
+            bail!("two columns are named `{name}`");
+        }
+        let (address, amount) = (columns[0].1[0], columns.get(1).map(|it| it.1[0]));
+        Ok(Some(Self { address, is_hex, amount, width: row.width() }))
     }
 
-    fn fields<'a>(&self, row: &'a Row) -> Result<[&'a str; N]> {
+    fn address(&self, row: &Row, needs_checksum: bool) -> Result<Address> {
+        let cell = row.cell(self.address);
+        if self.is_hex || !needs_checksum {
+            return Ok(cell.parse()?);
+        }
+        Address::from_checksummed(cell).map_err(|error| match error {
+            AddressError::NoChecksum if Address::from_hex(cell).is_ok() => anyhow!(
+                "{error}, since one wrong digit of hex loses the money. If a program wrote the file, name its column `address_hex`"
+            ),
+            _ => error.into(),
+        })
+    }
+
+    fn amount<'a>(&self, row: &'a Row) -> &'a str {
+        self.amount.map_or("", |place| row.cell(place))
+    }
+
+    /// Spreadsheets have the word in any column. A payment never passes for it, since that has an address.
+    fn is_total(&self, row: &Row) -> bool {
+        let says = |it| row.cell(it).trim_end_matches(':').eq_ignore_ascii_case("total");
+        self.width > 1
+            && (says(self.address)
+                || row.cell(self.address).is_empty() && (0..row.width()).any(says))
+    }
+
+    /// A comma that cuts `1,000` and `2,000` cuts their total of `3,000` too, and leaves the sum right.
+    fn total(&self, row: &Row) -> Result<u64> {
+        let place = self.amount.unwrap_or_default();
+        let joins = row.cell(place + 1).starts_with(char::is_numeric)
+            || place > 0 && row.cell(place - 1).ends_with(char::is_numeric);
+        ensure!(
+            row.delimiter != b',' || !joins,
+            "only a comma parts the total from another number: empty the cells beside it, or pass --total N"
+        );
+        number(self.amount(row))
+    }
+
+    /// Fails for a row that looks like a slip, although it may be sound.
+    fn look_at(&self, row: &Row) -> Result<()> {
         if row.last_line() > row.line {
             let mut rows =
                 (row.line..).zip(row.lines()).filter(|it| self.is_row(it.1, row.delimiter));
@@ -117,10 +204,9 @@ impl<const N: usize> Header<N> {
             }
         }
         ensure!(row.is_closed(), "a quotation mark is never closed");
-        // With one more, an amount such as 5,000 would be read as 5.
         let (has, wanted) = (row.width(), self.width);
         ensure!(has == wanted, "it has {has} fields, and the header has {wanted}");
-        Ok(self.columns.map(|column| row.cell(column)))
+        Ok(())
     }
 
     /// Whether a line looks like a row of its own, if its quotation marks are plain text.
@@ -131,7 +217,7 @@ impl<const N: usize> Header<N> {
                 && cell.iter().any(u8::is_ascii_digit)
                 && !cell.iter().any(u8::is_ascii_alphabetic)
         };
-        let has_amount = self.columns.get(1).and_then(|it| cells.get(*it)).is_some_and(is_amount);
+        let has_amount = self.amount.and_then(|it| cells.get(it)).is_some_and(is_amount);
         (has_address(line) && cells.len() >= self.width.min(2))
             || (has_amount && cells.len() >= self.width)
     }

@@ -11,17 +11,25 @@ use anyhow::{Context, Result, ensure};
 use kestrel_ledger::Address;
 
 use super::{RECORD, split};
-use crate::table;
+use crate::table::{self, Control, Tally};
 
 /// Calls `each` with every address and its balance. The file's name says which format it has.
-pub fn read(path: &Path, mut each: impl FnMut(Address, u64) -> Result<()>) -> Result<()> {
+pub fn read(
+    path: &Path,
+    control: Control,
+    mut each: impl FnMut(Address, u64) -> Result<()>,
+) -> Result<()> {
     if path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv")) {
-        table::read(path, ["address", "balance"], |_, [address, balance]| {
-            each(address.parse()?, table::number(balance)?)
-        })
-    } else {
-        read_binary(BufReader::with_capacity(1 << 20, File::open(path)?), each)
+        return table::amounts(path, "balance", control, |_, address, it| each(address, it));
     }
+    let (file, mut tally) =
+        (BufReader::with_capacity(1 << 20, File::open(path)?), Tally::default());
+    control.expect_total()?;
+    read_binary(file, |address, balance| {
+        tally.add(balance);
+        each(address, balance)
+    })?;
+    control.check(tally)
 }
 
 fn read_binary(

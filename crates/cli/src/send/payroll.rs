@@ -11,10 +11,11 @@ use crate::table;
 /// Each row's line, and its recipient and amount.
 pub type Rows = (Vec<u64>, Vec<(Address, u64)>);
 
-pub fn read(path: &Path) -> Result<Rows> {
+/// Rows that are saved already were checked when they were signed, and need no total again.
+pub fn read(path: &Path, total: Option<u64>, is_saved: bool) -> Result<Rows> {
     let (mut lines, mut rows) = Rows::default();
-    let read = table::read(path, ["address", "amount"], |line, [to, amount]| {
-        let (to, amount): (Address, _) = (to.parse()?, table::number(amount)?);
+    let control = table::Control { total, is_binding: !is_saved };
+    let read = table::amounts(path, "amount", control, |line, to, amount| {
         ensure!(amount > 0, "a payment of 0 moves nothing: leave it out");
         ensure!(!to.is_anyones(), "anyone can spend from {to}, without a key");
         lines.push(line);

@@ -14,19 +14,19 @@ pub fn number(field: &str) -> Result<u64> {
     })
 }
 
+/// `1,000` or `1.000` as a thousand. Only a total can show that it did not mean one.
+pub fn as_thousands(field: &str) -> Option<u64> {
+    in_groups(&field.replacen(MARKS, " ", 1))?.parse().ok()
+}
+
 /// `None` for `1.000`, which may be one or a thousand, and for `1.5E+03`, which a spreadsheet may have rounded.
-pub fn value(field: &str) -> Option<u64> {
+fn value(field: &str) -> Option<u64> {
     let narrow = |it| if is_wide(it) { char::from(b'0' + (it as u32 % 16) as u8) } else { it };
     let spelt = || {
         let text = String::from_iter(field.chars().map(narrow));
         with_exponent(&text).or_else(|| in_groups(&text))?.parse().ok()
     };
     field.parse().ok().or_else(spelt)
-}
-
-/// A digit in any spelling that [`value`] reads.
-pub fn is_digit(it: char) -> bool {
-    it.is_ascii_digit() || is_wide(it)
 }
 
 /// A digit as East Asian keyboards type it.

@@ -27,9 +27,11 @@ impl Row {
         self.fields.len()
     }
 
-    /// A field without the spaces around it. The parser leaves quotation marks that follow a space.
+    /// A field without the spaces around it, or nothing past the row's end. The parser leaves
+    /// quotation marks that follow a space.
     pub fn cell(&self, place: usize) -> &str {
-        let cell = str::from_utf8(&self.fields[place]).unwrap_or("\u{fffd}").trim();
+        let cell = self.fields.get(place).unwrap_or_default();
+        let cell = str::from_utf8(cell).unwrap_or("\u{fffd}").trim();
         cell.strip_prefix('"').and_then(|it| it.strip_suffix('"')).map_or(cell, str::trim)
     }
 

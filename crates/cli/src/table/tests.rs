@@ -18,13 +18,28 @@ fn file(text: &str, encode: fn(String) -> Vec<u8>) -> tempfile::NamedTempFile {
 }
 
 /// The lines and amounts.
-fn rows(text: &str, encode: fn(String) -> Vec<u8>) -> Result<Vec<(u64, u64)>, String> {
+fn checked(
+    text: &str,
+    encode: fn(String) -> Vec<u8>,
+    control: Control,
+) -> Result<Vec<(u64, u64)>, String> {
     let (file, mut rows) = (file(text, encode), Vec::new());
-    let read = read(file.path(), ["address", "amount"], |line, [address, amount]| {
-        assert_eq!(address.parse::<Address>()?, A);
-        number(amount).map(|amount| rows.push((line, amount)))
+    let read = amounts(file.path(), "amount", control, |line, _, amount| {
+        rows.push((line, amount));
+        Ok(())
     });
     read.map(|()| rows).map_err(|error| format!("{error:#}"))
+}
+
+/// As a new payroll is read.
+fn payroll(text: &str, total: impl Into<Option<u64>>) -> Result<Vec<u64>, String> {
+    let control = Control { total: total.into(), is_binding: true };
+    Ok(checked(text, String::into_bytes, control)?.iter().map(|it| it.1).collect())
+}
+
+/// As a file is read for which no total is needed or given.
+fn rows(text: &str, encode: fn(String) -> Vec<u8>) -> Result<Vec<(u64, u64)>, String> {
+    checked(text, encode, Control { total: None, is_binding: false })
 }
 
 #[test]
@@ -115,96 +130,88 @@ fn stray_quotation_marks_never_drop_a_row() {
 }
 
 #[test]
-fn an_amount_that_a_comma_may_have_cut_or_moved_is_refused() {
-    for text in [
-        "name,address,amount,note\nBob,@,1,500\n",
-        "address,amount,Bemerkung\n@,1,500\n@,2,250\n",
-        "address,amount,id\n@,1,500.00\n@,7500,\n",
-        "address,amount,id,x\n@,1,500,000\n@,7500,a,b\n",
-        "address,amount,id,x\n@,1,50,000\n",
-        "name,address,amount,id\n\"Doe, Jo\",@,12,50\nAnn,@,7,x\n",
-        "address,amount,\n@,12,50\n",
-        "address,amount,Notes\n@,1200,5\n@,13,75\n",
-        "address,amount,note\n@,1,500 USD\n",
-        "address,amount,note\n@,12,50 EUR\n",
-        "address,amount,x\n@,12,5€\n",
-        "address,amount,x\n@,12,50 euros for May\n",
-        "address,note,amount\n@,12,50\n",
-        "address,note,amount\n@,$1,500\n",
-        "address,note,amount\n@,EUR 1,500\n",
-        "address,note,amount\n@,€12,50\n",
-        "address,amount,note\n@,12,50 Kč\n",
-        "address,amount,note\n@,12,50 (sek)\n",
-        "address,amount,note\n@,12,50.-\n",
-        "address,amount,note\n@,1,5k\n",
-        "address,amount,note\n@,12,5000\n",
-        "address,amount,x\n@,12,5000 EUR\n",
-        "address,currency,amount\n@,12,5000\n",
-        "address,amount,currency\n@,12,50 USDT\n",
-        "address,amount,note\n@,12,50 EUR.\n",
-        "address,amount,note\n@,12,50 rupees\n",
-        "address,amount,x\n@,1,500.-\n",
-        "address,amount,hours\n@,1,500\n@,900,40\n",
-        "address,note,amount\n@,1,500\n",
-        "Address,DueDate,Amount\n@,1,500\n",
-        "address,amount,paydate\n@,1250,50\n",
-        "Address,Amount,CurrencyCode\n@,1250,50\n",
-        "address,note,amount\n@,1,500.00\n",
-        "address,amount,note\n@,1 500,50\n",
-        "address,bonus,amount\n@,1,500.00\n@,20.00,900.00\n",
-        "address,bonus,amount\n@,1,500\n@,20.00,900.00\n",
-        "address,reference,amount\n@,1,500.00\n",
-        "address,reference,amount\n@,-1,500.00\n",
-        "address,reference,amount\n@,USD1,500.00\n",
-        "address,amount,x\n@,1.500.000,50\n",
-        "address,gross,amount,bonus\n@,2,100.00,950.00\n@,900.00,700.00,5.00\n",
-        "address,name,rate,amount,bonus\n@,Doe,John,12.00,1500.00\n@,Ann,13.00,1400.00,5.00\n",
-        "address,name,rate,amount,bonus\n@,Doe,John,12.00,$1500.00\n",
-        "name,rate,amount,bonus,address\nDoe,John,12.00,1500.00,@\n",
-        "address,currency,amount\n@,1 500,50\n@,EUR,7\n",
-        "address,note,amount\n@,1'500,50\n",
-        "address,amount,note\n@,7,50E+02\n",
-        "address,amount,note\n@,1,５００\n",
-        "address,amount,note\n@,１,５００\n",
-        "address,note,amount\n@,１,５００\n",
-        "address,name,hours,amount,x\n@,Doe, John,40,1 500\n",
-        "address,name,hours,amount,x\n@,Doe, John,40,1500\n",
-        "address,name,hours,amount,x\n@,Doe,John,40,1500\n@,Ann,38,1400,\n",
-        "address,ref,amount,x\n@,\"Acme\" Inc,77,5000\n@,12,4000,\n",
-        "address,ref,amount,x\n@,\"A12\" ,77,5000\n@,12,4000,\n",
-        "address,rate,amount,x\n@,1,200,48000\n@,900,36000,\n",
+fn a_file_that_is_cut_anywhere_is_refused_or_has_all_its_amounts() {
+    for (text, total) in [
+        ("address,amount\n@,2400\n@,1500\n", Some(3900)),
+        ("address,amount\n@,2400\n@,1500\ntotal,3900\n", None),
+        ("amount;address\n2400;@\n1500;@\n3900;Total\n", None),
     ] {
-        let said = rows(text, String::into_bytes).expect_err(text);
-        assert!(said.starts_with("line 2: ") && said.contains("a comma"), "{said}");
-    }
-}
-
-#[test]
-fn a_cut_amount_is_refused_beside_any_column_that_is_not_of_numbers() {
-    for other in ["£", "2027-01-05", "01/05/2027", "1.5.2027", "Jos\u{e9}", "-"] {
-        for (cut, encode) in
-            ["1,500", "12,50"].into_iter().flat_map(|it| ENCODINGS.map(|to| (it, to)))
-        {
-            for text in [
-                format!("address,amount,x\n@,{cut}\n@,2400,{other}\n"),
-                format!("address,x,amount\n@,{cut}\n@,{other},2400\n"),
-            ] {
-                assert!(rows(&text, encode).expect_err(&text).starts_with("line 2: a comma"));
-            }
+        let text = text.replace('@', &A.to_string());
+        for length in 0..=text.len() {
+            let read = payroll(&text[..length], total);
+            assert_eq!(read.ok(), (length + 1 >= text.len()).then(|| vec![2400, 1500]), "{length}");
         }
     }
 }
 
 #[test]
-fn no_comma_puts_a_row_in_doubt_whose_fields_are_all_quoted() {
-    const CELLS: [&str; 6] = ["", "77", "500", "A\"\"12", "EUR", "Doe, Jo"];
-    for mix in 0..CELLS.len().pow(4) {
-        let [a, b, c, d] = [0, 1, 2, 3].map(|it| CELLS[mix / CELLS.len().pow(it) % CELLS.len()]);
-        let lines = [["@", a, "750", b], ["@", c, "1500", d]].map(|it| it.join("\",\""));
-        let text = format!("address,ref,amount,bonus\n\"{}\"\n", lines.join("\"\n\""));
-        let read = rows(&text, String::into_bytes).expect(&text);
-        assert_eq!(Vec::from_iter(read.iter().map(|it| it.1)), [750, 1500], "{text}");
+fn an_amount_that_a_separator_has_cut_or_moved_is_refused_and_the_sum_is_not_told() {
+    for (text, sum) in [
+        ("address,amount,id\n@,1,500\n@,2400,102\n", "2401"),
+        ("address,note,amount\n@,1,500\n@,,2400\n", "2900"),
+        ("address,amount\n@,1,500\n@,2400\n", "2401"),
+        ("address,name,hours,amount,x\n@,Doe, John,40,1500\n@,Ann,38,2400,\n", "2440"),
+        ("address;name;hours;amount;x\n@;Doe; John;40;1500\n@;Ann;38;2400;\n", "2440"),
+        ("address\tname\thours\tamount\tx\n@\tBob\t\t40\t1500\n@\tAnn\t38\t2400\t\n", "2440"),
+    ] {
+        let said = payroll(text, 3900).expect_err(text);
+        assert!(said.contains("do not add up") && !said.contains(sum), "{said}");
     }
+    let said = payroll("address,amount\n@,2400\n@,1,500\n", 3900).unwrap_err();
+    assert!(said.contains("line 3: it has 3 fields"), "{said}");
+}
+
+#[test]
+fn a_total_that_commas_have_cut_like_its_rows_vouches_for_nothing() {
+    for text in [
+        "address,amount,note\n@,1,000\n@,2,000\ntotal,3,000\n",
+        "address,amount\n@,1,500\ntotal,1,500\n",
+        "address,note,amount\n@,1,200\n@,2,300\ntotal,3,500\n",
+    ] {
+        assert!(payroll(text, None).expect_err(text).contains("only a comma parts the total"));
+    }
+    let with_hours = "address,hours,amount\n@,40,200\n@,38,300\ntotal,78,500\n";
+    assert_eq!(payroll(with_hours, 500), Ok(vec![200, 300]));
+    assert_eq!(payroll(&with_hours.replace(',', ";"), None), Ok(vec![200, 300]));
+}
+
+#[test]
+fn a_mark_that_may_be_a_point_counts_thousands_only_if_a_plain_total_agrees() {
+    let text = "address;amount\n@;1.000\n@;2,000\n";
+    assert_eq!(payroll(text, 3000), Ok(vec![1000, 2000]));
+    assert!(payroll(text, 3).unwrap_err().contains("line 2: \"1.000\" is not"));
+    assert!(payroll(&format!("{text}total;3.000"), None).unwrap_err().contains("\"3.000\" is not"));
+}
+
+#[test]
+fn every_total_that_is_stated_must_hold_and_one_is_needed() {
+    let rows = "name,address,amount\nTotal,@,7\nAl,@,5\n";
+    for last in ["TOTAL:,,12", ",total,12.00"] {
+        assert_eq!(payroll(&format!("{rows}{last}\n,,\n"), None), Ok(vec![7, 5]));
+    }
+    for (last, total, cause) in [
+        ("", None, "pass --total"),
+        ("total,,12", Some(13), "the total of 13"),
+        ("total,,13", Some(12), "the total of 13"),
+        ("total,,=SUM(C2:C3)", None, "line 4: \"=SUM"),
+        ("total,,12\nJo,@,1", Some(13), "line 5: it follows the row `total`"),
+    ] {
+        let said = payroll(&format!("{rows}{last}"), total).unwrap_err();
+        assert!(said.contains(cause), "{said}");
+    }
+}
+
+#[test]
+fn an_address_in_hex_with_a_wrong_digit_is_refused() {
+    let text = format!("address,amount\n{},5\n", A.to_hex().replacen('1', "7", 1));
+    assert!(payroll(&text, 5).unwrap_err().contains("`address_hex`"));
+    assert_eq!(payroll(&text.replace("address", "address_hex"), 5), Ok(vec![5]));
+    assert_eq!(rows(&text, String::into_bytes), Ok(vec![(2, 5)]), "a saved run must go on");
+}
+
+#[test]
+fn a_sound_number_of_three_digits_after_a_small_amount_is_read() {
+    assert_eq!(payroll("address,amount,hours\n@,950,160\n@,2400,80\n", 3350), Ok(vec![950, 2400]));
 }
 
 #[test]
@@ -212,7 +219,9 @@ fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
     for text in [
         "address,amount,hours\n@,750,40\n@,1500,8\n",
         "address,amount,hours\n@,750,40\n@,1500,\n",
-        &format!("amount,address\n750,{}\n1500,@\n", A.to_hex()),
+        "address,amount,note\n@,750\n@,1500,late, sorry\n",
+        "Paid from @\naddress,amount,note\n@,750,\"was\n@,700,x\"\n@,1500,\n",
+        &format!("amount,address_hex\n750,{}\n1500,@\n", A.to_hex()),
         "address,id,amount\n@,E12,750\n@,May 12,1500\n",
         "address,amount,note\n@,750,40 hrs\n@,1500,12/05/2024\n",
         "address,amount,phone\n@,750,555-123-4567\n@,1500,555-222-3333\n",
@@ -231,8 +240,7 @@ fn numbers_beside_an_amount_and_notes_of_several_lines_are_read() {
         "address,amount,note\n@,750,\"was\n@\"\n@,1500,\"@\n\"\n",
         "address,amount,note\n@,750,\"a\nb, c, d\"\n@,1500,5\" disk\n",
     ] {
-        let read = rows(text, String::into_bytes).expect(text);
-        assert_eq!(Vec::from_iter(read.iter().map(|it| it.1)), [750, 1500], "{text}");
+        assert_eq!(payroll(text, 2250), Ok(vec![750, 1500]), "{text}");
     }
 }
 
@@ -259,12 +267,9 @@ fn a_typed_file_is_read_as_it_was_meant_or_refused() {
         let typed = |(name, rest): &(&str, String)| layout.replace('#', name).replace('$', rest);
         for (first, second) in cells.iter().flat_map(|a| cells.iter().map(move |b| (a, b))) {
             let text = format!("{header}\n{}\n{}\n", typed(first), typed(second));
-            match rows(&text, String::into_bytes) {
-                Ok(read) => {
-                    assert_eq!(read, [(2, 1500), (3, 1500)], "{text}");
-                    read_whole += 1;
-                }
-                Err(said) => assert!(said.starts_with("line "), "{text}: {said}"),
+            if let Ok(read) = payroll(&text, 3000) {
+                assert_eq!(read, [1500, 1500], "{text}");
+                read_whole += 1;
             }
         }
     }
@@ -290,27 +295,4 @@ fn addresses_are_read_from_a_list_or_a_table_whatever_its_name_and_encoding() {
 fn a_row_without_an_end_is_refused() {
     let said = format!("{:#}", addresses(Path::new("/dev/zero")).unwrap_err());
     assert!(said.contains("line 1: it is over"), "{said}");
-}
-
-/// Expected to fail: see `docs/known-issues.md`.
-#[test]
-#[should_panic(expected = "was read")]
-fn a_cut_amount_beside_like_numbers_is_refused() {
-    let read = rows("address,amount,id\n@,1,500\n@,2400,102\n", String::into_bytes);
-    assert!(read.is_err(), "1,500 was read as {read:?}");
-}
-
-/// Expected to fail: see `docs/known-issues.md`.
-#[test]
-#[should_panic(expected = "was read")]
-fn an_address_in_hex_with_a_wrong_digit_is_refused() {
-    let read = addresses(file(&A.to_hex().replacen('1', "7", 1), String::into_bytes).path());
-    assert!(read.is_err(), "it was read");
-}
-
-/// Expected to fail: see `docs/known-issues.md`.
-#[test]
-#[should_panic(expected = "may have cut or moved")]
-fn a_sound_number_of_three_digits_after_a_small_amount_is_read() {
-    rows("address,amount,hours\n@,950,160\n@,2400,80\n", String::into_bytes).unwrap();
 }

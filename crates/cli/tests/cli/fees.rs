@@ -58,7 +58,7 @@ fn a_founder_is_shown_the_accounts_and_the_fees_of_a_new_genesis() {
     let owner = shell.ok("keygen owner.key");
     shell.write("accounts.csv", format!("address,balance\n{owner},500\n"));
     let line = format!(
-        "genesis c0 c1 c2 c3 --accounts-file accounts.csv --governor {owner} --threshold 1"
+        "genesis c0 c1 c2 c3 --accounts-file accounts.csv --total 500 --governor {owner} --threshold 1"
     );
     let output = shell.output(&format!("{line} --transfer-fee 1 --account-fee 100"));
     let told = "1 accounts, with a supply of 500\nfees: 1 a transfer, and 100 more if it makes an account\n";
@@ -67,7 +67,10 @@ fn a_founder_is_shown_the_accounts_and_the_fees_of_a_new_genesis() {
     assert_eq!(genesis["fees"], serde_json::json!({"transfer": "1", "account": "100"}));
     shell.fails(&format!("{line} --account-fee 500"), "the fees leave nothing");
 
-    shell.write("accounts.csv", format!("address,balance\n{owner},500\n{},0\n", "ab".repeat(32)));
+    shell.write(
+        "accounts.csv",
+        format!("address_hex,balance\n{owner},500\n{},0\n", "ab".repeat(32)),
+    );
     shell.fails(&format!("{line} --account-fee 100"), "no account may be empty, and 1 are");
 }
 

@@ -588,7 +588,7 @@ fn no_command_takes_a_candidate_whose_file_was_changed_on_the_way() {
     }
     shell.ok("validator add c4 --offline --out genuine");
     let (genuine, governor) = (shell.json("c4"), shell.ok("address net/governance/0.key"));
-    shell.write("a.csv", format!("address,balance\n{governor},5\n"));
+    shell.write("a.csv", format!("address,balance\n{governor},5\ntotal,5\n"));
     let found = format!(
         "genesis c0 c1 c2 forged --accounts-file a.csv --governor {governor} --threshold 1"
     );

@@ -17,7 +17,8 @@ fn a_founder_has_a_home_only_once_its_accounts_are_on_the_disk() {
         shell.write(&format!("c{node}"), candidate);
     }
     let rules = format!("--governor {} --threshold 1", shell.ok("keygen governor"));
-    let genesis = shell.ok(&format!("genesis c1 c2 c3 c4 --accounts-file accounts {rules}"));
+    let genesis =
+        shell.ok(&format!("genesis c1 c2 c3 c4 --accounts-file accounts --total 77 {rules}"));
     shell.write("genesis", genesis);
 
     // The state may have a disk of its own, and is then neither put elsewhere nor overwritten.

@@ -65,7 +65,7 @@ fn a_chain_is_founded_grows_and_loses_a_founder() {
     let rules = format!("--governor {first} --governor {second} --threshold 2 --epoch-blocks 4");
     shell.write(
         "genesis",
-        shell.ok(&format!("genesis c0 c1 c2 c3 --accounts-file accounts {rules}")),
+        shell.ok(&format!("genesis c0 c1 c2 c3 --accounts-file accounts --total 277 {rules}")),
     );
 
     // Only nodes 0 and 1 ever hold the whole state.

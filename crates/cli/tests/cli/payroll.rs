@@ -33,6 +33,16 @@ fn payee(row: u64) -> Address {
     account_key(1000 + row as usize).address()
 }
 
+fn rows() -> String {
+    String::from_iter((0..ROWS).map(|row| format!("{},{}\n", payee(row), row + 1)))
+}
+
+/// These rows, between a header and their total.
+fn table(rows: &str) -> String {
+    let amounts = rows.lines().map(|it| it.split_once(',').unwrap().1.parse::<u64>().unwrap());
+    format!("Address,Amount\n{rows}Total,{}\n", amounts.sum::<u64>())
+}
+
 fn pay(key: &str, run: &str) -> String {
     format!("send --key {key} --csv pay.csv --once {run}")
 }
@@ -46,8 +56,7 @@ impl Office {
         let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
         shell.await_status("net/node0", |status| status["ready"] == true && status["height"] != 0);
         shell.variables = vec![("KESTREL_HOME", "net/node0".into())];
-        let rows = String::from_iter((0..ROWS).map(|row| format!("{},{}\n", payee(row), row + 1)));
-        shell.write("pay.csv", format!("Address,Amount\n{rows}"));
+        shell.write("pay.csv", table(&rows()));
         let key = Secret::read(&shell.path(KEY)).unwrap().account_key();
         let genesis = read_json(&shell.path("net/genesis.json")).unwrap();
         let client = VerifyingClient::new(Client::new(&shell.api(0)).unwrap(), &genesis)
@@ -101,7 +110,7 @@ fn a_payroll_that_is_killed_twenty_times_pays_each_row_once() {
     office.has_paid_each_row_once(&results, 0);
     assert_eq!(office.shell.ok(&pay(KEY, "run")), results);
 
-    office.shell.write("pay.csv", office.shell.read("pay.csv").replace(",7\n", ",70\n"));
+    office.shell.write("pay.csv", table(&rows().replace(",7\n", ",70\n")));
     office.shell.fails(&pay(KEY, "run"), "other rows");
 }
 
@@ -114,7 +123,7 @@ fn a_payroll_that_is_killed_and_then_corrected_says_that_the_old_rows_are_paid()
     eventually(|| shell.path("record").exists());
     running.stop(Signal::KILL);
 
-    shell.write("pay.csv", shell.read("pay.csv").replace(",7\n", ",70\n"));
+    shell.write("pay.csv", table(&rows().replace(",7\n", ",70\n")));
     shell.fails(&line, "a run of 30 payments, with 30 paid and 0 open");
     office.await_nonce(ROWS);
 }
@@ -183,12 +192,21 @@ fn no_row_is_paid_unless_all_are_sound_and_the_funds_suffice() {
         (format!("{}x,5", payee(0)), "line 32"),
         (format!("{0},{half}\n{0},{half}", payee(0)), "with its fees"),
     ] {
-        shell.write("pay.csv", format!("{good}{last}"));
+        shell.write("pay.csv", table(&format!("{}{last}\n", rows())));
         shell.fails(&pay(KEY, "run"), cause);
         assert!(!shell.path("run").exists());
     }
-    shell.write("pay.csv", good);
-    let results = shell.ok(&pay(KEY, "run"));
+    let (without_total, total) = good.trim_end().rsplit_once("Total,").unwrap();
+    let with_flag = format!("{} --total {total}", pay(KEY, "run"));
+    shell.write("pay.csv", &without_total[..without_total.len() - 2]);
+    shell.fails(&pay(KEY, "run"), "pass --total");
+    shell.fails(&with_flag, "do not add up");
+    assert!(!shell.path("run").exists());
+    shell.write("pay.csv", without_total);
+    let results = shell.ok(&with_flag);
+    // As a run of an earlier release is resumed.
+    shell.write("pay.csv", without_total.replace(&payee(0).to_string(), &payee(0).to_hex()));
+    assert_eq!(shell.ok(&pay(KEY, "run")), results);
     office.has_paid_each_row_once(&results, 0);
 }
 

@@ -23,7 +23,7 @@ fn a_test_network_has_no_period_and_a_real_chain_has_two_weeks() {
         );
     }
     let governor = shell.ok("keygen governor");
-    shell.write("a.csv", format!("address,balance\n{governor},5\n"));
+    shell.write("a.csv", format!("address,balance\n{governor},5\ntotal,5\n"));
     let genesis =
         format!("genesis c0 c1 c2 c3 --accounts-file a.csv --governor {governor} --threshold 1");
     let period = |flags| {

@@ -22,7 +22,8 @@ fn send(flags: &str) -> String {
 fn with_payroll(amounts: &[u64]) -> Wallet {
     let wallet = Wallet::new();
     let rows = String::from_iter(amounts.iter().map(|it| format!("{FRIEND},{it}\n")));
-    wallet.shell.write("pay.csv", format!("address,amount\n{rows}"));
+    let total: u64 = amounts.iter().sum();
+    wallet.shell.write("pay.csv", format!("address,amount\n{rows}total,{total}\n"));
     wallet
 }
 
