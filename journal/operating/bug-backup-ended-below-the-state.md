@@ -7,13 +7,14 @@ An independent tester (a model) found two more ways, each in 2 runs of 2: an old
 
 **Cause.** Only the folder of the blocks was asked where they end.
 
-**Fix.** Before it lists the blocks, the backup reads how far the state has got, from the names of its seals and the end of its log. It still takes all that there is. But it fails if the state is over four blocks ahead,
-or has reached a later file, or has any height while there is no block.
+**Fix.** Before it lists the blocks, the backup reads how far the state has got, from the names of its seals and the end of its log. It still takes all that there is. But it fails if the state is ahead of the newest block at all.
 
-**Options.** Our first version went only by the file, as `db verify` does, and could not have seen the old copy. Allowing no block of slack would fail a backup over a record that a power cut has torn.
+**Options.** Our first version went only by the file, as `db verify` does, and could not have seen the old copy.
+Our second allowed four blocks of slack, so that a record which a power cut had torn would fail no backup. That was wrong: a torn block is missing too. An independent review (a model) cut three final blocks off,
+and the backup exited with 0 at height 12 of 15. A running node needs no slack either, since the state's height is read first and the backup tries four times.
 The stamps could show the old copy too, but data that was put back on purpose has an old stamp as well.
 
-**Cost.** Each step reads up to 256 KB of the log. A node that was given a newer snapshot of the state must run before it can be backed up. A loss of up to four blocks that leaves no other trace still passes for a torn write, and the backup names its height.
-Under load, 40 backups of nodes that were running or had just been killed all succeeded.
+**Cost.** Each step reads up to 256 KB of the log. A node that was given a newer snapshot of the state must run before it can be backed up. So must one that a power cut has left with its state ahead.
+If the end of the state is lost together with the blocks, nothing on that disk shows it. With no slack, that review made 115 backups under load, of nodes that were running or had just been killed, and all succeeded.
 
-**Tests.** `a_backup_fails_if_the_blocks_end_far_below_the_state` and `a_first_backup_fails_if_the_node_has_lost_all_its_blocks` fail without the fix. Only the run above has lost a whole file, since that takes 17 minutes of blocks.
+**Tests.** `blocks_that_end_one_below_the_state_are_not_all`, `a_backup_fails_if_the_blocks_end_far_below_the_state` and `a_first_backup_fails_if_the_node_has_lost_all_its_blocks` fail without the fix. Only the run above has lost a whole file, since that takes 17 minutes of blocks.

@@ -6,6 +6,7 @@
 
 **Cause.** If the state did not suit the newest stretch of blocks, a backup fell back only to the height that its folder already had. A new folder has none.
 
-**Fix.** It then tries the stretch below the newest gap. It tries no older one.
+**Fix.** It then tries every older stretch, newest first, down to the height that the folder restores already.
+Our first fix tried only the stretch below the newest gap. With blocks 10 and 17 of 22 damaged, an independent review (a model) again got a folder that restored nothing. It now restores height 9.
 
 **Test.** `a_first_backup_restores_the_blocks_below_a_damaged_one` fails without the fix.

@@ -14,7 +14,6 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | Two followers of `441817a2` at different abandoned heights may pass for a history that goes on, so that `send` reopens a payment | Read | Put both behind one balancer |
 | TypeScript's `client.block` never asks whether a block was abandoned | Read | Ask a follower that missed `--abandon-above` |
 | Behind round robin with a cut-off node, `kestrel transfer` said "not final yet" of a final payment | Seen three times under load, and not when idle | Ask in a loop under load |
-| A first backup with two damaged blocks above its state [restores nothing](../operating/bug-first-backup-restored-nothing.md), and says so | Seen twice | Fall back to older stretches too |
 | One liar's word may lift a watch's refusal of an abandoned block while the honest node fails halfway | Read | Pause the honest node between its head and its headers |
 | The victim in `one-liar-stale.toml` is starved from its start, so it may never be in a state to be fooled | Read | See whether it ever answers |
 

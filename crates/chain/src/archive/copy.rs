@@ -13,11 +13,8 @@ use kestrel_net::Build;
 use rangemap::RangeInclusiveSet;
 
 use self::descent::Descent;
-use super::{Archive, HEIGHTS, Heights, length, segment::heights_of};
+use super::{Archive, Heights, length};
 use crate::{folders::Subfolder, record::Record};
-
-/// So many blocks may be missing at the end of their file, below the state, since a power cut has torn them.
-const TORN_BLOCKS: u64 = 4;
 
 /// The digests of blocks that an operator vouches for, by height.
 pub type Pins = BTreeMap<u64, Digest>;
@@ -97,8 +94,7 @@ impl BlockFolder {
         let header = headers.newest(|it| Header::at_start_of(&it)).map(|it| it.height);
         let mut signs = blocks.claimed_above(top).chain(header.filter(|it| *it > top));
         signs.all(|it| self.record(it).is_some()).then_some(()).ok_or(CopyError::Unread(top))?;
-        let may_be_torn = reached <= (top + TORN_BLOCKS).min(*heights_of(top / HEIGHTS).end());
-        let is_there = may_be_torn || self.record(reached).is_some();
+        let is_there = reached <= top || self.record(reached).is_some();
         is_there.then_some(()).ok_or(CopyError::BelowState { top, reached })
     }
 

@@ -73,6 +73,13 @@ fn certified_ancestors_of_a_block_from_an_abandoned_history_are_not_taken() {
 }
 
 #[test]
+fn blocks_that_end_one_below_the_state_are_not_all() {
+    let folder = open(&disk_with(&history(13).1));
+    assert!(folder.ensure_end_at(12, 12).is_ok());
+    assert!(matches!(folder.ensure_end_at(12, 13), Err(CopyError::BelowState { .. })));
+}
+
+#[test]
 fn the_last_block_gains_its_certificate() {
     let (_, tips) = history(13);
     let to = disk_with(&tips[..11]);

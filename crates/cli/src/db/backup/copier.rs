@@ -163,16 +163,12 @@ impl Copier {
         if let Some(step) = self.take_state_for(self.top)? {
             return Ok(step);
         }
-        // What it has restored so far may still lead up to a gap, and so may the state of a first backup.
-        let below_newest_gap = match &self.pass.blocks.gaps(1..=self.top)[..] {
-            [.., older, _] => Some(older.end() + 1),
-            [only] if *only.start() > 1 => Some(0),
-            _ => None,
-        };
-        let lower = self.folder.height()?.or(below_newest_gap);
-        let lower = lower.map(|it| self.take_state_for(it)).transpose()?;
-        if matches!(lower, Some(Some(Step::Busy))) {
-            return Ok(Step::Busy);
+        for around in self.older_stretches()? {
+            match self.take_state_for(around)? {
+                Some(Step::Busy) => return Ok(Step::Busy),
+                Some(_) => break,
+                None => {}
+            }
         }
         if self.source.predates_seals() {
             return Ok(Step::Behind(anyhow!(
@@ -186,6 +182,15 @@ impl Copier {
              until `kestrel wait --for durable` succeeds, or `kestrel db verify` if that does",
             (self.share() * 100.0).min(99.9)
         )))
+    }
+
+    /// A height in each stretch of blocks below the newest gap, newest first, down to what the folder restores.
+    fn older_stretches(&self) -> Result<Vec<u64>> {
+        let (gaps, restored) = (self.pass.blocks.gaps(1..=self.top), self.folder.height()?);
+        let between_gaps = gaps.iter().rev().skip(1).map(|gap| gap.end() + 1);
+        let from_genesis = gaps.first().filter(|gap| *gap.start() > 1).map(|_| 0);
+        let newer = between_gaps.chain(from_genesis).filter(|it| Some(*it) > restored);
+        Ok(newer.chain(restored).collect())
     }
 
     /// Adds pieces for the blocks `around` a height, and promises the last of those blocks once there

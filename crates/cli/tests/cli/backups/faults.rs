@@ -209,7 +209,9 @@ fn a_backup_takes_the_newest_blocks_although_their_slots_in_both_files_are_zeros
 
     let file = open(&shell, BLOCKS);
     file.set_len(file.metadata().unwrap().len() - 9).unwrap();
-    shell.ok("db backup --home net/node0 other");
+    let reached = kestrel_store::height_reached(&shell.path("net/node0/data/state"));
+    let has_passed = shell.output("db backup --home net/node0 other").status.success();
+    assert_eq!(has_passed, reached <= height_of(&shell, "other").unwrap());
     assert!((kept + 1..top).contains(&height_of(&shell, "other").unwrap()));
 }
 
@@ -240,6 +242,10 @@ fn a_first_backup_restores_the_blocks_below_a_damaged_one() {
     let height = height_of(&shell, "kept").unwrap();
     assert!((kept..=kept + 1).contains(&height), "{height}");
     assert!(shell.ok(RESTORE).contains(&format!("height {height}, and every block")));
+
+    // The state is below both gaps.
+    open(&shell, BLOCKS).write_all_at(&[0xa5; 40], offset_of(&shell, kept)).unwrap();
+    fails(&shell, "db backup --home net/node0 other", "restores no more than height");
 }
 
 /// As when the newest files are gone, or an old copy shows where a disk is not mounted.
