@@ -132,16 +132,22 @@ So this is now listed as a limit of the design.
 
 ## The sign, and not the vote
 
-A review of the documents found that this loss had only been relabelled, and that its test had been given a fill. The test is back, as an expected failure, and the issue is again among those that can lose data.
+A review of the documents found that this loss had only been relabelled, and that its test had been given a fill.
 
 | Option | Outcome |
 |---|---|
 | Hold the vote for scarce history too | Not built. A year of blocks takes days to fetch, in which the set would bear one fault less. P19 allows no such wait |
 | Hold it with the fill off | Not built. Nothing would end the wait, but for a halt |
 | Fill in spite of `--fill off` while the state is scarce | Not built. Such a machine may have no room for it |
-| **Let the vote go, and hold `kestrel wait --for voting`** | Built. With the fill on it waits for what `/health/ready` does, state and history alike, and the 8 s do not end that |
+| **Let the vote go, and hold `kestrel wait --for voting`** | Built. It waits for what `/health/ready` does, state and history alike, and the 8 s do not end that |
 
 `the_wait_for_a_first_vote_ends_only_once_the_validator_has_the_scarce_blocks` fails without that.
 
+At first the command did not wait if the fill was off, since nothing on that node would end the wait. That was a wrong reason: the wait is a gate, and a gate may stay shut. An independent review (a model)
+wiped four validators in turn with the fill off. The command passed four times, and 98% of the state was lost. The exception is gone, and the second wait now fails with its reason.
+`validators_with_the_fill_off_that_are_wiped_each_once_the_last_votes_keep_the_state` was the expected failure. While anything is scarce, `kestrel status`, its JSON, the status page and the log
+also say "do not replace the next" beside the vote.
+
 What is impossible is to protect whoever watches the votes themselves. Let one of four validators be down for a moment while a blank one fills. Either that one votes, and the operator wipes the next,
 or the chain stands for as long as the fill takes. The node has no say in the wipe.
+The safest default against that is a backup on another disk, so `deploy/` has a service and a timer for it.

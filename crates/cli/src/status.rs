@@ -127,7 +127,12 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
 fn role(status: &Status, votes: &[VoteRecord]) -> String {
     let is_waiting = status.first_vote == Some(FirstVote::WaitsForCopies);
     match (status.role, status.height) {
-        (Role::Validator, _) if status.voting => "validator, voting".into(),
+        (Role::Validator, _) if status.voting => match &status.do_not_replace_next {
+            Some(why) => {
+                format!("validator, voting, but DO NOT REPLACE THE NEXT: {}", why.escape_debug())
+            }
+            None => "validator, voting".into(),
+        },
         (Role::Validator, _) if status.standby => "validator, on standby".into(),
         (Role::Validator, _) => match health::voting(status) {
             Err(reason) if is_waiting => format!("validator, and {reason}"),

@@ -34,7 +34,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Condition {
-    /// It has voted since its start, and with its fill on has fetched what is scarce
+    /// It has voted since its start, and lacks nothing that few other validators hold
     Voting,
     /// It is known to be outside the validator set
     Follower,

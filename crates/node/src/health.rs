@@ -23,8 +23,7 @@ fn require(holds: bool, otherwise: impl Into<String>) -> Verdict {
 pub fn ready(status: &Status) -> Verdict {
     answers(status)?;
     has_voted(status)?;
-    let cause = if status.fill_off { "its fill is off, " } else { "" };
-    lacks_nothing_scarce(status).map_err(|why| format!("{cause}{why}"))
+    lacks_nothing_scarce(status)
 }
 
 /// The rest of [`ready`], which no status shows. Only a validator's wipe takes a copy that others count, and
@@ -35,11 +34,13 @@ pub(crate) fn copies_are_read(status: &Status, relies_on_unread: impl FnOnce() -
     require(is_exempt || !relies_on_unread(), unread)
 }
 
-fn lacks_nothing_scarce(status: &Status) -> Verdict {
+/// Whatever it lacks is on so many other disks that the next machine may be replaced.
+pub(crate) fn lacks_nothing_scarce(status: &Status) -> Verdict {
     if !status.complete {
+        let cause = if status.fill_off { "its fill is off, " } else { "" };
         // Of so many, f + 1 are left once the next machine has lost its copy.
         state_is_elsewhere(status, status.max_faulty + 2)
-            .map_err(|why| format!("{}, and {why}", held(status)))?;
+            .map_err(|why| format!("{cause}{}, and {why}", held(status)))?;
     }
     let HistoryCopies { scarce_blocks_left: blocks, lost_blocks: lost, .. } = history(status)?;
     require(blocks == 0, format!("it has yet to fetch {blocks} blocks that few other nodes hold"))?;
@@ -53,13 +54,13 @@ fn lacks_nothing_scarce(status: &Status) -> Verdict {
     require(headers == 0, format!("it has yet to fetch {headers} headers, or their handovers"))
 }
 
-/// It signs votes, and has cast one. Operators take that as leave to replace the next machine, so a node that
-/// can fetch what is scarce must have done so. The vote itself cannot wait that long.
+/// It signs votes, and has cast one. Operators take that as leave to replace the next machine, so it must
+/// lack nothing that is scarce. The vote itself cannot wait that long.
 pub fn voting(status: &Status) -> Verdict {
     require(status.role == Role::Validator, "it knows of no validator set that it is in")?;
     has_voted(status)?;
     require(status.voting, "it is behind, or reaches no quorum on the mesh")?;
-    if status.fill_off { Ok(()) } else { lacks_nothing_scarce(status) }
+    lacks_nothing_scarce(status)
 }
 
 /// It is outside the validator set. Operators retire keys and disks on that, but a validator with old data
@@ -280,6 +281,12 @@ mod tests {
         let without_fill = |copies| ready(&Status { fill_off: true, ..joiner(copies) });
         assert!(without_fill(2).unwrap_err().contains("its fill is off"));
         assert_eq!(without_fill(3), Ok(()));
+    }
+
+    #[test]
+    fn a_vote_with_the_fill_off_is_no_leave_to_replace_the_next_while_the_state_is_scarce() {
+        let votes = |copies| voting(&Status { voting: true, fill_off: true, ..joiner(copies) });
+        assert_eq!([2, 3].map(|copies| votes(copies).is_ok()), [false, true]);
     }
 
     const CHECKED: CheckedCopies =

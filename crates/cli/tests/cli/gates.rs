@@ -96,9 +96,7 @@ fn the_wait_for_a_first_vote_ends_only_once_the_validator_has_the_scarce_blocks(
     assert!(fleet.serves(0, 1));
 }
 
-/// A known issue: `journal/recovery/replacing-machines.md` shows why no vote can wait here.
 #[test]
-#[should_panic(expected = "the state is lost")]
 fn validators_with_the_fill_off_that_are_wiped_each_once_the_last_votes_keep_the_state() {
     let mut fleet = Fleet::new(4, 0, "--accounts 100000");
     fleet.start(0..4);
@@ -106,7 +104,18 @@ fn validators_with_the_fill_off_that_are_wiped_each_once_the_last_votes_keep_the
     for node in 0..4 {
         fleet.flags.insert(node, "--fill off");
         fleet.wipe(node);
-        fleet.wait(node, "--for voting");
+        eventually(|| {
+            let status = fleet.status(node);
+            status["first_vote"].is_null() && status["history_copies"].is_object()
+        });
+        let wait = format!("wait --for voting --timeout 5s --home {}", home(node));
+        if !fleet.shell.output(&wait).status.success() {
+            let said = fleet.shell.ok(&format!("status --home {}", home(node)));
+            assert!(said.contains("DO NOT REPLACE THE NEXT: its fill is off"), "{said}");
+            let log = fleet.shell.read(&format!("{}.log", home(node)));
+            assert!(log.contains("do not replace the next"));
+            break;
+        }
     }
     fleet.flags.clear();
     (0..4).for_each(|node| fleet.stop(node));

@@ -33,7 +33,7 @@ fn validators_that_are_wiped_in_turn_each_once_the_last_votes_become_complete_ag
     for (node, flags) in ["--fill off", "--fill off", "", "--fill off"].into_iter().enumerate() {
         let process = wipe(&shell, node, nodes.remove(0), flags);
         nodes.push(process);
-        shell.ok(&format!("wait --for voting --timeout 2m --home {}", home(node)));
+        shell.await_status(&home(node), |it| it["voting"] == true && it["first_vote"].is_null());
         let status = shell.get(node as u16, "/v1/status").1;
         assert_eq!(status["complete"], node == 2, "node {node} at its first vote");
     }

@@ -19,6 +19,9 @@ pub struct Status {
     pub state_root: Option<Hash>,
     /// Whether it signs votes.
     pub voting: bool,
+    /// Why no other machine may be replaced, although this one votes: it lacks something that few others hold.
+    #[serde(default)]
+    pub do_not_replace_next: Option<String>,
     /// Whether it was started with `--standby`, and waits to be promoted.
     #[serde(default)]
     pub standby: bool,

@@ -7,13 +7,14 @@ use kestrel_chain::{Chain, Lacking};
 use kestrel_client::{ApiError, HistoryCopies, Overview, Peer, Status};
 use kestrel_net::Build;
 use kestrel_work::blocking;
+use tracing::info;
 
 use super::{
     Api,
     reply::{Refusal, Reply},
     sender::Sender,
 };
-use crate::{governance, health};
+use crate::{governance, health, params::BLOCK_TIME};
 
 impl Api {
     /// How long this node has been without a new final block.
@@ -24,6 +25,24 @@ impl Api {
         let stamp = UNIX_EPOCH + Duration::from_millis(tip.block.header().timestamp);
         let stamped_age = stamp.elapsed().unwrap_or_default();
         Some(self.0.block_age.lock().observe(Instant::now(), tip.height(), stamped_age, is_current))
+    }
+
+    /// Whoever watches the log for a new validator's vote also reads there whether the next machine may go.
+    pub(crate) async fn log_what_is_scarce(self) {
+        let mut has_warned = false;
+        loop {
+            tokio::time::sleep(BLOCK_TIME).await;
+            let status = self.status();
+            match &status.do_not_replace_next {
+                _ if !status.voting => {}
+                Some(why) if !has_warned => {
+                    info!("this validator votes, but do not replace the next: {why}");
+                    has_warned = true;
+                }
+                Some(_) => {}
+                None => return info!("this validator votes, and lacks nothing that is scarce"),
+            }
+        }
     }
 
     pub(super) fn status(&self) -> Status {
@@ -49,6 +68,8 @@ impl Api {
             let estimate = estimate.filter(|_| !status.complete && !status.fill_off);
             status.fill_rate = estimate.as_ref().map_or(0.0, |it| it.rate);
             status.fill_seconds_left = estimate.map(|it| it.seconds_left);
+            status.do_not_replace_next =
+                health::lacks_nothing_scarce(&status).err().filter(|_| status.voting);
         }
         let (held, build) = (self.0.mempool.counts(), Build::this());
         let started = self.0.started.duration_since(UNIX_EPOCH).unwrap_or_default();

@@ -58,6 +58,8 @@ function drawStatus(status) {
   show("uptime", `${status.ready ? "Answering" : "Refusing"} queries, up ${uptime}`);
   $("disk").hidden = !status.disk?.low;
   if (status.disk?.low) show("disk", `The disk is nearly full: ${size(status.disk.free_bytes)} left. Make room, or the node stops.`);
+  $("scarce").hidden = !status.do_not_replace_next;
+  show("scarce", `Do not replace the next validator: ${status.do_not_replace_next}.`);
   $("host").hidden = status.host_warnings.length === 0;
   show("host", `This machine will make the node late: ${status.host_warnings.map((it) => it.message).join("; ")}.`);
   // Rounded down, so that only a complete state shows 100%.
