@@ -15,7 +15,7 @@ nobody whom it asked had the block, two addresses claimed it, or nobody had met 
 |---|---|
 | May a node be ready without something? | f + 2 other validators claim it. With f liars and the next wipe, one is left |
 | May its copy of the state or of a header go? | f + 1 other validators claim it, and have read their disks since the wait began |
-| May its copy of a block go? | The same, or two nodes have read their disks and have sent it |
+| May its copy of a block go? | The same, or two nodes that the operator has named claim it, and have read their disks |
 
 A node is its key. A claim counts as a validator's only from the address that the set has for that key, and for 8 s.
 
@@ -36,7 +36,7 @@ None of those that were not chosen was built.
 ## The costs
 
 - Each survey is two small calls a peer and not one. A node that stays short of copies, such as a sole keeper, dials up to four addresses a second for good.
-- A wipe has every complete validator read its disk once. A wipe of one of a few keepers also downloads the history twice.
+- A wipe has every complete validator read its disk once.
 - A node whose blocks are lost everywhere is unready until they are declared so. One that lacks state which nobody has is unready for good.
 - With the fill off, a node is unready while fewer than f + 2 other validators are complete.
 
@@ -52,8 +52,4 @@ The seeds 101 to 130 all passed, three at a time on five busy cores. They drew 4
 
 The states had 5,000 accounts, so this says nothing of the time to read a large disk. In one run beside nodes of `441817a2`, five replacements of either build all ended, with 11 to 12 s for `safe-to-wipe`.
 
-## What remains
-
-- [Liars can show blocks and delete them afterwards](bug-liars-delete-what-they-showed.md), unless the operator names the keepers.
-
-Since then, nodes [take turns](bug-two-operators-passed-a-gate.md) at the gates, and peers of an earlier build [no longer count](bug-earlier-peers-counted-by-their-word.md).
+At first any two nodes counted once they had sent each block, but [liars can delete what they have shown](bug-liars-delete-what-they-showed.md). Since then, nodes also [take turns](bug-two-operators-passed-a-gate.md) at the gates, and peers of an earlier build [no longer count](bug-earlier-peers-counted-by-their-word.md).

@@ -2,8 +2,8 @@
 //!
 //! Only positive evidence counts. Each node says what it has synced and is set to keep (`history/claim`),
 //! `history/survey` gathers that at first hand, and `offers` counts it. Before a wipe the claimants must
-//! also read their disks, and where liars could make up the count, they must send the blocks
-//! (`history/showing`). `journal/recovery/positive-evidence.md` has the reasons.
+//! also read their disks, and be more validators than may lie, or two that the operator has named.
+//! `journal/recovery/positive-evidence.md` has the reasons.
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -64,7 +64,7 @@ pub struct Leaver {
 }
 
 impl Chain {
-    /// Takes the operator's word that the nodes at these addresses keep the blocks that they show.
+    /// Takes the operator's word that the nodes at these addresses keep the blocks that they claim.
     pub fn name_keepers(&self, keepers: Vec<Peer>) {
         *self.shared.copies.keepers.lock() = keepers;
     }

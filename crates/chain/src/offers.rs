@@ -86,8 +86,6 @@ pub(crate) struct Rule {
     pub(crate) faults: usize,
     /// Whether this node is one.
     pub(crate) is_validator: bool,
-    /// Whether its operator has named any.
-    pub(crate) names_keepers: bool,
     pub(crate) now: Instant,
     /// If set, only what has been read back since then counts.
     pub(crate) read_since: Option<Instant>,
@@ -96,8 +94,6 @@ pub(crate) struct Rule {
 #[derive(Clone, Default)]
 pub(crate) struct Offers {
     pub(crate) by_peer: HashMap<Peer, Offer>,
-    /// The blocks that each has sent to prove its claim.
-    pub(crate) shown: HashMap<(Peer, MeshKey), Set>,
     /// The tip when the peers were last asked by a node that was current. Any other may not have found them.
     pub(crate) known_to: Option<u64>,
 }
@@ -130,14 +126,13 @@ impl Offers {
     pub(crate) fn count(&self, rule: Rule) -> Count<'_> {
         let claims = self.by_peer.iter().filter_map(|(peer, it)| Some((peer, it.claim.as_ref()?)));
         let claims = claims.filter(|(_, it)| rule.now - it.at < CLAIM_LASTS).collect();
-        Count { claims, shown: &self.shown, rule }
+        Count { claims, rule }
     }
 }
 
 /// Claims, each with the address from which it came.
 pub(crate) struct Count<'a> {
     pub(crate) claims: Vec<(&'a Peer, &'a Claim)>,
-    shown: &'a HashMap<(Peer, MeshKey), Set>,
     rule: Rule,
 }
 
@@ -151,11 +146,6 @@ impl Count<'_> {
     fn counts(&self, claim: &Claim) -> bool {
         (claim.is_validator || claim.is_named || !self.rule.is_validator)
             && !claim.archive_read.is_due(self.rule.read_since)
-    }
-
-    /// A liar can delete what it has shown, so an operator who names keepers relies on no others.
-    fn may_show(&self, claim: &Claim) -> bool {
-        self.counts(claim) && (claim.is_named || !self.rule.names_keepers)
     }
 
     /// Whether so many validators stand at `tip` that the rest are no quorum.
@@ -202,29 +192,12 @@ impl Count<'_> {
         in_at_least(COPIES + 1, claimed.values())
     }
 
-    /// The blocks whose copy on this node can go.
+    /// The blocks whose copy on this node can go. A liar can delete a block right after any proof that it has
+    /// it, so fewer nodes than may lie count only if the operator has named them.
     pub(crate) fn spare_blocks(&self) -> Set {
-        &in_at_least(COPIES, self.shown().values()) | &self.beyond_liars(|it| &it.blocks)
-    }
-
-    /// What each node has shown, and still claims.
-    fn shown(&self) -> BTreeMap<MeshKey, Set> {
-        by_key(self.claims.iter().filter(|(_, it)| self.may_show(it)).filter_map(|(peer, it)| {
-            Some((it.key, &it.blocks & self.shown.get(&((*peer).clone(), it.key))?))
-        }))
-    }
-
-    /// Who should show which of this node's `own` blocks next. One that has begun goes on.
-    pub(crate) fn next_to_show(&self, own: Set, failed: &[Peer]) -> Option<(Peer, MeshKey, Set)> {
-        let (scarce, shown) = (without(own, &self.spare_blocks()), self.shown());
-        let claims =
-            self.claims.iter().filter(|(peer, it)| self.may_show(it) && !failed.contains(peer));
-        let choices = claims.map(|(peer, it)| {
-            let shown = shown.get(&it.key).cloned().unwrap_or_default();
-            (size(&(&shown & &scarce)), *peer, it.key, without(&scarce & &it.blocks, &shown))
-        });
-        let (_, peer, key, blocks) = choices.filter(|it| !it.3.is_empty()).max_by_key(|it| it.0)?;
-        Some((peer.clone(), key, blocks))
+        let named = self.claims.iter().filter(|(_, it)| it.is_named && self.counts(it));
+        let named = by_key(named.map(|(_, it)| (it.key, it.blocks.clone())));
+        &in_at_least(COPIES, named.values()) | &self.beyond_liars(|it| &it.blocks)
     }
 }
 

@@ -46,7 +46,7 @@ enum Condition {
     History,
     /// The chain goes on without it, and another validator holds the state
     SafeToStop,
-    /// Besides, f + 1 other validators have read the state back, and two other nodes each of its blocks
+    /// Besides, f + 1 other validators have read the state back, and they or two named keepers its blocks
     SafeToWipe,
 }
 

@@ -173,9 +173,10 @@ pub fn safe_to_wipe(status: &Status, checked: &CheckedCopies) -> Verdict {
          their disks, of {needed} needed; one on an earlier release cannot"
     );
     require(state_copies >= needed, unread)?;
-    let others = if status.role == Role::Validator { "validators" } else { "nodes" };
     let scarce = format!(
-        "it holds {scarce_blocks} blocks that fewer than two other {others} are known to keep for as long"
+        "it holds {scarce_blocks} blocks that fewer than {} other validators keep for as long. If other \
+         nodes that you trust keep them, name two under keepers in config.toml, and restart this node",
+        needed.max(2)
     );
     require(scarce_blocks == 0, scarce)?;
     let scarce = format!("it holds {scarce_headers} headers that too few other validators have");

@@ -13,7 +13,6 @@ pub(crate) fn rule(shared: &Shared) -> Rule {
     Rule {
         faults: shared.lineage().latest().faults(),
         is_validator: shared.network.is_validator(),
-        names_keepers: !shared.copies.keepers.lock().is_empty(),
         now: Instant::now(),
         read_since: None,
     }

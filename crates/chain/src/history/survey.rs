@@ -28,7 +28,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     tokio::join!(refresh(&shared), search(&shared));
 }
 
-async fn refresh(shared: &Shared) {
+async fn refresh(shared: &Arc<Shared>) {
     let is_awaited = || {
         let lacking = lacking(shared, &kept(shared));
         lacking.is_some_and(|lacking| !shared.copies.offers.lock().knows_of(&lacking))
@@ -40,6 +40,10 @@ async fn refresh(shared: &Shared) {
         let is_current = timeout(BACKFILL_RETRY.start, shared.caught_up()).await.is_ok();
         if !is_current && !shared.copies.is_at_a_gate() {
             continue;
+        }
+        if shared.copies.wipe_since().is_some() {
+            // A wipe must know all headers that go with it.
+            shared.blocking(|it| it.archive.headers.gaps(1..=it.height())).await;
         }
         let (began, tip) = (Instant::now(), shared.height());
         join_all(whom_to_ask(shared).iter().map(|peer| ask_fully(shared, peer))).await;
@@ -97,15 +101,10 @@ impl Needs {
     fn beside(shared: &Shared, count: &Count) -> Self {
         let plenty = shared.lineage().latest().faults() + 2;
         let (lacking, held) = (own::wanted_blocks(shared), own::own_blocks(shared));
-        // Three claims that nobody makes good must not end the search for those who can.
-        let spare = match shared.copies.wipe_since() {
-            Some(_) => count.spare_blocks(),
-            None => count.claimed_twice(),
-        };
         Self {
             state: shared.copies.has_state() == Some(false) && count.state_copies() < plenty,
             lacking_blocks: without(lacking.unwrap_or_default(), &count.plenty(|it| &it.blocks)),
-            held_blocks: without(held.unwrap_or_default(), &spare),
+            held_blocks: without(held.unwrap_or_default(), &count.claimed_twice()),
             headers: without(own::wanted_headers(shared), &count.plenty(|it| &it.headers)),
         }
     }
@@ -145,13 +144,9 @@ fn whom_to_ask(shared: &Shared) -> HashSet<Peer> {
     });
     let (validators, mut followers): (Vec<_>, Vec<_>) =
         far.partition(|(peer, _)| shared.network.is_validator_address(peer));
-    // Those that have shown blocks stay, and then those with the oldest. Among equals chance decides,
-    // so that liars cannot hold every place.
+    // Those with the oldest blocks stay. Among equals chance decides, so that liars cannot hold every place.
     followers.shuffle(&mut rand::rng());
-    followers.sort_by_cached_key(|(peer, offer)| {
-        let has_shown = offers.shown.keys().any(|(it, _)| it == *peer);
-        (!has_shown, offer.served.first().map_or(u64::MAX, |range| *range.start()))
-    });
+    followers.sort_by_key(|(_, offer)| offer.served.first().map_or(u64::MAX, |it| *it.start()));
     followers.truncate(FAR_FOLLOWERS);
     peers.extend(validators.into_iter().chain(followers).map(|(peer, _)| peer.clone()));
     let is_new = |peer: &Peer| !offers.by_peer.contains_key(peer);
@@ -172,8 +167,7 @@ async fn ask_fully(shared: &Shared, peer: &Peer) {
     let relied_on = relied_on.unwrap_or_default();
     let since = |is_relied_on: bool| since.max(since_asked.filter(|_| is_relied_on));
     let wanted = last.map_or_else(Default::default, |it| {
-        let may_count =
-            it.is_validator || offers.lock().shown.contains_key(&(peer.clone(), it.key));
+        let may_count = it.is_validator || it.is_named;
         Request {
             state: it.is_validator && it.has_state && it.state_read.is_due(since(relied_on.state)),
             archive: may_count && it.archive_read.is_due(since(relied_on.archive)),

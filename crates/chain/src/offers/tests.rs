@@ -5,13 +5,7 @@ use crate::archive::{Heights, set_of};
 
 /// A follower's, beside seven validators.
 fn rule() -> Rule {
-    Rule {
-        faults: 2,
-        is_validator: false,
-        names_keepers: false,
-        now: Instant::now(),
-        read_since: None,
-    }
+    Rule { faults: 2, is_validator: false, now: Instant::now(), read_since: None }
 }
 
 /// Keys under 7 are validators'.
@@ -38,18 +32,18 @@ fn offers(claims: impl IntoIterator<Item = Claim>) -> Offers {
         (format!("a:{port}").parse().unwrap(), offer)
     };
     let by_peer = (1..).zip(claims).map(offer).collect();
-    Offers { by_peer, known_to: Some(42), ..Offers::default() }
+    Offers { by_peer, known_to: Some(42) }
 }
 
 fn keepers(keys: &[u8]) -> Offers {
     offers(keys.iter().map(|key| claim(*key, [1..=40])))
 }
 
-/// Every claimant shows what it is asked for.
-fn spare_once_shown(mut offers: Offers, rule: Rule) -> Set {
-    while let Some((peer, key, blocks)) = offers.count(rule).next_to_show(set_of(1..=40), &[]) {
-        offers.shown.entry((peer, key)).or_default().extend(blocks);
-    }
+fn named_keepers(keys: &[u8]) -> Offers {
+    offers(keys.iter().map(|key| Claim { is_named: true, ..claim(*key, [1..=40]) }))
+}
+
+fn spare(offers: Offers, rule: Rule) -> Set {
     offers.count(rule).spare_blocks()
 }
 
@@ -64,12 +58,12 @@ fn offers_are_counted_for_each_height_that_the_peers_were_asked_about() {
 
 #[test]
 fn a_node_is_one_copy_under_any_number_of_addresses() {
-    let (rule, aliases) = (rule(), keepers(&[9, 9, 9]));
+    let (rule, aliases) = (rule(), named_keepers(&[9, 9, 9]));
     let counted = Lacking { heights: 1..=40, offers: 3, copies: 1 };
     assert_eq!(aliases.of(&set_of(1..=40), rule), Some(vec![counted]));
     assert!(aliases.count(rule).claimed_by_three().is_empty());
-    assert!(spare_once_shown(aliases, rule).is_empty());
-    assert_eq!(spare_once_shown(keepers(&[9, 9, 8]), rule), set_of(1..=40));
+    assert!(spare(aliases, rule).is_empty());
+    assert_eq!(spare(named_keepers(&[9, 9, 8]), rule), set_of(1..=40));
 }
 
 #[test]
@@ -84,14 +78,6 @@ fn words_alone_count_only_from_more_validators_than_may_lie() {
     assert_eq!(counts(&[0, 1, 2]), [true, false]);
     assert_eq!(counts(&[0, 1, 2, 3]), [true, true]);
     assert_eq!(keepers(&[0, 7, 8]).count(rule).state_copies(), 1);
-}
-
-#[test]
-fn a_validator_lets_only_validators_show_its_blocks() {
-    let rule = Rule { is_validator: true, ..rule() };
-    assert!(spare_once_shown(keepers(&[7, 8, 9]), rule).is_empty());
-    assert!(spare_once_shown(keepers(&[0, 8, 9]), rule).is_empty());
-    assert_eq!(spare_once_shown(keepers(&[0, 1]), rule), set_of(1..=40));
 }
 
 #[test]
@@ -124,7 +110,7 @@ fn a_peer_that_cannot_read_its_disk_back_counts_for_no_wipe() {
     let offers = offers((0..6).map(earlier));
     assert_eq!(offers.count(rule).state_copies(), 0);
     assert!(offers.count(rule).beyond_liars(|it| &it.headers).is_empty());
-    assert!(spare_once_shown(offers, rule).is_empty());
+    assert!(spare(offers, rule).is_empty());
 }
 
 #[test]
@@ -135,16 +121,16 @@ fn a_halt_takes_the_word_of_more_validators_than_may_lie_at_the_nodes_own_height
 }
 
 #[test]
-fn beside_named_keepers_nobody_else_counts_by_showing_blocks() {
+fn named_keepers_count_only_in_twos_and_only_once_they_have_read_their_disks() {
     let named = |key| Claim { is_named: key > 7, ..claim(key, [1..=40]) };
-    let rule = Rule { names_keepers: true, ..rule() };
-    assert!(spare_once_shown(offers([0, 1, 7, 8].map(named)), rule).is_empty());
-    assert_eq!(spare_once_shown(offers([8, 9].map(named)), rule), set_of(1..=40));
+    let rule = Rule { is_validator: true, ..rule() };
+    assert!(spare(offers([0, 1, 7, 8].map(named)), rule).is_empty());
+    assert_eq!(spare(named_keepers(&[8, 9]), rule), set_of(1..=40));
+    let unread = Rule { read_since: Some(rule.now), ..rule };
+    assert!(spare(named_keepers(&[8, 9]), unread).is_empty());
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "both may delete them")]
 fn blocks_are_not_left_to_two_nodes_that_may_both_lie() {
-    assert!(spare_once_shown(keepers(&[0, 1]), rule()).is_empty(), "both may delete them");
+    assert!(spare(keepers(&[0, 1]), rule()).is_empty(), "both may delete them");
 }

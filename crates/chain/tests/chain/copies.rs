@@ -85,7 +85,7 @@ async fn blocks_that_a_node_holds_and_cannot_prove_count_as_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn fewer_keepers_than_may_lie_count_only_once_they_have_shown_every_block() {
+async fn fewer_keepers_than_may_lie_count_only_once_they_are_named() {
     let mut world = World::of(13);
     world.grow(40);
     let keeper = world.start_full(0).await;
@@ -98,10 +98,11 @@ async fn fewer_keepers_than_may_lie_count_only_once_they_have_shown_every_block(
     let left = || keeper.chain.after_wipe(began.elapsed(), &[]).unwrap();
     eventually(async || {
         assert_ne!(left().scarce_blocks, 0, "nobody else has block 5");
-        (left().state_copies, left().scarce_blocks) == (12, 5)
+        (left().state_copies, left().scarce_blocks) == (12, 10)
     })
     .await;
 
+    keeper.chain.name_keepers(others[2..4].iter().map(|it| it.network.address().clone()).collect());
     for honest in &others[2..4] {
         honest.chain.allow_backfill(true);
     }

@@ -44,6 +44,16 @@ impl Fleet {
         self.shell.write(&path, config.replace(&format!("\n{old}\n"), &format!("\n{new}\n")));
     }
 
+    /// Tells each of these nodes to trust the others with its old blocks.
+    pub fn name_keepers(&self, keepers: &[u16]) {
+        for node in keepers {
+            let others = keepers.iter().filter(|it| *it != node);
+            let others =
+                others.map(|it| format!("127.0.0.1:{}", self.shell.base_port + 3 * it + 2));
+            self.set(*node, "keepers", Some(&format!("{:?}", Vec::from_iter(others))));
+        }
+    }
+
     pub fn start(&mut self, nodes: impl IntoIterator<Item = u16> + Clone) {
         for node in nodes.clone() {
             let flags = self.flags.get(&node).unwrap_or(&"");

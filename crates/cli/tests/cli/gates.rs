@@ -19,7 +19,7 @@ use crate::{
     shell::eventually,
 };
 
-const SCARCE: &str = "blocks that fewer than two other";
+const SCARCE: &str = "name two under keepers";
 
 /// Four validators and some followers, of which only `keepers` keep more than two blocks.
 fn with_keepers(followers: u16, keepers: &[u16]) -> Fleet {
@@ -143,6 +143,8 @@ fn a_keeper_with_three_addresses_is_one_copy() {
     let mut fleet = with_keepers(3, &[4, 5, 6]);
     let aliases = [(); 2].map(|()| fleet.alias(5, Duration::ZERO).to_string());
     fleet.set(4, "peers", Some(&format!("{aliases:?}")));
+    let named = [&aliases[..], &[fleet.alias(6, Duration::ZERO).to_string()]].concat();
+    fleet.set(4, "keepers", Some(&format!("{named:?}")));
     fleet.start(0..6);
     fleet.wait(5, "--for durable --height 3");
     eventually(|| fleet.status(4)["peers"] == 7);
@@ -335,6 +337,7 @@ fn a_turn_outlasts_a_crash_and_ends_with_a_stop() {
 #[test]
 fn of_three_keepers_one_at_a_time_is_safe_to_wipe() {
     let mut fleet = with_keepers(3, &[4, 5, 6]);
+    fleet.name_keepers(&[4, 5, 6]);
     fleet.start(0..7);
     (4..7).for_each(|node| fleet.wait(node, "--for durable --height 3"));
     assert_one_passes(&fleet, [4, 5], "safe-to-wipe");

@@ -48,6 +48,7 @@ fn draw(dice: &mut StdRng, most_validators: u16, most_followers: u16) -> Drawn {
         let second = format!("[\"{}\"]", alias());
         fleet.set(*keepers.choose(dice).unwrap(), "peers", Some(&second));
     }
+    fleet.name_keepers(&keepers);
     let newcomer = dice.random_bool(0.5).then_some(validators);
     eprintln!(
         "{validators} validators, {liars} liars, {followers} followers, keepers {keepers:?}, \

@@ -184,7 +184,7 @@ pub struct HistoryCopies {
 pub struct CheckedCopies {
     /// How many other validators have a sealed copy of the whole state.
     pub state_copies: u64,
-    /// The node's blocks that neither f + 1 other validators keep, nor two other nodes have shown.
+    /// The node's blocks that neither f + 1 other validators keep, nor two of the `keepers` in its settings.
     pub scarce_blocks: u64,
     /// Its headers that fewer than f + 1 other validators have, with the handovers among them.
     pub scarce_headers: u64,
