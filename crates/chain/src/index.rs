@@ -178,7 +178,7 @@ impl TransferIndex {
         for height in candidates.into_iter().filter(|height| window.contains(height)) {
             let shared = &self.chain.shared;
             match shared.read_believed(height) {
-                Ok(record) if record.block.transfers().iter().any(|it| it.id() == *id) => {
+                Ok(record) if record.block.records().iter().any(|it| it.id() == *id) => {
                     return (Search::Found(height), false);
                 }
                 Ok(_) => {}
@@ -207,7 +207,7 @@ impl TransferIndex {
         };
         let mut draft = self.contents.borrow().draft.clone();
         let draft = blocking(move || {
-            draft.push(height, block.transfers().iter().map(|transfer| transfer.id()));
+            draft.push(height, block.records().iter().map(|transfer| transfer.id()));
             draft
         });
         let draft = draft.await;

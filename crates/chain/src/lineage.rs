@@ -84,15 +84,6 @@ impl Lineage {
         self.trust.genesis().epochs().first(self.trusted_set.first_epoch())
     }
 
-    /// The protocol in force at `height`.
-    pub(crate) fn protocol_at(&self, height: u64) -> u32 {
-        let epoch = self.trust.genesis().epochs().of(height);
-        self.trust
-            .set_for(epoch)
-            .unwrap_or(&self.trusted_set)
-            .protocol_in(epoch, self.trust.genesis())
-    }
-
     /// The handovers of `epoch` and later.
     pub(crate) fn since(&self, epoch: u64) -> &[Handover] {
         &self.handovers[self.handovers.partition_point(|handover| handover.epoch() < epoch)..]

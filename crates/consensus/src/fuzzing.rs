@@ -67,8 +67,8 @@ pub fn slice(bytes: &[u8]) -> Option<Vec<u8>> {
 
 /// One of each kind.
 pub fn slices(block: &Block) -> Vec<Vec<u8>> {
-    let transfers = |parent| Slice::Transfers(block.transfers().into(), parent);
-    let closing = Slice::closing(block, &block.transfers().repeat(2));
+    let transfers = |parent| Slice::Transfers(block.records().into(), parent);
+    let closing = Slice::closing(block, &block.records().repeat(2));
     let slices = [transfers(None), transfers(Some(block.header().context.parent)), closing];
     slices.map(|slice| slice.encode().into()).into()
 }

@@ -8,7 +8,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_utils::ordered::Set;
-use kestrel_ledger::{Genesis, Header, Leaders, MeshKey, Tariff, ValidatorSet};
+use kestrel_ledger::{Genesis, Header, Leaders, MeshKey, Rules, ValidatorSet};
 
 use crate::event::Turn;
 
@@ -39,9 +39,10 @@ impl Roster {
 
     /// That of the next epoch, if `header` ends this one, and the set and the protocol stay.
     pub fn after(&self, header: &Header, genesis: &Genesis) -> Option<Self> {
-        let (epoch, protocol) =
-            (self.epoch.next(), |it: Epoch| self.set.protocol_in(it.get(), genesis));
-        let stays = header.changes.is_empty() && protocol(epoch) == protocol(self.epoch);
+        let protocol = |height| self.set.rules(height, genesis).map(|rules| rules.protocol());
+        let (epoch, height) = (self.epoch.next(), header.height);
+        let stays =
+            header.changes.is_empty() && protocol(height.saturating_add(1)) == protocol(height);
         (stays && genesis.epochs().is_last(header.height)).then(|| Self {
             epoch,
             leaders: self.set.leaders(epoch.get()).into(),
@@ -49,9 +50,10 @@ impl Roster {
         })
     }
 
-    /// The fees of this epoch's block at `height`.
-    pub fn tariff(&self, genesis: &Genesis, height: u64) -> Tariff {
-        genesis.fees().in_block(self.set.protocol_in(self.epoch.get(), genesis), height)
+    /// The rules of this epoch's block at `height`. A height before the epoch stands for its first.
+    pub fn rules(&self, genesis: &Genesis, height: u64) -> Rules {
+        let height = height.max(genesis.epochs().first(self.epoch.get()));
+        self.set.rules(height, genesis).expect("the set signs this epoch")
     }
 
     pub fn voters(&self) -> &Voters {

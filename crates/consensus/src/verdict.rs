@@ -1,6 +1,6 @@
 //! What comes of executing a block, and every reason why a proposal may get no vote.
 
-use kestrel_ledger::{ExecuteError, HeaderError, Transition};
+use kestrel_ledger::{BodyError, ExecuteError, HeaderError, Transition};
 
 /// The result of executing a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,8 +23,8 @@ pub enum Invalid {
     View,
     #[error("it does not follow the parent that consensus chose")]
     Parent,
-    #[error("it holds more transfers than the chain's limit")]
-    Size,
+    #[error(transparent)]
+    Body(#[from] BodyError),
     #[error(transparent)]
     Header(HeaderError),
     #[error("a transfer is badly signed")]
@@ -43,6 +43,8 @@ pub enum Missing {
     Ancestor,
     #[error("the state is still catching up")]
     ParentState,
+    #[error("the handovers of its time are not held")]
+    Handovers,
     #[error("the chain has moved on")]
     Overtaken,
     #[error("no peer delivered the paths of its keys in time")]

@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use kestrel_filler::{Filler, Recipe};
-use kestrel_ledger::{Account, Address, ChainId, Fees, Transfer, execute, keys, testing};
+use kestrel_ledger::{Account, Address, ChainId, Transfer, execute, keys, testing, testing::FREE};
 use kestrel_store::Store;
 use kestrel_sync::{Contact, Lane, Priority, Server, ServerConfig, Syncer, Transport, Unreachable};
 use kestrel_trie::{Hash, Key};
@@ -136,7 +136,7 @@ impl Node {
         marks.push(clocks(epoch)?);
         let before = syncer.load(&head, &keys(block), Priority::Witness, deadline).await?;
         marks.push(clocks(epoch)?);
-        let next = syncer.stage(&head, execute(Arc::clone(&before), block, Fees::ZERO)?)?;
+        let next = syncer.stage(&head, execute(Arc::clone(&before), block, FREE)?)?;
         marks.push(clocks(epoch)?);
         store.finalize(&next)?;
         marks.push(clocks(epoch)?);

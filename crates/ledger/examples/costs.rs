@@ -4,8 +4,9 @@
 use std::{env, error::Error, hint::black_box, sync::Arc, time::Instant};
 
 use kestrel_ledger::{
-    Action, Block, Fees, Genesis, Handover, Population, Transfer, Trust, ValidatorSet, Wire,
-    all_signed, badly_signed, execute, keys,
+    Action, Block, Genesis, Handover, Population, Transfer, Trust, ValidatorSet, Wire, all_signed,
+    badly_signed, execute, keys,
+    testing::FREE,
     testing::{Committee, candidate},
 };
 use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
@@ -121,13 +122,12 @@ fn execution() -> Result {
         let transfers = payments(&people, &chain, count);
         let touched = keys(&transfers);
         let witness = state.prove(Position::ROOT, &touched).ok_or("no root")?;
-        let changes: Vec<_> =
-            execute(witness.clone(), &transfers, Fees::ZERO)?.after().leaves().to_vec();
+        let changes: Vec<_> = execute(witness.clone(), &transfers, FREE)?.after().leaves().to_vec();
         let block = chain.propose(Hash::EMPTY, transfers.clone(), Vec::new()).to_bytes();
         time(&format!("{count} transfers: decode the block"), || Block::from_bytes(&block));
         time("  list its keys", || keys(&transfers));
         time("  execute it among 2 million accounts", || {
-            execute(witness.clone(), &transfers, Fees::ZERO)
+            execute(witness.clone(), &transfers, FREE)
         });
         time("  the trie's update alone", || witness.clone().update(&changes));
         time("  look up in one walk", || witness.get_many(&touched));
@@ -153,8 +153,7 @@ fn vote() -> Result {
     let mut root = state.id();
     pieces.push(Arc::new(state));
     for transfers in earlier.chunks(TRANSFERS) {
-        let update =
-            execute(Fragment::gather(root, &keys(transfers), &pieces), transfers, Fees::ZERO)?;
+        let update = execute(Fragment::gather(root, &keys(transfers), &pieces), transfers, FREE)?;
         root = update.after().id();
         pieces.push(update.shared().1);
     }
@@ -162,7 +161,7 @@ fn vote() -> Result {
 
     let touched = keys(block);
     let witness = Arc::new(Fragment::gather(root, &touched, &pieces));
-    let changes = execute(witness.clone(), block, Fees::ZERO)?.after().leaves().to_vec();
+    let changes = execute(witness.clone(), block, FREE)?.after().leaves().to_vec();
     println!("{witness:?}, {} bytes on the wire", witness.encode().len());
     time("list the block's keys", || keys(block));
     time("gather their paths from 8 fragments", || Fragment::gather(root, &touched, &pieces));
@@ -170,7 +169,7 @@ fn vote() -> Result {
         Fragment::stub(root).merge(&pieces).prove(Position::ROOT, &touched)
     });
     time("find that there is no hole", || witness.holes(&touched));
-    time("execute", || execute(witness.clone(), block, Fees::ZERO));
+    time("execute", || execute(witness.clone(), block, FREE));
     time("  look up", || witness.get_many(&touched));
     time("  the trie's update", || kestrel_trie::Update::new(witness.clone(), &changes));
     time("encode the witness", || witness.encode());

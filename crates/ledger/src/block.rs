@@ -17,7 +17,7 @@ use sha2::{Digest as _, Sha256};
 
 pub use self::{header::Header, transition::Transition};
 use crate::{
-    DecodeError, Digest, MAX_TRANSFERS, Touched, Transfer,
+    DecodeError, Digest, MAX_TRANSFERS, Touched, Transfer, Unit,
     wire::{list_size, read_list, write_list},
 };
 
@@ -66,9 +66,24 @@ impl Block {
         self.header.height
     }
 
-    /// The transfers, in the order in which they apply.
-    pub fn transfers(&self) -> &[Transfer] {
+    /// The whole body, as it is hashed, sent and counted against the limit.
+    pub fn records(&self) -> &[Transfer] {
         &self.transfers
+    }
+
+    /// The parts of the body that apply whole or not at all, in order.
+    pub fn units(&self) -> impl Iterator<Item = Unit<'_>> {
+        Unit::all(self.records())
+    }
+
+    /// The records that move money, in the order in which they apply, each with its place among all records.
+    pub fn payments(&self) -> impl DoubleEndedIterator<Item = (u32, &Transfer)> {
+        self.records().iter().enumerate().map(|(place, record)| (place as u32, record))
+    }
+
+    /// The [records](Self::records), as the API lists them. Under protocols 1 and 2 each is a payment.
+    pub fn transfers(&self) -> &[Transfer] {
+        self.records()
     }
 
     /// The keys that executing it reads and writes, ascending and distinct.

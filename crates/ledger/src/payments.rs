@@ -2,19 +2,25 @@
 
 mod account;
 mod address;
+mod effects;
 mod execute;
 mod fees;
 mod key;
 mod population;
+mod rules;
 pub(crate) mod signatures;
 mod transfer;
+mod unit;
 
 pub(crate) use self::execute::execute_touching;
 pub use account::{Account, MalformedAccount, Rejection};
 pub use address::{Address, AddressError};
+pub use effects::Effect;
 pub use execute::{ExecuteError, Touched, execute, keys};
-pub use fees::{Fees, Tariff};
+pub use fees::Fees;
 pub use key::AccountKey;
 pub use population::Population;
+pub use rules::Rules;
 pub use signatures::{all_signed, badly_signed};
 pub use transfer::Transfer;
+pub use unit::Unit;

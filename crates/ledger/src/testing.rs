@@ -23,14 +23,25 @@ use kestrel_trie::Hash;
 
 use crate::{
     AccountKey, Action, Block, Candidate, Certificate, ChainId, Change, ChangeError, Digest, Draft,
-    Endpoint, Epochs, Genesis, Governance, HeadAttestation, Header, MAX_GOVERNORS, MeshKey,
-    NodeKey, Readiness, Signature, Tip, Transfer, Trusting, ValidatorSet, Wire,
+    Endpoint, Epochs, Fees, Genesis, Governance, HeadAttestation, Header, MAX_GOVERNORS,
+    MAX_TRANSFERS, MeshKey, NodeKey, PROTOCOL, Readiness, Rules, Signature, Tip, Transfer,
+    Trusting, ValidatorSet, Wire,
     engine::{self, Commitment, Context, Proposal, Votes},
     wire::{array, tagged_hash},
 };
 
 fn seed(kind: &str, index: usize) -> [u8; 32] {
     tagged_hash(kind, &(index as u64).to_be_bytes())
+}
+
+/// The rules of a block of the newest protocol, without fees.
+pub const FREE: Rules = Fees::ZERO.in_block(PROTOCOL, 1);
+
+impl Fees {
+    /// The rules of a block that belongs to no chain, with these fees.
+    pub const fn in_block(self, protocol: u32, height: u64) -> Rules {
+        Rules { protocol, chain_id: ChainId([0; 32]), height, fees: self, limit: MAX_TRANSFERS }
+    }
 }
 
 /// The key of test account `index`.
@@ -220,7 +231,7 @@ impl Committee {
     pub fn extend(&mut self, root: Hash, transfers: Vec<Transfer>, changes: Vec<Change>) -> Tip {
         let block = Arc::new(self.propose(root, transfers, changes));
         let set = self.set.clone();
-        let commitment = self.commitment(block.header(), block.transfers(), &set);
+        let commitment = self.commitment(block.header(), block.records(), &set);
         let certificate = self.sign(block.header(), commitment, &set, 0..set.quorum());
         self.set = set.next(block.header(), &self.genesis).expect("the changes were checked");
         self.head = block.clone();

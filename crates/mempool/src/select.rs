@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use kestrel_ledger::{Account, Address, Fees, Tariff, Touched, Transfer};
+use kestrel_ledger::{Account, Address, Fees, Rules, Touched, Transfer};
 use kestrel_trie::{Fragment, Key, Lookup};
 
 /// Some senders' accounts at a final height.
@@ -20,7 +20,7 @@ impl Accounts {
     /// recipient has an account.
     pub fn refutes(&self, transfer: &Transfer) -> bool {
         let account = self.known.get(&transfer.from);
-        let cost = self.fees.cost(transfer.amount, false);
+        let cost = transfer.cost(self.fees, false);
         account.is_some_and(|it| {
             transfer.nonce < it.nonce || cost.is_none_or(|cost| cost > it.balance)
         })
@@ -34,13 +34,13 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
-    /// Those of `candidates` that apply, in order, after `parent` and those. So the result executes under `tariff`.
+    /// Those of `candidates` that apply, in order, after `parent` and those. So the result executes under `rules`.
     /// A transfer with an account that `parent` does not reveal is passed over.
     pub fn select(
         &mut self,
         candidates: &[Transfer],
         parent: &Fragment,
-        tariff: Tariff,
+        rules: Rules,
     ) -> Vec<Transfer> {
         let Touched { keys, places } = Touched::by(candidates);
         #[cfg(feature = "hollow")]
@@ -55,7 +55,7 @@ impl Selection {
         let apply = |(transfer, [from, to]): &(&Transfer, [usize; 2])| {
             is_known[*from]
                 && is_known[*to]
-                && tariff.apply(transfer, &mut accounts, [*from, *to]).is_ok()
+                && rules.apply(transfer, &mut accounts, [*from, *to]).is_ok()
         };
         let (chosen, places): (_, Vec<_>) = candidates.iter().zip(places).filter(apply).unzip();
         let changed = places.into_iter().flatten().filter_map(|at| Some((keys[at], accounts[at]?)));
@@ -70,9 +70,9 @@ pub(crate) fn account(state: &Fragment, address: &Address) -> Option<Account> {
 }
 
 /// Whether a transfer to `address` is free of the account fee, if `state` reveals that.
-pub(crate) fn exists(state: &Fragment, address: &Address, tariff: Tariff) -> Option<bool> {
+pub(crate) fn exists(state: &Fragment, address: &Address, rules: Rules) -> Option<bool> {
     let found = read(state.get(&address.key()))?;
-    Some(found.is_some_and(|it| tariff.spares_empty || !it.is_empty()))
+    Some(found.is_some_and(|it| rules.spares_empty() || !it.is_empty()))
 }
 
 /// `None` if it is not revealed, and `Some(None)` if it is proven absent.
@@ -86,7 +86,7 @@ fn read(found: Lookup) -> Option<Option<Account>> {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::{execute, keys};
+    use kestrel_ledger::{execute, keys, testing::FREE};
     use kestrel_trie::Position;
     use proptest::prelude::*;
 
@@ -94,10 +94,10 @@ mod tests {
     use crate::testing::{pay, state};
 
     /// In two slices.
-    fn select(candidates: &[Transfer], parent: &Fragment, tariff: Tariff) -> Vec<Transfer> {
+    fn select(candidates: &[Transfer], parent: &Fragment, rules: Rules) -> Vec<Transfer> {
         let (mut selection, (a, b)) =
             (Selection::default(), candidates.split_at(candidates.len() / 2));
-        [a, b].map(|slice| selection.select(slice, parent, tariff)).concat()
+        [a, b].map(|slice| selection.select(slice, parent, rules)).concat()
     }
 
     #[test]
@@ -105,7 +105,7 @@ mod tests {
         let parent = state([(1, 100, 2)]);
         let candidates = [(5, 1), (101, 2), (60, 2), (30, 2), (40, 3), (1, 4)]
             .map(|(amount, nonce)| pay(1, 2, amount, nonce).1);
-        assert_eq!(select(&candidates, &parent, Fees::ZERO.into()), [candidates[2], candidates[4]]);
+        assert_eq!(select(&candidates, &parent, FREE), [candidates[2], candidates[4]]);
     }
 
     proptest! {
@@ -121,9 +121,9 @@ mod tests {
             let known = keys(&candidates[..revealed.min(candidates.len())]);
             let parent = state((0..35).map(|index| (index, if index < 30 { 100 } else { 0 }, 0)));
             let parent = parent.prove(Position::ROOT, &known).unwrap();
-            let tariff = fees.in_block(protocol, 1);
-            let chosen = select(&candidates, &parent, tariff);
-            prop_assert!(execute(parent, &chosen, tariff).is_ok());
+            let rules = fees.in_block(protocol, 1);
+            let chosen = select(&candidates, &parent, rules);
+            prop_assert!(execute(parent, &chosen, rules).is_ok());
         }
     }
 }

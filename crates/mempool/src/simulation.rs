@@ -12,6 +12,7 @@ use std::{
 
 use kestrel_ledger::{
     Block, Fees, MAX_TRANSFERS, MeshKey, Transfer, execute,
+    testing::FREE,
     testing::{Committee, candidate},
 };
 use kestrel_net::Peer;
@@ -206,7 +207,7 @@ fn run(case: Case) -> Figures {
                     let (leader, (picking, selection, chosen)) = (leader(round), &mut *draft);
                     let pool = &mut nodes[leader].pool;
                     let slice = in_order(pool.take(picking, (limit - chosen.len()).min(limit / 3)));
-                    let selected = selection.select(&slice, &accounts, Fees::ZERO.into());
+                    let selected = selection.select(&slice, &accounts, FREE);
                     pool.inbox.refuse(&picking.on_selected(&slice, &selected));
                     chosen.extend(selected);
                     let left = (1000 * (halt + height)).saturating_sub(ms);
@@ -218,7 +219,7 @@ fn run(case: Case) -> Figures {
                     let chosen = draft.2;
                     parent.clone_from(&chosen);
                     after(250, Happening::Seen(height, round, chosen.clone()));
-                    accounts = execute(accounts, &chosen, Fees::ZERO).unwrap().after().clone();
+                    accounts = execute(accounts, &chosen, FREE).unwrap().after().clone();
                     let chosen = chosen.iter().map(|it| (it.id(), *it)).collect();
                     let mut header = chain.step().block.header().clone();
                     header.context.round = kestrel_ledger::engine::round(round.epoch, round.view);

@@ -55,18 +55,18 @@ async fn cost_of_a_block() {
             note("take, in ten slices", began);
             let parent = state.prove(Position::ROOT, &keys(&candidates)).unwrap();
             let began = Instant::now();
-            let chosen = draft.select(&candidates, &parent, kestrel_ledger::Fees::ZERO.into());
+            let chosen = draft.select(&candidates, &parent, kestrel_ledger::testing::FREE);
             note("select", began);
             let began = Instant::now();
-            assert!(chosen.len() == size && mempool.all_signed(&chosen, 2));
+            assert!(chosen.len() == size && mempool.all_signed(&chosen));
             note("all_signed, all held", began);
-            state = kestrel_ledger::execute(state, &chosen, kestrel_ledger::Fees::ZERO)
+            state = kestrel_ledger::execute(state, &chosen, kestrel_ledger::testing::FREE)
                 .unwrap()
                 .into_parts()
                 .1;
             let block = Block::seal(chain.step().block.header().clone(), chosen);
             let (stranger, began) = (Mempool::new(&id, Config::default()), Instant::now());
-            assert!(stranger.all_signed(block.transfers(), 2));
+            assert!(stranger.all_signed(block.records()));
             note("all_signed, none held", began);
             // Each block is built while its parent is not final yet.
             for parent in std::mem::replace(&mut pending, vec![Arc::new(block)]) {

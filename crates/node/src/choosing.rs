@@ -184,20 +184,20 @@ impl Choosing<'_> {
         let parent = self.parent.clone().await?;
         let ((accounts, candidates), draft) =
             (self.accounts(&parent, candidates).await, self.draft.clone());
-        let tariff = self.state.chain.tariff(parent.height() + 1);
-        Ok(blocking(move || draft.lock().select(&candidates, &accounts, tariff)).await)
+        let rules = self.slot.rules;
+        Ok(blocking(move || draft.lock().select(&candidates, &accounts, rules)).await)
     }
 
     /// Those that apply whatever the parent's execution finds, and the others.
     async fn select_early(&self, candidates: Vec<Transfer>) -> (Vec<Transfer>, Vec<Transfer>) {
         // Under protocol 1 a recipient's account decides whether a transfer may go in.
-        let is_enough = |head: &Version| !self.state.chain.tariff(head.height() + 1).spares_empty;
-        let Some(head) = self.state.head().filter(is_enough) else {
+        let rules = self.slot.rules;
+        let Some(head) = self.state.head().filter(|_| !rules.spares_empty()) else {
             return (Vec::new(), candidates);
         };
         let ((accounts, candidates), draft) =
             (self.accounts(&head, candidates).await, self.draft.clone());
-        blocking(move || draft.lock().select_early(candidates, &accounts)).await
+        blocking(move || draft.lock().select_early(candidates, &accounts, rules)).await
     }
 
     async fn accounts(&self, under: &Version, of: Vec<Transfer>) -> (Fragment, Vec<Transfer>) {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use kestrel_ledger::testing::Committee;
-use kestrel_ledger::{Account, Address, Block, Fees, Header, PROTOCOL, Signature, Transfer};
+use kestrel_ledger::{Account, Address, Block, Fees, Header, PROTOCOL, Rules, Signature, Transfer};
 use kestrel_repair::{Blocks, Config, Repair};
 use kestrel_store::Store;
 use kestrel_sync::{Contact, Lane, Syncer, Transport, Unreachable};
@@ -25,6 +25,7 @@ const RANGE: usize = 366_000;
 
 #[derive(Clone)]
 struct Chain {
+    fees: Fees,
     first_root: Hash,
     blocks: Vec<Arc<Block>>,
 }
@@ -35,8 +36,8 @@ impl Blocks for Chain {
         self.blocks.len() as u64
     }
 
-    fn protocol(&self, _: u64) -> u32 {
-        PROTOCOL
+    fn rules(&self, height: u64) -> Option<Rules> {
+        Some(self.fees.in_block(PROTOCOL, height))
     }
 
     async fn root(&self, height: u64) -> Option<Hash> {
@@ -144,8 +145,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for (hole, held) in [("the whole state", 0), ("one range", stubs.len() - 1)] {
         let folder = tempfile::tempdir()?;
         let store = Store::open(folder.path(), Default::default())?;
-        let chain =
-            Chain { first_root: store.load(first.iter().copied())?.root(), blocks: blocks.clone() };
+        let chain = Chain {
+            fees,
+            first_root: store.load(first.iter().copied())?.root(),
+            blocks: blocks.clone(),
+        };
         store.jump(chain.synced_height(), top.hash())?;
         ranges.clone().take(held).try_for_each(|range| store.import(&[&top, &range]))?;
         let syncer = Syncer::spawn(store.clone(), NoPeers, Default::default())?;

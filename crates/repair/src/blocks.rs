@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use kestrel_ledger::Block;
+use kestrel_ledger::{Block, Rules};
 use kestrel_trie::Hash;
 
 /// A node's final blocks. Everything that comes out has been verified. Any future may be dropped.
@@ -13,8 +13,8 @@ pub trait Blocks: Send + Sync + 'static {
     /// The highest block that would survive a power cut. Genesis is 0.
     fn synced_height(&self) -> u64;
 
-    /// The protocol of the block at `height`.
-    fn protocol(&self, height: u64) -> u32;
+    /// The rules of the block at `height`, unless they are unknown for lack of the handovers of its time.
+    fn rules(&self, height: u64) -> Option<Rules>;
 
     /// The state root in the header at `height`, from this node's disk or else from peers.
     async fn root(&self, height: u64) -> Option<Hash>;

@@ -150,7 +150,7 @@ async fn situation(shared: &Shared, lag: Lag<'_>, jumps: &Mutex<Jumps>) -> Situa
         tip.height() == head + 1 || blocks.highest_lacking(head + 1..=head + 1).await.is_none();
     let other = if has_next_block { tip.height() - 1 } else { head };
     let last = if tip.height() > head + 1 { blocks.block(other).await } else { None };
-    let transfers = tip.transfers().len().max(last.map_or(0, |it| it.transfers().len()));
+    let transfers = tip.records().len().max(last.map_or(0, |it| it.records().len()));
     let jumps = jumps.lock().note(head, tip.height(), transfers);
     Situation {
         head,
@@ -174,7 +174,7 @@ fn held(store: &Store) -> f64 {
 
 /// Whether a peer shows the node below the root of `tip`.
 pub(crate) async fn is_served(shared: &Shared, tip: &Block) -> bool {
-    let key = tip.transfers().first().map_or(Key(tip.digest().0), |it| it.from.key());
+    let key = tip.units().next().map_or(Key(tip.digest().0), |it| it.sender().key());
     match look_up(shared, tip, &[key]).await {
         Ok(_) => true,
         Err(Unavailable::Late { partial, .. }) => !partial.root().is_stub(),

@@ -25,6 +25,8 @@ pub enum Missing {
     Keys(Position),
     /// The blocks at these heights, or some of them.
     Blocks(RangeInclusive<u64>),
+    /// The handovers from before the checkpoint, which say under what protocol an old block charged its fees.
+    Handovers,
 }
 
 impl fmt::Display for Missing {
@@ -38,6 +40,7 @@ impl fmt::Display for Missing {
                 write!(f, "block {}", heights.start())
             }
             Self::Blocks(heights) => write!(f, "blocks {} to {}", heights.start(), heights.end()),
+            Self::Handovers => write!(f, "the handovers from before the checkpoint"),
         }
     }
 }

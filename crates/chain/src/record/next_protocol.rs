@@ -20,7 +20,7 @@ pub(super) fn encode(block: &Block, certificate: Option<&Certificate>) -> Bytes 
     out.0.put_u8(TAG);
     out.optional(certificate);
     out.field(&block.header().to_bytes());
-    for Transfer { from, to, amount, nonce, signature } in block.transfers() {
+    for Transfer { from, to, amount, nonce, signature } in block.records() {
         (*from, *to, UInt(*amount), UInt(*nonce), *signature).write(&mut out.0);
     }
     out.finish()

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use kestrel_chain::{Anchors, BlockFolder, CopyError, Taken, save_own_checkpoint};
-use kestrel_ledger::{Block, Checkpoint, Trust, unix_ms};
+use kestrel_ledger::{Block, Checkpoint, Rules, Trust, unix_ms};
 use kestrel_node::home::{
     BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, Restoring, TRUST_DIR, checkpoints,
 };
@@ -199,9 +199,8 @@ impl kestrel_repair::Blocks for Restored {
         self.top
     }
 
-    fn protocol(&self, height: u64) -> u32 {
-        let genesis = self.trust.genesis();
-        self.trust.checkpoint_at(height).set.protocol_in(genesis.epochs().of(height), genesis)
+    fn rules(&self, height: u64) -> Option<Rules> {
+        self.trust.rules(height)
     }
 
     async fn root(&self, height: u64) -> Option<Hash> {

@@ -1,7 +1,7 @@
 //! Fees on a running chain.
 
 use kestrel_client::{Client, TransferFate};
-use kestrel_ledger::{Fees, Genesis, Tariff};
+use kestrel_ledger::{Fees, Genesis, Rules};
 use kestrel_node::home::Secret;
 use serde_json::Value;
 
@@ -201,7 +201,7 @@ fn until_the_switch_the_height_of_a_payment_tells_an_empty_account_from_a_new_on
         let height =
             || shell.get(0, &format!("/v1/transfers/{}", transfer.id())).1["height"].as_u64();
         eventually(|| height().is_some());
-        height().map(Tariff::is_for_empty_accounts)
+        height().map(Rules::is_for_empty_accounts)
     });
     assert_eq!(is_for_empty, [Some(true), Some(false)]);
 }

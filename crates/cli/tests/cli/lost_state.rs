@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use kestrel_client::Client;
-use kestrel_ledger::{Block, Fees, Population, Transition};
+use kestrel_ledger::{Block, Population, Transition};
 use kestrel_node::home::read_json;
 use kestrel_store::{Config, Limit, Store, Version};
 use kestrel_trie::{Key, Position};
@@ -104,7 +104,8 @@ fn one_block_behind(shell: &Shell) -> (Running, u64, f64) {
     let execute = |block: &Block| {
         let head = whole.head().unwrap();
         let before = head.prove(&block.keys()).unwrap();
-        let (_, update) = Transition::compute(before, block, Fees::default()).unwrap();
+        let (_, update) =
+            Transition::compute(before, block, kestrel_ledger::testing::FREE).unwrap();
         whole.finalize(&whole.stage(&head, update).unwrap()).unwrap();
     };
     // The follower lacks a sender of the tip, and its only peer has no state from before the tip.

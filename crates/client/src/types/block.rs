@@ -79,7 +79,7 @@ impl BlockAnswer {
                 headers: headers.into_iter().skip(1).collect(),
             },
             header,
-            transfers: block.transfers().to_vec(),
+            transfers: block.records().to_vec(),
         }
     }
 

@@ -51,8 +51,8 @@ impl BlockPayments {
     /// Picks the transfers of `block` that are to or from any of `addresses`.
     pub fn pick(block: &Block, addresses: &HashSet<Address>) -> Self {
         let is_watched =
-            |it: &&Transfer| addresses.contains(&it.from) || addresses.contains(&it.to);
-        let picked = block.transfers().iter().filter(is_watched).map(|transfer| {
+            |(_, it): &(u32, &Transfer)| addresses.contains(&it.from) || addresses.contains(&it.to);
+        let picked = block.payments().filter(is_watched).map(|(_, transfer)| {
             let Transfer { from, to, amount, nonce, .. } = *transfer;
             FinalTransfer { id: transfer.id(), from, to, amount, nonce }
         });

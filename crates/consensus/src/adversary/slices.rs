@@ -31,7 +31,7 @@ impl Adversary {
         if behaviour == FalseSlices {
             slot.limit /= 2;
         }
-        let quarter = slot.set.block_limit(&self.genesis) / 4;
+        let quarter = slot.rules.limit() / 4;
         tokio::spawn(async move {
             if behaviour == SliceFlood {
                 adversary.plan.did(behaviour, round);

@@ -37,7 +37,7 @@ pub(crate) enum Slice {
 impl Slice {
     /// The last slice for `block`, whose transfers are among those that were `sent`, in the same order.
     pub fn closing(block: &Block, sent: &[Transfer]) -> Self {
-        let mut kept = block.transfers().iter().peekable();
+        let mut kept = block.records().iter().peekable();
         let left_out = (0..).zip(sent).filter(|(_, sent)| kept.next_if_eq(sent).is_none());
         Self::Header(block.header().clone().into(), left_out.map(|(place, _)| place).collect())
     }

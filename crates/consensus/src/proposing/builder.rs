@@ -94,7 +94,7 @@ impl Builder {
         let (round, turn) = (context.round, self.turn(context.round));
         let draft = self.draft(roster, context, parent).await?;
         let outgoing = turn.lock().await.take()?;
-        let transfers = draft.block.inner().transfers().len();
+        let transfers = draft.block.inner().records().len();
         self.reviews.wishes.built(roster, round, transfers, draft.ending);
         outgoing.close(draft.block.inner()).await;
         Some(draft)
@@ -124,7 +124,7 @@ impl Builder {
     }
 
     async fn build(self, roster: Roster, context: Context, parent: Coded) -> Option<Draft> {
-        let Reviews { host, blocks, schedule, timing, wishes, .. } = &*self.reviews;
+        let Reviews { host, blocks, schedule, timing, wishes, genesis, .. } = &*self.reviews;
         tracing::debug!(target: "turn", "began");
         let turn = self.turn(context.round);
         let mut outgoing = turn.lock().await;
@@ -141,6 +141,7 @@ impl Builder {
         let slot = Slot {
             context,
             set: roster.set.clone(),
+            rules: roster.rules(genesis, parent.height() + 1),
             timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
             sent: outgoing.sent.iter().take(limit).copied().collect(),
             limit: outgoing.room(limit),
@@ -153,7 +154,7 @@ impl Builder {
         let send = outgoing.send_all(chosen, named, timing.slices()).map(Ok);
         let (Built { block, transition, is_cut_short }, ()) =
             tokio::try_join!(propose.map(|it| it.ok_or(())), send).ok()?;
-        let ending = Ending::of(block.transfers().len(), is_cut_short, wishes.limit());
+        let ending = Ending::of(block.records().len(), is_cut_short, wishes.limit());
         tracing::debug!(target: "turn", ?ending, "built");
         let built = Instant::now();
         let block = blocks.encode(block, &roster.set).await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use commonware_consensus::types::Round;
 use commonware_cryptography::Committable;
-use kestrel_ledger::{Block, Header, Tariff, Transition, engine::Commitment};
+use kestrel_ledger::{Block, Header, Rules, Transition, engine::Commitment};
 use kestrel_safety::Evidence;
 
 use crate::{coding::Coded, event::Voted};
@@ -36,16 +36,16 @@ pub(crate) struct Executed {
 }
 
 impl Executed {
-    /// Fails unless `computed` leads from the block's `parent` to the block, under its `tariff`.
+    /// Fails unless `computed` leads from the block's `parent` to the block, under its `rules`.
     pub fn new(
         synced: &Synced,
         parent: &Header,
         computed: Transition,
-        tariff: Tariff,
+        rules: Rules,
     ) -> Option<Self> {
         let (block, state_root) = (synced.block.inner(), computed.root());
         let is_child = block.header().parent == parent.digest();
-        (is_child && computed.confirms(parent, block.header(), tariff)).then(|| Self {
+        (is_child && computed.confirms(parent, block.header(), rules)).then(|| Self {
             round: synced.round,
             commitment: synced.block.commitment(),
             voted: Voted { height: block.height(), block: block.digest(), state_root },

@@ -24,7 +24,7 @@ async fn blocks_shrink_until_a_slow_validator_votes_and_grow_again_though_it_sti
     network.until("its votes", |log| votes(log) >= 30).await;
     let from = network.height();
     let has_grown =
-        |log: &Log| log.finals.range(from..).any(|(_, (block, _))| block.transfers().len() > 1500);
+        |log: &Log| log.finals.range(from..).any(|(_, (block, _))| block.records().len() > 1500);
     network.until("a larger block", has_grown).await;
 }
 
@@ -42,8 +42,7 @@ async fn leaders_that_restart_behind_a_backlog_still_know_the_usual_load() {
     };
     offer(&network, USUAL);
     network.start(0..3);
-    let usual =
-        |log: &Log| log.finals.values().filter(|it| it.0.transfers().len() == USUAL).count();
+    let usual = |log: &Log| log.finals.values().filter(|it| it.0.records().len() == USUAL).count();
     network.until("a usual load", |log| usual(log) >= 16).await;
     network.kill(0..3).await;
 
@@ -71,6 +70,6 @@ async fn one_slow_validator_does_not_lower_the_load_while_a_third_is_down() {
     network.start(0..3);
     network.blocks(16).await;
     let log = network.record.lock();
-    let sizes = Vec::from_iter(log.finals.values().map(|it| it.0.transfers().len()));
+    let sizes = Vec::from_iter(log.finals.values().map(|it| it.0.records().len()));
     assert!(sizes[12..].iter().all(|it| *it == LOAD), "the slowest sets the size: {sizes:?}");
 }

@@ -15,7 +15,7 @@ const MANY: usize = 2400;
 
 fn has_final(log: &Log, leader: usize, is_wanted: impl Fn(&Block) -> bool) -> bool {
     let mut blocks = log.finals.values().map(|(block, _)| block);
-    blocks.any(|it| is_by(it.header(), leader) && !it.transfers().is_empty() && is_wanted(it))
+    blocks.any(|it| is_by(it.header(), leader) && !it.records().is_empty() && is_wanted(it))
 }
 
 /// Node 0 misbehaves in every turn, and its blocks have so many `transfers`.
@@ -36,7 +36,7 @@ async fn every_validator_reads_a_transfer_once_and_executes_it_before_the_header
     network.behaviour(0).trickles.store(true, SeqCst);
     network.start(0..4);
     let was_known_ahead = |log: &Log, block: &Block, node| {
-        log.read.get(&node).is_some_and(|read| read.contains(&block.transfers()[0]))
+        log.read.get(&node).is_some_and(|read| read.contains(&block.records()[0]))
             && log.executed_ahead.contains(&(node, block.header().parent, block.header().body))
     };
     let is_there =
@@ -159,7 +159,7 @@ async fn the_reads_for_a_view_that_fails_are_cancelled() {
 #[tokio::test]
 async fn a_block_gets_its_votes_whatever_false_slices_it_leaves_out() {
     let (network, _) = attacked(Behaviour::FalseSlices, 4, 5);
-    let is_true = |block: &Block| block.transfers().iter().all(|it| it.to.0 == [0; 32]);
+    let is_true = |block: &Block| block.records().iter().all(|it| it.to.0 == [0; 32]);
     network.until("its block", |log| has_final(log, 0, is_true)).await;
 }
 
@@ -198,7 +198,7 @@ async fn a_draft_whose_parent_lost_goes_on_with_the_transfers_that_it_has_sent()
     (0..4).for_each(|node| network.behaviour(node).transfers.store(5, SeqCst));
     network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
     network.start(0..4);
-    let is_second_draft = |block: &Block| block.transfers().len() == 4 + 5;
+    let is_second_draft = |block: &Block| block.records().len() == 4 + 5;
     network
         .until("such a block", |log| (1..4).any(|node| has_final(log, node, is_second_draft)))
         .await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Hash, Update};
 
-use crate::{Block, Digest, ExecuteError, Header, Tariff, payments::execute_touching};
+use crate::{Block, Digest, ExecuteError, Header, Rules, payments::execute_touching};
 
 /// The root that some transfers lead to from another root.
 ///
@@ -15,7 +15,7 @@ use crate::{Block, Digest, ExecuteError, Header, Tariff, payments::execute_touch
 /// ```compile_fail
 /// # use kestrel_ledger::{Header, Transition};
 /// fn guess(parent: &Header, child: &Header) -> Transition {
-///     Transition { from: parent.state_root, body: child.body, to: child.state_root, tariff: None, hides_costs: false }
+///     Transition { from: parent.state_root, body: child.body, to: child.state_root, rules: None, hides_costs: false }
 /// }
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +24,7 @@ pub struct Transition {
     body: Digest,
     to: Hash,
     /// Only a forgery has none, and passes for any.
-    tariff: Option<Tariff>,
+    rules: Option<Rules>,
     hides_costs: bool,
 }
 
@@ -33,16 +33,15 @@ impl Transition {
     pub fn compute(
         before: impl Into<Arc<Fragment>>,
         block: &Block,
-        fees: impl Into<Tariff>,
+        rules: Rules,
     ) -> Result<(Self, Update), ExecuteError> {
-        let (transfers, fees): (_, Tariff) = (block.transfers(), fees.into());
-        let update = execute_touching(before.into(), transfers, block.touched(), fees)?;
+        let update = execute_touching(before.into(), block.records(), block.touched(), rules)?;
         let (from, to) = (update.before().hash(), update.after().hash());
-        let hides_costs = transfers.iter().any(|it| fees.hides_cost(it, update.before()));
-        Ok((Self { from, body: block.header().body, to, tariff: Some(fees), hides_costs }, update))
+        let hides_costs = block.payments().any(|(_, it)| rules.hides_cost(it, update.before()));
+        Ok((Self { from, body: block.header().body, to, rules: Some(rules), hides_costs }, update))
     }
 
-    /// Whether any of its transfers [hides its cost](Tariff::hides_cost).
+    /// Whether any of its transfers [hides its cost](Rules::hides_cost).
     pub fn hides_costs(&self) -> bool {
         self.hides_costs
     }
@@ -52,13 +51,13 @@ impl Transition {
         self.to
     }
 
-    /// Whether it started from the root of `parent`, applied the transfers of `child` under `tariff`, and ended at
+    /// Whether it started from the root of `parent`, applied the transfers of `child` under `rules`, and ended at
     /// the root of `child`.
     ///
     /// The last alone would not do: any hash is the result of no transfers on a stub with that hash.
-    pub fn confirms(&self, parent: &Header, child: &Header, tariff: Tariff) -> bool {
+    pub fn confirms(&self, parent: &Header, child: &Header, rules: Rules) -> bool {
         (self.from, self.body, self.to) == (parent.state_root, child.body, child.state_root)
-            && self.tariff.is_none_or(|own| own == tariff)
+            && self.rules.is_none_or(|own| own == rules)
     }
 
     /// A false claim to have executed `child`, for a Byzantine validator.
@@ -68,7 +67,7 @@ impl Transition {
             from: parent.state_root,
             body: child.body,
             to: child.state_root,
-            tariff: None,
+            rules: None,
             hides_costs: false,
         }
     }
@@ -87,7 +86,7 @@ mod tests {
 
     use super::*;
     use crate::Fees;
-    use crate::testing::{Committee, account_key};
+    use crate::testing::{Committee, FREE, account_key};
     use crate::{Account, Address, ChainId, Transfer};
 
     fn draft(transfers: &[Transfer]) -> Block {
@@ -125,16 +124,15 @@ mod tests {
         let leaves = [Leaf { key: pay(1).from.key(), value }];
         let state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
         let compute = |before, transfers: &[_]| {
-            Transition::compute(before, &draft(transfers), Fees::ZERO).unwrap().0
+            Transition::compute(before, &draft(transfers), FREE).unwrap().0
         };
         let honest = compute(state.clone(), &[pay(1)]);
 
         let mut chain = Committee::new(4, 100, state.hash());
         let parent = chain.step().block;
         let block = chain.propose(honest.root(), vec![pay(1)], Vec::new());
-        let confirms = |it: Transition, block: &Block| {
-            it.confirms(parent.header(), block.header(), Fees::ZERO.into())
-        };
+        let confirms =
+            |it: Transition, block: &Block| it.confirms(parent.header(), block.header(), FREE);
         assert!(confirms(honest, &block));
         assert!(!honest.confirms(parent.header(), block.header(), Fees::ZERO.in_block(1, 0)));
 

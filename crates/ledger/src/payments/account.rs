@@ -48,7 +48,7 @@ impl Account {
         self == Self::default()
     }
 
-    /// The sender's account after `transfer`, whose `cost` is from [`crate::Fees::cost`].
+    /// The sender's account after `transfer`, whose `cost` is from [`Transfer::cost`].
     /// Signatures are checked elsewhere.
     pub fn debit(self, transfer: &Transfer, cost: Option<u64>) -> Result<Self, Rejection> {
         if transfer.amount == 0 {

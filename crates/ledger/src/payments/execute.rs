@@ -7,7 +7,7 @@ use kestrel_trie::{
     Fragment, Holes, Key, Leaf, Lookup, Position, Update, side_by_side, threads_for,
 };
 
-use crate::{Account, MalformedAccount, Rejection, Tariff, Transfer};
+use crate::{Account, MalformedAccount, Rejection, Rules, Transfer};
 
 /// Hashing the addresses of so many transfers takes about as long as one key's path does.
 const TRANSFERS_A_PATH: usize = 4;
@@ -44,9 +44,9 @@ pub fn keys(transfers: &[Transfer]) -> Vec<Key> {
 pub fn execute(
     before: impl Into<Arc<Fragment>>,
     transfers: &[Transfer],
-    fees: impl Into<Tariff>,
+    rules: Rules,
 ) -> Result<Update, ExecuteError> {
-    execute_touching(before.into(), transfers, &Touched::by(transfers), fees.into())
+    execute_touching(before.into(), transfers, &Touched::by(transfers), rules)
 }
 
 /// The same, given the accounts that they touch.
@@ -54,7 +54,7 @@ pub(crate) fn execute_touching(
     before: Arc<Fragment>,
     transfers: &[Transfer],
     Touched { keys, places }: &Touched,
-    fees: Tariff,
+    rules: Rules,
 ) -> Result<Update, ExecuteError> {
     assert_eq!(before.id().position, Position::ROOT, "a block applies to a whole state");
     #[cfg(feature = "hollow")]
@@ -73,7 +73,7 @@ pub(crate) fn execute_touching(
 
     for (index, (transfer, places)) in transfers.iter().zip(places).enumerate() {
         let invalid = |reason| ExecuteError::Invalid { index, reason };
-        fees.apply(transfer, &mut accounts, *places).map_err(invalid)?;
+        rules.apply(transfer, &mut accounts, *places).map_err(invalid)?;
     }
 
     let leaf = |(key, account): (Key, Option<Account>)| Leaf {
@@ -95,8 +95,7 @@ pub struct Touched {
 impl Touched {
     /// The accounts that `transfers` name.
     pub fn by(transfers: &[Transfer]) -> Self {
-        let hash =
-            |part: &[Transfer]| Vec::from_iter(part.iter().map(|it| [it.from.key(), it.to.key()]));
+        let hash = |part: &[Transfer]| Vec::from_iter(part.iter().map(Transfer::keys));
         let length = transfers.len().div_ceil(threads_for(transfers.len() / TRANSFERS_A_PATH));
         let named = side_by_side(transfers.chunks(length.max(1)), hash).concat().into_flattened();
         // Numbers are sorted three times as fast as keys. Each has a key's start, and then its place.

@@ -37,11 +37,6 @@ impl ValidatorSet {
         self.later_governance().unwrap_or(genesis.governance())
     }
 
-    /// The protocol in force in `epoch`, which this set signs.
-    pub fn protocol_in(&self, epoch: u64, genesis: &Genesis) -> u32 {
-        self.switch().map_or(genesis.protocol(), |switch| switch.protocol_in(epoch))
-    }
-
     /// The most transfers in a block that this set signs.
     pub fn block_limit(&self, genesis: &Genesis) -> usize {
         self.later_block_limit().unwrap_or(genesis.block_limit()).get().into()

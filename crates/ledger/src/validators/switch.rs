@@ -32,8 +32,17 @@ impl Switch {
         Self { protocol: self.protocol.saturating_sub(1), epoch: 0 }
     }
 
-    /// The protocol in force in `epoch`.
-    pub fn protocol_in(self, epoch: u64) -> u32 {
+    /// Whether [`Self::protocol_in`] is right for an `epoch` of any age, on a chain that began with `first`.
+    /// Calling a switch off leaves epoch 0 here, which says nothing of when the protocol in force came.
+    pub(crate) fn tells(self, epoch: u64, first: u32) -> bool {
+        match self.epoch {
+            0 => self.protocol == first,
+            since => epoch >= since || self.origin().protocol == first,
+        }
+    }
+
+    /// The protocol in force in `epoch`, unless that is before an earlier switch.
+    pub(crate) fn protocol_in(self, epoch: u64) -> u32 {
         if epoch < self.epoch { self.protocol.saturating_sub(1) } else { self.protocol }
     }
 

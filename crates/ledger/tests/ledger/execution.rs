@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use kestrel_ledger::{
     Account, Address, ExecuteError, Fees, Rejection, Signature, Transfer, execute, keys,
+    testing::FREE,
 };
 use kestrel_trie::{Fragment, Leaf, Position, Value};
 use proptest::prelude::*;
@@ -61,7 +62,7 @@ proptest! {
                 let transfer = pay(from, to, amount, nonce);
                 transfers.push(transfer);
                 if !model.apply(&transfer, fees) {
-                    let refused = execute(full.clone(), &transfers, fees);
+                    let refused = execute(full.clone(), &transfers, fees.in_block(2, 1));
                     let Err(ExecuteError::Invalid { index, .. }) = refused else { panic!() };
                     transfers.pop();
                     prop_assert_eq!(index, transfers.len());
@@ -69,7 +70,7 @@ proptest! {
             }
             let witness = full.prove(Position::ROOT, &keys(&transfers)).unwrap();
             for before in [witness, full] {
-                prop_assert_eq!(execute(before, &transfers, fees)?.after().hash(), model.trie().hash());
+                prop_assert_eq!(execute(before, &transfers, fees.in_block(2, 1))?.after().hash(), model.trie().hash());
             }
         }
     }
@@ -91,7 +92,7 @@ fn each_rule_has_its_own_rejection() {
         (pay(9, 1, 1, 0), Rejection::InsufficientFunds { balance: 0 }),
     ];
     for (transfer, reason) in cases {
-        let result = execute(Model::new(2).trie(), &[transfer], Fees::ZERO);
+        let result = execute(Model::new(2).trie(), &[transfer], FREE);
         assert_eq!(result, Err(ExecuteError::Invalid { index: 0, reason }));
     }
 }
@@ -132,21 +133,21 @@ fn a_hidden_account_is_missing_and_never_absent() {
     let full = Model::new(200).trie();
     let transfers = [pay(0, 1, 5, 0), pay(2, 3, 5, 0)];
     let partial = full.prove(Position::ROOT, &[address(0).key()]).unwrap();
-    let Err(ExecuteError::Missing(holes)) = execute(partial.clone(), &transfers, Fees::ZERO) else {
+    let Err(ExecuteError::Missing(holes)) = execute(partial.clone(), &transfers, FREE) else {
         panic!()
     };
 
     // One round of fetching what it named is enough.
     let pieces = holes.0.iter().map(|hole| full.prove(hole.id.position, &hole.keys).unwrap());
     let filled = partial.merge(&pieces.collect::<Vec<_>>());
-    let root = |before| execute(before, &transfers, Fees::ZERO).unwrap().after().hash();
+    let root = |before| execute(before, &transfers, FREE).unwrap().after().hash();
     assert_eq!(root(filled), root(full));
 }
 
 #[test]
 fn an_empty_block_needs_no_state() {
     let id = Model::new(9).trie().id();
-    assert_eq!(execute(Fragment::stub(id), &[], Fees::ZERO).unwrap().after().id(), id);
+    assert_eq!(execute(Fragment::stub(id), &[], FREE).unwrap().after().id(), id);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Replacing a validator's key or the governors, and switching to the next protocol.
 
 use kestrel_ledger::{
-    Action, Change, ChangeError, Checkpoint, Readiness, Trust,
+    Action, Change, ChangeError, Checkpoint, Genesis, Readiness, Trust, ValidatorSet,
     testing::{Committee, candidate, governor_key, node_key, readiness},
 };
 
@@ -105,14 +105,18 @@ fn a_switch_needs_a_quorum_that_is_ready_for_that_very_change() {
     assert_eq!(check(&chain, &misplaced), Err(ChangeError::BadReadiness));
 }
 
+fn protocol_in(set: &ValidatorSet, epoch: u64, genesis: &Genesis) -> u32 {
+    set.rules(genesis.epochs().first(epoch), genesis).unwrap().protocol()
+}
+
 #[test]
 fn a_switch_comes_at_its_epoch_and_can_be_moved_or_called_off_until_then() {
     let mut chain = committee();
     let verdict = |chain: &Committee, action| check(chain, &chain.change(action));
     let not_next = |asked, in_force| Err(ChangeError::NotNextProtocol { asked, in_force });
     let protocols = |chain: &mut Committee| {
-        let switch = finish_epoch(chain).next_set.switch().unwrap();
-        [3, 4, 5].map(|epoch| switch.protocol_in(epoch))
+        let set = finish_epoch(chain).next_set;
+        [3, 4, 5].map(|epoch| protocol_in(&set, epoch, chain.genesis()))
     };
     assert_eq!(verdict(&chain, switch(1, 5)), not_next(1, 1));
     assert_eq!(verdict(&chain, switch(3, 5)), not_next(3, 1));
@@ -138,11 +142,11 @@ fn a_new_chain_begins_with_protocol_2_and_clients_see_the_same_id_and_set() {
     let old = committee();
     let mut file = serde_json::to_value(old.genesis()).unwrap();
     file["protocol"] = 2.into();
-    let new: kestrel_ledger::Genesis = serde_json::from_value(file).unwrap();
+    let new: Genesis = serde_json::from_value(file).unwrap();
     assert_eq!(new.block().header(), old.genesis().block().header());
-    let namespaces = [&new, old.genesis()].map(kestrel_ledger::Genesis::mesh_namespace);
+    let namespaces = [&new, old.genesis()].map(Genesis::mesh_namespace);
     assert_ne!(namespaces[0], namespaces[1]);
-    assert_eq!([&new, old.genesis()].map(|it| it.validators().protocol_in(0, it)), [2, 1]);
+    assert_eq!([&new, old.genesis()].map(|it| protocol_in(it.validators(), 0, it)), [2, 1]);
 
     let verdict = |to| old.set().check_change(&[], &old.change(switch(to, 5)), 0, &new);
     for asked in [1, 2, 4] {
@@ -150,5 +154,5 @@ fn a_new_chain_begins_with_protocol_2_and_clients_see_the_same_id_and_set() {
     }
     assert_eq!(verdict(3), Ok(()));
     let switched = old.set().apply(&[old.change(switch(3, 5))], 1).unwrap();
-    assert_eq!([4, 5].map(|epoch| switched.protocol_in(epoch, &new)), [2, 3]);
+    assert_eq!([4, 5].map(|epoch| protocol_in(&switched, epoch, &new)), [2, 3]);
 }

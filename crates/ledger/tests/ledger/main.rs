@@ -7,6 +7,7 @@ mod engine;
 mod execution;
 mod governance;
 mod poll;
+mod rules;
 mod signatures;
 mod small_order;
 mod trust;

@@ -5,8 +5,9 @@ use std::{env, fs};
 
 use commonware_codec::Encode;
 use kestrel_ledger::{
-    Account, Action, Block, Digest, Fees, FinalProof, Population, Tip, ValidatorSet, Wire, engine,
+    Account, Action, Block, Digest, FinalProof, Population, Tip, ValidatorSet, Wire, engine,
     execute,
+    testing::FREE,
     testing::{Committee, candidate},
 };
 use kestrel_trie::{Fragment, Position};
@@ -38,7 +39,7 @@ fn block(block: &Block) -> Value {
         "digest": block.digest(),
         "body_digest": header.body,
         "state_root": Digest(header.state_root.0),
-        "transfers": block.transfers(),
+        "transfers": block.records(),
         "changes": header.changes,
     })
 }
@@ -63,7 +64,7 @@ fn vectors() -> Value {
     let payer = people.key(0).unwrap();
     let transfer = payer.transfer(id, people.address(5), 300, 0);
     let transfers = vec![transfer, payer.transfer(id, payer.address(), 1, 1)];
-    let state = execute(first, &transfers, Fees::ZERO).unwrap().after().clone();
+    let state = execute(first, &transfers, FREE).unwrap().after().clone();
     let paid = chain.extend(state.hash(), transfers, Vec::new());
 
     let mesh_key = candidate(1).validator.mesh_key;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use kestrel_ledger::{Block, Tariff, Transfer};
+use kestrel_ledger::{Block, Rules, Transfer};
 use kestrel_trie::Fragment;
 use parking_lot::MutexGuard;
 
@@ -26,7 +26,9 @@ pub struct Draft {
 impl Mempool {
     /// Begins a child of the `pending` blocks, which are those that are not final yet.
     pub fn draft(&self, pending: &[Arc<Block>]) -> Draft {
-        let picking = Picking::after(Spent::by(pending.iter().flat_map(|block| block.transfers())));
+        let picking = Picking::after(Spent::by(
+            pending.iter().flat_map(|block| block.payments().map(|(_, it)| it)),
+        ));
         let mut pool = self.0.pool.lock();
         pool.inbox.rewind();
         let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
@@ -65,35 +67,35 @@ impl Draft {
 
     /// Those of `candidates` that are sure to apply, going by an `earlier` state that only pending blocks
     /// follow, and the others. Accounts that send nothing in those blocks can only have become richer.
+    /// The `rules` must not [spare empty accounts](Rules::spares_empty).
     pub fn select_early(
         &mut self,
         mut candidates: Vec<Transfer>,
         earlier: &Fragment,
+        rules: Rules,
     ) -> (Vec<Transfer>, Vec<Transfer>) {
         let apart = candidates.iter().filter(|it| !self.picking.pending.touches(it));
-        // No earlier protocol charges more than the newest.
-        let newest = self.mempool.0.genesis.fees().into();
-        let chosen = self.selection.select(&Vec::from_iter(apart.copied()), earlier, newest);
+        let chosen = self.selection.select(&Vec::from_iter(apart.copied()), earlier, rules);
         let mut rest = chosen.iter().peekable();
         candidates.retain(|it| rest.next_if_eq(&it).is_none());
         (chosen, candidates)
     }
 
     /// Those of `candidates` that apply to `parent` after all that was selected before, and
-    /// [hide no cost](Tariff::hides_cost).
+    /// [hide no cost](Rules::hides_cost).
     pub fn select(
         &mut self,
         candidates: &[Transfer],
         parent: &Fragment,
-        tariff: Tariff,
+        rules: Rules,
     ) -> Vec<Transfer> {
-        let plain = candidates.iter().copied().filter(|it| !tariff.hides_cost(it, parent));
+        let plain = candidates.iter().copied().filter(|it| !rules.hides_cost(it, parent));
         let plain = Vec::from_iter(plain);
         if plain.len() < candidates.len() {
             self.unhindered.get_or_insert_with(|| self.selection.clone());
         }
-        let chosen = self.selection.select(&plain, parent, tariff);
-        let valid = self.unhindered.as_mut().map(|it| it.select(candidates, parent, tariff));
+        let chosen = self.selection.select(&plain, parent, rules);
+        let valid = self.unhindered.as_mut().map(|it| it.select(candidates, parent, rules));
         let waiting = self.picking.excuse(&valid.unwrap_or_default(), &chosen);
         let refused = self.picking.on_selected(candidates, &chosen);
         if refused.len() + waiting.len() > 0
@@ -116,7 +118,10 @@ impl Drop for Draft {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::{Fees, execute, testing::Committee};
+    use kestrel_ledger::{
+        Fees, execute,
+        testing::{Committee, FREE},
+    };
     use kestrel_trie::Hash;
 
     use super::*;
@@ -136,8 +141,8 @@ mod tests {
         pool.lock().add_relayed(payer, (round, 1000), &to_empty);
 
         let (mut draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]));
-        let (taken, tariff) = (draft.take(1000), Fees { transfer: 0, account: 5 }.in_block(1, 1));
-        assert_eq!((taken.len(), draft.select(&taken, &parent, tariff).len()), (1000, 0));
+        let (taken, rules) = (draft.take(1000), Fees { transfer: 0, account: 5 }.in_block(1, 1));
+        assert_eq!((taken.len(), draft.select(&taken, &parent, rules).len()), (1000, 0));
         let room = pool.lock().credit(other, 1000).room();
         assert!(room > 500, "{room}");
     }
@@ -157,10 +162,10 @@ mod tests {
             mempool.0.pool.lock().add_relayed(other, turn, &sent);
 
             let parent = state([(1, balance, 0), (2, 0, 0), (3, 9000, 0), (4, 9000, 0)]);
-            let (mut draft, tariff) =
+            let (mut draft, rules) =
                 (mempool.draft(&[]), Fees { transfer: 0, account: 5 }.in_block(1, 1));
             let taken = draft.take(200);
-            assert_eq!(draft.select(&taken, &parent, tariff).len(), 100);
+            assert_eq!(draft.select(&taken, &parent, rules).len(), 100);
             let next = draft.take(100);
             assert_eq!(next.iter().filter(|it| it.from == sent[0].1.to).count(), due);
         }
@@ -170,11 +175,11 @@ mod tests {
     fn assert_pays_an_empty_account(balance: u64, height: u64) {
         let fees = Fees { transfer: 0, account: 5 };
         let (parent, paid) = (state([(1, balance, 0), (2, 0, 0)]), [pay(1, 2, 1, 0).1]);
-        let tariff = fees.in_block(1, height);
-        assert!(execute(parent.clone(), &paid, tariff).is_ok());
+        let rules = fees.in_block(1, height);
+        assert!(execute(parent.clone(), &paid, rules).is_ok());
         let genesis = Committee::new(4, 100, Hash::EMPTY).genesis().clone().with_fees(fees);
         let mut draft = Mempool::new(&genesis, Config::default()).draft(&[]);
-        assert_eq!(draft.select(&paid, &parent, tariff), paid, "left out at height {height}");
+        assert_eq!(draft.select(&paid, &parent, rules), paid, "left out at height {height}");
     }
 
     #[test]
@@ -206,12 +211,9 @@ mod tests {
 
         let before = state([(1, 1000, 0), (2, 1000, 0), (5, 1000, 0)]);
         let (early, rest) =
-            draft.select_early(vec![rival, to_sender, apart, funded, next], &before);
+            draft.select_early(vec![rival, to_sender, apart, funded, next], &before, FREE);
         assert_eq!(early, [apart]);
         let after = state([(1, 100, 1), (2, 1000, 0), (3, 900, 0), (5, 1000, 0)]);
-        assert_eq!(
-            draft.select(&[rest, early].concat(), &after, Fees::default().into()),
-            [to_sender, funded, next]
-        );
+        assert_eq!(draft.select(&[rest, early].concat(), &after, FREE), [to_sender, funded, next]);
     }
 }

@@ -134,8 +134,8 @@ impl Mempool {
         let (height, state) =
             host.ok_or(Unread::Unavailable)?.accounts(&wanted, Some(origin)).await?;
         let known = senders.iter().filter_map(|it| Some((*it, account(&state, it)?))).collect();
-        let tariff = self.next_tariff();
-        recipients.retain(|it| exists(&state, it, tariff) == Some(false));
+        let rules = self.next_rules();
+        recipients.retain(|it| exists(&state, it, rules) == Some(false));
         Ok(Accounts { height, known, absent: recipients, fees: self.0.genesis.fees() })
     }
 }

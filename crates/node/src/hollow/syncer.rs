@@ -105,7 +105,7 @@ impl Syncer {
     /// Takes the time of storing the state after `block`.
     pub(super) fn store(&self, block: &Block) {
         let Some(model) = &self.model else { return };
-        let (hollow, keys) = (model.hollow, 2 * block.transfers().len());
+        let (hollow, keys) = (model.hollow, 2 * block.records().len());
         let store = move || hollow.charge_shared(hollow.costs.store_us, keys);
         model.yielding.handle().spawn_blocking(store);
     }

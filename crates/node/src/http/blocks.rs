@@ -157,7 +157,7 @@ async fn write(
     let chain = &api.node()?.chain;
     let read = async { Ok((chain.block_in_history(height).await?, chain.proof(height).await?)) };
     let encode = move |(block, proof): (Arc<Block>, _)| {
-        encode(&block, proof, HEADER_BYTES + block.transfers().len() * transfer_bytes)
+        encode(&block, proof, HEADER_BYTES + block.records().len() * transfer_bytes)
     };
     let Budget { writers, backups_writer, .. } = &api.0.blocks;
     let writers = if chain.is_only_backed_up(height) { backups_writer } else { writers };

@@ -217,7 +217,7 @@ fn register_status(registry: &mut Registry, api: &Api) {
     let aggregates = api.0.node.get().is_some_and(|node| node.chain.is_aggregator());
     gauge("poll_aggregator", "1 while it polls the validators for other nodes", aggregates.into());
     if let Some(tip) = api.0.node.get().and_then(|node| node.chain.tip().borrow().clone()) {
-        let transfers = tip.block.transfers().len();
+        let transfers = tip.block.records().len();
         gauge("block_transfers", "Transfers in the newest final block", transfers as f64);
         gauge("validators", "The size of the current set", tip.next_set.len() as f64);
         gauge("quorum", "How many of that set must sign", tip.next_set.quorum() as f64);

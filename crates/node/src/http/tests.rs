@@ -164,10 +164,11 @@ impl Rig {
 
     /// Makes a block final, with a certificate of its own or through the next that has one.
     async fn finalize(&mut self, transfers: Vec<Transfer>, changes: Vec<Change>, certified: bool) {
-        let after = execute(self.state.0.lock().1.clone(), &transfers, kestrel_ledger::Fees::ZERO)
-            .unwrap()
-            .after()
-            .clone();
+        let after =
+            execute(self.state.0.lock().1.clone(), &transfers, kestrel_ledger::testing::FREE)
+                .unwrap()
+                .after()
+                .clone();
         let tip = self.committee.extend(after.id().hash, transfers, changes);
         for (chain, _) in &self.chains {
             let certificate = certified.then(|| tip.certificate.clone());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use kestrel_chain::Chain;
-use kestrel_ledger::Block;
+use kestrel_ledger::{Block, Rules};
 use kestrel_repair::Blocks;
 use kestrel_trie::Hash;
 
@@ -17,8 +17,8 @@ impl Blocks for ChainBlocks {
         self.0.synced_height()
     }
 
-    fn protocol(&self, height: u64) -> u32 {
-        self.0.protocol_at(height)
+    fn rules(&self, height: u64) -> Option<Rules> {
+        self.0.rules(height)
     }
 
     async fn root(&self, height: u64) -> Option<Hash> {

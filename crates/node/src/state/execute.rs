@@ -2,7 +2,7 @@
 //!
 //! A vote, a child block and the final chain may all want the same block executed. It runs once,
 //! in a task of its own, so that a caller who gives up does not waste a witness on its way. An execution is known
-//! by its parent, its transfers and its fees, so it can begin before the header that names its root exists.
+//! by its parent, its transfers and its validator set, so it can begin before the header that names its root exists.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use kestrel_client::Stage;
 use kestrel_consensus::{Ancestors, Invalid, Missing};
-use kestrel_ledger::{Block, Digest, ExecuteError, Header, Tariff, Transition};
+use kestrel_ledger::{Block, Digest, ExecuteError, Header, Rules, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Priority, Unavailable};
 use kestrel_trie::Key;
@@ -71,16 +71,14 @@ pub struct Staged {
 type Outcome = Shared<BoxFuture<'static, Result<Staged, Failure>>>;
 
 /// Executions that are under way or done.
+#[derive(Default)]
 pub(super) struct Executions {
     /// Oldest first.
     all: VecDeque<Execution>,
-    /// The fees at a height. They change when the node learns of a switch of the protocol.
-    tariff: Box<dyn Fn(u64) -> Tariff + Send>,
 }
 
 struct Execution {
-    /// The digests of the parent and of the transfers, and the fees.
-    input: (Digest, Digest, Tariff),
+    input: [Digest; 3],
     height: u64,
     outcome: Outcome,
 }
@@ -94,15 +92,13 @@ fn checked(outcome: Outcome, block: &Block) -> BoxFuture<'static, Result<Staged,
     outcome.map(move |outcome| outcome.and_then(check)).boxed()
 }
 
+/// All that an execution depends on: the parent, the transfers, and the set, from which the rules follow.
+fn input_of(block: &Block) -> [Digest; 3] {
+    let Header { parent, body, set, .. } = block.header();
+    [*parent, *body, *set]
+}
+
 impl Executions {
-    pub fn new(tariff: impl Fn(u64) -> Tariff + Send + 'static) -> Self {
-        Self { all: VecDeque::new(), tariff: Box::new(tariff) }
-    }
-
-    fn input_of(&self, block: &Block) -> (Digest, Digest, Tariff) {
-        (block.header().parent, block.header().body, (self.tariff)(block.height()))
-    }
-
     /// The state after `block`, if it is being executed or has been.
     pub fn get(&mut self, block: &Block) -> Option<BoxFuture<'static, Result<Staged, Failure>>> {
         Some(checked(self.find(block)?, block))
@@ -119,16 +115,15 @@ impl Executions {
             matches!(it.outcome.peek(), Some(Err(Failure::Missing(_) | Failure::Store(_))))
         };
         self.all.retain(|it| !lacked_data(it));
-        let input = self.input_of(block);
+        let input = input_of(block);
         self.all.iter().find(|it| it.input == input).map(|it| it.outcome.clone())
     }
 
-    fn begin(&mut self, block: &Block, run: impl FnOnce(Tariff) -> Outcome) -> Outcome {
+    fn begin(&mut self, block: &Block, outcome: Outcome) -> Outcome {
         if self.all.len() == MAX_EXECUTIONS {
             self.all.pop_front();
         }
-        let input @ (.., tariff) = self.input_of(block);
-        let outcome = run(tariff);
+        let input = input_of(block);
         self.all.push_back(Execution { input, height: block.height(), outcome: outcome.clone() });
         outcome
     }
@@ -145,15 +140,26 @@ impl State {
         self: &Arc<Self>,
         block: &Arc<Block>,
         parent: Version,
+        rules: Rules,
     ) -> Result<Staged, Failure> {
-        checked(self.compute(block, parent), block).await
+        checked(self.compute(block, parent, rules), block).await
     }
 
-    /// The same for a `draft`, whatever root it names.
-    pub fn compute(self: &Arc<Self>, draft: &Arc<Block>, parent: Version) -> Outcome {
+    /// The same for a block that a quorum has voted for, under the rules that the chain's handovers give it.
+    pub(super) async fn execute_certified(
+        self: &Arc<Self>,
+        block: &Arc<Block>,
+        parent: Version,
+    ) -> Result<Staged, Failure> {
+        let rules = self.chain.rules_of(block.header()).ok_or(Missing::Handovers)?;
+        self.execute(block, parent, rules).await
+    }
+
+    /// Executes a `draft`, whatever root it names. The `rules` must be those of the set that it names.
+    pub fn compute(self: &Arc<Self>, draft: &Arc<Block>, parent: Version, rules: Rules) -> Outcome {
         let mut executions = self.executions.lock();
         executions.find(draft).unwrap_or_else(|| {
-            let run = |fees| self.clone().run(draft.clone(), parent, fees).boxed().shared();
+            let run = self.clone().run(draft.clone(), parent, rules).boxed().shared();
             let outcome = executions.begin(draft, run);
             tokio::spawn(outcome.clone());
             outcome
@@ -238,7 +244,7 @@ impl State {
             }
         };
         for block in unexecuted.iter().rev() {
-            state = self.execute(block, state).await?.version;
+            state = self.execute_certified(block, state).await?.version;
         }
         Ok(state)
     }
@@ -255,7 +261,7 @@ impl State {
         self: Arc<Self>,
         block: Arc<Block>,
         parent: Version,
-        fees: Tariff,
+        rules: Rules,
     ) -> Result<Staged, Failure> {
         let is_passed = |head: Version| block.height() <= head.height().min(self.tip_height());
         if self.head().is_some_and(is_passed) {
@@ -271,7 +277,7 @@ impl State {
         let before = self.until_a_jump(load).await.ok_or(Missing::Overtaken)??;
         enter(Stage::Hashing);
         blocking(move || {
-            let (transition, update) = Transition::compute(before, &block, fees)?;
+            let (transition, update) = Transition::compute(before, &block, rules)?;
             Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
         })
         .await
@@ -289,19 +295,17 @@ fn stage_of(phase: Phase) -> Stage {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::{Fees, testing::Committee};
-    use tokio::sync::watch;
+    use kestrel_ledger::testing::Committee;
 
     use super::*;
 
     #[test]
-    fn an_execution_under_the_old_fees_does_not_count_once_a_switch_is_known() {
-        let (switch, protocol) = watch::channel(1);
-        let mut executions = Executions::new(move |it| Fees::ZERO.in_block(*protocol.borrow(), it));
+    fn an_execution_under_the_old_set_does_not_count_for_the_new_one() {
+        let mut executions = Executions::default();
         let block = Committee::new(4, 8, kestrel_trie::Hash::EMPTY).step().block;
-        drop(executions.begin(&block, |_| std::future::pending().boxed().shared()));
+        drop(executions.begin(&block, std::future::pending().boxed().shared()));
         assert!(executions.get(&block).is_some());
-        switch.send_replace(2);
-        assert!(executions.get(&block).is_none());
+        let header = Header { set: Digest([1; 32]), ..block.header().clone() };
+        assert!(executions.get(&Block::seal(header, Vec::new())).is_none());
     }
 }

@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use kestrel_ledger::{Account, Block, Tariff};
+use kestrel_ledger::{Account, Block, Rules};
 use kestrel_trie::Key;
 
 use super::sum::{Effect, Place};
@@ -117,7 +117,7 @@ impl NewAccounts {
         let undone = &effects[..effects.partition_point(|effect| effect.first.height <= height)];
         let spares_empty = place.height <= self.spares_empty_until;
         let held = held.filter(|it| spares_empty || !it.is_empty());
-        let is_for_empty = Tariff::is_for_empty_accounts(place.height);
+        let is_for_empty = Rules::is_for_empty_accounts(place.height);
         if spares_empty && held.map_or(is_for_empty, |it| it.is_empty() && !is_for_empty) {
             self.note_earlier_build(place.height);
         }
@@ -146,7 +146,7 @@ impl NewAccounts {
         // the next would take a round for each.
         let is_new = left <= 0;
         let goes_by_height = spares_empty && place.height > self.upgrade.0;
-        if is_new && goes_by_height && Tariff::is_for_empty_accounts(place.height) {
+        if is_new && goes_by_height && Rules::is_for_empty_accounts(place.height) {
             self.lowest_spared = self.lowest_spared.into_iter().chain([place.height]).min();
             return self.answer(place, false, false);
         }
@@ -165,8 +165,8 @@ impl NewAccounts {
     /// Counts the fees of each link, and judges it anew on coming to the first transfer to it.
     pub fn follow_lines(&mut self, block: &Block) {
         let height = block.height();
-        for (index, transfer) in block.transfers().iter().enumerate().rev() {
-            let place = Place { height, index: index as u32, is_recipient: true };
+        for (index, transfer) in block.payments().rev() {
+            let place = Place { height, index, is_recipient: true };
             if let Some(link) = self.links.get(&transfer.to.key()).filter(|it| it.place == place) {
                 self.judge(*link);
             }
@@ -229,7 +229,7 @@ mod tests {
                 let first = Place { height, index: 0, is_recipient: true };
                 let effect = Effect { key: Key([1; 32]), first, nonce: 0, balance: 3, fees: 0 };
                 known.learn(&[effect], 99, Some(Account { balance: 3, nonce: 0 }));
-                let is_spared = height >= lowest_spared && Tariff::is_for_empty_accounts(height);
+                let is_spared = height >= lowest_spared && Rules::is_for_empty_accounts(height);
                 assert_eq!(known.in_block(height).get(0), !is_spared);
             }
             assert_eq!(known.move_upgrade(), lowest_spared < u64::MAX);

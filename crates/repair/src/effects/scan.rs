@@ -18,6 +18,7 @@ use rangemap::RangeSet;
 use super::fees::NewAccounts;
 use super::sum::{Effect, net, sort};
 use crate::params::WIDTH;
+use crate::report::Missing;
 use crate::shared::Shared;
 
 pub(crate) struct Scan<'a> {
@@ -38,9 +39,6 @@ struct Layer {
     effects: Vec<Effect>,
 }
 
-/// This node's disk did not give the block at this height.
-pub(crate) struct Unread(pub u64);
-
 impl<'a> Scan<'a> {
     pub fn new(
         shared: &'a Shared,
@@ -59,7 +57,7 @@ impl<'a> Scan<'a> {
         dates: &[u64],
         last: u64,
         most: usize,
-    ) -> Result<Option<Vec<Effect>>, Unread> {
+    ) -> Result<Option<Vec<Effect>>, Missing> {
         let (key, first) = (position.first_key(), dates.iter().min().unwrap_or(&last) + 1);
         let (heights, spread) = (first..last + 1, self.shared.config.piece_spread());
         if heights.is_empty() {
@@ -106,7 +104,7 @@ impl<'a> Scan<'a> {
     }
 
     /// Fills and adds a `layer`. If the range must shrink, it keeps `key`.
-    async fn read(&mut self, mut layer: Layer, key: Key) -> Result<(), Unread> {
+    async fn read(&mut self, mut layer: Layer, key: Key) -> Result<(), Missing> {
         for first in layer.heights.clone().step_by(WIDTH) {
             let batch = (first..layer.heights.end).take(WIDTH);
             for effects in join_all(batch.map(|height| self.of_block(height))).await {
@@ -125,10 +123,12 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
-    async fn of_block(&self, height: u64) -> Result<Vec<Effect>, Unread> {
-        let block = self.shared.blocks.block(height).await.ok_or(Unread(height))?;
+    async fn of_block(&self, height: u64) -> Result<Vec<Effect>, Missing> {
+        let blocks = &self.shared.blocks;
+        let block = blocks.block(height).await.ok_or(Missing::Blocks(height..=height))?;
         let (fees, made) = (self.shared.config.fees, self.new_accounts.lock().in_block(height));
-        if fees.in_block(self.shared.blocks.protocol(height), height).spares_empty {
+        // The protocols differ only in who pays the account fee.
+        if fees.account > 0 && blocks.rules(height).ok_or(Missing::Handovers)?.spares_empty() {
             let until = &mut self.new_accounts.lock().spares_empty_until;
             *until = height.max(*until);
         }
@@ -138,10 +138,8 @@ impl<'a> Scan<'a> {
             range.covers(key) && before().is_some_and(|position| position.covers(key))
         };
         let scan = move || {
-            let effects = (0..).zip(block.transfers()).flat_map(|(index, transfer)| {
-                // Only a wrong guess at the fee can overflow.
-                let cost = fees.cost(transfer.amount, made.get(index)).unwrap_or(0);
-                Effect::of(transfer, (cost, made.get(index)), height, index)
+            let effects = block.payments().flat_map(|(index, transfer)| {
+                Effect::of(transfer, fees, made.get(index), height, index)
             });
             effects.filter(is_wanted).collect()
         };

@@ -1,6 +1,6 @@
 //! Adding the effects of transfers to old accounts. No I/O.
 
-use kestrel_ledger::{Account, Transfer};
+use kestrel_ledger::{Account, Fees, Transfer};
 use kestrel_trie::{Key, Leaf};
 
 use crate::cover::Patch;
@@ -32,30 +32,22 @@ impl AsRef<Key> for Effect {
 }
 
 impl Effect {
-    /// On the sender, who pays `cost` with or without the account fee, and on the recipient.
+    /// On the sender, who pays the account fee or not, and on the recipient.
     pub fn of(
         transfer: &Transfer,
-        (cost, has_fee): (u64, bool),
+        fees: Fees,
+        has_fee: bool,
         height: u64,
         index: u32,
     ) -> [Self; 2] {
-        let first = |is_recipient| Place { height, index, is_recipient };
-        [
-            Self {
-                key: transfer.from.key(),
-                first: first(false),
-                nonce: 1,
-                balance: -i128::from(cost),
-                fees: has_fee.into(),
-            },
-            Self {
-                key: transfer.to.key(),
-                first: first(true),
-                nonce: 0,
-                balance: transfer.amount.into(),
-                fees: 0,
-            },
-        ]
+        let [sender, recipient] = transfer.effects(fees, has_fee);
+        [(sender, false), (recipient, true)].map(|(effect, is_recipient)| Self {
+            key: effect.key,
+            first: Place { height, index, is_recipient },
+            nonce: effect.nonce,
+            balance: effect.balance,
+            fees: (has_fee && !is_recipient).into(),
+        })
     }
 }
 

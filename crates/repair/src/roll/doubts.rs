@@ -49,8 +49,8 @@ async fn list(roll: &Roll<'_>) -> Result<Vec<Doubt>, Error> {
             continue;
         };
         let paid = roll.new_accounts.lock().in_block(height);
-        for (index, transfer) in (0..).zip(block.transfers()).filter(|it| doubted.get(it.0)) {
-            let (sender, recipient, head) = (transfer.from.key(), transfer.to.key(), head.clone());
+        for (index, transfer) in block.payments().filter(|it| doubted.get(it.0)) {
+            let ([sender, recipient], head) = (transfer.keys(), head.clone());
             let path = shared.worker.run(move || head.prove(&[sender])).await?;
             if recipients.contains(&sender) || !matches!(path.get(&sender), Lookup::Present(_)) {
                 let place = Place { height, index, is_recipient: true };

@@ -14,7 +14,7 @@ use super::chunk::{Chunk, Rebuilt};
 use super::holes::Holes;
 use super::top::Top;
 use crate::cover::Cover;
-use crate::effects::scan::{Scan, Unread};
+use crate::effects::scan::Scan;
 use crate::effects::sum::Effect;
 use crate::params::{LEAF_BYTES, MOST_LOST_CELLS, MOST_REPORTED, RECENT_BLOCKS, WIDTH};
 use crate::report::Missing;
@@ -124,7 +124,7 @@ impl<'a, 'b> Sweep<'a, 'b> {
                 }
             }
             // The lost blocks may not have touched these holes.
-            Err(Unfit::Lacks(blocks @ Missing::Blocks(_)))
+            Err(Unfit::Lacks(blocks @ (Missing::Blocks(_) | Missing::Handovers)))
                 if self.around(position).is_none() && self.roll.sink.is_none() =>
             {
                 let chunk = Chunk { cover, effects: Vec::new(), holes, new_accounts: None };
@@ -209,18 +209,19 @@ impl<'a, 'b> Sweep<'a, 'b> {
         let first = dates[0];
         dates.extend(roll.oldest);
         let read = async {
-            fetch(roll.shared, first + 1..=last, &mut self.lost_block).await?;
+            fetch(roll.shared, first + 1..=last, &mut self.lost_block)
+                .await
+                .map_err(Missing::Blocks)?;
             roll.announced
                 .call_once(|| info!(from = first, to = last, "rolling dated pieces forward"));
             // An effect may become a leaf with its hashes, which takes about four times as much.
             let most = self.scan.budget() / WIDTH / 4;
-            let effects = self.scan.effects(cover.position, &dates, last, most).await;
-            effects.map_err(|Unread(height)| height..=height)
+            self.scan.effects(cover.position, &dates, last, most).await
         };
         let overtaken = roll.overtaken(cover.position, wanted, first.midpoint(last) + 1..=last);
         let effects = tokio::select! {
             biased;
-            effects = read => effects.map_err(|heights| Unfit::Lacks(Missing::Blocks(heights)))?,
+            effects = read => effects.map_err(Unfit::Lacks)?,
             // The next roll would settle for a recent piece again.
             () = overtaken, if first < self.recent => return Err(Unfit::Overtaken),
         };

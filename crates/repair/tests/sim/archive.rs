@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use kestrel_ledger::Block;
+use kestrel_ledger::{Block, Rules};
 use kestrel_repair::Blocks;
 use kestrel_trie::Hash;
 use tokio::time::sleep;
@@ -35,8 +35,8 @@ impl Blocks for NodeBlocks {
         self.own(|archive| archive.synced_height())
     }
 
-    fn protocol(&self, height: u64) -> u32 {
-        self.world.setup.protocol(height)
+    fn rules(&self, height: u64) -> Option<Rules> {
+        self.own(|archive| !archive.lacks_handovers).then(|| self.world.setup.rules(height))
     }
 
     async fn root(&self, height: u64) -> Option<Hash> {

@@ -248,6 +248,28 @@ fn a_roll_charges_for_empty_accounts_only_from_the_switch_to_protocol_2_on() {
 }
 
 #[test]
+fn a_roll_waits_for_the_handovers_of_old_blocks_if_their_fees_depend_on_those() {
+    for account in [50, 0] {
+        simulate(async {
+            let fees = Fees { transfer: 3, account };
+            let mut run =
+                Run::new(Setup { nodes: 1, least_balance: 0, switch_at: 10, fees, ..FOUR }, 1);
+            run.pay(20, 100, 0..1).await;
+            run.inflict(0, WIPE_STATE).await;
+            run.world.machine(0).backup = run.backup(0, Position::ROOT);
+            run.world.machine(0).archive.lacks_handovers = true;
+            run.start(0);
+            run.wait(60 * SECOND).await;
+            let is_complete = run.world.process(0).unwrap().store.is_complete();
+            let awaited = Vec::from_iter((account > 0).then_some(Missing::Handovers));
+            assert_eq!((is_complete, run.report(0).missing), (account == 0, awaited));
+            run.world.machine(0).archive.lacks_handovers = false;
+            assert!(run.settle().await);
+        });
+    }
+}
+
+#[test]
 fn lost_blocks_are_named_and_nothing_is_deleted_until_they_are_back() {
     simulate(async {
         let mut run = Run::new(FOUR, 4);

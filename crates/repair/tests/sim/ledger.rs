@@ -162,8 +162,8 @@ impl Ledger {
         let most = balance.checked_sub(fee).filter(|most| *most > 0)?.min(1 << 20);
         let amount = if self.rng.random_bool(0.2) { most } else { self.rng.random_range(1..=most) };
         let transfer = Transfer { from, to, amount, nonce, signature: Signature([0; 64]) };
-        let tariff = self.fees.in_block(1, self.tip() + 1);
-        if before.is_some_and(|before| tariff.hides_cost(&transfer, before)) {
+        let rules = self.fees.in_block(1, self.tip() + 1);
+        if before.is_some_and(|before| rules.hides_cost(&transfer, before)) {
             return None;
         }
         table.insert(from.key(), Account { balance: balance - amount - fee, nonce: nonce + 1 });

@@ -108,6 +108,7 @@ impl World {
         match missing {
             Missing::Keys(below) => !self.have_keys(*below, |_| true),
             Missing::Blocks(heights) => heights.clone().any(|it| !self.have_block(it)),
+            Missing::Handovers => self.honest().all(|it| self.machine(it).archive.lacks_handovers),
         }
     }
 

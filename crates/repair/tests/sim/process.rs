@@ -206,8 +206,7 @@ impl Node {
                 break;
             };
             let setup = &self.world.setup;
-            let fees = setup.fees.in_block(setup.protocol(block.height()), block.height());
-            let update = execute(witness, block.transfers(), fees).unwrap();
+            let update = execute(witness, block.records(), setup.rules(block.height())).unwrap();
             let next = self.syncer.stage(&head, update)?;
             assert_eq!(next.root(), block.header().state_root, "a node computed a wrong root");
             self.store.finalize(&next)?;

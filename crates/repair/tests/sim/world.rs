@@ -42,8 +42,8 @@ pub struct Setup {
 }
 
 impl Setup {
-    pub fn protocol(&self, height: u64) -> u32 {
-        if height < self.switch_at { 1 } else { 2 }
+    pub fn rules(&self, height: u64) -> kestrel_ledger::Rules {
+        self.fees.in_block(if height < self.switch_at { 1 } else { 2 }, height)
     }
 }
 
@@ -73,6 +73,8 @@ pub struct Counts {
 
 #[derive(Clone, Default)]
 pub struct Archive {
+    /// It has a checkpoint from after two switches, and nothing older.
+    pub lacks_handovers: bool,
     pub headers: BTreeSet<u64>,
     pub blocks: BTreeSet<u64>,
     /// Among the blocks, and not yet noticed.

@@ -7,7 +7,9 @@
 use std::{convert::Infallible, sync::Arc, time::Instant};
 
 use commonware_consensus::types::Round;
-use kestrel_ledger::{Block, Draft, Genesis, Header, Transfer, ValidatorSet, engine::Context};
+use kestrel_ledger::{
+    Block, Draft, Genesis, Header, Transfer, Unit, ValidatorSet, engine::Context,
+};
 use kestrel_trie::Hash;
 use tokio::{sync::mpsc::UnboundedReceiver, task::JoinSet};
 
@@ -60,10 +62,11 @@ impl Reviews {
     /// waiting for it.
     async fn read(self: &Arc<Self>, stream: &Stream) -> Infallible {
         let round = stream.round;
-        let protocol = stream.roster.set.protocol_in(stream.round.epoch().get(), &self.genesis);
+        // Slices do not tell their height.
+        let rules = stream.roster.rules(&self.genesis, 0);
         let (mut reads, mut number) = (JoinSet::new(), 0);
         while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
-            for batch in transfers.chunks(BATCH) {
+            for batch in Unit::batches(transfers, BATCH) {
                 if reads.len() == READ_AT_ONCE {
                     reads.join_next().await;
                 }
@@ -72,7 +75,7 @@ impl Reviews {
                     let (reviews, batch) = (reviews.clone(), batch.clone());
                     tokio::spawn(async move {
                         tokio::select! {
-                            is_done = reviews.host.read_ahead(batch, protocol) => is_done,
+                            is_done = reviews.host.read_ahead(batch, rules) => is_done,
                             () = reviews.fails(round) => true,
                         }
                     })
@@ -112,7 +115,10 @@ impl Reviews {
 
     async fn execute_ahead(&self, stream: &Stream, draft: Block, parent: Arc<Block>) {
         let (began, ancestors) = (Instant::now(), self.blocks.starting_with(parent));
-        if self.host.execute_ahead(draft.into(), stream.roster.set.clone(), ancestors).await {
+        let rules = stream.roster.rules(&self.genesis, draft.height());
+        if rules.check(&draft).is_ok()
+            && self.host.execute_ahead(draft.into(), rules, ancestors).await
+        {
             self.schedule.lock().executed_in(began.elapsed());
         }
     }
