@@ -38,7 +38,7 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     with_a_descriptor(|| File::open(folder))?.sync_all()
 }
 
-/// [`crate::folders::replace`] in a real folder.
-pub(crate) fn replace(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+/// Gives the file `name` in `folder` these contents, all or nothing. Durable on return.
+pub fn replace(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
     crate::folders::replace(&Folder::unlocked(folder)?, name, contents)
 }

@@ -65,6 +65,10 @@ impl Cover {
         }
     }
 
+    pub fn has_no_copy(&self) -> bool {
+        matches!(self.top, Part::Unknown(_))
+    }
+
     /// If it has no copy at all: a height, and the hash that its position had then.
     pub fn old_hash(&self) -> Option<(u64, Hash)> {
         if let Part::Unknown(seen) = self.top { seen } else { None }

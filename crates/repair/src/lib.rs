@@ -15,7 +15,8 @@
 //! 1. `params`, `config`, `report`, `blocks` and `wire` say what goes in and out.
 //! 2. `cover` picks the newest copy of each key, `shelves` does so on one machine and `sources` on all, with those that `far` finds.
 //! 3. `effects` turns blocks into changes of accounts, and `roll` adds those to a cover.
-//! 4. `keep`, `standstill` and `catch_up` decide when, and `repair` runs them. `offline` rolls without a node.
+//! 4. `keep`, `standstill` and `catch_up` decide when, and `repair` runs them. `offline` rolls without a node,
+//!    and `salvage` also without what is lost.
 
 mod blocks;
 mod catch_up;
@@ -29,6 +30,7 @@ mod params;
 mod repair;
 mod report;
 mod roll;
+mod salvage;
 mod serve;
 mod shared;
 mod shelves;
@@ -42,6 +44,7 @@ pub use config::{Backups, Config};
 pub use keep::needs_blocks_above;
 pub use offline::roll_alone;
 pub use repair::Repair;
-pub use report::{Missing, Report};
+pub use report::{Losses, Missing, Report, SparedFee};
+pub use salvage::salvage;
 pub use serve::Server;
 pub use wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES};

@@ -30,20 +30,13 @@ pub async fn roll_alone(
     if !takes_one_sweep {
         store.jump(tip, root)?;
     }
-    let syncer = Syncer::spawn(store.clone(), NoPeers, Default::default())?;
-    let mut shared = Shared::new(store, syncer, blocks, NoPeers, config);
-    // Each chunk decodes its piece's whole seal, and here none has to fit a reply.
-    shared.chunk_leaves *= 4;
-    let mut tell = async || loop {
-        tokio::time::sleep(TICK).await;
-        progress(f64::from(*shared.sweep_at.lock()) / 256.0);
-    };
+    let shared = alone(store, blocks, config)?;
     loop {
         let outcome = tokio::select! {
             biased;
             outcome = load(&shared, tip, root), if takes_one_sweep => outcome,
             outcome = roll(&shared, tip), if !takes_one_sweep => outcome,
-            never = tell() => never,
+            never = tell_progress(&shared, &mut progress) => never,
         };
         match outcome {
             Ok(_) if *shared.next_guess.lock() > 0 => {}
@@ -51,6 +44,22 @@ pub async fn roll_alone(
             Err(Stop::Store(error)) => return Err(error),
             Err(Stop::Overtaken) => {}
         }
+    }
+}
+
+pub(crate) fn alone(store: Store, blocks: impl Blocks, config: Config) -> Result<Shared, Error> {
+    let syncer = Syncer::spawn(store.clone(), NoPeers, Default::default())?;
+    let mut shared = Shared::new(store, syncer, blocks, NoPeers, config);
+    // Each chunk decodes its piece's whole seal, and here none has to fit a reply.
+    shared.chunk_leaves *= 4;
+    Ok(shared)
+}
+
+/// It never returns.
+pub(crate) async fn tell_progress<T>(shared: &Shared, progress: &mut impl FnMut(f64)) -> T {
+    loop {
+        tokio::time::sleep(TICK).await;
+        progress(f64::from(*shared.sweep_at.lock()) / 256.0);
     }
 }
 

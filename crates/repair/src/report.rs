@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
+use kestrel_ledger::Address;
 use kestrel_trie::Position;
 
 /// Whether this node is a safe copy, and what keeps it from becoming one.
@@ -27,6 +28,28 @@ pub enum Missing {
     Blocks(RangeInclusive<u64>),
     /// The handovers from before the checkpoint, which say under what protocol an old block charged its fees.
     Handovers,
+}
+
+/// How a salvaged state may differ from the true one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// In order. No account below these positions is in it.
+    pub keys: Vec<Position>,
+    /// The highest block that a piece needed and that is missing. No older piece was used.
+    pub block: Option<u64>,
+    /// The transfers that may have paid an account fee, which their senders now keep.
+    pub fees: Vec<SparedFee>,
+}
+
+/// A transfer of which nothing shows whether it made its recipient's account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SparedFee {
+    /// Its block.
+    pub height: u64,
+    /// Its place there.
+    pub index: u32,
+    /// Who may have paid.
+    pub sender: Address,
 }
 
 impl fmt::Display for Missing {

@@ -11,6 +11,7 @@ mod doubts;
 mod holes;
 mod lines;
 mod payees;
+mod salvager;
 mod sweep;
 mod top;
 
@@ -21,6 +22,7 @@ use tokio::sync::mpsc::Sender;
 use self::attempt::Roll;
 pub(crate) use self::attempt::Stop;
 use self::holes::Holes;
+pub(crate) use self::salvager::Salvager;
 use self::sweep::{Sweep, Swept};
 use crate::params::FEW_HOLES;
 use crate::report::Missing;

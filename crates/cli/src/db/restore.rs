@@ -5,27 +5,22 @@
 
 use std::{
     fs,
-    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use async_trait::async_trait;
 use kestrel_chain::{Anchors, BlockFolder, CopyError, Taken, save_own_checkpoint};
-use kestrel_ledger::{Block, Checkpoint, Rules, Trust, unix_ms};
+use kestrel_ledger::{Checkpoint, unix_ms};
 use kestrel_node::home::{
     BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, Restoring, TRUST_DIR, checkpoints,
 };
-use kestrel_repair::roll_alone;
 use kestrel_store::{Backup, Piece};
-use kestrel_trie::Hash;
-use kestrel_work::blocking;
 
-use super::folder::{Folder, Progress, is_reached};
-
-const UPKEEP_EVERY: Duration = Duration::from_millis(250);
+use super::{
+    folder::{Folder, Progress, is_reached},
+    roll::{Blocks, roll},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -130,8 +125,8 @@ impl Args {
         if let Some(range) = left_out.last().filter(|_| !self.force) {
             bail!("block {} is damaged: use another copy, or --force to leave it out", range.end());
         }
-        let chain = Restored { blocks: blocks.clone(), trust: trust.clone(), top };
-        tokio::runtime::Runtime::new()?.block_on(roll(home, chain, pieces, &mut progress))?;
+        let (headers, bodies) = (blocks.clone(), blocks.clone());
+        roll(&super::open(home)?, Blocks { headers, bodies, trust: trust.clone(), top }, pieces)?;
 
         if self.abandon_above.is_none() {
             restoring.end()?;
@@ -143,80 +138,4 @@ impl Args {
         }
         Ok(super::describe_blocks(&blocks, top))
     }
-}
-
-/// Makes the state after the last block. It is sealed and synced on return.
-async fn roll(
-    home: &Home,
-    chain: Restored,
-    pieces: Vec<Piece>,
-    progress: &mut Progress,
-) -> Result<()> {
-    let (store, top) = (super::open(home)?, chain.top);
-    store.set_synced_blocks(top);
-    let root = super::root_at(&chain.blocks, &home.genesis, top);
-    let root = root.context("the last block does not read back: check the disk")?;
-    let config = kestrel_repair::Config {
-        fees: home.genesis.fees(),
-        backups: Arc::new(move || pieces.clone()),
-        ..Default::default()
-    };
-    let upkeep = async {
-        loop {
-            let store = store.clone();
-            if !blocking(move || store.maintain()).await? {
-                tokio::time::sleep(UPKEEP_EVERY).await;
-            }
-        }
-    };
-    let tell = |share: f64| {
-        progress.tell(format_args!("rebuilding the state, {:.0}% done", 100.0 * share));
-    };
-    let missing = tokio::select! {
-        missing = roll_alone(store.clone(), root, chain, config, tell) => missing?,
-        failed = upkeep => return failed,
-    };
-    if let Some(missing) = missing.first() {
-        bail!("it has no sound copy of {missing}: use another backup");
-    }
-    while store.maintain()? {}
-    store.flush()?;
-    let is_whole = store.is_complete() && store.sealed().whole_from.is_some();
-    ensure!(is_whole, "the state does not read back as it was written: check the disk");
-    Ok(())
-}
-
-/// The verified blocks in the home.
-struct Restored {
-    blocks: Arc<BlockFolder>,
-    trust: Trust,
-    top: u64,
-}
-
-#[async_trait]
-impl kestrel_repair::Blocks for Restored {
-    fn synced_height(&self) -> u64 {
-        self.top
-    }
-
-    fn rules(&self, height: u64) -> Option<Rules> {
-        self.trust.rules(height)
-    }
-
-    async fn root(&self, height: u64) -> Option<Hash> {
-        super::root_at(&self.blocks, self.trust.genesis(), height)
-    }
-
-    async fn block(&self, height: u64) -> Option<Arc<Block>> {
-        let blocks = self.blocks.clone();
-        blocking(move || blocks.block(height)).await
-    }
-
-    async fn highest_lacking(&self, heights: RangeInclusive<u64>) -> Option<u64> {
-        self.blocks.gaps(heights).last().map(|gap| *gap.end())
-    }
-
-    async fn fetch(&self, _: RangeInclusive<u64>) {}
-
-    fn keep_above(&self, _: Option<u64>) {}
 }

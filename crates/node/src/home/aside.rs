@@ -19,7 +19,7 @@ use super::{
 };
 
 /// Followed by the command that has yet to end, and its argument.
-const UNFINISHED: &str = "unfinished.";
+pub(super) const UNFINISHED: &str = "unfinished.";
 
 impl Home {
     /// Leaves the node with an empty disk. False if it had one already.
@@ -103,7 +103,7 @@ impl Home {
     }
 }
 
-fn move_all(entries: &[PathBuf], to: &Path) -> io::Result<()> {
+pub(super) fn move_all(entries: &[PathBuf], to: &Path) -> io::Result<()> {
     for entry in entries {
         fs::rename(entry, to.join(entry.file_name().expect("it was listed")))?;
     }

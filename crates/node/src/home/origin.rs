@@ -104,6 +104,13 @@ impl Home {
         }
     }
 
+    /// Keeps an ended chain's data elsewhere in the home from making new data look older than that.
+    pub(super) fn outdate_other_stamps(&self) {
+        if self.newest_stamp().is_ok_and(|it| it > 0) {
+            self.stamp_anew();
+        }
+    }
+
     pub(crate) fn vote_count(&self) -> VoteCount {
         let between = [format!("{STAMP}voted-"), format!(".{}", self.genesis.chain_id())];
         VoteCount::new(self.consensus_dir(), self.path.join(TRUST_DIR), between)

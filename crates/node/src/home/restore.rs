@@ -25,9 +25,12 @@ pub const BACKED_UP_PIECES: &str = "pieces";
 const RESTORING_FILE: &str = "restoring";
 
 impl Home {
-    /// Fails if the data is that of a restore or a move which has not ended.
+    /// Fails if the data is that of a restore or a move which has not ended, or the home has left its chain.
     pub fn ensure_no_restore(&self) -> Result<(), HomeError> {
         self.ensure_no_move()?;
+        if self.has_ended(self.genesis.chain_id())? {
+            return Err(HomeError::Ended { chain: *self.genesis.chain_id() });
+        }
         let is_marked = has_mark(&self.data).map_err(HomeError::io(&self.data))?;
         match is_marked || self.restored_folders().iter().any(|it| matches!(has_mark(it), Ok(true)))
         {

@@ -11,14 +11,16 @@
 //! charged no fee for them, so there the block's height tells the two apart. That is not so for the blocks of
 //! earlier builds, in which an answer from a later copy stays in doubt. Nothing says where those end. But a
 //! block is one of them if an older copy shows that it broke the rule, and from there on each height is tried.
+//!
+//! A salvage has no hash to try answers against. It takes a fee as paid only if that is certain.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use kestrel_ledger::{Account, Block, Rules};
-use kestrel_trie::Key;
+use kestrel_trie::{Key, Position};
 
-use super::sum::{Effect, Place};
+use super::sum::{Effect, Place, sort};
 use crate::params::UPGRADE_GUESSES;
 
 /// The transfers that are taken to have made accounts. At first there are none.
@@ -44,6 +46,8 @@ pub(crate) struct NewAccounts {
     pub open: Vec<Doubt>,
     /// Set whenever an answer changes.
     pub has_changed: bool,
+    /// In a salvage, the open doubts that the balances of this sweep rest on.
+    pub spared: Option<Vec<Place>>,
     links: BTreeMap<Key, Link>,
     /// So many of those are kept.
     pub most_links: usize,
@@ -60,6 +64,8 @@ struct Link {
     /// What it held before that transfer, if it has paid no account fee.
     least_left: i128,
     fees: u64,
+    /// One of the fees that it may have paid is in doubt.
+    has_doubt: bool,
 }
 
 /// A transfer that is taken to have paid the fee or not, perhaps wrongly.
@@ -84,6 +90,10 @@ pub(crate) struct Bitmap(Vec<u8>);
 impl Bitmap {
     pub fn get(&self, index: u32) -> bool {
         self.0.get(index as usize / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+    }
+
+    pub fn has_any(&self) -> bool {
+        self.0.iter().any(|byte| *byte != 0)
     }
 
     /// Returns whether that changed it.
@@ -132,19 +142,25 @@ impl NewAccounts {
         }
         let fees = undone.iter().map(|effect| effect.fees).sum();
         let least_left = left - i128::from(self.fee) * i128::from(fees);
-        let link = Link { place, height, sent, least_left, fees };
+        let doubts = Position::of(&effects[0].key, Position::MAX_DEPTH).select(&self.open);
+        let has_doubt = doubts.iter().any(|doubt| doubt.place.height <= height);
+        let link = Link { place, height, sent, least_left, fees, has_doubt };
         if sent > 0 && least_left <= 0 && self.links.len() < self.most_links {
             self.links.insert(effects[0].key, link);
         }
         self.judge(link);
     }
 
-    fn judge(&mut self, Link { place, sent, least_left, fees, .. }: Link) {
+    fn judge(&mut self, Link { place, sent, least_left, fees, has_doubt, .. }: Link) {
         let (fee, spares_empty) = (i128::from(self.fee), place.height <= self.spares_empty_until);
         let left = least_left + fee * i128::from(fees);
         // Fees that it is not yet known to have paid may be lacking, or a line of accounts that each made
         // the next would take a round for each.
         let is_new = left <= 0;
+        if self.spared.is_some() {
+            let is_doubted = is_new && (spares_empty || has_doubt);
+            return self.answer(place, is_new && !is_doubted, is_doubted);
+        }
         let goes_by_height = spares_empty && place.height > self.upgrade.0;
         if is_new && goes_by_height && Rules::is_for_empty_accounts(place.height) {
             self.lowest_spared = self.lowest_spared.into_iter().chain([place.height]).min();
@@ -152,6 +168,21 @@ impl NewAccounts {
         }
         let may_be_overcharged = left % fee == 0 && left / fee <= sent.into();
         self.answer(place, is_new, spares_empty && (is_new || may_be_overcharged));
+    }
+
+    /// Nothing shows whether the keys of these `effects` had accounts, since no copy of them is left.
+    pub fn doubt_recipients(&mut self, mut effects: Vec<Effect>) {
+        sort(&mut effects);
+        let firsts = effects.chunk_by(|a, b| a.key == b.key).map(|effects| effects[0].first);
+        firsts.filter(|it| it.is_recipient).for_each(|place| self.answer(place, false, true));
+    }
+
+    /// Notes the doubts that matter to a copy of the keys below `position` from that `height`.
+    pub fn note_spared(&mut self, position: Position, height: u64) {
+        let places = position.select(&self.open).iter().map(|doubt| doubt.place);
+        if let Some(spared) = &mut self.spared {
+            spared.extend(places.filter(|place| place.height > height));
+        }
     }
 
     /// Returns the heights of the blocks that [`Self::follow_lines`] is then to be given, newest first.

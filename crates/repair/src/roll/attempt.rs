@@ -39,6 +39,8 @@ pub(super) struct Roll<'a> {
     pub announced: Once,
     /// Takes the rolled leaves in place of the store.
     pub sink: Option<Sender<Vec<Leaf>>>,
+    /// In a salvage, the keys that this sweep has left out.
+    pub lost: Option<Vec<Position>>,
     /// The accounts that earlier rolls have stored.
     pub rolled_before: u64,
     began: Instant,
@@ -59,6 +61,7 @@ impl<'a> Roll<'a> {
             sources,
             announced: Once::new(),
             sink: None,
+            lost: None,
             rolled_before: shared.report.lock().rolled_accounts,
             began,
             held,

@@ -35,7 +35,13 @@ impl Chunk {
     /// For one that lies in a hole.
     pub fn leaves(mut self) -> Vec<Leaf> {
         sort(&mut self.effects);
-        rolled(&self.cover.patches(self.cover.position).expect("it is covered"), &self.effects)
+        let patches = self.cover.patches(self.cover.position).expect("it is covered");
+        for (patch, known) in patches.iter().zip(self.new_accounts.iter().cycle()) {
+            let mut known = known.lock();
+            self.find_new_accounts(patch, &mut known);
+            known.note_spared(patch.position, patch.height);
+        }
+        rolled(&patches, &self.effects)
     }
 
     pub fn rebuild(mut self, store: &Store) -> Result<Vec<(NodeId, Rebuilt)>, Error> {

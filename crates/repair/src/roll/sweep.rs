@@ -137,6 +137,9 @@ impl<'a, 'b> Sweep<'a, 'b> {
                 self.lacks(keys);
                 Box::pin(self.go_around_gaps(cover)).await?;
             }
+            Err(Unfit::Lacks(Missing::Keys(_))) if self.roll.lost.is_some() => {
+                Box::pin(self.leave_out_gaps(cover)).await?;
+            }
             Err(Unfit::Lacks(missing)) => {
                 self.lacks(missing);
                 self.tops.extend(self.around(position).map(|hole| (hole, None)));
@@ -180,6 +183,32 @@ impl<'a, 'b> Sweep<'a, 'b> {
             self.note(hole, Rebuilt::Part(Top::stub(NodeId { position, hash })));
         } else {
             self.tops.insert(hole, None);
+        }
+        Ok(())
+    }
+
+    /// For a salvage: takes what a `cover` has, and notes the rest as lost.
+    async fn leave_out_gaps(&mut self, cover: Cover) -> Result<(), Stop> {
+        let cover = match cover.halves(usize::MAX) {
+            // One reading has a limit, and a disk's error may pass.
+            Err(gap) => self.gather(gap.position).await,
+            Ok([left, right]) => {
+                self.take(left).await?;
+                return self.take(right).await;
+            }
+        };
+        if !cover.has_no_copy() {
+            return self.take(cover).await;
+        }
+        self.roll.lost.iter_mut().for_each(|lost| lost.push(cover.position));
+        let mut pending = vec![cover.position];
+        while let Some((position, oldest)) = pending.pop().zip(self.roll.oldest) {
+            let most = self.scan.budget() / WIDTH;
+            match self.scan.effects(position, &[oldest], self.holes.height, most).await {
+                Ok(Some(effects)) => self.roll.new_accounts.lock().doubt_recipients(effects),
+                Ok(None) => pending.extend([position.children().1, position.children().0]),
+                Err(missing) => self.lacks(missing),
+            }
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::world::{Archive, SECOND, World};
 
+#[derive(Clone)]
 pub struct NodeBlocks {
     pub world: Arc<World>,
     pub node: usize,

@@ -1,11 +1,13 @@
 //! Restores from sound pieces, whose heights come in any order of the keys.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_ledger::Fees;
-use kestrel_repair::{Config, roll_alone};
+use kestrel_ledger::{Account, Fees};
+use kestrel_repair::{Config, Losses, roll_alone, salvage};
 use kestrel_store::{Disk, MemoryDisk, Store, pieces_in};
 use kestrel_sync::Threads;
+use kestrel_trie::{Leaf, Lookup};
 use rand::RngExt;
 
 use crate::archive::NodeBlocks;
@@ -16,7 +18,7 @@ use crate::world::{Setup, World};
 const TIP: u64 = 16;
 
 /// A disk for each height. Each range that has a seal at the tip keeps only that of one drawn height.
-fn scatter(world: &World) -> Vec<Arc<dyn Disk>> {
+fn scatter(world: &World) -> Vec<Arc<MemoryDisk>> {
     let range = |name: &str| Vec::from_iter(name.split('-').skip(1).take(2)).join("-");
     let seals =
         |disk: &MemoryDisk| disk.list().unwrap().into_iter().filter(|it| it.ends_with(".seal"));
@@ -44,47 +46,56 @@ fn scatter(world: &World) -> Vec<Arc<dyn Disk>> {
             }
         }
     }
-    disks.into_iter().rev().map(|disk| Arc::new(disk) as Arc<dyn Disk>).collect()
+    disks.into_iter().rev().map(Arc::new).collect()
+}
+
+fn grown(seed: u64) -> Arc<World> {
+    let switch_at = [0, u64::MAX][seed as usize % 2];
+    // With so high a fee, many accounts hold less than it until a later payment.
+    let fees = Fees { transfer: 3, account: 30_000 };
+    let store = kestrel_store::Config { file_bytes: 2 << 10, ..FOUR.store };
+    let world = Arc::new(World::new(Setup {
+        seed,
+        nodes: 1,
+        accounts: 1200 + 200 * (seed as usize % 7),
+        fees,
+        store,
+        switch_at,
+        ..FOUR
+    }));
+    for height in 1..=TIP {
+        if seed % 3 == 2 {
+            world.ledger.lock().grow(400);
+        } else {
+            world.ledger.lock().grow_cohorts();
+        }
+        world.machine(0).archive.add(height);
+    }
+    world.machine(0).archive.headers.insert(0);
+    world.machine(0).archive.sync();
+    world
+}
+
+fn config(world: &World, disks: Vec<Arc<MemoryDisk>>) -> Config {
+    Config {
+        fees: world.setup.fees,
+        // The state must be many chunks, or the first has the oldest piece already.
+        memory_bytes: 256 << 10,
+        threads: Threads::Inline,
+        backups: Arc::new(move || {
+            disks.iter().flat_map(|it| pieces_in(it.clone())).flatten().collect()
+        }),
+        ..Default::default()
+    }
 }
 
 #[test]
 fn pieces_of_any_heights_in_any_order_roll_to_the_executed_state() {
     for seed in 0..24 {
         simulate(async {
-            let switch_at = [0, u64::MAX][seed as usize % 2];
-            // With so high a fee, many accounts hold less than it until a later payment.
-            let fees = Fees { transfer: 3, account: 30_000 };
-            let store = kestrel_store::Config { file_bytes: 2 << 10, ..FOUR.store };
-            let world = Arc::new(World::new(Setup {
-                seed,
-                nodes: 1,
-                accounts: 1200 + 200 * (seed as usize % 7),
-                fees,
-                store,
-                switch_at,
-                ..FOUR
-            }));
-            for height in 1..=TIP {
-                if seed % 3 == 2 {
-                    world.ledger.lock().grow(400);
-                } else {
-                    world.ledger.lock().grow_cohorts();
-                }
-                world.machine(0).archive.add(height);
-            }
-            world.machine(0).archive.headers.insert(0);
-            world.machine(0).archive.sync();
+            let world = grown(seed);
             let (disks, root) = (scatter(&world), world.ledger.lock().root(TIP));
-            let config = Config {
-                fees: world.setup.fees,
-                // The state must be many chunks, or the first has the oldest piece already.
-                memory_bytes: 256 << 10,
-                threads: Threads::Inline,
-                backups: Arc::new(move || {
-                    disks.iter().flat_map(|it| pieces_in(it.clone())).flatten().collect()
-                }),
-                ..Default::default()
-            };
+            let config = config(&world, disks);
             let store = Store::open_on(MemoryDisk::new(), world.setup.store).unwrap();
             let blocks = NodeBlocks { world, node: 0 };
             let missing = roll_alone(store.clone(), root, blocks, config, |_| ()).await.unwrap();
@@ -92,4 +103,67 @@ fn pieces_of_any_heights_in_any_order_roll_to_the_executed_state() {
             assert_eq!(store.head().unwrap().root(), root);
         });
     }
+}
+
+/// Damages the middle of every third range, at all heights.
+fn spoil(disks: &[Arc<MemoryDisk>]) {
+    for disk in disks {
+        let mut runs = disk.list().unwrap();
+        runs.retain(|name| name.ends_with(".run"));
+        runs.sort_by_key(|name| name.split('-').nth(2).map(str::to_owned));
+        for name in runs.iter().step_by(3) {
+            let size = disk.open(name).unwrap().size().unwrap();
+            disk.set_bad_sectors(name, size / 3..size / 3 + 1);
+        }
+    }
+}
+
+#[test]
+fn a_salvage_differs_from_the_executed_state_by_exactly_what_it_names() {
+    let (mut with_lost_keys, mut with_spared_fees) = (0, 0);
+    for seed in 0..24 {
+        simulate(async {
+            let (world, is_damaged) = (grown(seed), seed % 8 < 6);
+            let disks = scatter(&world);
+            if is_damaged {
+                spoil(&disks);
+            }
+            let (store, config) = (world.setup.store, config(&world, disks));
+            let store = Store::open_on(MemoryDisk::new(), store).unwrap();
+            let blocks = NodeBlocks { world: world.clone(), node: 0 };
+            let collect = |leaves: &mut dyn Iterator<Item = Leaf>| Vec::from_iter(leaves);
+            let (leaves, losses) =
+                salvage(store, blocks, config, |_| (), collect).await.unwrap().unwrap();
+            with_lost_keys += usize::from(!losses.keys.is_empty());
+            with_spared_fees += usize::from(!losses.fees.is_empty());
+            assert!(is_damaged || losses.keys.is_empty(), "seed {seed}");
+            assert!(is_damaged || world.setup.switch_at > 0 || losses == Losses::default());
+            assert!(leaves == expected(&world, &losses), "seed {seed}: {losses:?}");
+        });
+    }
+    assert!(with_lost_keys >= 12 && with_spared_fees >= 6, "{with_lost_keys} {with_spared_fees}");
+}
+
+/// The true state without the lost keys, in which each spared fee that was paid is given back.
+fn expected(world: &World, losses: &Losses) -> Vec<Leaf> {
+    let (ledger, mut refunds) = (world.ledger.lock(), BTreeMap::<_, u64>::new());
+    for fee in &losses.fees {
+        let block = ledger.block(fee.height);
+        let (earlier, transfer) =
+            (&block.transfers()[..fee.index as usize], &block.transfers()[fee.index as usize]);
+        let is_first = earlier.iter().all(|it| it.to != transfer.to);
+        let has_paid = is_first && ledger.get(&transfer.to.key(), fee.height - 1) == Lookup::Absent;
+        assert_eq!(fee.sender, transfer.from);
+        *refunds.entry(fee.sender.key()).or_default() +=
+            world.setup.fees.account * u64::from(has_paid);
+    }
+    let mut leaves = ledger.state(TIP).leaves().to_vec();
+    leaves.retain(|leaf| !losses.keys.iter().any(|lost| lost.covers(&leaf.key)));
+    assert!(leaves.len() > world.setup.accounts / 2);
+    for leaf in &mut leaves {
+        let account = Account::from_value(&leaf.value).unwrap();
+        let balance = account.balance + refunds.get(&leaf.key).unwrap_or(&0);
+        leaf.value = Account { balance, ..account }.to_value();
+    }
+    leaves
 }
