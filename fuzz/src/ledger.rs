@@ -47,7 +47,8 @@ fn transfers(bytes: &[u8]) -> bool {
     assert_eq!(batch(&transfers), bytes);
     let witness = STATE.prove(Position::ROOT, &kestrel_ledger::keys(&transfers)).unwrap();
     let fees = Fees { transfer: 1, account: 2 };
-    let Ok(update) = execute(witness, &transfers, fees.in_block(kestrel_ledger::PROTOCOL, 1)) else { return false };
+    let rules = fees.in_block(kestrel_ledger::PROTOCOL, 1);
+    let Ok(update) = execute(witness, &transfers, rules) else { return false };
     let [before, after] = [update.before(), update.after()].map(|fragment| {
         let accounts = fragment.leaves().iter().map(|leaf| Account::from_value(&leaf.value));
         accounts.map(|account| account.unwrap().balance).sum::<u64>()
