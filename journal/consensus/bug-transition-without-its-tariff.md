@@ -1,5 +1,7 @@
 # The evidence for a vote did not name its fees
 
+> **Replaced.** [Consensus now hands its rules to the node](../chain/one-rules-value.md), and the cache goes by the validator set.
+
 **An execution under one protocol's fees could pass for one under another's.** A `Transition` and the cache of executions now both include the tariff.
 
 **Who found it.** A review of the code. The gap had [once opened a way to a wrong vote](../runs/attacking-the-faster-node.md), and that fix guarded one caller.

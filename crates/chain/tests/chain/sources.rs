@@ -511,3 +511,26 @@ async fn files_of_blocks_can_be_copied_from_another_node_and_pinned() {
     eventually(async || missing(&joiner) == Some(1)).await;
     assert_eq!(joiner.chain.block(14).await.as_ref(), Ok(&world.tips[13].block));
 }
+
+#[tokio::test]
+async fn a_pinned_node_knows_an_old_blocks_protocol_only_once_it_has_fetched_the_handovers() {
+    let mut world = World::new();
+    // The second switch is still to come, and has taken the first one's place in the set.
+    for (protocol, epoch) in [(2, 1), (3, 99)] {
+        world.change(Action::Switch(kestrel_ledger::Switch { protocol, epoch }));
+    }
+    world.grow(1);
+    let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    let node = world.start(FOLLOWER, Options { checkpoint, ..Options::default() });
+    let protocols = || [1, 11, 21].map(|height| node.chain.rules(height).map(|it| it.protocol()));
+    assert_eq!(protocols(), [None, None, Some(2)]);
+
+    let source = world.start_full(FOLLOWER + 1).await;
+    eventually(async || {
+        node.network.add_peers([source.network.address().clone()]);
+        protocols()[0].is_some()
+    })
+    .await;
+    assert_eq!(protocols(), [1, 2, 2].map(Some));
+}
