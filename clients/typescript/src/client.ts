@@ -1,27 +1,24 @@
 // The client. All that it returns is proven, so a node can delay or refuse but cannot mislead it.
 
-import { randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressToHex, checkRecipient } from "./address.js";
 import type { Account, Block } from "./answers.js";
-import { type Hex, toHex } from "./bytes.js";
-import { AbandonedError, ApiError, given, givenHeight, InputError, leavingOpen } from "./errors.js";
+import type { Hex } from "./bytes.js";
+import { ApiError, given, givenHeight, InputError, leavingOpen } from "./errors.js";
 import { type Fees, feesOf, type Genesis } from "./genesis.js";
 import { type Http, MAX_ADDRESSES, sleep } from "./http.js";
+import { Drawn, Liveness } from "./liveness.js";
 import { type Fault, Nodes, SeemsOld, TURN_MS } from "./nodes.js";
-import { type Poll, pollHeight, verifyPoll } from "./poll.js";
+import { type Poll, pollHeight } from "./poll.js";
 import { Queue } from "./queue.js";
 import { bySender, type Outcome, type Receipt, Settlement } from "./settle.js";
-import { Sieve } from "./sieve.js";
 import { type AccountKey, checkAmount, flawsOf, type Payment, type Transfer } from "./transfer.js";
 import { type Checkpoint, Trust } from "./trust.js";
 import { isOfAboutNow, type Signed, Verifier } from "./verifier.js";
-import { Watch } from "./watch.js";
+import { checkReached, parentOfFirst, type Resume, Watch } from "./watch.js";
 
 /** A node is blamed for such an answer if it lacks the blocks of so long, at the chain's usual pace. */
 const BEHIND_MS = 5000;
 const BLOCK_MS = 1000;
-/** If no other block comes for so long, a watch checks the one that it has refused again. */
-const REFUSED_MS = 10_000;
 /** After so many signatures, the program's other work gets a turn. */
 const SIGNED_AT_ONCE = 256;
 /** Nearly 25 days. A longer timer would fire at once. */
@@ -44,6 +41,12 @@ export interface ClientOptions {
   // checkpoint can be had. See journal/chain/trusting-period.md.
   /** Believe the genesis or the checkpoint although the chain's trusting period has run out. */
   acceptExpired?: boolean;
+  // It lets a client read the blocks of a chain that has halted or ended. The gain was not measured.
+  // It is off because an ended chain's last blocks may have been left out of the chain that continues
+  // it. Turn it on to look into an outage, or for old blocks whose hashes you check. See
+  // journal/clients/poll-rule.md.
+  /** Give blocks, receipts and accounts at a named height without a poll from the last minute. */
+  acceptStale?: boolean;
   /**
    * How long a call keeps trying if it is given no signal. 30 s by default. That is from its turn, if
    * it waits behind hundreds of others, and for a list it is the time for each step.
@@ -77,7 +80,7 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #timeoutMs: number;
   readonly #verifier: Verifier;
-  readonly #sieve: Sieve;
+  readonly #liveness: Liveness;
   readonly #reading = new Queue(() => this.#isCrowded());
   readonly #paying = new Queue(() => this.#isCrowded());
   /** The calls of `send` that have just been made, by their signals. */
@@ -93,7 +96,7 @@ export class Client {
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);
     this.#verifier = new Verifier(this.#trust, this.#nodes.all().length > 1 ? TURN_MS : Infinity);
-    this.#sieve = new Sieve(this.#nodes, this.#verifier);
+    this.#liveness = new Liveness(this.#trust, this.#nodes, this.#verifier, !!options.acceptStale);
     this.#timeoutMs = Math.min(Math.ceil(options.timeoutMs ?? 30_000), LONGEST_TIMER_MS);
     if (!(this.#timeoutMs >= 0)) throw new InputError(`${options.timeoutMs} is not a timeout`);
   }
@@ -182,14 +185,14 @@ export class Client {
   ): Promise<Account> {
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
     // A node that is behind would never reach the height of a poll that was taken anew each time.
-    const [nonce, polls] = [toHex(randomBytes(32)), new Map<Http, Poll>()];
+    const [drawn, polls] = [new Drawn(), new Map<Http, Poll>()];
     return this.#read(options, async (node, signal) => {
-      const poll = polls.get(node) ?? (await node.json<Poll>(`/v1/poll?nonce=${nonce}`, signal));
+      const poll = polls.get(node) ?? (await drawn.ask(node, signal));
       const floor = Math.max(minHeight, pollHeight(poll));
       polls.set(node, poll);
       const { account } = await this.#verifier.account(node, hex, floor, signal, true);
       polls.delete(node);
-      verifyPoll(this.#trust, poll, nonce, account.height);
+      this.#liveness.check(poll, drawn, account.height);
       return account;
     });
   }
@@ -209,6 +212,7 @@ export class Client {
     const all: (Account | undefined)[] = hexes.map(() => undefined);
     if (options.height !== undefined) {
       await this.#fill(all, hexes, givenHeight(options.height), options);
+      await this.#liveness.ensurePolled(this.#signal(options));
       return all as Account[];
     }
     all[0] = await this.account(hexes[0]!, options);
@@ -264,9 +268,10 @@ export class Client {
   /** The addresses in the transfers of these blocks that concern `hexes`. */
   async #changed(hexes: Hex[], first: number, last: number, options: CallOptions) {
     const changed = new Set<Hex>();
-    for await (const { height, transfers } of this.#watch(hexes, first, () =>
-      this.#signal(options),
-    )) {
+    const read = (height: number) => this.#linkedBlock(height, this.#signal(options));
+    const watch = new Watch(this.#trust, first, read);
+    for (const hex of hexes) watch.add(hex);
+    for await (const { height, transfers } of watch) {
       for (const { from, to } of transfers) changed.add(from).add(to);
       if (height === last) break;
     }
@@ -277,8 +282,11 @@ export class Client {
   async block(height: number, options: CallOptions = {}): Promise<Block> {
     const signal = this.#signal(options);
     this.#verifier.checkVerifiable(height);
-    const block = this.#nodes.ask(signal, (node) => this.#verifier.block(node, height, signal));
-    return structuredClone(await block);
+    const block = await this.#nodes.ask(signal, (node) =>
+      this.#verifier.block(node, height, signal),
+    );
+    await this.#liveness.ensurePolled(signal);
+    return structuredClone(block);
   }
 
   /**
@@ -286,36 +294,35 @@ export class Client {
    * until the signal ends it, and throws if every node has lied or has refused that block for good.
    * The blocks may be older than the checkpoint.
    *
-   * To lose none and count none twice, save each block's height in one transaction with what its
-   * transfers change, and after a restart begin one height above the saved one. To notice blocks that
-   * the operators have abandoned, save the hash too, and read that block again.
+   * To lose none and count none twice, save each block's height and hash in one transaction with what its
+   * transfers change. After a restart, begin one height above the saved one, `after` that hash.
    */
-  watch(addresses: Iterable<Address>, fromHeight: number, options: CallOptions = {}): Watch {
+  watch(
+    addresses: Iterable<Address>,
+    fromHeight: number,
+    options: CallOptions & Resume = {},
+  ): Watch {
     const { signal = new AbortController().signal } = options;
-    return this.#watch(addresses, Math.max(givenHeight(fromHeight), 1), () => signal);
-  }
-
-  #watch(addresses: Iterable<Address>, first: number, forBlock: () => AbortSignal): Watch {
+    const first = Math.max(givenHeight(fromHeight), 1);
     this.#trust.checkAge();
-    const watch = new Watch(this.#trust, first, async (height) => {
-      const [signal, refused] = [forBlock(), new Set<Hex>()];
-      for (let doubtsFrom = 0; ; doubtsFrom = performance.now() + REFUSED_MS) {
-        const block = await this.#nodes.ask(signal, async (node) => {
-          const block = await this.#verifier.linkedBlock(node, height, signal);
-          if (refused.has(block.header.digest) && performance.now() < doubtsFrom)
-            throw new AbandonedError();
-          return block;
-        });
-        const [{ header }, sieve] = [block, this.#sieve];
-        const isRefused = refused.has(header.digest)
-          ? sieve.stillRefuses(header, signal)
-          : sieve.refuses(header, signal);
-        if (!(await isRefused)) return block;
-        refused.add(header.digest);
-      }
-    });
+    const { genesis } = this.#trust;
+    const parent = parentOfFirst(genesis, first, options);
+    // It would wait for years at a height of the earlier chain.
+    let mayBeAbove = Boolean(parent && genesis.continues);
+    const read = async (height: number) => {
+      if (mayBeAbove) checkReached(await this.#liveness.poll(signal), first - 1);
+      mayBeAbove = false;
+      const block = await this.#linkedBlock(height, signal);
+      await this.#liveness.ensurePolled(signal);
+      return block;
+    };
+    const watch = new Watch(this.#trust, first, read, parent);
     for (const address of addresses) watch.add(address);
     return watch;
+  }
+
+  #linkedBlock(height: number, signal: AbortSignal) {
+    return this.#nodes.ask(signal, (node) => this.#verifier.linkedBlock(node, height, signal));
   }
 
   /**
@@ -361,6 +368,7 @@ export class Client {
     for (const { to, amount } of orders) {
       const terms = { to, amount, nonce: nonce + BigInt(payments.length) };
       payments.push({ ...key.signUnique(this.#trust.genesis.chain_id, terms), unusedAt: height });
+      if (payments.length === 1) this.#liveness.justSigned(payments[0]!);
       if (payments.length % SIGNED_AT_ONCE === 0) await sleep(0);
     }
     return payments;
@@ -432,6 +440,7 @@ export class Client {
         this.#trust,
         this.#nodes,
         this.#verifier,
+        this.#liveness,
         signal,
         own,
       ).run())

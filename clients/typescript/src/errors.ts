@@ -6,7 +6,7 @@ export class InputError extends RangeError {
 
   constructor(
     message: string,
-    /** `insufficient_funds`, `bad_signature`, `before_checkpoint`, `expired`, or else `invalid`. */
+    /** `insufficient_funds`, `bad_signature`, `before_checkpoint`, `expired`, `bad_resume`, or else `invalid`. */
     readonly code = "invalid",
   ) {
     super(message);
@@ -27,7 +27,7 @@ export class UnknownSetError extends VerificationError {
   override name = "UnknownSetError";
 }
 
-/** A node's refusal, with a code of docs/api.md, or `unreachable`, `other_chain` or `timeout`. */
+/** A node's refusal, with a code of docs/api.md, or `unreachable`, `other_chain`, `unpolled` or `timeout`. */
 export class ApiError extends Error {
   override name = "ApiError";
 
@@ -46,13 +46,6 @@ export class ApiError extends Error {
 export class UnfinishedError extends ApiError {
   constructor() {
     super("not_yet_available", "the node has not given all handovers or headers yet", true);
-  }
-}
-
-/** A node has given a block that the operators have abandoned. Another behind its URL may do better. */
-export class AbandonedError extends ApiError {
-  constructor() {
-    super("not_yet_available", "the node has a history that was abandoned", true);
   }
 }
 

@@ -16,6 +16,15 @@ export interface Genesis {
   fees?: { transfer: string; account: string };
   /** How long a genesis or a checkpoint may be believed, and when the chain was founded. */
   trusting?: { period_s: number; since_ms: number };
+  /** The chains whose state this one took over after a disaster, oldest first. */
+  continues?: { ancestors: Ancestor[]; salt: Hex };
+}
+
+/** A chain that has ended, and the last of its blocks that counts. */
+export interface Ancestor {
+  chain_id: Hex;
+  height: number;
+  digest: Hex;
 }
 
 /** What a transfer costs its sender on top of the amount. Both are burned. */
@@ -30,9 +39,13 @@ export function feesOf({ fees }: Genesis): Fees {
   return { transfer: BigInt(fees?.transfer ?? 0), account: BigInt(fees?.account ?? 0) };
 }
 
+export function encodeAncestor({ chain_id, height, digest }: Ancestor): Uint8Array {
+  return join(fromHex(chain_id, 32), uint(8, height), fromHex(digest, 32));
+}
+
 /** The first validator set. Throws unless the file's contents give its chain id. */
 export function firstSet(genesis: Genesis): ValidatorSet {
-  const { governance, validators, trusting } = genesis;
+  const { governance, validators, trusting, continues } = genesis;
   const fees = feesOf(genesis);
   const chainId = hash(
     text("kestrel/genesis/v1"),
@@ -44,6 +57,9 @@ export function firstSet(genesis: Genesis): ValidatorSet {
       ? [uint(1, 1), uint(8, fees.transfer), uint(8, fees.account)]
       : []),
     ...(trusting ? [uint(1, 2), uint(8, trusting.period_s), uint(8, trusting.since_ms)] : []),
+    ...(continues
+      ? [uint(1, 3), list(continues.ancestors.map(encodeAncestor)), fromHex(continues.salt, 32)]
+      : []),
   );
   check(chainId === genesis.chain_id, "the genesis file does not match its chain id");
   const members = validators.map(({ possession: _, ...validator }) => validator);

@@ -1,11 +1,11 @@
 // One request to one node. Whatever it returns is only that node's word, even for its shape.
 
-import { join } from "./bytes.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { join, toHex } from "./bytes.js";
 import { ApiError, check, given, InputError, printable, VerificationError } from "./errors.js";
 import { Gate } from "./gate.js";
 import { pastHung } from "./hung.js";
 import { Portion } from "./portion.js";
-import { respelling } from "./spelling.js";
 
 /** The most addresses, and the most transfers, in one request. */
 export const MAX_ADDRESSES = 10_000;
@@ -40,6 +40,8 @@ const UNWANTED_MS = 30_000;
  */
 export type Downloads = Map<string, Download>;
 
+let clockName: string | undefined;
+
 /** Bytes, or JSON as a string. */
 type Body = Uint8Array | string;
 
@@ -62,7 +64,7 @@ export class Http {
     // An `@` that is left ends a login with a slash, whose parts were taken for a host and a path.
     if (!/^https?:[^?#@]*$/.test(this.url))
       throw new InputError(`${shown} is not the URL of an API`);
-    this.#fetch = reconnecting(pastHung(respelling(login === ":" ? send : withLogin(send, login))));
+    this.#fetch = reconnecting(pastHung(withTime(login === ":" ? send : withLogin(send, login))));
   }
 
   /** With a body, this is a POST. */
@@ -112,6 +114,18 @@ function withLogin(send: typeof fetch, login: string): typeof fetch {
   );
   const authorization = `Basic ${btoa(bytes)}`;
   return (url, init) => send(url, { ...init, headers: { ...init?.headers, authorization } });
+}
+
+/**
+ * Sends this clock's time and a random name of it, by which a node notices a pause that its own clocks hide. They
+ * are parameters of `Accept`, since any other header would cost a browser a preflight for each URL.
+ */
+function withTime(send: typeof fetch): typeof fetch {
+  const clock = (clockName ??= toHex(randomBytes(8)));
+  return (url, init) => {
+    const accept = `*/*;kestrel-time=${Date.now()};kestrel-clock=${clock}`;
+    return send(url, { ...init, headers: { ...init?.headers, accept } });
+  };
 }
 
 /** Gives up a connection that brings refusals. A browser leaves that header out. */

@@ -13,11 +13,11 @@ export {
   UnknownSetError,
   VerificationError,
 } from "./errors.js";
-export type { Fees, Genesis } from "./genesis.js";
+export type { Ancestor, Fees, Genesis } from "./genesis.js";
 export type { Header } from "./header.js";
 export type { Outcome, Receipt } from "./settle.js";
 export { AccountKey, encodeTransfer, loadPayment, savePayment, transferId } from "./transfer.js";
 export type { Payment, Transfer } from "./transfer.js";
 export { type Checkpoint, type Handover, Trust } from "./trust.js";
 export type { Action, Validator, ValidatorSet } from "./validators.js";
-export type { BlockPayments, FinalTransfer, Watch } from "./watch.js";
+export type { BlockPayments, FinalTransfer, Resume, Watch } from "./watch.js";

@@ -50,6 +50,7 @@ export class Nodes {
     signal: AbortSignal,
     question: (node: Http) => Promise<T>,
     isLastRound = () => false,
+    slowMs = SLOW_MS,
   ): Promise<T> {
     const [out, justAsked] = [new Map<Http, Fault>(), new Set<Http>()];
     let [pause, last]: [number, unknown] = [50, undefined];
@@ -79,7 +80,7 @@ export class Nodes {
       this.#awaited.set(signal, { http: node.http, began });
       try {
         const answer = await question(node.http);
-        if (performance.now() - began > SLOW_MS) penalize(0);
+        if (performance.now() - began > slowMs) penalize(0);
         else node.penalty = Math.min(node.penalty, began);
         return answer;
       } catch (error) {
@@ -110,6 +111,16 @@ export class Nodes {
   ): Promise<T> {
     const inTurn = (signal: AbortSignal) =>
       this.ask(signal, (node) => question(node, signal), isLastRound);
+    return this.orAnyNode(signal, inTurn, question);
+  }
+
+  /** The same for a question that takes every node a while, so that its time says nothing of one. */
+  askAnyPatiently<T>(
+    signal: AbortSignal,
+    question: (node: Http, signal: AbortSignal) => Promise<T>,
+  ): Promise<T> {
+    const inTurn = (signal: AbortSignal) =>
+      this.ask(signal, (node) => question(node, signal), undefined, TURN_MS);
     return this.orAnyNode(signal, inTurn, question);
   }
 

@@ -6,7 +6,6 @@
 import type { Block } from "./answers.js";
 import { type Hex, toHex } from "./bytes.js";
 import {
-  AbandonedError,
   ApiError,
   check,
   ConflictError,
@@ -17,16 +16,14 @@ import {
   VerificationError,
 } from "./errors.js";
 import { type Http, insist, MAX_BATCH, POOL_MS, POOL_TRIES, sleep } from "./http.js";
-import { LONGEST_PROOF_MS } from "./lineage.js";
+import type { Liveness } from "./liveness.js";
 import { type Nodes, TURN_MS } from "./nodes.js";
 import { encodeTransfer, isSigned, type Payment, type Transfer } from "./transfer.js";
 import { TRANSFER_BYTES, transferId } from "./transfer.js";
 import type { Trust } from "./trust.js";
-import { isOfAboutNow, type Verifier } from "./verifier.js";
+import type { Verifier } from "./verifier.js";
 
 const POLL_MS = 200;
-/** A URL that names a wrong block more often in a row is a liar. */
-const MISNAMED_TRIES = 8;
 /** After so many offers of a transfer in vain, one URL gets it so many times in a row. */
 const [LOST_OFFERS, OFFERS_IN_A_ROW] = [4, 8];
 /** The most transfers that a node holds for one sender. */
@@ -68,6 +65,7 @@ export class Settlement {
   readonly #trust: Trust;
   readonly #nodes: Nodes;
   readonly #verifier: Verifier;
+  readonly #liveness: Liveness;
   /** A signal for one step. Each block has a timeout of its own, or a long list would never end. */
   readonly #signal: () => AbortSignal;
   readonly #from: Hex;
@@ -78,29 +76,21 @@ export class Settlement {
   readonly #sightings: Sighting[] = [];
   /** How far down the list each node has been given the transfers. */
   readonly #given = new Map<Http, number>();
-  /** How often in a row each has named a wrong block. */
-  readonly #misnamed = new Map<Http, number>();
   #batch = MAX_BATCH;
   /** A search has read all blocks to be had, and none used an open nonce below this one. */
   #missingBelow = 0n;
-  /** The certified blocks that the chain is shown not to have. */
-  readonly #abandoned = new Set<Hex>();
-  /** Whether a node is seen to keep such blocks. A search then checks each block, and not just its last. */
-  #hasTwoHistories = false;
-  /** Whether one of the transfers is shown to have been signed at an abandoned height. */
-  #isSignedAbove = false;
-  #sought?: Promise<void>;
-  #proofMs = LONGEST_PROOF_MS;
 
   /** The transfers are well signed, of one sender, and their nonces rise. */
   constructor(
     trust: Trust,
     nodes: Nodes,
     verifier: Verifier,
+    liveness: Liveness,
     signal: () => AbortSignal,
     transfers: Transfer[],
   ) {
     [this.#trust, this.#nodes, this.#verifier, this.#signal] = [trust, nodes, verifier, signal];
+    this.#liveness = liveness;
     [this.#from, this.#transfers] = [transfers[0]!.from.toLowerCase(), transfers];
   }
 
@@ -110,9 +100,9 @@ export class Settlement {
       const first = this.#outcomes.length;
       try {
         const block = await this.#blockOf(transfer, this.#signal());
-        if (block && (await this.#stands(block))) this.#settle(block);
-        // That too may have been of the abandoned history.
-        else if (this.#sightings[0]!.nonce > transfer.nonce) this.#sightings.length = 0;
+        this.#liveness.noteBlock(block);
+        await this.#liveness.ensurePolled(this.#signal());
+        this.#settle(block);
       } catch (error) {
         const open = { status: "open", error: leavingOpen(error, ADVICE) } as const;
         const end = this.#firstWithHope(transfer, error);
@@ -142,7 +132,7 @@ export class Settlement {
     const first = this.#outcomes.length;
     for (let transfer; (transfer = this.#transfers[this.#outcomes.length]);) {
       const found = byNonce.get(transfer.nonce);
-      const isPossible = this.#outcomes.length === first || height > (this.#saved(transfer) ?? 0);
+      const isPossible = this.#outcomes.length === first || height > (savedHeight(transfer) ?? 0);
       if (!found || !isPossible) return;
       this.#outcomes.push(this.#outcome(transfer, found, height));
     }
@@ -161,17 +151,15 @@ export class Settlement {
 
   /** The block itself, if it uses the transfer's nonce. Throws if that is a forgery. */
   #ifUses(transfer: Transfer, block: Block): Block | undefined {
-    return this.#outcomeIn(transfer, block) && block;
-  }
-
-  #outcomeIn(transfer: Transfer, { header, transfers }: Block): Outcome | undefined {
-    const found = transfers.find((it) => it.from === this.#from && it.nonce === transfer.nonce);
-    return found && this.#outcome(transfer, found, header.height);
+    const found = block.transfers.find(
+      (it) => it.from === this.#from && it.nonce === transfer.nonce,
+    );
+    return found && this.#outcome(transfer, found, block.header.height) && block;
   }
 
   /** The newest height at which the transfer's nonce is known to have been unused. */
   #unusedAt(transfer: Transfer): number | undefined {
-    const heights = this.#seenUnused(transfer).concat(this.#saved(transfer) ?? []);
+    const heights = this.#seenUnused(transfer).concat(savedHeight(transfer) ?? []);
     return heights.length > 0 ? Math.max(...heights) : undefined;
   }
 
@@ -182,65 +170,12 @@ export class Settlement {
       .map(({ height, set }) => Math.min(height, this.#trust.lastHeightOf(set)));
   }
 
-  #saved(transfer: Transfer): number | undefined {
-    return this.#isSignedAbove && this.#isPassed(transfer) ? 0 : savedHeight(transfer);
+  #sender(node: Http, signal: AbortSignal) {
+    return this.#verifier.account(node, this.#from, 0, signal);
   }
 
-  /**
-   * Whether the head is above the transfer's saved height. Keys that can sign such a block can put the
-   * transfer there too. Until then, a retired set could sign a receipt at one of its own heights.
-   */
-  #isPassed(transfer: Transfer): boolean {
-    return this.#hasReached((savedHeight(transfer) ?? Infinity) + 1);
-  }
-
-  #sender(node: Http, signal: AbortSignal, minHeight = 0) {
-    return this.#verifier.account(node, this.#from, minHeight, signal);
-  }
-
-  #hasReached(height: number): boolean {
-    return height <= (this.#verifier.head?.height ?? 0);
-  }
-
-  /** Whether the chain still has a certified block. As a last resort, the operators can abandon those. */
-  async #stands({ header }: Block): Promise<boolean> {
-    const [verifier, nodes] = [this.#verifier, this.#nodes];
-    if (verifier.head && !isOfAboutNow(verifier.head))
-      await (this.#sought ??= this.#seekNewerHead());
-    while (!this.#hasReached(header.height))
-      await nodes.askAny(this.#signal(), (node, signal) =>
-        this.#sender(node, signal, header.height),
-      );
-    const [{ lineage, head }, began] = [verifier, performance.now()];
-    const stands = await lineage.leadsTo(nodes, head!, header, this.#signal, this.#proofMs);
-    // The next blocks are hardly nearer.
-    if (stands && performance.now() - began > LONGEST_PROOF_MS) this.#proofMs = 0;
-    if (!stands) this.#abandoned.add(header.digest);
-    this.#hasTwoHistories ||= !stands;
-    return stands;
-  }
-
-  /** Asks all nodes, for one turn at most, since they may hang and this clock may be wrong. */
-  async #seekNewerHead(): Promise<void> {
-    const overs = new Map(this.#nodes.all().map((node) => [node, new AbortController()]));
-    const end = () => overs.forEach((it) => it.abort());
-    const timer = setTimeout(end, TURN_MS);
-    const ask = async ([node, { signal }]: [Http, AbortController]) =>
-      isOfAboutNow((await this.#sender(node, signal)).account) && end();
-    await Promise.allSettled([...overs].map(ask));
-    clearTimeout(timer);
-  }
-
-  /** A block that is not known to be abandoned. */
-  async #block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
-    const block = await this.#verifier.block(node, height, signal);
-    if (!this.#abandoned.has(block.header.digest)) return block;
-    this.#verifier.forgetBlocks();
-    throw new AbandonedError();
-  }
-
-  /** The final block that uses the nonce of the first open transfer. None if abandoned blocks have hidden it. */
-  async #blockOf(transfer: Transfer, signal: AbortSignal): Promise<Block | undefined> {
+  /** The final block that uses the nonce of the first open transfer. */
+  async #blockOf(transfer: Transfer, signal: AbortSignal): Promise<Block> {
     if (this.#sightings.length === 0) {
       // An old answer is true too. To ask every node for a newer one, as `Client.account` does,
       // could use up the call's time, and would at each call if this clock is wrong.
@@ -344,39 +279,20 @@ export class Settlement {
       if (isUnknown) return { status: "dropped" };
       throw error;
     });
-    const misnamed = this.#misnamed.get(node) ?? 0;
-    this.#misnamed.delete(node);
     if (fate.status === "pending" || fate.status === "parked") return "held";
     if (fate.status !== "final") return "unknown";
     check(Number.isSafeInteger(fate.height), "not a height");
     const complaint = "the transfer is not in the block that the node named";
-    // Behind a balancer, the height may be of an abandoned history, and the next answer true.
-    const unknown = () => {
-      this.#misnamed.set(node, misnamed + 1);
-      check(misnamed < MISNAMED_TRIES, complaint);
-      this.#nodes.blame(node, new VerificationError(complaint));
-      return "unknown" as const;
-    };
-    const isUnusedAt = (it: Sighting) =>
-      it.nonce <= transfer.nonce && it.height >= fate.height && it.set === this.#trust.firstHeight;
-    if (this.#sightings.some(isUnusedAt)) return unknown();
-    // That height may have been abandoned, which only a search shows.
-    if (this.#isPassed(transfer) && fate.height <= this.#saved(transfer)!) return "unknown";
     // A retired set could still sign a false block for one of its own heights.
     check(fate.height > (this.#unusedAt(transfer) ?? 0), complaint);
-    // An abandoned block may be above the chain's end, and no answer is taken from below one that was read.
-    await insist(
-      async () => this.#hasReached(fate.height) || this.#sender(node, signal, fate.height),
-    );
-    const block = this.#ifUses(
-      transfer,
-      await insist(() => this.#block(node, fate.height, signal)),
-    );
-    return block ?? unknown();
+    const named = await insist(() => this.#verifier.block(node, fate.height, signal));
+    const block = this.#ifUses(transfer, named);
+    check(block, complaint);
+    return block;
   }
 
   /** Finds which block up to `usedAt` used the transfer's nonce. */
-  async #search(transfer: Transfer, usedAt: number): Promise<Block | undefined> {
+  async #search(transfer: Transfer, usedAt: number): Promise<Block> {
     const [set, named] = [this.#trust.firstHeight, this.#named(transfer)];
     // A node that hangs holds up the search for one turn at most.
     const waited = new AbortController();
@@ -390,8 +306,6 @@ export class Settlement {
       const isWorse = isRetryable(error) || error instanceof VerificationError;
       if (!gap || (isWorse && !isRetryable(gap) && !(gap instanceof InputError))) gap = error;
     };
-    const checksEach = this.#hasTwoHistories;
-    let last: Block | undefined;
     for (let height = this.#unusedAt(transfer)! + 1; height <= usedAt; height++) {
       let block: Block;
       try {
@@ -406,16 +320,7 @@ export class Settlement {
         height = (await this.#endOfGap(height, usedAt, widen)) - 1;
         continue;
       }
-      if (checksEach && !(await this.#stands(block))) {
-        height--;
-        continue;
-      }
       if (this.#ifUses(transfer, block)) return block;
-      const isSplit =
-        last?.header.height === height - 1 && last.header.digest !== block.header.parent;
-      this.#hasTwoHistories ||= isSplit;
-      if (isSplit && !checksEach) return undefined;
-      last = block;
       const nonce = block.transfers.find((it) => it.from === this.#from)?.nonce ?? -1n;
       if (nonce < transfer.nonce) continue;
       if (!gap) break;
@@ -423,44 +328,15 @@ export class Settlement {
       this.#missingBelow = nonce;
       throw gap;
     }
-    if (!gap && !checksEach && last && !(await this.#stands(last))) return undefined;
-    if (!gap) return this.#searchDownwards(transfer, last);
+    if (!gap) throw new InputError("the payment's nonce was used at or before its `unusedAt`");
     this.#missingBelow = this.#sightings[0]!.nonce;
     throw gap;
-  }
-
-  /** Goes on below the saved height, which the chain may have abandoned. The search above ended at `last`. */
-  async #searchDownwards(transfer: Transfer, last?: Block): Promise<Block> {
-    const firstIn = (block?: Block) => block?.transfers.find((it) => it.from === this.#from)?.nonce;
-    const floor = Math.max(0, ...this.#seenUnused(transfer));
-    let [lowest, due] = [firstIn(last) ?? this.#sightings[0]!.nonce, ""];
-    for (let height = this.#saved(transfer) ?? 0; height > floor && this.#isPassed(transfer);) {
-      const block = await this.#read(height, false).catch((error) => {
-        this.#missingBelow = lowest;
-        throw error;
-      });
-      if (!(due ? due === block.header.digest : await this.#stands(block))) {
-        this.#abandoned.add(block.header.digest);
-        continue;
-      }
-      const outcome = this.#outcomeIn(transfer, block);
-      if (outcome && this.#isPassed(transfer)) {
-        // The head's history may be the one that was abandoned. That could hold a rival here, but not
-        // the transfer, and makes no new blocks.
-        if (outcome.status !== "paid" && !isOfAboutNow(this.#verifier.head!)) break;
-        this.#isSignedAbove = true;
-        return block;
-      }
-      [height, due, lowest] = [height - 1, block.header.parent, firstIn(block) ?? lowest];
-      if (firstIn(block) !== undefined && lowest < transfer.nonce) break;
-    }
-    throw new InputError("the payment's nonce was used at or before its `unusedAt`");
   }
 
   /** With `isHasty`, each node is asked only once. */
   async #read(height: number, isHasty: boolean): Promise<Block> {
     const signal = this.#signal();
-    const question = (node: Http) => this.#block(node, height, signal);
+    const question = (node: Http) => this.#verifier.block(node, height, signal);
     return this.#nodes.ask(signal, question, () => isHasty);
   }
 

@@ -12,10 +12,9 @@ import {
 import type { Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
 import { UnfinishedError, UnknownSetError, VerificationError } from "./errors.js";
-import { decodeHeader, type Header } from "./header.js";
+import { decodeHeader } from "./header.js";
 import { type Http, insist, POOL_MS, POOL_TRIES, readJson } from "./http.js";
-import { Lineage } from "./lineage.js";
-import { type Handover, Trust } from "./trust.js";
+import type { Handover, Trust } from "./trust.js";
 
 /** So many blocks are kept, since the payments of many senders end in the same ones. */
 const KEPT_BLOCKS = 4;
@@ -33,7 +32,6 @@ export interface Signed {
 }
 
 export class Verifier {
-  readonly lineage = new Lineage();
   readonly #trust: Trust;
   readonly #blocks = new Map<string, Block>();
   /**
@@ -43,22 +41,11 @@ export class Verifier {
    */
   #proven = { height: 0, set: 0 };
   #linked = new Ancestors(0);
-  #head?: { header: Header; set: number };
   readonly #turnMs: number;
 
   /** One node may lead a walk through handovers or headers for `turnMs` at a time. */
   constructor(trust: Trust, turnMs: number) {
     [this.#trust, this.#turnMs] = [trust, turnMs];
-  }
-
-  /** The highest block of the newest set that a node has called current. */
-  get head(): Header | undefined {
-    return this.#head?.set === this.#trust.firstHeight ? this.#head.header : undefined;
-  }
-
-  /** The next node behind the same URL may have another block at that height. */
-  forgetBlocks(): void {
-    this.#blocks.clear();
   }
 
   /** Throws once the turn that `began` then is over. Each step may be true, and yet small and late. */
@@ -96,17 +83,18 @@ export class Verifier {
         }
       }
     } catch (error) {
-      if (!(error instanceof VerificationError)) throw error;
-      // With the wrong genesis or the wrong URL, every honest answer would look like a lie.
-      const status = await node.json<{ chain_id?: Hex }>("/v1/status", signal).catch(() => null);
-      const chain = status?.chain_id;
-      if (!chain || chain === this.#trust.genesis.chain_id) throw error;
-      throw new ApiError(
-        "other_chain",
-        `the node is on chain ${chain}: check its URL and the genesis`,
-        false,
-      );
+      throw await this.explain(node, error, signal);
     }
+  }
+
+  /** With the wrong genesis or the wrong URL, every honest answer would look like a lie. */
+  async explain(node: Http, error: unknown, signal: AbortSignal): Promise<unknown> {
+    if (!(error instanceof VerificationError)) return error;
+    const status = await node.json<{ chain_id?: Hex }>("/v1/status", signal).catch(() => null);
+    const chain = status?.chain_id;
+    if (!chain || chain === this.#trust.genesis.chain_id) return error;
+    const complaint = `the node is on chain ${chain}: check its URL and the genesis`;
+    return new ApiError("other_chain", complaint, false);
   }
 
   /** The same for a block. That takes the word of its own set, retired or not. */
@@ -188,43 +176,13 @@ export class Verifier {
     if (account.height < set || set !== this.#trust.firstHeight)
       throw new ApiError("not_yet_available", "the validator set has changed since", true);
     this.#raiseFloor(account.height);
-    if (account.height > 0) {
-      const header = decodeHeader(answer.proof.headers[0]!);
-      this.#ancestors.startAt(header);
-      this.lineage.learn(header);
-      if (header.height >= (this.head?.height ?? 0)) this.#head = { header, set };
-    }
+    if (account.height > 0) this.#ancestors.startAt(decodeHeader(answer.proof.headers[0]!));
     // A set need not vote on the block after its last, so its word that there is none shows nothing.
     const isLast = (account.height + 1) % this.#trust.genesis.epoch_blocks === 0;
     if (skipsHandover && isLast && decodeHeader(answer.proof.headers[0]!).changes.length > 0) {
       return this.account(node, hex, account.height + 1, signal, true);
     }
     return { account, set };
-  }
-
-  /**
-   * The block of an answer of about now. It may be lower than an abandoned block that was read. `onRival`
-   * gets one that would hold if the client had not taken its handovers, which may be abandoned too.
-   */
-  async currentHead(node: Http, anyone: Hex, signal: AbortSignal, onRival: (head: Header) => void) {
-    const { proof } = await node.json<AccountAnswer>(`/v1/accounts/${anyone}?proof=true`, signal);
-    check(isOfAboutNow(decodeHeader(proof.headers[0]!)), "the answer is old");
-    return this.#headOf(node, proof, signal).catch(async (error) => {
-      const first = this.#trust.checkpointAt(0);
-      if (error instanceof VerificationError && first.set !== this.#trust.checkpoint.set) {
-        const anew = new Verifier(new Trust(this.#trust.genesis, first), Infinity);
-        onRival(await anew.#headOf(node, proof, signal));
-      }
-      throw error;
-    });
-  }
-
-  async #headOf(node: Http, { headers, certificate }: AccountAnswer["proof"], signal: AbortSignal) {
-    const head = await this.#verify(node, signal, () =>
-      this.#trust.verifyFinal(headers, certificate!),
-    );
-    check(head.height >= this.#trust.firstHeight, "a retired set signed it");
-    return head;
   }
 
   /** As many accounts as one request holds, at just this height. */

@@ -10,7 +10,7 @@ import { Http } from "../src/http.js";
 import { AccountKey, Trust } from "../src/index.js";
 import { encodeGovernance } from "../src/validators.js";
 import { certify, forge, forgeChain, forgeGenesis } from "./forge.js";
-import { Client } from "./plain.js";
+import { Client } from "./stale.js";
 
 const [genesis, to] = [forgeGenesis(86_400), hash(text("customer"))];
 const byFounders = { set: new Trust(genesis).checkpoint.set, signers: 4 };

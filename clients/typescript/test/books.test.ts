@@ -10,27 +10,41 @@ import { promisify } from "node:util";
 import { program } from "./guide.js";
 
 /** Each block up to `top` pays 5 to each address. The watch ends there, and with it the program. */
-const CLIENT = `const { top, gone, hung, stale, fork = Infinity } = JSON.parse(process.env.CHAIN);
+const CLIENT = `const chains = JSON.parse(process.env.CHAINS);
   exports.parseAddress = (address) => address;
   exports.Client = class {
     checkpoint = {};
+    constructor({ genesis }) {
+      Object.assign(this, { id: genesis.chain_id, fork: Infinity, held: 0 }, chains[genesis.chain_id]);
+    }
     async account() {}
     async accounts(addresses) {
-      return addresses.map(() => ({ height: top, balance: BigInt(5 * top), nonce: 0n }));
+      const balance = BigInt(this.held + 5 * this.top);
+      return addresses.map(() => ({ height: this.top, balance, nonce: 0n }));
     }
-    async *watch(addresses, height) {
+    async *watch(addresses, height, { after, chain }) {
       const transfers = [...addresses].map((to) => ({ to, amount: 5n }));
-      const isStale = height === stale;
-      for (; height <= top; height++) {
-        if (height === gone) throw { code: "gone" };
-        if (height === hung) await new Promise(() => {});
-        yield { height, hash: height < fork && !isStale ? "first" : "second", transfers };
+      const hash = (height) => (height < this.fork ? this.id : "fork") + height;
+      if (chain !== this.id || (after && after !== hash(height - 1))) throw new Error("bad_resume");
+      for (; height <= this.top; height++) {
+        if (height === this.gone) throw { code: "gone" };
+        if (height === this.hung) await new Promise(() => {});
+        yield { height, hash: hash(height), transfers };
         await new Promise(setImmediate);
       }
     }
   };`;
 
-type Chain = { top: number; gone?: number; hung?: number; stale?: number; fork?: number };
+/** With `continues`, it is a new chain on the state of that block, whose addresses then `held` so much. */
+type Chain = {
+  top: number;
+  gone?: number;
+  hung?: number;
+  fork?: number;
+  continues?: number;
+  held?: number;
+  old?: Chain;
+};
 
 /** Gives a function that runs the program once, and returns its books and its complaints. */
 function exchange(t: TestContext, books?: object) {
@@ -42,15 +56,25 @@ function exchange(t: TestContext, books?: object) {
   write("deposits.mjs", program!);
   write("start.json", '{"height": 0}');
   write("any.json", "{}");
+  write("old.json", '{"chain_id": "old"}');
   if (books) write("books.json", JSON.stringify(books));
-  const files = { KESTREL_GENESIS: "any.json", KESTREL_CHECKPOINT: "any.json" };
-  return async (customers: string, chain: Chain, books?: object) => {
+  const read = (name: string) => JSON.parse(readFileSync(resolve(cwd, name), "utf8"));
+  const run = async (customers: string, chain: Chain, books?: object) => {
     if (books) write("books.json", JSON.stringify(books));
     write("customers.txt", customers);
-    const env = { ...files, KESTREL_API: "", CHAIN: JSON.stringify(chain) };
+    const { continues: height, old } = chain;
+    const ancestors = [{ chain_id: "old", height, digest: `old${height}` }];
+    write("new.json", JSON.stringify({ chain_id: "new", continues: { ancestors } }));
+    const env = {
+      KESTREL_GENESIS: height ? "new.json" : "old.json",
+      ...{ KESTREL_CHECKPOINT: "any.json", KESTREL_API: "" },
+      ...(old && { OLD_GENESIS: "old.json", OLD_API: "any" }),
+      CHAINS: JSON.stringify(height ? { old, new: chain } : { old: chain }),
+    };
     const { stderr } = await promisify(execFile)(process.execPath, ["deposits.mjs"], { cwd, env });
-    return { ...JSON.parse(readFileSync(resolve(cwd, "books.json"), "utf8")), stderr };
+    return { ...read("books.json"), stderr };
   };
+  return Object.assign(run, { read });
 }
 
 test("the guide's program credits a customer of any name, also after a restart", async (t) => {
@@ -83,50 +107,62 @@ for (const fault of ["gone", "hung"])
     assert.deepEqual([credit, searches], [{ ann: "30", cy: "30", di: "30" }, {}]);
   });
 
-test("addresses that are added to an earlier program's books get their earlier deposits", async (t) => {
-  const run = exchange(t, { height: 3, credit: { ann: "15", bob: "15", eve: "30" } });
-  const customers = "ann a\nbob b\neve e\neve f\ncy c\nbob d";
-  await run(customers, { top: 4, gone: 2 });
-  const { credit } = await run(customers, { top: 5 });
-  assert.deepEqual(credit, { ann: "25", bob: "50", cy: "25", eve: "50" });
-});
-
-test("no start goes on from books whose last block the chain has abandoned", async (t) => {
-  const run = exchange(t);
-  await run("ann a", { top: 3 });
-  for (const top of [3, 5]) await assert.rejects(run("ann a", { top, fork: 3 }), /another block 3/);
-  assert.deepEqual((await run("ann a", { top: 5, fork: 4 })).credit, { ann: "25" });
-});
-
-test("a search credits nothing from a history that the books are not on", async (t) => {
-  for (const stale of [2, 3]) {
-    const run = exchange(t);
-    await run("ann a", { top: 3 });
-    await run("ann a\ncy c", { top: 4, hung: 2 });
-    const { credit } = await run("ann a\ncy c\ndi d", { top: 5, stale });
-    assert.equal(credit.di, `${5 * (5 - stale)}`);
+test("books that list no addresses are left as they are, and counted anew into a second file", async (t) => {
+  // The first has an address that was replaced since, and the second a debit.
+  for (const credit of [{ ann: "15" }, { ann: "4", bob: "15" }]) {
+    const [run, earlier] = [exchange(t, { height: 3, credit }), { height: 3, credit }];
+    const customers = "ann a\nann b\nbob c";
+    for (const top of [4, 5]) await assert.rejects(run(customers, { top }), /does not list/);
+    const recount = run.read("recount.json");
+    assert.deepEqual(run.read("books.json"), earlier);
+    assert.deepEqual([recount.height, recount.credit], [3, { ann: "30", bob: "15" }]);
+    assert.deepEqual((await run(customers, { top: 4 }, recount)).credit, { ann: "40", bob: "20" });
   }
 });
 
-test("the books go on after an earlier program has moved their height", async (t) => {
-  const run = exchange(t);
-  const moved = { ...(await run("ann a", { top: 1 })), height: 2, credit: { ann: "10" } };
-  assert.deepEqual((await run("ann a", { top: 3, fork: 2 }, moved)).credit, { ann: "15" });
+test("books that an earlier program has moved on, or has yet to be set against, are refused", async (t) => {
+  for (const change of [{ height: 2, credit: { ann: "10" } }, { credited: { ann: "5" } }]) {
+    const run = exchange(t);
+    const changed = { ...(await run("ann a", { top: 1 })), ...change };
+    await assert.rejects(run("ann a", { top: 3 }, changed), /does not list/);
+  }
 });
 
-test("what an earlier program has credited after a rollback is not credited again", async (t) => {
-  const run = exchange(t);
-  const moved = {
-    ...(await run("ann a", { top: 1 })),
-    height: 2,
-    credit: { ann: "15", bob: "10" },
-  };
-  const { credit } = await run("ann a\nann c\nbob b", { top: 3 }, moved);
-  assert.deepEqual(credit, { ann: "30", bob: "15" });
+test("the books of 728ee5cb go on, also across a refounding", async (t) => {
+  const books = { height: 2, credit: { ann: "10" }, customers: [["a", "ann"]], searches: {} };
+  for (const chain of [{ top: 3 }, { top: 1, continues: 2 }]) {
+    const run = exchange(t, { ...books, credited: {}, hash: "old2", hashed: 2 });
+    assert.deepEqual((await run("ann a", chain)).credit, { ann: "15" });
+  }
 });
 
-// A known issue.
-test("expected to fail: an address that replaces another in an earlier program's books is searched", async (t) => {
-  const run = exchange(t, { height: 3, credit: { ann: "15" } });
-  assert.equal((await run("ann b", { top: 4 })).credit.ann, "20", "35 would be right");
+test("no start goes on from books whose last block the chain does not have", async (t) => {
+  const run = exchange(t);
+  await run("ann a", { top: 3 });
+  await assert.rejects(run("ann a", { top: 5, fork: 3 }), /bad_resume/);
+  await assert.rejects(run("ann a", { top: 5, continues: 2 }), /later credits are void/);
+  assert.deepEqual(run.read("books.json").credit, { ann: "15" });
+});
+
+test("books that lag behind a refounding take the old chain's blocks up to the named one", async (t) => {
+  const [run, later] = [exchange(t), { top: 2, continues: 4 }];
+  await run("ann a", { top: 1 });
+  await assert.rejects(run("ann a", later), /set OLD_GENESIS and OLD_API/);
+  await assert.rejects(run("ann a", { ...later, old: { top: 9, fork: 3 } }), /void/);
+  assert.deepEqual(run.read("books.json").credit, { ann: "5" });
+  assert.deepEqual((await run("ann a", { ...later, old: { top: 9 } })).credit, { ann: "30" });
+  assert.deepEqual((await run("ann a", { ...later, top: 3 })).credit, { ann: "35" });
+});
+
+test("a new address is named if it may have been paid before the refounding", async (t) => {
+  for (const [held, named] of [
+    [0, []],
+    [7, ["c"]],
+  ] as const) {
+    const run = exchange(t);
+    await run("ann a", { top: 3 });
+    await run("ann a", { top: 2, continues: 3 });
+    const { credit, unsearched } = await run("ann a\ncy c", { top: 3, continues: 3, held });
+    assert.deepEqual([credit.cy, unsearched], ["15", named]);
+  }
 });

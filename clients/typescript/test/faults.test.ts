@@ -10,7 +10,7 @@ import { type Downloads, Http } from "../src/http.js";
 import { AccountKey, type Transfer, Trust } from "../src/index.js";
 import { verifyPoll } from "../src/poll.js";
 import { attest, forge, forgeBlock, forgeChain, forgeGenesis } from "./forge.js";
-import { Client } from "./plain.js";
+import { Client } from "./stale.js";
 
 const genesis = forgeGenesis(86_400);
 const signed = { set: new Trust(genesis).checkpoint.set, signers: 4 };

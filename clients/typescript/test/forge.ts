@@ -5,6 +5,7 @@ import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { frame, fromHex, hash, join, list, text, toHex, uint } from "../src/bytes.js";
+import { type Ancestor, encodeAncestor } from "../src/genesis.js";
 import type { AccountAnswer, BlockAnswer, Genesis, Transfer, ValidatorSet } from "../src/index.js";
 import { encodeTransfer } from "../src/transfer.js";
 import { encodeGovernance, encodeValidator, setDigest } from "../src/validators.js";
@@ -37,7 +38,11 @@ type Forgery = {
 };
 
 /** A genesis of four validators whose keys are known here. No node runs it. */
-export function forgeGenesis(periodS: number, state_root = hash()): Genesis {
+export function forgeGenesis(
+  periodS: number,
+  state_root = hash(),
+  ancestors?: Ancestor[],
+): Genesis {
   const validators = [...secrets.keys()].slice(0, 4).map((vote_key, node) => {
     const places = { mesh_address: `a:${node + 1}`, state_address: `b:${node + 1}` };
     const mesh_key = toHex(ed25519.getPublicKey(fromHex(derive("mesh", node))));
@@ -49,8 +54,10 @@ export function forgeGenesis(periodS: number, state_root = hash()): Genesis {
     ...[text("kestrel/genesis/v1"), fromHex(state_root), uint(8, 4), encodeGovernance(governance)],
     list(validators.map((it) => join(encodeValidator(it), fromHex(it.possession)))),
     ...[uint(1, 2), uint(8, trusting.period_s), uint(8, trusting.since_ms)],
+    ...(ancestors ? [uint(1, 3), list(ancestors.map(encodeAncestor)), zeros(32)] : []),
   );
-  return { chain_id, state_root, epoch_blocks: 4, governance, validators, trusting };
+  const continues = ancestors && { continues: { ancestors, salt: toHex(zeros(32)) } };
+  return { chain_id, state_root, epoch_blocks: 4, governance, validators, trusting, ...continues };
 }
 
 /** An answer that `address` holds `balance`. That and `nonce` must be below 128. */

@@ -12,7 +12,7 @@ import { Nodes } from "../src/nodes.js";
 import { lookUp } from "../src/trie.js";
 import { encodeGovernance } from "../src/validators.js";
 import { attest, certify, forge, forgeBlock, forgeChain, forgeGenesis, rawOf } from "./forge.js";
-import { Client } from "./plain.js";
+import { Client } from "./stale.js";
 
 const DAY_MS = 86_400_000;
 const genesis = forgeGenesis(DAY_MS / 1000);

@@ -9,7 +9,7 @@ import { encodeTransfer } from "../src/transfer.js";
 import { encodeGovernance } from "../src/validators.js";
 import { timed } from "./clock.js";
 import { certify, forge, forgeBlock, forgeGenesis } from "./forge.js";
-import { Client } from "./plain.js";
+import { Client } from "./stale.js";
 
 const customer = hash(text("customer"));
 /** The state that `forge` gives the customer. */

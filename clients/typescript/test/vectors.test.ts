@@ -99,6 +99,18 @@ test("trust passes through a new key, new governors and a switch of protocol", (
   assert.equal(trust.verifyFinal([after.header], after.certificate).height, 16);
 });
 
+test("the id of a chain that continues others covers each of them, and the salt", () => {
+  const later = vectors.genesis_that_continues;
+  assert.equal(new Trust(later).checkpoint.chain_id, later.chain_id);
+  const { ancestors, salt } = later.continues;
+  for (const continues of [
+    undefined,
+    { ancestors, salt: later.chain_id },
+    { ancestors: ancestors.map((it: object) => ({ ...it, height: 999 })), salt },
+  ])
+    assert.throws(() => new Trust({ ...later, continues }), /chain id/);
+});
+
 test("a changed genesis and another chain's checkpoint are refused", () => {
   assert.throws(() => new Trust({ ...genesis, epoch_blocks: 9 }), /chain id/);
   const checkpoint = { chain_id: "00".repeat(32), set: sets[1].set };

@@ -1,11 +1,12 @@
-//! `kestrel transfer`. Only a success is proven: that a transfer is in no block is the node's word.
+//! `kestrel transfer`. Only a success is proven. "Not final" is the word of a node that has searched up to the
+//! height of a poll. All else is [`Unknown`].
 
 use std::{cell::RefCell, collections::BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::future::select_ok;
 use kestrel_client::{
-    ApiError, Client, Error, ErrorCode, TransferFate, VerifyError, VerifyingClient,
+    ApiError, Client, DropReason, Error, ErrorCode, TransferFate, VerifyError, VerifyingClient,
 };
 use kestrel_ledger::{Transfer, TransferId};
 use serde_json::json;
@@ -23,6 +24,12 @@ pub struct Args {
     /// Look in this block, which may be older than those that the node indexes
     #[arg(long, value_name = "H")]
     height: Option<u64>,
+    // It finds a transfer on a chain that has halted or ended. The gain was not measured. It is off because
+    // an ended chain's last blocks may be void. Turn it on to look into an outage, and never to decide a
+    // payment. See journal/clients/poll-rule.md.
+    /// Take a block without a poll that shows the chain to be alive
+    #[arg(long)]
+    stale: bool,
     // It gives output that a program can parse. The gain was not measured. It is off because people
     // read the plain form more easily. Turn it on in scripts. See journal/operating/operating.md.
     /// Print JSON
@@ -32,16 +39,24 @@ pub struct Args {
     remote: Remote,
 }
 
+/// Marks a failure that says nothing about the transfer. It has an exit code of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("it is unknown whether the transfer is final")]
+pub struct Unknown;
+
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let mut verifying =
-            self.remote.connect_verifying().await?.with_retry_timeout(LOOKUP_TIMEOUT);
+        let mut client = self.remote.verifying_client()?.with_retry_timeout(LOOKUP_TIMEOUT);
+        if self.stale {
+            client = client.accept_stale();
+        }
+        self.remote.connect(Some(client.trust().genesis())).await.context(Unknown)?;
         let (height, found) = match self.height {
             Some(height) => {
-                let found = find(&mut verifying, height, self.id).await?;
+                let found = find(&mut client, height, self.id).await.context(Unknown)?;
                 (height, found.with_context(|| format!("it is not in block {height}"))?)
             }
-            None => search(&verifying, self.id).await?,
+            None => search(&mut client, self.id).await?,
         };
         if self.json {
             say!("{}", json!({ "height": height, "transfer": found }));
@@ -59,40 +74,82 @@ async fn find(
     height: u64,
     id: TransferId,
 ) -> Result<Option<Transfer>, Error> {
-    Ok(client.standing_block(height).await?.transfers().iter().find(|it| it.id() == id).copied())
+    Ok(client.linked_block(height).await?.transfers().iter().find(|it| it.id() == id).copied())
 }
 
 /// Asks each node until one names a block that does hold the transfer.
-async fn search(client: &VerifyingClient, id: TransferId) -> Result<(u64, Transfer), Error> {
+async fn search(client: &mut VerifyingClient, id: TransferId) -> Result<(u64, Transfer)> {
+    let (polled, client) = (client.poll().await.context(Unknown)?, &*client);
     let prove = async |height| {
         let found = find(&mut client.clone(), height, id).await?;
         Ok::<_, Error>((height, found.ok_or(VerifyError::Contradiction)?))
     };
-    let (prove, slow) = (&prove, &RefCell::new(BTreeSet::new()));
+    let is_first_chain = client.trust().genesis().ancestors().is_empty();
+    let (prove, slow, denial) = (&prove, &RefCell::new(BTreeSet::new()), &RefCell::new(None));
     let ask = |node: Client| async move {
-        let why = match node.past(ErrorCode::NotFound, || node.transfer(&id)).await? {
-            TransferFate::Final { height } => {
-                if !slow.borrow().contains(&height)
-                    && let Ok(proven) = timeout(CLAIM_TIMEOUT, prove(height)).await
-                {
-                    return proven;
-                }
-                slow.borrow_mut().insert(height);
-                format!("block {height} comes slowly")
+        let (fate, as_of) = fate(&node, id, polled).await;
+        if let Ok(TransferFate::Final { height }) = fate {
+            if !slow.borrow().contains(&height)
+                && let Ok(proven) = timeout(CLAIM_TIMEOUT, prove(height)).await
+            {
+                return proven;
             }
-            TransferFate::Pending => "not final yet: the node holds it for a coming block".into(),
-            TransferFate::Parked => "not final yet: it cannot apply to its sender's account".into(),
-            TransferFate::Dropped { reason, .. } => {
-                format!("the node gave it up ({reason:?}), and knows of no block that holds it")
-            }
+            slow.borrow_mut().insert(height);
+        }
+        if let Some((height, why)) = as_of.zip(why_not_final(&fate, is_first_chain)) {
+            denial.replace(Some(format!("not final at height {height}: {why}")));
+        }
+        let why = match fate? {
+            TransferFate::Final { height } => format!("block {height} comes slowly"),
+            TransferFate::Pending | TransferFate::Parked => "the node holds it".into(),
+            TransferFate::Dropped { reason, .. } => format!("the node gave it up ({reason:?})"),
         };
         Err(ApiError::new(ErrorCode::NotFound, why).into())
     };
     let found = client.nodes().ask(LOOKUP_TIMEOUT, ask).await;
-    if found.is_ok() || slow.borrow().is_empty() {
-        return found;
+    if found.is_err() && !slow.borrow().is_empty() {
+        // The slow link may be this machine's own.
+        let proofs = slow.take().into_iter().map(|height| Box::pin(prove(height)));
+        return Ok(select_ok(proofs).await.context(Unknown)?.0);
     }
-    // The slow link may be this machine's own.
-    let proofs = slow.take().into_iter().map(|height| Box::pin(prove(height)));
-    Ok(select_ok(proofs).await?.0)
+    match (found, denial.take()) {
+        // A node that may yet answer could be the only honest one.
+        (Err(error), Some(denial)) if !error.is_retryable() => bail!(denial),
+        (found, _) => found.context(Unknown),
+    }
+}
+
+/// A node's word, and the polled height if the node has searched up to that. Behind a load balancer, the poll may
+/// have come through another node.
+async fn fate(
+    node: &Client,
+    id: TransferId,
+    polled: Option<u64>,
+) -> (Result<TransferFate, Error>, Option<u64>) {
+    if let Some(height) = polled {
+        let fate = node.past(ErrorCode::NotFound, || node.transfer_as_of(&id, height)).await;
+        // A node of `728ee5cb` takes no height.
+        if !fate.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::Malformed)) {
+            return (fate, polled);
+        }
+    }
+    (node.past(ErrorCode::NotFound, || node.transfer(&id)).await, None)
+}
+
+/// `None` unless the node's word rules out every block up to its newest, and those of earlier chains.
+fn why_not_final(fate: &Result<TransferFate, Error>, is_first_chain: bool) -> Option<String> {
+    match fate {
+        Ok(TransferFate::Pending) => Some("the node holds it for a coming block".into()),
+        Ok(TransferFate::Parked) => Some("it cannot apply to its sender's account".into()),
+        Ok(TransferFate::Dropped { reason, .. }) if *reason != DropReason::StaleNonce => {
+            Some(format!("the node gave it up ({reason:?})"))
+        }
+        Err(Error::Api(ApiError {
+            code: ErrorCode::NotFound, searched: Some(searched), ..
+        })) => {
+            let is_whole = is_first_chain && searched.first().is_none_or(|it| it.from <= 1);
+            is_whole.then(|| "it is in no final block, and the node does not hold it".into())
+        }
+        _ => None,
+    }
 }

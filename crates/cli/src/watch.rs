@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use kestrel_ledger::Address;
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_client::{Error, Watch};
+use kestrel_ledger::{Address, ChainId, Digest};
 use kestrel_node::home::Secret;
 
 use crate::{params::RETRY_TIMEOUT, remote::Remote, table};
@@ -20,9 +21,21 @@ pub struct Args {
     /// The first block. To resume, give one more than the last height that you have dealt with
     #[arg(long, value_name = "H")]
     from_height: u64,
+    /// The hash of the block before the first. On a chain that continues another, this or --chain is needed
+    #[arg(long, value_name = "HASH")]
+    after: Option<Digest>,
+    /// The id of the chain that the heights are of
+    #[arg(long, value_name = "ID")]
+    chain: Option<ChainId>,
     /// The last block [default: it goes on until it is stopped]
     #[arg(long, value_name = "H")]
     to_height: Option<u64>,
+    // It reads the blocks of a chain that has halted or ended. The gain was not measured. It is off because
+    // an ended chain's last blocks may be void. Turn it on for blocks up to the one that a new genesis file
+    // names, and check that block's hash. See journal/clients/poll-rule.md.
+    /// Take blocks without a poll that shows the chain to be alive
+    #[arg(long)]
+    stale: bool,
     #[command(flatten)]
     remote: Remote,
 }
@@ -34,12 +47,19 @@ impl Args {
         }
         let (first, last) = (self.from_height.max(1), self.to_height.unwrap_or(u64::MAX));
         ensure!(first <= last, "--to-height is below the first block");
-        let client = self.remote.connect_verifying().await?.with_retry_timeout(RETRY_TIMEOUT);
+        let mut client = self.remote.connect_verifying().await?.with_retry_timeout(RETRY_TIMEOUT);
+        if self.stale {
+            client = client.accept_stale();
+        }
 
         let mut watch = client.watch(self.addresses, first);
+        watch = self.after.into_iter().fold(watch, Watch::after);
+        watch = self.chain.into_iter().fold(watch, Watch::on_chain);
         for height in first..=last {
             let payments = loop {
                 match watch.next().await {
+                    // Only a watch without an end waits for a halt to end.
+                    Err(error @ Error::Unpolled(_)) if self.to_height.is_some() => bail!(error),
                     Err(error) if error.is_retryable() => {
                         eprintln!("warning: still waiting for block {height}: {error}");
                     }

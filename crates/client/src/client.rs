@@ -16,7 +16,7 @@ use kestrel_ledger::{
 use parking_lot::Mutex;
 use reqwest::{
     Certificate, RequestBuilder, Response, Url,
-    header::{CONNECTION, CONTENT_TYPE},
+    header::{ACCEPT, CONNECTION, CONTENT_TYPE},
     redirect::Policy,
 };
 use serde::de::DeserializeOwned;
@@ -24,15 +24,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     AccountAnswer, AccountQuery, AccountsAnswer, AccountsQuery, ApiError, BlockAnswer,
-    BlockPayments, ChangeAccepted, Error, ErrorCode, Events, Handovers, Overview, Status,
-    Submitted, TransferFate, Validators,
+    BlockPayments, ChangeAccepted, ClockReading, Error, ErrorCode, Events, Handovers, Overview,
+    Status, Submitted, TransferFate, Validators,
     json::parse,
     params::{
         GONE_TRIES, HELD_REFUSAL, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF,
         REFUSALS_A_CONNECTION,
     },
     portion::Portions,
-    spelling::{Spellings, spell},
 };
 
 /// A connection to one node's API. Clones share their sockets.
@@ -52,7 +51,6 @@ pub struct Client {
     was_held: Arc<AtomicBool>,
     /// What was last refused for now.
     refused: Arc<Mutex<Option<Url>>>,
-    spellings: Arc<Spellings>,
     pub(crate) portions: Arc<Portions>,
 }
 
@@ -105,7 +103,6 @@ impl Client {
             refusals: Arc::default(),
             was_held: Arc::default(),
             refused: Arc::default(),
-            spellings: Arc::default(),
             portions: Arc::default(),
         })
     }
@@ -201,6 +198,16 @@ impl Client {
         self.json(self.get(&format!("/v1/transfers/{id}"))).await
     }
 
+    /// The same from a node that has searched the blocks up to `height`, unless it has found the transfer.
+    /// Nodes of `728ee5cb` refuse this as [`ErrorCode::Malformed`].
+    pub async fn transfer_as_of(
+        &self,
+        id: &TransferId,
+        height: u64,
+    ) -> Result<TransferFate, Error> {
+        self.json(self.get(&format!("/v1/transfers/{id}?min_height={height}"))).await
+    }
+
     /// A final block with its certificate.
     pub async fn block(&self, height: u64) -> Result<BlockAnswer, Error> {
         self.json(self.get(&format!("/v1/blocks/{height}"))).await
@@ -239,17 +246,7 @@ impl Client {
         top: u64,
         bottom: u64,
     ) -> Result<Vec<kestrel_ledger::Header>, Error> {
-        self.headers_by_path(top, bottom, 0).await
-    }
-
-    /// The same with the `nth` spelling of the height, since a balancer may choose its node by the path.
-    pub(crate) async fn headers_by_path(
-        &self,
-        top: u64,
-        bottom: u64,
-        nth: usize,
-    ) -> Result<Vec<kestrel_ledger::Header>, Error> {
-        let path = format!("/v1/headers/{}?down_to={bottom}", spell(top, nth));
+        let path = format!("/v1/headers/{}?down_to={bottom}", top);
         let (portion, count) = (&self.portions.headers, crate::Headers::page(top, bottom).count());
         let ask = || portion.measure(count, self.timeout, self.json(self.get(&path)));
         let crate::Headers { headers } = self.past_pruned(ask).await?;
@@ -364,10 +361,9 @@ impl Client {
         if closes {
             request = request.header(CONNECTION, "close");
         }
-        let (http, request) = request.build_split();
-        let mut request = request?;
+        let (http, request) = request.header(ACCEPT, ClockReading::now().to_string()).build_split();
+        let request = request?;
         let url = request.url().clone();
-        self.spellings.vary(request.url_mut());
         let (began, response) = (Instant::now(), http.execute(request).await?);
         let status = response.status().as_u16();
         let is_held = status >= 502 && !closes && began.elapsed() >= HELD_REFUSAL;

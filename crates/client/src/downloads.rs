@@ -106,7 +106,7 @@ mod tests {
         // Its time is up before the first attempt is.
         let mut client =
             VerifyingClient::new(nodes, chain.genesis()).with_retry_timeout(TIMEOUT / 2);
-        client.block(1).await.unwrap();
+        client.unpolled_block(1).await.unwrap();
     }
 
     #[tokio::test]
@@ -117,8 +117,8 @@ mod tests {
             VerifyingClient::new(node(replies).await.with_timeout(100 * TIMEOUT), chain.genesis())
         };
         let mixed = [vec![gone.clone(); 20], vec![(block, 0)]].concat();
-        client(mixed).await.block(1).await.unwrap();
-        let refusal = client(vec![gone]).await.block(1).await.unwrap_err();
+        client(mixed).await.unpolled_block(1).await.unwrap();
+        let refusal = client(vec![gone]).await.unpolled_block(1).await.unwrap_err();
         assert_eq!(refusal.code(), Some(ErrorCode::Gone));
     }
 
@@ -129,6 +129,6 @@ mod tests {
         let liar = node(vec![(vec![0; 16 << 20], 1000)]).await;
         let honest = node(vec![(Vec::new(), 0), (Vec::new(), 0), (block, 0)]).await;
         let mut client = VerifyingClient::new(Nodes::new([liar, honest]).unwrap(), chain.genesis());
-        timeout(crate::params::MAX_DOWNLOAD / 2, client.block(1)).await.unwrap().unwrap();
+        timeout(crate::params::MAX_DOWNLOAD / 2, client.unpolled_block(1)).await.unwrap().unwrap();
     }
 }

@@ -26,6 +26,12 @@ pub enum Error {
     /// none returns this.
     #[error("the node has not given all handovers or headers yet")]
     Unfinished,
+    /// No node has shown a poll of the validators, so a certified block may be of a chain that has ended.
+    #[error(
+        "no quorum of validators answers ({0}): the chain has halted, or a new genesis file \
+         continues it, and then its last blocks may be void (--stale reads them even so)"
+    )]
+    Unpolled(Box<Error>),
     /// The node says that it belongs to another chain than the client's genesis.
     #[error("the node is on another chain ({0}): check its URL and the genesis file")]
     OtherChain(ChainId),
@@ -64,6 +70,9 @@ pub enum Error {
     /// The payment is not one that [`crate::VerifyingClient::prepare`] made for this chain.
     #[error("the payment is invalid: {0}")]
     InvalidPayment(InvalidPayment),
+    /// A watch would not go on from the caller's last block, and so could skip payments.
+    #[error(transparent)]
+    BadResume(#[from] BadResume),
     /// The client was started from a checkpoint, and cannot verify what came before that.
     #[error(
         "block {0} is older than the checkpoint: start from an older one or from genesis, \
@@ -98,6 +107,23 @@ pub enum InvalidPayment {
     AnyonesAddress,
 }
 
+/// Why a watch does not begin. `docs/exchange.md` says how to go on after a refounding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum BadResume {
+    #[error(
+        "this chain continues another that had the same heights: name the hash of the last block \
+         that you have dealt with (--after), or the chain that the height is of (--chain)"
+    )]
+    Unnamed,
+    #[error("the height is of the chain {0}, and the genesis file is of another")]
+    OtherChain(ChainId),
+    #[error("this chain has no block {0} with that hash, which may be of a chain that has ended")]
+    OtherBlock(u64),
+    #[error("block {0} is the last of the chain that this one continues: go on from height 1")]
+    AtTheEnd(u64),
+}
+
 /// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by a falsehood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
@@ -120,11 +146,13 @@ impl Error {
             | Self::Rejected(_)
             | Self::Old { .. }
             | Self::Unfinished
+            | Self::Unpolled(_)
             | Self::OtherChain(_) => ErrorKind::Unavailable,
             Self::Malformed(_) | Self::Verify(_) | Self::Fork { .. } => ErrorKind::Lie,
             Self::Conflict { .. } => ErrorKind::Conflict,
             Self::Unpayable { .. }
             | Self::InvalidPayment(_)
+            | Self::BadResume(_)
             | Self::BeforeCheckpoint(_)
             | Self::Expired(_)
             | Self::BadUrl(_)
@@ -137,7 +165,10 @@ impl Error {
     pub fn is_retryable(&self) -> bool {
         matches!(
             self,
-            Self::Transport(_) | Self::Unfinished | Self::Api(ApiError { retryable: true, .. })
+            Self::Transport(_)
+                | Self::Unfinished
+                | Self::Unpolled(_)
+                | Self::Api(ApiError { retryable: true, .. })
         )
     }
 

@@ -13,7 +13,7 @@
 //! println!("{:?} at height {}", verified.account, verified.height);
 //!
 //! let key = AccountKey::generate(); // Save `key.seed()` before anyone is told the address.
-//! let mut watch = client.watch([key.address()], verified.height + 1);
+//! let mut watch = client.watch([key.address()], verified.height + 1).after(verified.block);
 //! loop {
 //!     let block = watch.next().await?;
 //!     println!("block {} holds {:?}", block.height, block.transfers);
@@ -23,26 +23,25 @@
 
 mod ancestors;
 mod client;
+mod clock_reading;
 mod downloads;
 mod error;
 mod events;
 mod json;
-mod lineage;
 mod nodes;
 mod params;
 mod payment;
 mod portion;
-mod spelling;
 mod types;
 mod verify;
 mod verifying;
 mod watch;
 
 pub use client::{Client, retry};
-pub use error::{Error, ErrorKind, InvalidPayment};
+pub use clock_reading::ClockReading;
+pub use error::{BadResume, Error, ErrorKind, InvalidPayment};
 pub use events::Events;
 pub use kestrel_ledger::{AccountKey, Address, Checkpoint, Fees, Genesis};
-pub use lineage::Lineage;
 pub use nodes::{Nodes, insist};
 pub use payment::{Finding, Payment, Receipt, Sent, Settlement};
 pub use types::*;

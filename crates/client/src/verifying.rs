@@ -5,8 +5,8 @@
 //! answers never go back, unless a handover shows that their signers had already retired.
 
 mod many;
+mod polled;
 mod retired;
-mod sieve;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,13 +15,13 @@ use std::{
 };
 
 use kestrel_ledger::{
-    Address, Block, Checkpoint, Digest, Genesis, Header, Poll, PollError, ProofError, ProvenBlock,
-    Trust, unix_ms,
+    Address, Block, Checkpoint, Digest, Genesis, Header, Poll, ProofError, ProvenBlock, Trust,
+    unix_ms,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-pub(crate) use self::sieve::Sieve;
+use self::polled::{Drawn, Liveness};
 use crate::{
     AccountQuery, AccountsAnswer, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
     ancestors::Ancestors,
@@ -49,7 +49,8 @@ pub struct VerifyingClient {
     ancestors: Arc<Mutex<Ancestors>>,
     /// The height and the digest of [the caller's own handover](Self::with_own_handover).
     own_handover: Option<(u64, Digest)>,
-    abandoned: Vec<Digest>,
+    liveness: Arc<Mutex<Liveness>>,
+    accepts_stale: bool,
 }
 
 impl VerifyingClient {
@@ -78,7 +79,8 @@ impl VerifyingClient {
             height,
             ancestors: Arc::default(),
             own_handover: None,
-            abandoned: Vec::new(),
+            liveness: Arc::default(),
+            accepts_stale: false,
         }
     }
 
@@ -161,31 +163,31 @@ impl VerifyingClient {
         address: &Address,
         min_height: u64,
     ) -> Result<Verified, Error> {
-        let (mut call, nonce) = (self.nodes.call(self.retry_timeout), Poll::new_nonce());
+        let (mut call, drawn) = (self.nodes.call(self.retry_timeout), Drawn::now());
         // A node that is behind would never reach the height of a poll that was taken anew each time.
         let mut polls = BTreeMap::new();
         loop {
             let node = self.next_node(&mut call, NEWEST).await?;
             let poll = polls.entry(node.url().to_owned()).or_default();
-            let result = self.recent_from(&node, address, min_height, nonce, poll).await;
+            let result = self.recent_from(&node, address, min_height, drawn, poll).await;
             if let Some(result) = call.conclude(result) {
                 return result;
             }
         }
     }
 
-    /// `kept` is the node's poll on `nonce`, for as long as it has no answer to go with it.
+    /// `kept` is the node's poll on that nonce, for as long as it has no answer to go with it.
     async fn recent_from(
         &mut self,
         node: &Client,
         address: &Address,
         min_height: u64,
-        nonce: Digest,
+        drawn: Drawn,
         kept: &mut Option<Poll>,
     ) -> Result<Verified, Error> {
         let poll = match kept {
             Some(poll) => poll,
-            None => kept.insert(node.poll(nonce).await?),
+            None => kept.insert(node.poll(drawn.nonce).await?),
         };
         let min_height = Some(min_height.max(poll.height()));
         let query = AccountQuery { min_height, ..AccountQuery::default() };
@@ -195,7 +197,7 @@ impl VerifyingClient {
             let query = AccountQuery { min_height: Some(verified.height + 1), ..query };
             verified = self.account_from(node, address, query).await?;
         }
-        let verdict = self.check_poll(poll, nonce, verified.height);
+        let verdict = self.check_poll(poll, drawn, verified.height);
         *kept = None;
         verdict.map(|()| verified)
     }
@@ -203,12 +205,12 @@ impl VerifyingClient {
     /// A block that a quorum, asked after this call began, attests to be the newest. It is never the
     /// last of its set, so the newest set of [`Self::trust`] has signed it and is in office.
     pub async fn recent_block(&mut self) -> Result<Block, Error> {
-        let (mut call, nonce) = (self.nodes.call(self.retry_timeout), Poll::new_nonce());
+        let (mut call, drawn) = (self.nodes.call(self.retry_timeout), Drawn::now());
         let mut polls = BTreeMap::new();
         loop {
             let node = self.next_node(&mut call, NEWEST).await?;
             let poll = polls.entry(node.url().to_owned()).or_default();
-            let result = self.recent_block_from(&node, nonce, poll).await;
+            let result = self.recent_block_from(&node, drawn, poll).await;
             if let Some(result) = call.conclude(result) {
                 return result;
             }
@@ -218,12 +220,12 @@ impl VerifyingClient {
     async fn recent_block_from(
         &mut self,
         node: &Client,
-        nonce: Digest,
+        drawn: Drawn,
         kept: &mut Option<Poll>,
     ) -> Result<Block, Error> {
         let poll = match kept {
             Some(poll) => poll,
-            None => kept.insert(node.poll(nonce).await?),
+            None => kept.insert(node.poll(drawn.nonce).await?),
         };
         let (epochs, mut height) = (self.trust.genesis().epochs(), poll.height());
         let block = loop {
@@ -238,7 +240,7 @@ impl VerifyingClient {
                 break block;
             }
         };
-        let verdict = self.check_poll(poll, nonce, height);
+        let verdict = self.check_poll(poll, drawn, height);
         *kept = None;
         verdict.map(|()| block)
     }
@@ -248,14 +250,6 @@ impl VerifyingClient {
         self.share_trust();
         self.trust.check_age_at(height, unix_ms())?;
         Ok(call.next_node().await)
-    }
-
-    fn check_poll(&self, poll: &Poll, nonce: Digest, height: u64) -> Result<(), Error> {
-        match poll.verify(&self.trust, nonce, height) {
-            Ok(()) => Ok(()),
-            Err(error @ PollError::TooFew) => Err(ApiError::not_yet(error).into()),
-            Err(error) => Err(VerifyError::from(error).into()),
-        }
     }
 
     /// A retired set could still sign a false block for one of its own heights, so only the newest
@@ -318,17 +312,24 @@ impl VerifyingClient {
 
     /// A final block. Height 0 is that of genesis. If its set has retired, the headers from it up
     /// to the newest set are fetched too. It fails with [`Error::Expired`] if that was longer ago than the
-    /// trusting period.
+    /// trusting period, and with [`Error::Unpolled`] on a chain that has halted or ended.
     pub async fn block(&mut self, height: u64) -> Result<Block, Error> {
         if height > 0 {
             self.check_verifiable(height)?;
         }
-        self.download(height, height).await
+        let block = self.download(height, height).await?;
+        self.ensure_polled().await.map(|()| block)
     }
 
     /// The same for a block of any age. If its own set is older than the checkpoint or has expired, the
     /// headers alone prove it.
     pub async fn linked_block(&mut self, height: u64) -> Result<Block, Error> {
+        let block = self.unpolled_block(height).await?;
+        self.ensure_polled().await.map(|()| block)
+    }
+
+    /// The same for a caller that keeps [the poll rule](Self::ensure_polled) itself.
+    pub(crate) async fn unpolled_block(&mut self, height: u64) -> Result<Block, Error> {
         self.download(height, NEWEST).await
     }
 
@@ -377,6 +378,7 @@ impl VerifyingClient {
         self.verify(node, |trust| verify_proven(trust, height, &proven)).await?;
         self.note(height, proven.block.header().timestamp)?;
         self.start_ancestors_at(proven.block.header());
+        self.liveness.lock().note_block(&proven.block);
         Ok(proven.block)
     }
 
@@ -396,7 +398,15 @@ impl VerifyingClient {
                 break;
             }
         }
-        // With the wrong genesis or the wrong URL, every honest answer would look like a lie.
+        self.unless_on_other_chain(node, verdict).await
+    }
+
+    /// With the wrong genesis or the wrong URL, every honest answer would look like a lie.
+    async fn unless_on_other_chain<T>(
+        &self,
+        node: &Client,
+        verdict: Result<T, Error>,
+    ) -> Result<T, Error> {
         if matches!(verdict, Err(Error::Verify(_)))
             && let Ok(Status { chain_id: Some(theirs), .. }) = node.status().await
             && theirs != *self.trust.genesis().chain_id()

@@ -137,6 +137,13 @@ impl Committee {
         Self { head: genesis.block().clone(), genesis, ..self }
     }
 
+    /// The same chain, not yet begun, as one that continues `parent` from the block with this height and digest.
+    pub fn continuing(self, parent: &Self, height: u64, digest: Digest) -> Self {
+        let genesis = self.genesis.continuing(&parent.genesis, height, digest, [0; 32]);
+        let genesis = genesis.expect("a valid genesis");
+        Self { head: genesis.block().clone(), genesis, ..self }
+    }
+
     /// The same chain, whose commitments hold the hashes of their shards and contexts as a real chain's
     /// do. Those of the vectors hold zeros.
     pub fn with_contexts(self) -> Self {

@@ -36,7 +36,7 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let mut client = self.remote.connect_verifying().await?;
         let checkpoint = if self.stale {
-            last_known(client).await?
+            last_known(client.accept_stale()).await?
         } else {
             let unattested =
                 "no quorum attests to the newest set: if the chain has halted, pass --stale";

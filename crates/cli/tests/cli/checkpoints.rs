@@ -120,7 +120,7 @@ fn a_payment_is_found_on_a_chain_that_has_halted_on_the_last_block_of_a_set() {
     shell.ok(&find);
     drop(fourth);
     add_a_validator(&shell);
-    let found = shell.output(&find);
+    let found = shell.output(&format!("{find} --stale"));
     assert!(found.status.success(), "a final payment is not found: {found:?}");
 }
 

@@ -52,6 +52,8 @@ fn a_final_transfer_is_found_after_a_stop_a_kill_and_a_join() {
     let from = error["searched"][0]["from"].as_u64().unwrap();
     assert_eq!((status, &error["searched"]), (404, &json!([{"from": from, "to": from + 1}])));
     assert!(from > height);
+    let (status, error) = shell.get(0, &format!("{path}?min_height={}", from + 1000));
+    assert_eq!(status, 503, "it denies the transfer in blocks that it lacks: {error}");
 }
 
 #[test]

@@ -23,7 +23,11 @@ use kestrel_node::home::{Secret, read_json};
 use kestrel_trie::{Hash, Leaf};
 use serde_json::{Value, json};
 
-use crate::{proxy::Proxy, runbook::await_log, shell::Shell};
+use crate::{
+    proxy::{Proxy, poll},
+    runbook::await_log,
+    shell::Shell,
+};
 
 /// The root of a state without accounts.
 const EMPTY: Hash = Hash([0; 32]);
@@ -45,9 +49,10 @@ pub fn serve(
     chain: &Committee,
     answer: impl Fn(&str) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
 ) -> Proxy {
+    let id = *chain.genesis().chain_id();
     let node = Proxy::inventing(move |path| match path {
         "/v1/status" => serde_json::to_vec(&Status::default()).ok(),
-        _ => answer(path),
+        _ => answer(path).or_else(|| poll(path, &id, 1000)),
     });
     shell.write("genesis.json", json!(chain.genesis()).to_string());
     shell.variables.push(("KESTREL_GENESIS", "genesis.json".into()));
@@ -212,7 +217,9 @@ fn a_false_height_whose_block_drips_does_not_keep_a_true_one_from_being_tried() 
                 .then(|| ProvenBlock { proof, block: Block::clone(&tip.block) }.to_bytes()),
         }
     });
-    for command in [format!("transfer {}", transfer.id()), "validator checkpoint --stale".into()] {
+    for command in
+        [format!("transfer {} --stale", transfer.id()), "validator checkpoint --stale".into()]
+    {
         shell.ok(&format!("{command} --api http://{liar},{}", honest.url));
     }
     assert!((1..280).contains(&DRIPPED.load(Relaxed)), "{DRIPPED:?}");
@@ -305,31 +312,6 @@ fn a_watch_takes_no_deposit_from_a_set_that_it_has_seen_retire() {
 }
 
 #[test]
-fn no_payment_is_shown_from_beyond_an_abandoned_handover_beside_a_current_node() {
-    let mut chain = Committee::new(4, 2, EMPTY);
-    let (mut restored, change) = (chain.clone(), chain.change(Action::Add(candidate(4))));
-    let handover = chain.extend(EMPTY, Vec::new(), vec![change]).handover();
-    let gift = account_key(0).transfer(chain.genesis().chain_id(), Address([7; 32]), 70, 0);
-    let Tip { block, certificate, .. } = chain.extend(EMPTY, vec![gift], Vec::new());
-    let proof = FinalProof { headers: vec![block.header().clone()], certificate };
-    let block = ProvenBlock { proof, block: Block::clone(&block) }.to_bytes();
-    let (shell, old) = node_of(&restored, move |path| match path {
-        "/v1/handovers?from_epoch=0" => Some(json!({"handovers": [handover]}).to_string().into()),
-        "/v1/handovers?from_epoch=1" => Some(json!({"handovers": []}).to_string().into()),
-        _ => path.starts_with("/v1/blocks/2/").then(|| block.clone()),
-    });
-    let line = format!("transfer {} --height 2 --api {}", gift.id(), old.url);
-    shell.ok(&line);
-
-    let tip = (0..2).map(|_| restored.step()).last().unwrap();
-    let head = no_account_at(&mut restored, &tip, unix_ms());
-    let (_shell, current) = node_of(&restored, move |path| {
-        path.contains("/accounts/").then(|| head.to_string().into())
-    });
-    assert!(shell.output(&format!("{line},{}", current.url)).stdout.is_empty());
-}
-
-#[test]
 fn a_client_takes_no_balance_from_below_a_block_that_its_watch_has_given() {
     let mut chain = Committee::new(4, 8, EMPTY);
     let [old, new] = [chain.step(), chain.step()];
@@ -349,7 +331,7 @@ fn a_client_takes_no_balance_from_below_a_block_that_its_watch_has_given() {
 
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let node = kestrel_client::Client::new(&node.url).unwrap();
-        let mut client = kestrel_client::VerifyingClient::new(node, chain.genesis());
+        let mut client = kestrel_client::VerifyingClient::new(node, chain.genesis()).accept_stale();
         assert_eq!(client.account(&Address([7; 32])).await.unwrap().height, 1);
         client.watch([], 2).next().await.unwrap();
         assert!(client.account(&Address([7; 32])).await.is_err(), "it went back to height 1");
@@ -382,7 +364,7 @@ fn a_client_believes_no_set_that_its_watch_has_seen_retire() {
 
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let node = kestrel_client::Client::new(&node.url).unwrap();
-        let mut client = kestrel_client::VerifyingClient::new(node, chain.genesis());
+        let mut client = kestrel_client::VerifyingClient::new(node, chain.genesis()).accept_stale();
         client.watch([], 2).next().await.unwrap();
         assert!(client.account(&Address([7; 32])).await.is_err(), "it believed retired keys");
         assert_eq!(client.trust().latest(), chain.set());

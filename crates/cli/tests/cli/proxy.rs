@@ -11,6 +11,7 @@ use axum::{
     http::{HeaderMap, Method, StatusCode, Uri},
 };
 use kestrel_client::ApiError;
+use kestrel_ledger::{ChainId, Poll, testing::attestation};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tokio::{
     io::copy_bidirectional,
@@ -45,6 +46,13 @@ pub fn plain(path: &str) -> String {
         rest.starts_with(|it: char| it.is_ascii_digit()).then(|| format!("{route}{rest}"))
     };
     ["/v1/blocks/", "/v1/headers/"].into_iter().find_map(without).unwrap_or(path.into())
+}
+
+/// The answer to `path` if that asks for a poll: the first five test nodes know of nothing above `height`.
+pub fn poll(path: &str, chain: &ChainId, height: u64) -> Option<Vec<u8>> {
+    let nonce = path.strip_prefix("/v1/poll?nonce=")?.parse().ok()?;
+    let attestations = (0..5).map(|it| attestation(it, chain, nonce, height, false)).collect();
+    serde_json::to_vec(&Poll { levels: Vec::new(), attestations }).ok()
 }
 
 impl Proxy {

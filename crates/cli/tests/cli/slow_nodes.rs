@@ -96,6 +96,7 @@ fn a_node_that_drips_handovers_is_left_for_another() {
     });
     // The end of a turn is no failure, so it needs no time for retries.
     let mut client = VerifyingClient::new(nodes(&[&dripping, &honest]), chain.genesis())
+        .accept_stale()
         .with_retry_timeout(Duration::ZERO);
     run(client.block(20)).unwrap();
     assert!(asked.load(Relaxed) > 0, "it waited for each handover of the first node");
@@ -117,7 +118,9 @@ fn a_watch_that_is_a_trusting_period_behind_goes_on_by_the_headers_and_takes_no_
             let node = Proxy::inventing(move |path| {
                 history(if path.contains("blocks/1/") { &shown } else { &tips }, path, 1)
             });
-            let mut watch = VerifyingClient::trusting(nodes(&[&node]), trust.clone()).watch([], 1);
+            let mut watch = VerifyingClient::trusting(nodes(&[&node]), trust.clone())
+                .accept_stale()
+                .watch([], 1);
             run(watch.next()).map(|it| (it.hash, watch.checkpoint())).map_err(|it| it.kind())
         };
         assert_eq!(read(&tips[0]), Ok((tips[0].block.digest(), trust.checkpoint())));
@@ -133,7 +136,7 @@ fn a_list_that_comes_too_slowly_is_asked_for_in_shorter_ones() {
         let AccountsQuery { addresses, .. } = serde_json::from_slice(body).ok()?;
         if addresses.len() > 99 { refusal(ErrorCode::Timeout) } else { accounts(&tip, &addresses) }
     });
-    let mut client = VerifyingClient::new(nodes(&[&node]), chain.genesis());
+    let mut client = VerifyingClient::new(nodes(&[&node]), chain.genesis()).accept_stale();
     assert_eq!(run(client.accounts_at(&[CUSTOMER; 1000], 1)).unwrap().len(), 1000);
 }
 
@@ -146,7 +149,10 @@ fn a_list_is_read_though_one_node_behind_the_url_has_dropped_its_height() {
         _ => accounts(&tip, &[CUSTOMER]),
     });
     let pool_client = Client::new(&pool.url).unwrap().with_timeout(Duration::from_secs(600));
-    run(VerifyingClient::new(pool_client, chain.genesis()).accounts_at(&[CUSTOMER], 1)).unwrap();
+    run(VerifyingClient::new(pool_client, chain.genesis())
+        .accept_stale()
+        .accounts_at(&[CUSTOMER], 1))
+    .unwrap();
 }
 
 #[test]
@@ -200,7 +206,7 @@ fn an_old_block_is_linked_though_every_other_request_goes_to_a_node_that_is_cut_
         0 => history(&tips, path, 9),
         _ => refusal(ErrorCode::NotYetAvailable),
     });
-    let mut client = VerifyingClient::new(nodes(&[&pool]), chain.genesis());
+    let mut client = VerifyingClient::new(nodes(&[&pool]), chain.genesis()).accept_stale();
     run(async {
         client.block(4).await.unwrap();
         assert_eq!(client.block(1).await.unwrap().digest(), first);

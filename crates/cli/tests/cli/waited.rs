@@ -13,7 +13,7 @@ use kestrel_ledger::{
 use kestrel_trie::{Hash, Leaf};
 use serde_json::{json, to_vec};
 
-use crate::proxy::Proxy;
+use crate::proxy::{Proxy, poll};
 
 /// The oldest block that the nodes keep.
 const OLDEST: u64 = 3;
@@ -28,7 +28,7 @@ fn send(paid: u64, newest: u64, named: &[Option<u64>]) -> Result<Receipt, Error>
     let (key, sender) = (account_key(0), Account { balance: 90, nonce: 1 });
     let leaf = Leaf { key: key.address().key(), value: sender.to_value() };
     let (root, mut chain) = (Hash::of_leaf(&leaf), Committee::new(4, 1000, Hash::EMPTY));
-    let genesis = chain.genesis().clone();
+    let (genesis, id) = (chain.genesis().clone(), *chain.genesis().chain_id());
     let pay = |amount| key.transfer(genesis.chain_id(), Address([7; 32]), amount, 0);
     let transfers = |height| Vec::from_iter((height == USED_AT).then(|| pay(paid)));
     let tips = Vec::from_iter((1..=newest).map(|it| chain.extend(root, transfers(it), Vec::new())));
@@ -61,7 +61,7 @@ fn send(paid: u64, newest: u64, named: &[Option<u64>]) -> Result<Receipt, Error>
                 let headers = page.map(|it| headers[it as usize - 1].clone()).collect();
                 to_vec(&Headers { headers }).ok()
             }
-            _ => None,
+            _ => poll(path, &id, newest),
         })
     };
     let nodes = Vec::from_iter(named.iter().map(node));

@@ -39,10 +39,9 @@ impl VerifyingClient {
             let (next, mut changed) = (first.height + 1, HashSet::new());
             let query = AccountQuery { min_height: Some(next), ..AccountQuery::default() };
             (first, lacked) = (self.account_with(&addresses[0], query).await?, lacks);
-            let mut watch = self.watch(addresses.iter().copied(), next);
-            for _ in next..=first.height {
-                changed
-                    .extend(watch.next().await?.transfers.iter().flat_map(|it| [it.from, it.to]));
+            for height in next..=first.height {
+                let block = self.unpolled_block(height).await?;
+                changed.extend(block.transfers().iter().flat_map(|it| [it.from, it.to]));
             }
             for (known, address) in all.iter_mut().zip(addresses) {
                 known.take_if(|_| changed.contains(address));
@@ -60,6 +59,7 @@ impl VerifyingClient {
     ) -> Result<Vec<Verified>, Error> {
         let mut all = vec![None; addresses.len()];
         self.fill(&mut all, addresses, height, false).await?;
+        self.ensure_polled().await?;
         Ok(all.into_iter().flatten().collect())
     }
 

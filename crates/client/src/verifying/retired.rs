@@ -13,11 +13,6 @@ impl VerifyingClient {
         Self { own_handover: Some((last.header.height, last.header.digest())), ..self }
     }
 
-    /// Refuses a block from now on that the operators have abandoned. It keeps its certificate.
-    pub fn rule_out(&mut self, block: Digest) {
-        self.abandoned.push(block);
-    }
-
     /// The caller's own handover, while it leads to the newest set and no block of that has been verified.
     pub(super) fn last_known_block(&self) -> Option<(u64, Digest)> {
         let first = self.set_begins();
@@ -31,10 +26,6 @@ impl VerifyingClient {
         height: u64,
         proven: ProvenBlock,
     ) -> Result<Block, Error> {
-        let (digest, parent) = (proven.block.digest(), proven.block.header().parent);
-        if self.abandoned.iter().any(|it| [digest, parent].contains(it)) {
-            return Err(ApiError::not_yet("the node has a history that was abandoned").into());
-        }
         let is_trusted = self.check_verifiable(height).is_ok()
             && self.trust.check_age_at(height, unix_ms()).is_ok();
         let block = match is_trusted || height >= self.set_begins() {

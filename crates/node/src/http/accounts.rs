@@ -16,8 +16,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use kestrel_client::{
-    AccountAnswer, AccountProof, AccountQuery, AccountsAnswer, AccountsQuery, ApiError, ErrorCode,
-    Holding, MAX_ADDRESSES, schema,
+    AccountAnswer, AccountProof, AccountQuery, AccountsAnswer, AccountsQuery, ApiError,
+    ClockReading, ErrorCode, Holding, MAX_ADDRESSES, schema,
 };
 use kestrel_ledger::{Account, Address, FinalProof};
 use kestrel_trie::{Fragment, Key, Lookup, Position};
@@ -26,6 +26,7 @@ use tokio::time::timeout;
 
 use super::{
     Api, Wanted,
+    pauses::reading,
     reply::{JSON, Path, Query, Refusal, Reply},
     sender::{A_QUERY, Sender},
     uploads::Kind,
@@ -41,23 +42,25 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 const ROUTE: &str = "/v1/accounts/{address}";
 
-/// What it asks, if this is the commonest request of all: a query in its usual form.
-pub(super) fn plain_query<B>(request: &Request<B>) -> Option<(Address, AccountQuery)> {
+/// The commonest request of all: a query in its usual form.
+pub(super) struct PlainQuery {
+    address: Address,
+    options: AccountQuery,
+    reading: Option<ClockReading>,
+}
+
+/// What it asks, if it is such a query.
+pub(super) fn plain_query<B>(request: &Request<B>) -> Option<PlainQuery> {
     let uri = Some(request.uri()).filter(|_| request.method() == Method::GET)?;
     let address = uri.path().strip_prefix("/v1/accounts/")?.parse().ok()?;
-    Some((address, extract::Query::try_from_uri(uri).ok()?.0))
+    let options = extract::Query::try_from_uri(uri).ok()?.0;
+    Some(PlainQuery { address, options, reading: reading(request.headers()) })
 }
 
 /// Answers a [`plain_query`] as the router would, without the CPU that its layers take.
-pub(super) async fn answer_plain(
-    api: Api,
-    sender: &Sender,
-    address: Address,
-    options: AccountQuery,
-) -> Response {
-    let (began, options) = (Instant::now(), Query(options));
-    let mut response =
-        account(State(api.clone()), sender.clone(), Path(address), options).await.into_response();
+pub(super) async fn answer_plain(api: Api, sender: &Sender, query: PlainQuery) -> Response {
+    let began = Instant::now();
+    let mut response = answer_one(&api, sender, query).await.into_response();
     for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS] {
         response.headers_mut().insert(name, HeaderValue::from_static("*"));
     }
@@ -78,13 +81,22 @@ pub(super) async fn account(
     State(api): State<Api>,
     sender: Sender,
     Path(address): Path<Address>,
-    Query(query): Query<AccountQuery>,
+    Query(options): Query<AccountQuery>,
+    headers: HeaderMap,
 ) -> Reply<Json<AccountAnswer>> {
-    let least = query.min_height.unwrap_or(0);
-    let wanted = if query.stale { Wanted::Held(least) } else { Wanted::Current(least) };
+    answer_one(&api, &sender, PlainQuery { address, options, reading: reading(&headers) }).await
+}
+
+async fn answer_one(api: &Api, sender: &Sender, query: PlainQuery) -> Reply<Json<AccountAnswer>> {
+    let PlainQuery { address, options, reading } = query;
+    let least = options.min_height.unwrap_or(0);
+    let wanted = match options.stale {
+        true => Wanted::Held(least),
+        false => Wanted::Current(least.max(api.least_current_height(reading).await?)),
+    };
     let keys = [address.key()];
     let AccountsAnswer { height, state_root, accounts, proof } =
-        find(&api, &sender, &keys, wanted, query.proof).await?.answer(&keys)?;
+        find(api, sender, &keys, wanted, options.proof).await?.answer(&keys)?;
     if height < least {
         return Err(Refusal::not_yet(format!("the node is at height {height}")));
     }
@@ -117,7 +129,12 @@ pub(super) async fn accounts(
         let why = format!("ask for at most {MAX_ADDRESSES} at a time, and name the same `height`");
         return Err(Refusal::new(ErrorCode::TooLarge, why));
     }
-    let wanted = height.map_or(Wanted::Current(0), Wanted::Exactly);
+    let wanted = match height {
+        Some(height) => Wanted::Exactly(height),
+        None => {
+            Wanted::Current(upload.wait_for(api.least_current_height(reading(&headers))).await??)
+        }
+    };
     // To wait for a height costs the client nothing, so it must hold no turn meanwhile.
     upload.wait_for(find(&api, &sender, &[], wanted, false)).await??;
     upload.turn_to_query().await?;

@@ -50,8 +50,8 @@ pub(super) async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, api: Api,
             Some(_) if answering.len() >= 2 * MAX_QUERIES as usize => {
                 respond.send_reset(Reason::REFUSED_STREAM);
             }
-            Some((address, options)) => {
-                let answer = accounts::answer_plain(api.clone(), &sender, address, options);
+            Some(query) => {
+                let answer = accounts::answer_plain(api.clone(), &sender, query);
                 answering.push(async { send(answer.await, respond).await });
             }
             None => respond.send_reset(Reason::HTTP_1_1_REQUIRED),

@@ -14,6 +14,7 @@ use utoipa::IntoParams;
 
 use super::{
     Api,
+    pauses::reading,
     reply::{Query, Refusal, Reply},
     sender::Sender,
     uploads::{Kind, MAX_JSON_BYTES},
@@ -35,13 +36,19 @@ pub(super) async fn genesis(State(api): State<Api>) -> Json<Genesis> {
     (status = 200, description = "As of the newest final block", body = Validators),
     (status = 503, description = "The node is out of touch", body = ApiError),
 ))]
-pub(super) async fn validators(State(api): State<Api>) -> Reply<Json<Validators>> {
-    let genesis = &api.0.genesis;
+pub(super) async fn validators(
+    State(api): State<Api>,
+    headers: HeaderMap,
+) -> Reply<Json<Validators>> {
+    let (genesis, least) = (&api.0.genesis, api.least_current_height(reading(&headers)).await?);
     let (head, current) = match current_chain(&api)?.tip().borrow().clone() {
         Some(tip) => (tip.block, tip.next_set),
         None => (genesis.block().clone(), genesis.validators().clone()),
     };
     let (height, epoch) = (head.height(), genesis.epochs().of(head.height() + 1));
+    if height < least {
+        return Err(Refusal::not_yet(format!("the node is at height {height}")));
+    }
     let next = current.upcoming(head.header(), genesis.epochs());
     let next = next.map_err(|error| Refusal::new(ErrorCode::Internal, error))?;
     let mut pending = api.0.mempool.own_changes();

@@ -1,0 +1,184 @@
+//! What is called final, or not final, only after a poll, and where a watch goes on after a refounding.
+
+use std::{
+    fs::File,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use kestrel_client::{AccountAnswer, AccountsAnswer, ApiError, ErrorCode, Status};
+use kestrel_ledger::{
+    Address, Block, Digest, FinalProof, ProvenBlock, Tip, TransferId, Wire,
+    testing::{Committee, account_key},
+};
+use kestrel_trie::Hash;
+use serde_json::{Value, json};
+
+use crate::{
+    proxy::{Proxy, poll},
+    shell::{Shell, eventually},
+    slow_disk::preload,
+};
+
+const CUSTOMER: Address = Address([7; 32]);
+
+/// A chain of three blocks, whose second pays the customer, and a shell whose commands ask its node.
+struct Scene {
+    shell: Shell,
+    blocks: Vec<Tip>,
+    paid: TransferId,
+    /// Whether its validators still answer polls.
+    is_alive: Arc<AtomicBool>,
+    /// The node has the blocks up to this height.
+    shown: Arc<AtomicU64>,
+    _node: Proxy,
+}
+
+impl Scene {
+    /// `fate` gives the answer to a question about a transfer.
+    fn new(
+        mut chain: Committee,
+        fate: impl Fn(&str) -> Value + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let id = *chain.genesis().chain_id();
+        let paid = account_key(0).transfer(&id, CUSTOMER, 10, 0);
+        let blocks = [vec![], vec![paid], vec![]].map(|it| chain.extend(Hash::EMPTY, it, vec![]));
+        let (is_alive, shown) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicU64::new(3)));
+        let (tips, signs, top) = (blocks.clone(), is_alive.clone(), shown.clone());
+        let node = Proxy::inventing(move |path| {
+            let reply = match Vec::from_iter(path.split(['/', '?', '=']).skip(2))[..] {
+                ["status"] => json!(Status::default()),
+                ["poll", ..] if !signs.load(Relaxed) => json!(ApiError::not_yet("out of touch")),
+                ["poll", ..] => return poll(path, &id, 3),
+                ["transfers", ..] => fate(path),
+                ["accounts"] => {
+                    let (answer, tip) = (AccountAnswer::new(2, Hash::EMPTY, None), &tips[1]);
+                    let mut answer = json!(AccountsAnswer::from(answer));
+                    answer["proof"] = json!({"path": "00", "headers": [tip.block.header()], "certificate": tip.certificate});
+                    answer
+                }
+                ["blocks", height, ..] if height.parse::<u64>().ok()? <= top.load(Relaxed) => {
+                    let Tip { block, certificate, .. } = &tips[height.parse::<usize>().ok()? - 1];
+                    let (headers, certificate) =
+                        (vec![block.header().clone()], certificate.clone());
+                    let proof = FinalProof { headers, certificate };
+                    return Some(ProvenBlock { proof, block: Block::clone(block) }.to_bytes());
+                }
+                _ => json!(ApiError::not_yet("not here")),
+            };
+            Some(reply.to_string().into())
+        });
+        let mut shell = Shell::new();
+        shell.write("genesis.json", json!(chain.genesis()).to_string());
+        shell.variables.push(("KESTREL_GENESIS", "genesis.json".into()));
+        shell.variables.push(("KESTREL_API", node.url.clone()));
+        Self { shell, blocks: blocks.into(), paid: paid.id(), is_alive, shown, _node: node }
+    }
+}
+
+fn first_chain() -> Committee {
+    Committee::new(4, 8, Hash::EMPTY)
+}
+
+fn is_final(_: &str) -> Value {
+    json!({"status": "final", "height": 2})
+}
+
+#[test]
+fn nothing_of_a_chain_that_has_ended_is_called_final_unless_it_is_asked_for_as_stale() {
+    let Scene { shell, paid, is_alive, .. } = &Scene::new(first_chain(), is_final);
+    let commands = [
+        (format!("transfer {paid}"), 75),
+        (format!("transfer {paid} --height 2"), 75),
+        (format!("watch {CUSTOMER} --from-height 2 --to-height 2"), 1),
+        (format!("balance {CUSTOMER} --height 2"), 1),
+    ];
+    let alive = commands.each_ref().map(|(line, _)| shell.ok(line));
+    is_alive.store(false, Relaxed);
+    std::thread::scope(|scope| {
+        for ((line, code), alive) in commands.iter().zip(alive) {
+            scope.spawn(move || {
+                let output = shell.output(line);
+                let said = String::from_utf8(output.stderr).unwrap();
+                assert_eq!((output.status.code(), output.stdout), (Some(*code), vec![]), "{line}");
+                assert!(said.contains("no quorum") && said.contains("--stale"), "{said}");
+                assert_eq!(shell.ok(&format!("{line} --stale")), alive);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_watch_whose_machine_has_slept_polls_again_before_its_next_block() {
+    let mut scene = Scene::new(first_chain(), is_final);
+    let Scene { shell, is_alive, shown, .. } = &mut scene;
+    preload(shell, include_str!("suspension.c"));
+    shown.store(1, Relaxed);
+    let mut watch = shell.start(&format!("watch {CUSTOMER} --from-height 1"), "log");
+    let has_printed = |height| shell.read("log").contains(&format!("\"height\":{height}"));
+    eventually(|| has_printed(1));
+    is_alive.store(false, Relaxed);
+    File::create(shell.path("slept")).unwrap().set_len(60).unwrap();
+    shown.store(2, Relaxed);
+    eventually(|| has_printed(2) || shell.read("log").contains("no quorum"));
+    assert!(!has_printed(2) && watch.is_running());
+    is_alive.store(true, Relaxed);
+    eventually(|| has_printed(2));
+}
+
+#[test]
+fn a_watch_on_a_chain_that_continues_another_takes_no_height_of_that_one() {
+    let (old, [end, lost]) = (first_chain(), [1, 2].map(|it| Digest([it; 32])));
+    let chain = first_chain().continuing(&old, 2, end);
+    let (old_id, id) = (*old.genesis().chain_id(), *chain.genesis().chain_id());
+    let Scene { shell, blocks, .. } = &Scene::new(chain, is_final);
+    let watch = |height, flags| {
+        format!("watch {CUSTOMER} --from-height {height} --to-height {height} {flags}")
+    };
+    for (height, flags) in [
+        (1, String::new()),
+        (1, format!("--after {end}")),
+        (3, format!("--after {}", blocks[1].block.digest())),
+        (3, format!("--chain {id}")),
+    ] {
+        assert!(shell.ok(&watch(height, flags)).contains(&format!("\"height\":{height},")));
+    }
+    for (height, flags, advice) in [
+        (3, String::new(), "name the hash"),
+        (3, format!("--after {end}"), "go on from height 1"),
+        (3, format!("--chain {old_id}"), "is of another"),
+        (2, format!("--after {lost}"), "no block 1 with that hash"),
+        (1_000_001, format!("--after {lost}"), "no block 1000000 with that hash"),
+    ] {
+        shell.fails(&watch(height, flags), advice);
+    }
+}
+
+#[test]
+fn a_transfer_is_called_not_final_only_by_a_node_that_has_searched_up_to_the_poll() {
+    let absent = |from| {
+        let searched = Some(vec![(from..=3).into()]);
+        json!(ApiError { searched, ..ApiError::new(ErrorCode::NotFound, "in no block") })
+    };
+    let pending = json!({"status": "pending"});
+    // The second is what a node of `728ee5cb` says, which cannot be asked for a height.
+    for (as_of_poll, code, words) in [
+        (pending.clone(), 1, "not final at height 3"),
+        (json!(ApiError::new(ErrorCode::Malformed, "no such parameter")), 75, "unknown"),
+        (absent(1), 1, "not final at height 3"),
+        (absent(2), 75, "unknown"),
+    ] {
+        let pending = pending.clone();
+        let fate = move |path: &str| match path.ends_with("?min_height=3") {
+            true => as_of_poll.clone(),
+            false => pending.clone(),
+        };
+        let Scene { shell, paid, .. } = &Scene::new(first_chain(), fate);
+        let output = shell.output(&format!("transfer {paid}"));
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.code() == Some(code) && said.contains(words), "{said}");
+        assert_eq!(said.contains("not final"), code == 1, "{said}");
+    }
+}
