@@ -7,6 +7,7 @@ mod send {
     pub mod record;
     pub mod saved;
 }
+#[allow(dead_code, unused_imports)]
 #[path = "../../crates/cli/src"]
 mod cli {
     pub mod table;
@@ -57,10 +58,11 @@ fn tables() -> Target {
     Target::new("csv_table", vec![plain.into(), titled.into(), wide], move |bytes| {
         let (path, mut last) = (folder.join("table.csv"), 0);
         fs::create_dir_all(&folder).and_then(|()| fs::write(&path, bytes)).unwrap();
-        let read = table::read(&path, ["address", "amount"], |line, [_, amount]| {
+        let control = table::Control { total: None, is_binding: false };
+        let read = table::amounts(&path, "amount", control, |line, _, _| {
             assert!(last < line && line <= bytes.len() as u64);
             last = line;
-            table::number(amount).map(drop)
+            Ok(())
         });
         table::addresses(&path).is_ok() || read.is_ok()
     })
