@@ -20,7 +20,7 @@ The other node's notice of 10 s covers that. A failed write is a warning.
 **Cost.** An operator who stops nodes with `kill -9` waits for the rest of each turn, up to 30 s more. So do the others after a crash during a notice. The note goes by the wall clock.
 If that jumps back, the turn lasts for 30 s from the start. If it jumps ahead, the turn is shorter.
 
-**Tests.** `a_turn_outlasts_a_crash_and_ends_with_a_stop` fails without the fix, and so does [the tester's script](../../checker/reproductions/crash_ends_a_turn.py). `chain/src/turn/note.rs` tests the clocks and the refused writes.
+**Tests.** `a_turn_outlasts_a_crash_and_ends_with_a_stop` fails without the fix, and so does the tester's script (`checker/reproductions/crash_ends_a_turn.py` at `728ee5cb`). `chain/src/turn/note.rs` tests the clocks and the refused writes.
 Our first test took one refusal for proof, which the old build gave too, from a claim of before the crash.
 On real processes, each gate of a rolling restart took 10 to 11 s, and one after `kill -9` 40 s. With `chattr +i` on the folder, the gate passed and the node ran on.
 

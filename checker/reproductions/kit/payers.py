@@ -68,7 +68,9 @@ def fresh():
 
 
 def payroll(path, rows):
-    Path(path).write_text("address,amount\n" + "".join(f"{to},{amount}\n" for to, amount in rows))
+    rows = list(rows)
+    rows = [("address_hex", "amount"), *rows, ("total", sum(amount for _, amount in rows))]
+    Path(path).write_text("".join(f"{to},{amount}\n" for to, amount in rows))
     return str(path)
 
 
