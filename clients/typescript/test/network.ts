@@ -16,6 +16,8 @@ const NODES = 5;
 export const PORTS = 3 * NODES;
 const FIRST_PORT = 15_000;
 const SEED = "typescript";
+// Test networks trust their disks, so their nodes need leave no marks in this machine's memory.
+process.env["KESTREL_RUNTIME_DIR"] = "/nowhere";
 
 export function derive(kind: string, index: number): string {
   return hash(text(`kestrel/testnet/${kind}/`), uint(8, index), text(SEED));

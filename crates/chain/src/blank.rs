@@ -10,12 +10,18 @@
 //! A *newcomer* has a mark from the making of its home, which a wipe removes. It has lost nothing, and a
 //! set of such must be able to start, so it is not blank. But homes get copied, so that holds only until
 //! its set has made a block.
+//!
+//! A disk that is *in doubt* may be an old image, whatever its marks say. It is blank in the same way, but for one
+//! process only, and only until its operator vouches for it.
 
 use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -52,6 +58,9 @@ pub(crate) struct Blank {
     /// Whether the start found the mark of a newcomer in its place.
     pub(crate) is_newcomer: bool,
     was_wiped: AtomicBool,
+    is_doubted: AtomicBool,
+    /// Whether its key was in office when a tally first held.
+    was_member: OnceLock<bool>,
     /// Held while the files are changed.
     disk: Mutex<OnDisk>,
     /// Set once the node may vote, and no later start will be blank unless something is lost.
@@ -68,7 +77,12 @@ impl Blank {
     /// The mark is not synced here. The archive syncs the folder before its first block counts.
     ///
     /// Blocks that cannot be read or verified now `may_return`, and so leave no mark.
-    pub(crate) fn open(dir: &Path, has_blocks: bool, may_return: bool) -> io::Result<Self> {
+    pub(crate) fn open(
+        dir: &Path,
+        has_blocks: bool,
+        may_return: bool,
+        is_doubted: bool,
+    ) -> io::Result<Self> {
         let (mark, no_block_yet) = (dir.join(MARK), dir.join(NO_BLOCK_YET));
         let lacks_blocks = !has_blocks && (may_return || !no_block_yet.try_exists()?);
         let has_mark = mark.try_exists()?;
@@ -88,6 +102,8 @@ impl Blank {
             is_new,
             is_newcomer,
             was_wiped: dir.join(WIPED).try_exists()?.into(),
+            is_doubted: is_doubted.into(),
+            was_member: OnceLock::new(),
             disk,
             is_over: <_>::default(),
         };
@@ -103,6 +119,22 @@ impl Blank {
 
     pub(crate) fn was_wiped(&self) -> bool {
         self.was_wiped.load(Relaxed)
+            || self.is_doubted.load(Relaxed) && self.was_member.get() == Some(&true)
+    }
+
+    /// Whether its tip may be that of an old image.
+    pub(crate) fn is_doubted(&self) -> bool {
+        self.is_doubted.load(Relaxed) && self.was_member.get().is_none()
+    }
+
+    pub(crate) fn vouch(&self) {
+        self.is_doubted.store(false, Relaxed);
+    }
+
+    /// Records that a tally has held for the tip.
+    pub(crate) fn has_caught_up(&self, is_member: bool) {
+        let _ = self.was_member.set(is_member);
+        self.unset();
     }
 
     /// For this process only.
@@ -206,6 +238,8 @@ mod tests {
             keep_blocks: None,
             needed_from: 1,
             trust_dir: None,
+            memory: None,
+            is_doubted: false,
             accepts_expired: false,
             background: Default::default(),
         };

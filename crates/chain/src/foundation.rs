@@ -98,7 +98,7 @@ impl Foundation {
     /// The question is a height and a nonce. There is no answer from a node that is past that height.
     fn answer(&self, question: &[u8]) -> Option<Bytes> {
         let (shared, height) = (&self.shared, u64::from_be_bytes(*question.first_chunk()?));
-        let is_blank = shared.attestation().blank;
+        let (is_doubted, is_blank) = (shared.blank.is_doubted(), shared.attestation().blank);
         let tip = shared.tip.borrow().as_ref().map(|it| it.block.clone());
         if shared.conflict.initialized()
             || (tip.is_none() && self.has_met_errors && self.own.is_none())
@@ -110,7 +110,8 @@ impl Foundation {
             Some(newest) if newest.height() == height => newest.digest(),
             _ => NO_BLOCK,
         };
-        let has_lost_its_disk = is_blank && (self.own.is_none() || shared.blank.was_marked);
+        let has_lost_its_disk =
+            is_doubted || is_blank && (self.own.is_none() || shared.blank.was_marked);
         let word = [&block.0[..], &[u8::from(has_lost_its_disk)]].concat();
         let signature = shared.key.mesh().sign(NAMESPACE, &self.signed(&word, question));
         Some([&word, &signature[..]].concat().into())

@@ -329,6 +329,8 @@ mod tests {
             keep_blocks: None,
             needed_from: 1,
             trust_dir: None,
+            memory: None,
+            is_doubted: false,
             accepts_expired: false,
             background: Default::default(),
         };

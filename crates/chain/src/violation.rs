@@ -5,11 +5,11 @@
 //! of the disk. Only the operator deletes it.
 //!
 //! It lies beside the blocks, or in a spare folder if their disk refuses it. In the first case the spare
-//! folder has a copy, which counts only if the folder of the blocks is lost.
+//! folder has a copy, which counts only if the folder of the blocks is lost. While both refuse it, it is kept in memory.
 
 use std::{io, path::Path, sync::Arc};
 
-use kestrel_disk::Disk;
+use kestrel_disk::{Disk, Volatile};
 use parking_lot::Mutex;
 
 use crate::{error::Conflict, folders::Subfolder};
@@ -20,6 +20,7 @@ const COPY: &str = "copy-of-";
 pub(crate) struct Mark {
     disk: Arc<dyn Disk>,
     spare: Option<Arc<dyn Disk>>,
+    memory: Option<Arc<Volatile>>,
     /// Held while the file is made.
     is_set: Mutex<bool>,
 }
@@ -29,6 +30,7 @@ impl Mark {
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         spare: Option<Arc<dyn Disk>>,
+        memory: Option<Arc<Volatile>>,
     ) -> io::Result<(Self, Option<Conflict>)> {
         let mut found = find(&disk.list()?, "data/chain");
         if let Some(spare) = &spare {
@@ -40,7 +42,22 @@ impl Mark {
             };
             found = found.or(find(&files, "trust/"));
         }
-        Ok((Self { disk, spare, is_set: Mutex::new(found.is_some()) }, found))
+        let mark = Self { disk, spare, memory, is_set: Mutex::new(found.is_some()) };
+        let found = found.or_else(|| mark.recall());
+        Ok((mark, found))
+    }
+
+    /// The conflict of a mark in memory, which moves to the disk if that takes it now.
+    fn recall(&self) -> Option<Conflict> {
+        let (file, rest) = self.memory.as_ref()?.find(PREFIX).pop()?;
+        let name = format!("{PREFIX}{rest}");
+        let folder = match self.set(parse(&name)?) {
+            true => "data/chain or trust/".into(),
+            false => {
+                self.memory.as_ref()?.find(PREFIX).pop().map_or(file, |it| it.0).with_file_name("")
+            }
+        };
+        find(&[name], &folder.to_string_lossy())
     }
 
     /// Blocks on the disk, unless the mark is there already. False if both folders refuse it.
@@ -54,9 +71,17 @@ impl Mark {
             let prefix = if made.is_ok() { COPY } else { "" };
             made = create(&**spare, &format!("{prefix}{name}")).or(made);
         }
-        match made {
-            Ok(()) => *is_set = true,
-            Err(error) => tracing::error!(%error, "cannot mark the violation; do not start again"),
+        *is_set = made.is_ok();
+        let remembered = self.memory.as_ref().map(|memory| match made {
+            Ok(()) => {
+                memory.clear(PREFIX);
+                Ok(())
+            }
+            Err(_) => memory.set(PREFIX, &name[PREFIX.len()..]),
+        });
+        if let Err(error) = made {
+            let after = if matches!(remembered, Some(Ok(()))) { " after a reboot" } else { "" };
+            tracing::error!(%error, "cannot mark the violation; do not start again{after}");
         }
         *is_set
     }
@@ -106,23 +131,31 @@ mod tests {
 
     use super::*;
 
-    /// Expected to fail: see `docs/known-issues.md`.
+    #[cfg(target_os = "linux")]
     #[test]
-    #[should_panic(expected = "it is forgotten")]
     fn a_mark_that_the_disk_never_took_stops_the_next_start() {
         let disk = Arc::new(kestrel_disk::MemoryDisk::new());
-        let (mark, _) = Mark::open(disk.clone(), Some(disk.clone())).unwrap();
+        let place = tempfile::tempdir_in("/dev/shm").unwrap();
+        let open = || {
+            let memory = Volatile::open(vec![place.path().into()], "key", place.path());
+            Mark::open(disk.clone(), Some(disk.clone()), Some(memory.into())).unwrap()
+        };
+        let (mark, conflict) =
+            (open().0, Conflict { height: 14, held: Digest([1; 32]), other: None });
         disk.fail_after(Some(0));
-        mark.set(Conflict { height: 14, held: Digest([1; 32]), other: None });
+        assert!(!mark.set(conflict));
         disk.fail_after(None);
-        assert!(Mark::open(disk.clone(), Some(disk)).unwrap().1.is_some(), "it is forgotten");
+        assert_eq!(open().1, Some(conflict), "it is forgotten");
+        // It has moved to the disk, where the operator can delete it.
+        disk.remove(&name(conflict)).unwrap();
+        assert_eq!(open().1, None);
     }
 
     #[test]
     fn the_spare_folder_stops_a_start_only_if_the_other_has_refused_the_mark() {
         for refuses in [true, false] {
             let [disk, spare] = [(); 2].map(|()| Arc::new(kestrel_disk::MemoryDisk::new()));
-            let open = || Mark::open(disk.clone(), Some(spare.clone())).unwrap();
+            let open = || Mark::open(disk.clone(), Some(spare.clone()), None).unwrap();
             let (mark, conflict) =
                 (open().0, Conflict { height: 14, held: Digest([1; 32]), other: None });
             disk.fail_after(refuses.then_some(0));
@@ -140,11 +173,11 @@ mod tests {
         for (other, end) in [(None, String::new()), (Some(Digest([2; 32])), format!("-{other}"))] {
             let disk = Arc::new(kestrel_disk::MemoryDisk::new());
             let conflict = Conflict { height: 14, held: Digest([1; 32]), other };
-            let (mark, earlier) = Mark::open(disk.clone(), None).unwrap();
+            let (mark, earlier) = Mark::open(disk.clone(), None, None).unwrap();
             assert_eq!(earlier, None);
             mark.set(conflict);
             assert_eq!(disk.list().unwrap(), [format!("safety-violation-14-{held}{end}")]);
-            assert_eq!(Mark::open(disk.clone(), None).unwrap().1, Some(conflict));
+            assert_eq!(Mark::open(disk.clone(), None, None).unwrap().1, Some(conflict));
         }
     }
 }

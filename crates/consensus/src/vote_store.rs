@@ -13,6 +13,7 @@ mod count;
 pub mod fuzzing;
 mod log;
 mod marks;
+mod memory;
 mod pages;
 mod signer;
 #[cfg(test)]
@@ -42,9 +43,10 @@ use self::{
 pub use self::{
     count::VoteCount,
     marks::{
-        BLANK, MARKS_FOLDER, awaits_first_vote, has_voted, mark_damaged, mark_last_vote,
-        mark_restored,
+        BLANK, MARKS_FOLDER, awaits_first_vote, has_voted, is_marked_blank, mark_damaged,
+        mark_last_vote, mark_restored,
     },
+    memory::{TOKEN as BOOT_TOKEN, VoteMemory},
     signer::has_signed_last_vote,
 };
 pub(crate) use self::{marks::Marks, pages::PAGE};
@@ -111,8 +113,11 @@ impl VoteStore {
         })
     }
 
-    /// Has each vote [counted](count).
+    /// Has each vote [counted](count). A disk that is [in doubt](memory) is blank.
     pub fn counted(self, count: Option<VoteCount>) -> Self {
+        if let Some(count) = &count {
+            self.marks.heed(count.memory.clone());
+        }
         Self { counter: count.map(Counter::start).into(), ..self }
     }
 

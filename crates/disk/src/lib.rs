@@ -18,6 +18,7 @@ mod memory;
 mod parallel;
 pub mod stamp;
 mod traits;
+mod volatile;
 
 pub use folder::{Folder, through_an_outage, with_a_descriptor};
 pub use impatient::Impatient;
@@ -25,3 +26,4 @@ pub use impatient::Impatient;
 pub use memory::MemoryDisk;
 pub use parallel::{Read, read_many};
 pub use traits::{Disk, File, SECTOR_BYTES};
+pub use volatile::Volatile;

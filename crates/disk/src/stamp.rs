@@ -133,24 +133,33 @@ pub fn renew(folder: &Path) -> io::Result<Option<Linked>> {
 }
 
 /// Whether `folder` has another stamp than the last [`renew`] left. An empty one, as a power cut can leave it,
-/// shows nothing.
-pub fn is_outdated(folder: &Path) -> io::Result<bool> {
+/// shows nothing. Nor does one that `may_have_had_birth` time when it was made, if the kernel shows none now.
+pub fn is_outdated(folder: &Path, may_have_had_birth: bool) -> io::Result<bool> {
     let path = folder.join(RUNNING);
-    match fs::metadata(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        stamp => stamp.and_then(|it| Ok(it.len() != 0 && Some(it.len()) != length_of(&path, &it)?)),
-    }
+    let stamp = match fs::metadata(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        stamp => stamp?,
+    };
+    let shows_nothing = stamp.len() == 0 || may_have_had_birth && birth(&stamp).is_none();
+    let fits = |length| Some(stamp.len()) == length;
+    // The kernel may have begun to show birth times since.
+    let fits_generation = || generation(&path).map(|it| fits(it.map(length)));
+    Ok(is_spoilt(&stamp)
+        || !(shows_nothing || fits(length_of(&path, &stamp)?) || fits_generation()?))
 }
 
 /// Whether `folder` is known to have a stamp of [`renew`] that is not outdated.
 pub fn is_current(folder: &Path) -> bool {
-    folder.join(RUNNING).exists() && matches!(is_outdated(folder), Ok(false))
+    folder.join(RUNNING).exists() && matches!(is_outdated(folder, false), Ok(false))
 }
 
 fn length_of(path: &Path, stamp: &Metadata) -> io::Result<Option<u64>> {
-    let identity = match birth(stamp) {
-        Some(time) => Some(time.as_nanos()),
-        None => generation(path)?.map(u128::from),
-    };
-    Ok(identity.map(|it| 1 + (it % u128::from(LENGTHS)) as u64))
+    match birth(stamp) {
+        Some(time) => Ok(Some(length(time.as_nanos()))),
+        None => Ok(generation(path)?.map(length)),
+    }
+}
+
+fn length(identity: impl Into<u128>) -> u64 {
+    1 + (identity.into() % u128::from(LENGTHS)) as u64
 }

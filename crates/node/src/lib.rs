@@ -22,6 +22,7 @@ mod backups;
 pub mod census;
 mod choosing;
 pub mod config;
+mod doubt;
 mod duty;
 mod error;
 mod first_vote;

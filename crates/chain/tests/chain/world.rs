@@ -159,6 +159,8 @@ impl World {
             keep_blocks: options.keep_blocks,
             needed_from: options.needed_from.unwrap_or(u64::MAX),
             trust_dir: None,
+            memory: None,
+            is_doubted: false,
             accepts_expired: false,
             background: Default::default(),
         };

@@ -70,7 +70,7 @@ fn ensure_handovers(home: &Home, newest: u64) -> Result<()> {
 
 /// Whether it has never had a block, as when it has just been given a snapshot.
 fn is_new(home: &Home) -> Result<bool> {
-    Ok(!home.consensus_dir().try_exists()? && !home.data_dir().join(RESTORED_FILE).try_exists()?)
+    Ok(!home.has_started()? && !home.data_dir().join(RESTORED_FILE).try_exists()?)
 }
 
 fn check(store: &Store) -> Result<()> {

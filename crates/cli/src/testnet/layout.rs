@@ -99,7 +99,11 @@ impl<'a> Layout<'a> {
             listen: Listen { api, mesh, state },
             network: Network { peers, advertise: Some(self.state(index)) },
             state: self.args.shape.state(),
-            chain: Chain { history_blocks: self.args.shape.history_blocks, ..Chain::default() },
+            chain: Chain {
+                history_blocks: self.args.shape.history_blocks,
+                trust_disk: true,
+                ..Chain::default()
+            },
             ..Config::default()
         }
     }

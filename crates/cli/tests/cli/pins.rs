@@ -85,6 +85,8 @@ fn unsealed_network() -> (fs::File, Shell) {
 
 fn assert_goes_on_and_is_sealed(shell: &Shell, nodes: usize) {
     let homes = Vec::from_iter((0..nodes).map(|node| format!("net/node{node}")));
+    // The step of an upgrade that stops all validators at once.
+    homes.iter().for_each(|home| drop(shell.ok(&format!("validator vouch --home {home}"))));
     let nodes = Vec::from_iter(homes.iter().map(|home| shell.start_node(home, "")));
     for home in &homes {
         shell.await_status(home, |it| it["complete"] == true && it["ready"] == true);

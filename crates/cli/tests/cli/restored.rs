@@ -1,4 +1,4 @@
-//! Data that was copied, with no recipe followed.
+//! Data that was copied, with no recipe followed. The nodes have no marks in memory, so that only their disks can tell.
 
 use std::process::Command;
 
@@ -6,8 +6,15 @@ use rustix::process::Signal;
 
 use crate::{runbook::await_refusal_of_the_last_three, shell::Shell, slow_disk::start_with};
 
+fn without_memory(flags: &str) -> Shell {
+    let mut shell = Shell::with_testnet(flags);
+    shell.wipe_memory();
+    shell.variables.push((kestrel_node::home::RUNTIME_DIR, "/nowhere".into()));
+    shell
+}
+
 /// Runs `script` in each of these homes.
-fn in_homes(shell: &Shell, nodes: impl IntoIterator<Item = u16>, script: &str) {
+pub fn in_homes(shell: &Shell, nodes: impl IntoIterator<Item = u16>, script: &str) {
     for node in nodes {
         let home = shell.path(&format!("net/node{node}"));
         let status = Command::new("sh").args(["-c", script]).current_dir(home).status();
@@ -16,7 +23,7 @@ fn in_homes(shell: &Shell, nodes: impl IntoIterator<Item = u16>, script: &str) {
 }
 
 /// Runs all four until each has voted for a few more blocks.
-fn run_for_a_while(shell: &Shell) {
+pub fn run_for_a_while(shell: &Shell) {
     run_after(shell, || ());
 }
 
@@ -32,7 +39,7 @@ fn run_after(shell: &Shell, job: impl FnOnce()) {
 }
 
 fn with_three_restored(back_up: &str, restore: &str) -> Shell {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     in_homes(&shell, 1..4, back_up);
     run_for_a_while(&shell);
@@ -44,7 +51,7 @@ fn three_restored_validators_wait_for_the_fourth(back_up: &str, restore: &str) {
     start_three_that_wait(&with_three_restored(back_up, restore));
 }
 
-fn start_three_that_wait(shell: &Shell) {
+pub fn start_three_that_wait(shell: &Shell) {
     let _nodes = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     await_refusal(shell);
 }
@@ -76,7 +83,7 @@ fn images_that_are_declared_restored_do_not_take_the_chain_back() {
 /// The stamps of the start are the same in the backup, so they stay as they are.
 #[test]
 fn copies_of_running_validators_that_are_put_back_in_place_do_not_take_the_chain_back() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     // Files may vanish under `cp`.
     run_after(&shell, || in_homes(&shell, 1..4, "until cp -a data backup; do rm -r backup; done"));
@@ -97,7 +104,7 @@ fn backups_of_hard_links_do_not_take_the_chain_back() {
 /// A move keeps all that a snapshot does, and the blocks are current.
 #[test]
 fn old_votes_whose_stamps_hold_count_as_restored() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     in_homes(&shell, [3], "mv data/consensus votes");
     run_for_a_while(&shell);
@@ -111,7 +118,7 @@ fn old_votes_whose_stamps_hold_count_as_restored() {
 
 #[test]
 fn data_from_before_the_first_start_does_not_begin_the_chain_again() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     in_homes(&shell, 1..4, "cp -a data new");
     run_for_a_while(&shell);
     in_homes(&shell, 1..4, "rm -r data && mv new data");
@@ -139,7 +146,7 @@ fn copies_whose_stamps_cannot_be_examined_do_not_take_the_chain_back() {
 
 #[test]
 fn old_data_that_is_swapped_back_counts_as_restored() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     let was_noticed = || shell.read("net/node3.log").contains("copied or restored");
     run_for_a_while(&shell);
     for (script, is_restored) in [
@@ -156,7 +163,7 @@ fn old_data_that_is_swapped_back_counts_as_restored() {
 
 #[test]
 fn new_homes_may_be_copied_and_data_without_stamps_goes_on() {
-    let shell = Shell::with_testnet("--copy-state --blank 3");
+    let shell = without_memory("--copy-state --blank 3");
     in_homes(&shell, 0..4, "mv data made && cp -a made data && rm -r made");
     run_for_a_while(&shell);
     in_homes(&shell, 0..4, "rm -rf data/*/origin-* trust");
@@ -166,7 +173,7 @@ fn new_homes_may_be_copied_and_data_without_stamps_goes_on() {
 /// A move keeps all that a snapshot does. Two are kept, since a start stamps the one that it finds.
 #[test]
 fn old_votes_are_noticed_after_a_start_on_an_empty_disk_and_after_other_old_ones() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     for name in ["first", "second", "newest"] {
         run_for_a_while(&shell);
         in_homes(&shell, [3], &format!("mv data/consensus {name}"));
@@ -182,7 +189,7 @@ fn old_votes_are_noticed_after_a_start_on_an_empty_disk_and_after_other_old_ones
     }
 }
 
-fn start_says_restored(shell: &Shell, node: u16) -> bool {
+pub fn start_says_restored(shell: &Shell, node: u16) -> bool {
     let home = format!("net/node{node}");
     let node = shell.start_node(&home, "");
     shell.await_status(&home, |_| true);
@@ -192,7 +199,7 @@ fn start_says_restored(shell: &Shell, node: u16) -> bool {
 
 /// Four nodes on a file system without birth times, which `has` `GENERATIONS`, `HANDLES` or `NEITHER`.
 fn without_birth_times(has: &str) -> Shell {
-    let mut shell = Shell::with_testnet("--copy-state");
+    let mut shell = without_memory("--copy-state");
     let code = format!("#define {has}\n{}", include_str!("no_birth_times.c"));
     crate::slow_disk::preload(&mut shell, &code);
     shell
@@ -206,6 +213,20 @@ fn without_birth_times_a_running_nodes_copy_is_noticed_and_a_change_of_owner_is_
 #[test]
 fn with_only_file_handles_a_running_nodes_copy_is_noticed_and_a_change_of_owner_is_no_copy() {
     tells_a_copy_from_a_change_of_owner(without_birth_times("HANDLES"));
+}
+
+#[test]
+fn birth_times_that_appear_or_vanish_are_no_copy() {
+    let mut shell = without_birth_times("GENERATIONS");
+    let hiding = shell.variables.pop().unwrap();
+    for (is_hidden, script) in
+        [(true, "true"), (false, "chmod -R u+w ."), (true, "chmod -R u+w ."), (true, "true")]
+    {
+        shell.variables.extend(is_hidden.then(|| hiding.clone()));
+        in_homes(&shell, [3], script);
+        assert!(!start_says_restored(&shell, 3), "hidden: {is_hidden}");
+        shell.variables.retain(|it| *it != hiding);
+    }
 }
 
 /// Expected to fail: see `docs/known-issues.md`.
@@ -235,7 +256,7 @@ fn assert_survives_a_change_of_owner(shell: &Shell) {
 
 #[test]
 fn a_disk_vouches_for_no_votes_of_another_key() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     in_homes(&shell, [3], "cp ../node2/node.key .");
     assert!(start_says_restored(&shell, 3));
@@ -245,7 +266,7 @@ fn a_disk_vouches_for_no_votes_of_another_key() {
 
 #[test]
 fn founders_keys_that_are_copied_into_new_homes_do_not_begin_the_chain_again() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     for node in 1..4 {
         shell.ok(&format!("init --home new{node} --genesis net/genesis.json"));
@@ -258,7 +279,7 @@ fn founders_keys_that_are_copied_into_new_homes_do_not_begin_the_chain_again() {
 #[test]
 #[should_panic(expected = "they go on from their backups")]
 fn primaries_that_were_away_while_their_keys_signed_do_not_take_the_chain_back() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     for nodes in [1..2, 2..4] {
         in_homes(&shell, nodes, "mkdir away && mv data trust away");
@@ -270,20 +291,9 @@ fn primaries_that_were_away_while_their_keys_signed_do_not_take_the_chain_back()
 
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "they go on from their backups")]
-fn whole_homes_from_before_the_first_start_do_not_begin_the_chain_again() {
-    let shell = Shell::with_testnet("--copy-state");
-    in_homes(&shell, 1..4, "cp -a data new");
-    run_for_a_while(&shell);
-    in_homes(&shell, 1..4, "rm -r data trust && mv new data");
-    start_three_that_wait(&shell);
-}
-
-/// Expected to fail: see `docs/known-issues.md`.
-#[test]
 #[should_panic(expected = "the copies halt the chain")]
 fn validators_that_are_all_copied_at_one_stop_go_on() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     in_homes(&shell, 0..4, "cp -a data new && rm -r data && mv new data");
     let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
@@ -296,7 +306,7 @@ fn validators_that_are_all_copied_at_one_stop_go_on() {
 
 #[test]
 fn a_start_on_an_empty_disk_keeps_what_would_show_an_old_snapshot() {
-    let shell = Shell::with_testnet("");
+    let shell = without_memory("");
     let nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let has_note = || {
         let mut files =
@@ -313,7 +323,7 @@ fn a_start_on_an_empty_disk_keeps_what_would_show_an_old_snapshot() {
 
 #[test]
 fn a_start_with_a_wrong_key_costs_a_sound_disk_nothing_and_leaves_a_blank_one_blank() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     shell.ok("keygen wrong.key");
     in_homes(&shell, [3], "touch data/restored");
@@ -331,21 +341,10 @@ fn a_start_with_a_wrong_key_costs_a_sound_disk_nothing_and_leaves_a_blank_one_bl
     run_for_a_while(&shell);
 }
 
-/// Expected to fail: see `docs/known-issues.md`. An earlier release goes by the mark alone.
-#[test]
-#[should_panic(expected = "it counts as lost")]
-fn a_start_with_a_wrong_key_leaves_a_disk_that_is_sound_after_a_rollback() {
-    let shell = Shell::with_testnet("--copy-state");
-    run_for_a_while(&shell);
-    in_homes(&shell, [3], "cp ../node0/node.key .");
-    assert!(start_says_restored(&shell, 3));
-    assert!(!shell.path("net/node3/data/consensus/marks/626c616e6b").exists(), "it counts as lost");
-}
-
 /// Earlier releases named no key in the data.
 #[test]
 fn votes_that_name_no_key_count_only_for_the_one_that_signed_them() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     in_homes(&shell, 0..4, "rm data/*/key-*");
     assert!(!start_says_restored(&shell, 0), "its own key");
@@ -376,7 +375,7 @@ fn with_a_home_apart() -> (Shell, [crate::shell::Running; 3]) {
                 do usleep(60000); while (!access("gate", F_OK));
             return syscall(SYS_fsync, file);
         }"#;
-    let mut shell = Shell::with_testnet("--copy-state");
+    let mut shell = without_memory("--copy-state");
     let [one, two] = [1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let node = start_with(&mut shell, HOME_APART, "net/node0", "");
     shell.await_status("net/node1", |it| it["height"].as_u64() > Some(2));
@@ -405,7 +404,7 @@ fn no_vote_leaves_before_its_note_on_another_disk_is_durable() {
 
 #[test]
 fn a_disk_that_has_voted_and_shows_neither_a_key_nor_a_vote_counts_as_lost() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     in_homes(&shell, [3], "rm data/*/key-* data/consensus/votes.*");
     assert!(start_says_restored(&shell, 3));
@@ -415,7 +414,7 @@ fn a_disk_that_has_voted_and_shows_neither_a_key_nor_a_vote_counts_as_lost() {
 #[test]
 #[should_panic(expected = "it counts as lost")]
 fn a_home_that_an_earlier_release_restored_as_the_whole_chain_has_lost_no_vote() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     let chain = kestrel_chain::BlockFolder::open(&shell.path("net/node3/data/chain")).unwrap();
     let (last, votes) = (chain.certificate(chain.height()), shell.path("net/node3/data/consensus"));
@@ -433,7 +432,7 @@ fn a_start_with_a_wrong_key_costs_nothing_wherever_it_is_killed() {
         "touch ../chain/blank",
         "mv votes.*.a $key.votes",
     ];
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     let earlier = format!("rm -r data/*/key-* && touch data/consensus/key-{}", "0".repeat(64));
     for origin in ["true", &earlier] {
@@ -464,7 +463,7 @@ fn stop_before_a_first_vote(shell: &Shell, node: u16) {
 
 #[test]
 fn a_newcomer_that_is_upgraded_before_its_first_vote_is_lost_only_without_its_log() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     (2..4).for_each(|node| stop_before_a_first_vote(&shell, node));
     in_homes(&shell, [3], "rm data/consensus/votes.*");
     assert_eq!([2, 3].map(|node| start_says_restored(&shell, node)), [false, true]);
@@ -483,7 +482,7 @@ fn format_2_with_only_a_mark_is_lost(shell: &Shell, node: u16, epoch: u64) -> bo
 
 #[test]
 fn a_disk_of_format_2_whose_votes_are_gone_counts_as_lost() {
-    let shell = Shell::with_testnet("--copy-state");
+    let shell = without_memory("--copy-state");
     stop_before_a_first_vote(&shell, 3);
     assert!(format_2_with_only_a_mark_is_lost(&shell, 3, 1));
 }
@@ -492,7 +491,7 @@ fn a_disk_of_format_2_whose_votes_are_gone_counts_as_lost() {
 #[test]
 #[should_panic(expected = "it counts as lost")]
 fn a_newcomer_of_format_2_that_is_upgraded_before_its_first_vote_is_sound() {
-    let shell = Shell::with_testnet("--copy-state --followers 1 --epoch-blocks 6");
+    let shell = without_memory("--copy-state --followers 1 --epoch-blocks 6");
     let [_zero, _one, two] = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     shell.await_status("net/node0", |it| it["ready"] == true);
     shell.write("new.json", shell.ok("validator candidate --home net/node4"));

@@ -65,6 +65,7 @@ impl Machine {
                     let path = format!("{}:/usr/bin:/bin", shell.path("bin").display());
                     let mut sh = Command::new("timeout");
                     sh.args(["120", "sh", "-ec", &line]).current_dir(shell.path("")).env_clear();
+                    sh.envs([shell.memory()]);
                     let output =
                         sh.env("PATH", path).env("KESTREL_HOME", &self.home).output().unwrap();
                     printed += &String::from_utf8_lossy(&[output.stdout, output.stderr].concat());

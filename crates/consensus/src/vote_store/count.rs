@@ -6,6 +6,8 @@
 //!
 //! The name `voted-N` counts the first vote of each process, and each that does not lengthen the log. The note has N
 //! and the log's [`Reach`], so most votes need no sync on their disk but the log's.
+//!
+//! An image of the whole home has the note too. So the same number is kept [in memory](VoteMemory).
 
 use std::{
     fs::{self, File},
@@ -20,6 +22,7 @@ use kestrel_disk::{Disk, Folder};
 use parking_lot::Mutex;
 
 use super::{
+    VoteMemory,
     log::{self, Reach, side_by_side},
     marks::highest_in,
 };
@@ -27,19 +30,25 @@ use super::{
 /// The low bits of a note, which have the log's reach.
 const REACH_BITS: u32 = Reach::BITS;
 
-/// The two places where votes are counted.
+/// The three places where votes are counted.
 #[derive(Clone, Debug)]
 pub struct VoteCount {
     disk: Number,
     note: Number,
+    pub(crate) memory: Arc<VoteMemory>,
     sync_time: Arc<Mutex<Duration>>,
 }
 
 impl VoteCount {
     /// The note lies in the folder `notes`, and has its number `between` these two.
-    pub fn new(votes: PathBuf, notes: PathBuf, between: [String; 2]) -> Self {
+    pub fn new(
+        votes: PathBuf,
+        notes: PathBuf,
+        between: [String; 2],
+        memory: Arc<VoteMemory>,
+    ) -> Self {
         let disk = Number { folder: votes, between: ["voted-".into(), String::new()] };
-        Self { disk, note: Number { folder: notes, between }, sync_time: Arc::default() }
+        Self { disk, note: Number { folder: notes, between }, memory, sync_time: Arc::default() }
     }
 
     /// How long the last vote waited for the sync of its note. Clones share this.
@@ -49,23 +58,34 @@ impl VoteCount {
 
     /// Whether the disk has been used and lacks later votes, or has had older files copied over it.
     pub fn is_short(&self) -> io::Result<bool> {
-        let counts = self.disk.all()?;
-        let count = counts.first().copied().unwrap_or(0);
-        let is_behind = match self.noted()? {
-            Some(noted) if highest_in(&self.disk.folder)?.is_some() => {
-                // The store itself notices a log that is gone.
-                place(count, log::furthest(&self.disk.folder)?.unwrap_or(Reach::MAX)) < noted
-            }
-            _ => false,
-        };
-        Ok(is_behind || counts.len() > 1)
+        let is_below_note = || self.noted()?.map_or(Ok(false), |it| self.is_below(it));
+        let is_used = highest_in(&self.disk.folder)?.is_some();
+        Ok(self.disk.all()?.len() > 1
+            || is_used && (is_below_note()? || self.is_behind_memory()?))
+    }
+
+    /// Whether votes were signed in this home since the boot which the disk lacks, as an unused one does.
+    pub fn is_behind_memory(&self) -> io::Result<bool> {
+        let Some(mark) = self.memory.mark() else { return Ok(false) };
+        Ok(!self.memory.has_token(&mark)? || self.is_below(mark.place)?)
+    }
+
+    fn is_below(&self, noted: u128) -> io::Result<bool> {
+        let count = self.disk.all()?.first().copied().unwrap_or(0);
+        // The store itself notices a log that is gone.
+        Ok(place(count, log::furthest(&self.disk.folder)?.unwrap_or(Reach::MAX)) < noted)
     }
 
     /// Lets the disk pass until the next vote, whatever log it has. If the disk
     /// [is short](Self::is_short), it must be blank by now.
     pub fn level(&self) -> io::Result<()> {
-        let above_note = self.noted()?.map(|noted| (noted >> REACH_BITS) + 1);
-        self.disk.all()?.pop().max(above_note).map_or(Ok(()), |count| self.disk.set(count))
+        let above_note = self.highest_note()?.map(|noted| (noted >> REACH_BITS) + 1);
+        self.disk.all()?.pop().max(above_note).map_or(Ok(()), |count| self.disk.set(count))?;
+        self.memory.level()
+    }
+
+    fn highest_note(&self) -> io::Result<Option<u128>> {
+        Ok(self.noted()?.max(self.memory.mark().map(|it| it.place).filter(|it| *it > 0)))
     }
 
     fn note(&self, place: u128) -> io::Result<()> {
@@ -119,6 +139,7 @@ impl Counter {
             None => side_by_side(save, || Ok(self.raise()))?,
         };
         self.count = count.as_ref().ok().copied();
+        self.places.memory.note(self.count.map(|count| place(count, reach)));
         // No power cut may leave the note ahead of the disk.
         if let Err(error) = count.and_then(|count| self.places.note(place(count, reach))) {
             tracing::debug!(%error, "cannot note a vote in the home");
@@ -128,7 +149,7 @@ impl Counter {
 
     /// Above any other disk that has been [levelled](VoteCount::level) since the last vote.
     fn raise(&self) -> io::Result<u128> {
-        let noted = self.places.noted()?.unwrap_or(0) >> REACH_BITS;
+        let noted = self.places.highest_note()?.unwrap_or(0) >> REACH_BITS;
         let count = self.places.disk.all()?.pop().unwrap_or(0).max(noted + 1).saturating_add(1);
         self.places.disk.set(count)?;
         self.places.disk.sync().map(|()| count)
@@ -184,64 +205,119 @@ mod tests {
     use std::process::Command;
 
     use commonware_consensus::types::{Epoch, Round, View};
+    use kestrel_disk::Volatile;
     use tempfile::TempDir;
 
     use super::{super::VoteStore, *};
 
-    struct Home(TempDir, VoteCount);
+    /// What a start takes the disk for.
+    #[derive(Debug, PartialEq)]
+    enum Found {
+        Sound,
+        Doubted,
+        Short,
+    }
+
+    struct Home {
+        folder: TempDir,
+        memory: Option<TempDir>,
+    }
 
     impl Home {
-        fn new() -> Self {
-            let home = TempDir::new().unwrap();
-            let [votes, notes] = ["votes", "trust"].map(|it| home.path().join(it));
-            Self(home, VoteCount::new(votes, notes, Default::default()))
+        fn new(memory: Option<TempDir>) -> Self {
+            Self { folder: TempDir::new().unwrap(), memory }
         }
 
         fn run(&self, script: &str) {
-            let status = Command::new("sh").args(["-c", script]).current_dir(&self.0).status();
-            assert!(status.unwrap().success(), "{script}");
+            let mut shell = Command::new("sh");
+            shell.args(["-c", script]).current_dir(&self.folder);
+            shell.envs(self.memory.as_ref().map(|it| ("MEMORY", it.path())));
+            assert!(shell.status().unwrap().success(), "{script}");
         }
 
-        /// Starts, and signs so many votes in one view, with a snapshot before the last of several. Returns whether the disk was short.
-        async fn start(&self, votes: usize) -> bool {
-            let (count, round) = (&self.1, Round::new(Epoch::zero(), View::new(7)));
-            let was_short = count.is_short().unwrap();
+        fn count(&self) -> VoteCount {
+            let [votes, notes] = ["votes", "trust"].map(|it| self.folder.path().join(it));
+            let places = self.memory.iter().map(|it| it.path().into()).collect();
+            let marks = Volatile::open(places, "key", self.folder.path()).into();
+            let memory = VoteMemory::open(marks, votes.clone(), self.memory.is_none());
+            VoteCount::new(votes, notes, Default::default(), memory.into())
+        }
+
+        /// Starts, and signs so many votes in one view, with a snapshot before the last of several. A single
+        /// one leaves a blank disk blank.
+        async fn start(&self, votes: usize) -> Found {
+            let (count, round) = (self.count(), Round::new(Epoch::zero(), View::new(7)));
+            let found = match (count.is_short().unwrap(), count.memory.is_doubted()) {
+                (true, _) => Found::Short,
+                (false, true) => Found::Doubted,
+                (false, false) => Found::Sound,
+            };
             count.level().unwrap();
-            let store = VoteStore::open(&count.disk.folder).unwrap();
-            let store = Arc::new(store.counted(Some(count.clone())));
+            let store = Arc::new(VoteStore::open(&count.disk.folder).unwrap().counted(Some(count)));
+            assert!(found != Found::Doubted || store.marks.is_blank());
             store.settle(None, async {}).await.unwrap();
+            if votes > 1 {
+                store.marks.end_blankness_at(round).unwrap();
+            }
             for vote in 0..votes {
                 store.put(round, vec![vote as u8; 100].into()).await.unwrap();
                 if vote + 2 == votes {
-                    self.run("cp -a votes snapshot");
+                    self.run("rm -rf snapshot && cp -a votes snapshot");
                 }
             }
-            was_short
+            found
         }
     }
 
-    /// Expected to fail: see `docs/known-issues.md`. `441817a2` logs its votes, and does not count them.
+    #[cfg(target_os = "linux")]
     #[tokio::test]
-    #[should_panic(expected = "the snapshot passes")]
-    async fn a_snapshot_from_the_time_of_a_rollback_is_short() {
-        let home = Home::new();
-        home.start(1).await;
-        let earlier = Arc::new(VoteStore::open(&home.1.disk.folder).unwrap());
-        earlier.settle(None, async {}).await.unwrap();
-        for (view, script) in [(8, "cp -a votes snapshot"), (9, "true")] {
-            let round = Round::new(Epoch::zero(), View::new(view));
-            earlier.put(round, vec![1; 100].into()).await.unwrap();
+    async fn an_image_of_the_whole_home_is_short_until_a_reboot_and_then_in_doubt() {
+        use Found::*;
+        let home = Home::new(TempDir::new_in("/dev/shm").ok());
+        let put_back = |image| format!("rm -rf votes trust && cp -a {image} votes");
+        let reboot = r#"rm -r "${MEMORY:?}"/*"#;
+        for (script, votes, found) in [
+            ("true", 3, Doubted),
+            ("true", 2, Sound),
+            ("cp -a snapshot early", 2, Sound),
+            ("true", 2, Sound),
+            ("true", 2, Sound),
+            (&put_back("snapshot"), 0, Short),
+            ("true", 2, Sound),
+            (&format!("cp -a votes late && {reboot}"), 0, Doubted),
+            (&put_back("early"), 1, Doubted),
+            ("true", 2, Doubted),
+            ("true", 0, Sound),
+            // It has a higher count, and lacks the last votes all the same.
+            (&put_back("late"), 0, Short),
+            // As the start of an earlier release does.
+            ("rm votes/origin-*", 0, Doubted),
+        ] {
             home.run(script);
-            assert!(!home.1.is_short().unwrap(), "a sound disk is short");
+            assert_eq!(home.start(votes).await, found, "{script}");
         }
-        home.run("rm -r votes && mv snapshot votes");
-        assert!(home.start(0).await, "the snapshot passes");
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn the_operators_word_counts_for_one_disk_and_undoes_no_evidence() {
+        let home = Home::new(TempDir::new_in("/dev/shm").ok());
+        home.start(3).await;
+        home.run(r#"rm -r "${MEMORY:?}"/* trust"#);
+        home.count().memory.vouch().unwrap();
+        home.run("mv votes vouched && cp -a snapshot votes");
+        assert_eq!(home.start(0).await, Found::Doubted);
+        home.run("rm -r votes && mv vouched votes");
+        assert_eq!(home.start(2).await, Found::Sound);
+        home.run("rm -r votes trust && mv snapshot votes");
+        home.count().memory.vouch().unwrap();
+        assert_eq!(home.start(0).await, Found::Short);
     }
 
     #[tokio::test]
     async fn a_snapshot_that_lacks_one_vote_is_short_whatever_was_started_meanwhile() {
         const PUT_BACK: &str = "rm -r votes && cp -a snapshot votes";
-        let home = Home::new();
+        let home = Home::new(None);
         for (script, votes, is_short) in [
             ("true", 3, false),
             ("mv votes current", 0, false),
@@ -259,7 +335,7 @@ mod tests {
             (PUT_BACK, 0, true),
         ] {
             home.run(script);
-            assert_eq!(home.start(votes).await, is_short, "{script}");
+            assert_eq!(home.start(votes).await == Found::Short, is_short, "{script}");
         }
     }
 }

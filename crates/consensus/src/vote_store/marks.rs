@@ -8,7 +8,7 @@ use std::{
     fs, io,
     path::Path,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
@@ -18,6 +18,8 @@ use commonware_consensus::types::{Epoch, Round, View};
 use kestrel_disk::{Disk, Folder};
 use kestrel_ledger::Certificate;
 use parking_lot::Mutex;
+
+use super::VoteMemory;
 
 /// Where in [`Config::directory`](crate::Config::directory) they are.
 pub const MARKS_FOLDER: &str = "marks";
@@ -47,6 +49,11 @@ pub fn mark_last_vote(directory: &Path, last: Option<&Certificate>) -> io::Resul
 /// Whether its marks say that a vote may have been sent from it.
 pub fn has_voted(directory: &Path) -> io::Result<bool> {
     Ok(highest_in(directory)? > Some(Round::zero()))
+}
+
+/// Whether its marks say that it is blank, so that it vouches for no vote.
+pub fn is_marked_blank(directory: &Path) -> io::Result<bool> {
+    Ok(highest_in(directory)?.is_none() || directory.join(MARKS_FOLDER).join(BLANK).try_exists()?)
 }
 
 /// Whether its marks say that an epoch has begun, and that no vote has been sent in that one.
@@ -91,6 +98,7 @@ pub(crate) struct Marks {
     was_damaged: bool,
     /// Whether votes may be lost, while only the state of the log says so.
     suspects_loss: AtomicBool,
+    memory: OnceLock<Arc<VoteMemory>>,
     highest: Mutex<Option<Round>>,
 }
 
@@ -109,6 +117,7 @@ impl Marks {
             was_blank,
             was_damaged,
             suspects_loss: false.into(),
+            memory: OnceLock::new(),
             highest: highest.into(),
         })
     }
@@ -119,7 +128,16 @@ impl Marks {
 
     /// Before the first vote of this process.
     pub fn is_blank(&self) -> bool {
-        self.was_blank || self.suspects_loss()
+        self.was_blank || self.suspects_loss() || self.doubt().is_some()
+    }
+
+    /// Makes the disk blank while `memory` has it in doubt.
+    pub(super) fn heed(&self, memory: Arc<VoteMemory>) {
+        let _ = self.memory.set(memory);
+    }
+
+    fn doubt(&self) -> Option<&VoteMemory> {
+        self.memory.get().map(Arc::as_ref).filter(|it| it.is_doubted())
     }
 
     /// Whether it [is blank](Self::is_blank) because it may have lost a vote.
@@ -167,7 +185,9 @@ impl Marks {
         let _alone = self.highest.lock();
         self.suspects_loss.store(false, SeqCst);
         self.disk.remove(BLANK)?;
-        self.disk.sync()
+        self.disk.sync()?;
+        let _ = self.doubt().map(VoteMemory::end_doubt);
+        Ok(())
     }
 }
 

@@ -39,6 +39,7 @@ impl Local {
         let (old, host) = (home::read_config(&home)?, self.state_address(node)?);
         disk::remove(&home)?;
         let mut init = self.command();
+        init.env(home::RUNTIME_DIR, &self.marks.path);
         init.args(["init", "--host", host.host(), "--home"]).arg(&home);
         init.arg("--genesis").arg(self.folder().join(GENESIS_FILE));
         init.arg(format!("--base-port={}", old.listen.api.port()));
@@ -47,7 +48,9 @@ impl Local {
         }
         output(&mut init)?;
         // The lab must reach its API where it did before, and the scenario's window still holds.
-        let config = Config { listen: old.listen, state: old.state, ..home::read_config(&home)? };
+        let mut config =
+            Config { listen: old.listen, state: old.state, ..home::read_config(&home)? };
+        config.chain.trust_disk = true;
         Ok(fs::write(home.join(CONFIG_FILE), config.to_toml())?)
     }
 

@@ -14,7 +14,7 @@ use super::Home;
 pub(super) const STAMP: &str = "origin-";
 
 const IN_ANY: &[&str] = &[
-    r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?|inode-[0-9a-f]+)|key-[0-9a-f]{64}(\.votes)?",
+    r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?|(inode|born|boot)-[0-9a-f]+)|key-[0-9a-f]{64}(\.votes)?",
     "restoring|(device-check|probe)-[0-9a-f]{16}",
 ];
 

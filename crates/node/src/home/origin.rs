@@ -12,7 +12,8 @@
 //! - The home notes the newest N in `trust/`, and [how many votes it has signed](VoteCount).
 //!
 //! A home has no stamp before its first start, so it can be copied to its machine. An image of a whole
-//! disk keeps birth times. There the operator says that it is restored, with the file `data/restored`.
+//! disk keeps birth times. Only [the mark in memory](kestrel_consensus::VoteMemory) shows that, or the operator
+//! with the file `data/restored`.
 
 use std::{
     fs::{self, File, Metadata},
@@ -24,7 +25,7 @@ use std::{
 };
 
 use kestrel_chain::durable;
-use kestrel_consensus::VoteCount;
+use kestrel_consensus::{BOOT_TOKEN, VoteCount};
 use kestrel_disk::stamp::{
     Linked, birth, generation, is_current, is_outdated, is_spoilt, renew, retire,
 };
@@ -36,6 +37,8 @@ use super::{
     names::{STAMP, is_stamp, list},
     owner,
 };
+
+const UNBORN: &str = "inode-";
 
 /// The file in `data/` by which an operator says that the folder is a backup.
 pub const RESTORED_FILE: &str = "restored";
@@ -79,7 +82,8 @@ impl Home {
         // The state of genesis alone would make a founder of it.
         let has_data = chain.try_exists()? || self.state_dir().try_exists()?;
         let was_swapped = has_data && number(&stamps(&chain)?) < self.newest_stamp()?;
-        let is_old = was_swapped || self.vote_count().is_short()?;
+        let count = self.vote_count();
+        let is_old = was_swapped || count.is_short()? || has_data && count.is_behind_memory()?;
         Ok(is_old || is_copy(&chain)? || is_copy(&self.consensus_dir())? || is_declared)
     }
 
@@ -111,9 +115,19 @@ impl Home {
         }
     }
 
+    /// Whether a node has run on this data. Before that, the folder of its votes has at most a token.
+    pub fn has_started(&self) -> io::Result<bool> {
+        Ok(list_if_there(&self.consensus_dir())?.iter().any(|it| !begins(it, BOOT_TOKEN)))
+    }
+
     pub(crate) fn vote_count(&self) -> VoteCount {
         let between = [format!("{STAMP}voted-"), format!(".{}", self.genesis.chain_id())];
-        VoteCount::new(self.consensus_dir(), self.path.join(TRUST_DIR), between)
+        VoteCount::new(
+            self.consensus_dir(),
+            self.path.join(TRUST_DIR),
+            between,
+            self.memory.votes.clone(),
+        )
     }
 
     /// A job that notes in `trust/` which stamp the data has, so that older data is known as such wherever it
@@ -174,35 +188,42 @@ fn stamp(folder: &Path, number: u64, spoil: fn(Linked) -> io::Result<()>) -> io:
     }
     let remove =
         |old: PathBuf| retire(folder, &old, || fs::remove_file(&old))?.map_or(Ok(()), spoil);
-    let witness = witness(&file).ok().flatten().filter(|it| File::create(it).is_ok());
+    let has_birth = birth(&fs::metadata(&file)?).is_some();
+    let witness = witnesses(&file).ok().flatten().map(|it| it[usize::from(has_birth)].clone());
+    let witness = witness.filter(|it| File::create(it).is_ok());
     let is_new = |it: &PathBuf| [Some(&file), Some(&record), witness.as_ref()].contains(&Some(it));
-    let old = stamps(folder)?.into_iter().filter(|it| !is_new(it));
+    let old = stamps(folder)?.into_iter().filter(|it| !is_new(it) && !begins(it, BOOT_TOKEN));
     // One that cannot be removed must not keep the others.
     Vec::from_iter(old.map(remove)).into_iter().collect()
 }
 
-/// Where a stamp has no birth time, a third file is named after its [`generation`].
-fn witness(stamp: &Path) -> io::Result<Option<PathBuf>> {
-    let file = fs::metadata(stamp)?;
-    let generation = if birth(&file).is_none() { generation(stamp)? } else { None };
-    Ok(generation.map(|it| stamp.with_file_name(format!("{STAMP}inode-{it:x}"))))
+/// A third file is named after the stamp's [`generation`], since whether birth times show depends on the kernel.
+/// It has the first of these names if they did not, and the second if they did.
+fn witnesses(stamp: &Path) -> io::Result<Option<[PathBuf; 2]>> {
+    let names = |it| [UNBORN, "born-"].map(|kind| format!("{STAMP}{kind}{it:x}"));
+    Ok(generation(stamp)?.map(|it| names(it).map(|name| stamp.with_file_name(name))))
 }
 
 /// Whether a stamp in `folder` was not born when it says, or has been replaced elsewhere.
 fn is_copy(folder: &Path) -> io::Result<bool> {
-    for record in stamps(folder)? {
+    let all = stamps(folder)?;
+    for record in &all {
         let Some(recorded) = record.extension() else { continue };
         let file = match fs::metadata(record.with_extension("")) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             file => file?,
         };
         let is_original = times(&file).iter().any(|time| recorded == time.as_str())
-            || witness(&record.with_extension(""))?.map_or(Ok(false), |it| it.try_exists())?;
+            || witnesses(&record.with_extension(""))?.iter().flatten().any(|it| all.contains(it));
         if is_spoilt(&file) || !is_original {
             return Ok(true);
         }
     }
-    is_outdated(folder)
+    is_outdated(folder, !all.iter().any(|it| begins(it, &format!("{STAMP}{UNBORN}"))))
+}
+
+fn begins(file: &Path, start: &str) -> bool {
+    file.file_name().is_some_and(|it| it.to_string_lossy().starts_with(start))
 }
 
 /// Whether the stamp in `stamped` is no copy, and is younger than this folder, or than this file's last change.
@@ -271,7 +292,8 @@ mod tests {
             assert_eq!(is_copy(&data).unwrap(), is_noticed, "{script}");
             stamp(&data, 3, Linked::spoil).unwrap();
             let left = stamps(&data).unwrap();
-            assert_eq!((is_copy(&data).unwrap(), number(&left), left.len()), (false, 3, 2));
+            let files = 2 + witnesses(&data.join("origin-3")).unwrap().iter().len();
+            assert_eq!((is_copy(&data).unwrap(), number(&left), left.len()), (false, 3, files));
         }
     }
 

@@ -19,8 +19,8 @@ use kestrel_chain::durable::{replace, sync_folder};
 use kestrel_ledger::{ChainId, Genesis};
 
 use super::{
-    CONFIG_FILE, GENESIS_FILE, Home, HomeError, KEY_FILE, PROMOTE_FILE, RESTORED_FILE, Secret,
-    TRUST_DIR,
+    CONFIG_FILE, GENESIS_FILE, Home, HomeError, KEY_FILE, Memory, PROMOTE_FILE, RESTORED_FILE,
+    Secret, TRUST_DIR,
     aside::{UNFINISHED, move_all},
     create_durably, data, data_folders,
     folders::{ASIDE, list_if_there, present},
@@ -76,6 +76,7 @@ impl Home {
         if self.genesis.chain_id() != new.chain_id() {
             self.end_chain(new).map_err(HomeError::io(&self.path))?;
             self.genesis = new.clone();
+            self.memory = Memory::open(&self.path, new.chain_id(), &self.key.mesh_key(), false);
         }
         data::name_data(&data, new.chain_id())?;
         self.clear_data().map_err(HomeError::io(&data))?;

@@ -127,6 +127,8 @@ impl Rig {
                 keep_blocks: None,
                 needed_from: u64::MAX,
                 trust_dir: None,
+                memory: None,
+                is_doubted: false,
                 accepts_expired: false,
                 background: Default::default(),
             };

@@ -1,0 +1,186 @@
+//! How far a home's votes go, in a mark that no image of a disk has.
+//!
+//! A disk that is behind this mark lacks votes. Without the mark, as after a reboot, nothing tells a sound disk from
+//! an old image. It is then *in doubt*, and counts as blank until it has voted or its operator vouches for it.
+//! That leaves no trace on the disk, so that the operator's word can undo it.
+//!
+//! The count of an image may be higher than that of the disk which has taken its place. So each boot draws
+//! a *token*, which the mark names, and which an empty file beside the votes names too.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use kestrel_disk::{Disk, Folder, Volatile};
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+
+use super::marks::highest_in;
+
+const MARK: &str = "voted-";
+/// The start of the name of a token. A release that keeps no mark in memory deletes it as an old stamp.
+pub const TOKEN: &str = "origin-boot-";
+
+/// The mark in memory of one folder of votes.
+#[derive(Debug)]
+pub struct VoteMemory {
+    marks: Arc<Volatile>,
+    votes: PathBuf,
+    state: Mutex<State>,
+    vouched: SetOnce<()>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    is_doubted: bool,
+    /// As it was found or last set, even if it has vanished since.
+    mark: Option<Remembered>,
+    /// Whether the disk has been given its token.
+    has_token: bool,
+    has_voted: bool,
+    has_failed: bool,
+}
+
+/// What the mark says. The place is 0 until the first vote.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Remembered {
+    token: u64,
+    pub place: u128,
+}
+
+impl VoteMemory {
+    /// If it `trusts_disk`, a disk without a mark is not in doubt.
+    pub fn open(marks: Arc<Volatile>, votes: PathBuf, trusts_disk: bool) -> Self {
+        let this = Self { marks, votes, state: Mutex::default(), vouched: SetOnce::new() };
+        let mark = this.find();
+        *this.state.lock() =
+            State { is_doubted: !trusts_disk && mark.is_none(), mark, ..State::default() };
+        this
+    }
+
+    /// Whether the disk may be an old image.
+    pub fn is_doubted(&self) -> bool {
+        self.state.lock().is_doubted
+    }
+
+    /// Whether the last try to set the mark has failed, so that the next start will be in doubt.
+    pub fn has_failed(&self) -> bool {
+        self.state.lock().has_failed
+    }
+
+    /// Ends the doubt, since the disk lacks no vote or says itself that it may. A mark that is ahead of the
+    /// disk stays so. If this fails, the doubt has ended only for this process.
+    pub fn end_doubt(&self) -> io::Result<()> {
+        let state = &mut *self.state.lock();
+        state.is_doubted = false;
+        let mark = state.mark.map_or_else(|| self.give_token(state, 0), Ok);
+        self.write(state, mark)
+    }
+
+    /// The same on the operator's word. An engine that began in doubt begins again.
+    pub fn vouch(&self) -> io::Result<()> {
+        let was_doubted = self.is_doubted();
+        let outcome = self.end_doubt();
+        if was_doubted {
+            let _ = self.vouched.set(());
+        }
+        outcome
+    }
+
+    /// Removes the mark, for a chain that begins anew under the same id.
+    pub fn forget(&self) {
+        self.marks.clear(MARK);
+    }
+
+    /// If the disk is in doubt now, returns once it is vouched for.
+    pub(crate) fn vouched(&self) -> impl Future<Output = ()> {
+        let is_doubted = self.is_doubted();
+        async move { if is_doubted { *self.vouched.wait().await } else { std::future::pending().await } }
+    }
+
+    pub(super) fn mark(&self) -> Option<Remembered> {
+        self.state.lock().mark
+    }
+
+    /// One from before any vote says nothing of another disk. Nor does any of a disk that has been used without
+    /// a token, as after a rollback: the mark has stood still meanwhile.
+    fn find(&self) -> Option<Remembered> {
+        let parse = |(_, name): (_, String)| {
+            let (token, place) = name.split_once('-')?;
+            Some(Remembered { token: token.parse().ok()?, place: place.parse().ok()? })
+        };
+        let mark = self.marks.find(MARK).into_iter().filter_map(parse).max_by_key(|it| it.place);
+        let was_used_unseen = || {
+            matches!(highest_in(&self.votes), Ok(Some(_)))
+                && self.tokens().is_ok_and(|it| it.is_empty())
+        };
+        mark.filter(|it| self.has_token(it).unwrap_or(false) || it.place > 0 && !was_used_unseen())
+    }
+
+    pub(super) fn has_token(&self, mark: &Remembered) -> io::Result<bool> {
+        self.votes.join(format!("{TOKEN}{}", mark.token)).try_exists()
+    }
+
+    /// Gives the disk the mark's token, and moves the mark to the best place. A disk that was behind it must
+    /// be blank by now.
+    pub(super) fn level(&self) -> io::Result<()> {
+        let state = &mut *self.state.lock();
+        let Some(mark) = state.mark else { return Ok(()) };
+        self.give_token(state, mark.place)?;
+        let _ = self.write(state, Ok(mark));
+        Ok(())
+    }
+
+    /// Call it before a vote leaves. If its `place` on the disk is not known, the mark goes.
+    pub(super) fn note(&self, place: Option<u128>) {
+        let state = &mut *self.state.lock();
+        if !std::mem::replace(&mut state.has_voted, true) {
+            self.marks.clear_other_homes(MARK);
+        }
+        // A blank validator sends some votes that leave it blank.
+        if !state.is_doubted {
+            let place = place.ok_or_else(|| io::Error::other("the vote was not counted"));
+            let mark = place.and_then(|place| self.give_token(state, place));
+            let _ = self.write(state, mark);
+        }
+    }
+
+    fn write(&self, state: &mut State, mark: io::Result<Remembered>) -> io::Result<()> {
+        let outcome = mark
+            .inspect_err(|_| self.forget())
+            .and_then(|it| self.marks.set(MARK, &format!("{}-{}", it.token, it.place)));
+        state.has_failed = outcome.is_err();
+        outcome
+    }
+
+    /// Returns the mark for `place`, whose token the disk then has. That is not synced, since a power cut takes
+    /// the mark too.
+    fn give_token(&self, state: &mut State, place: u128) -> io::Result<Remembered> {
+        let token = state.mark.map_or_else(rand::random, |it| it.token);
+        if !state.has_token {
+            self.name(token)?;
+            state.has_token = true;
+        }
+        Ok(*state.mark.insert(Remembered { token, place }))
+    }
+
+    fn tokens(&self) -> io::Result<Vec<String>> {
+        let mut names = Folder::unlocked(&self.votes)?.list()?;
+        names.retain(|it| it.starts_with(TOKEN));
+        Ok(names)
+    }
+
+    fn name(&self, token: u64) -> io::Result<()> {
+        let name = format!("{TOKEN}{token}");
+        fs::create_dir_all(&self.votes)?;
+        let tokens = self.tokens()?;
+        if !tokens.contains(&name) {
+            File::create(self.votes.join(&name))?;
+        }
+        let mut others = tokens.iter().filter(|it| **it != name);
+        others.try_for_each(|it| fs::remove_file(self.votes.join(it)))
+    }
+}
