@@ -20,6 +20,7 @@ COPY --from=build /source/target/release/kestrel /usr/local/bin/
 USER kestrel
 ENV KESTREL_HOME=/var/lib/kestrel
 VOLUME /var/lib/kestrel
+# Mount a folder of the host's /run at /run/kestrel, or each start of a container counts as a reboot.
 # The API, the mesh and the state port.
 EXPOSE 9000 9001 9001/udp 9002 9002/udp
 # Healthy means that it gives a current answer that verifies.

@@ -85,6 +85,7 @@ spec:
           volumeMounts:
             - {name: home, mountPath: /var/lib/kestrel}
             - {name: data, mountPath: /var/lib/kestrel/data}
+            - {name: marks, mountPath: /run/kestrel}
             - {name: chain, mountPath: /etc/kestrel/chain}
             - {name: keys, mountPath: /etc/kestrel/keys}
       containers:
@@ -112,7 +113,10 @@ spec:
           volumeMounts:
             - {name: home, mountPath: /var/lib/kestrel}
             - {name: data, mountPath: /var/lib/kestrel/data}
+            - {name: marks, mountPath: /run/kestrel}
       volumes:
+        # For the mark in memory. It outlives a container. To the node, a new pod is a reboot.
+        - {name: marks, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: chain, configMap: {name: kestrel-chain}}
         # The mode is 0440.
         - {name: keys, secret: {secretName: kestrel-keys, defaultMode: 288}}
