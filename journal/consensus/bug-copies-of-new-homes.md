@@ -1,5 +1,7 @@
 # Copies of whole homes that never ran can begin the chain again
 
+> **Replaced.** The proof below overlooks memory. See [the mark in memory](mark-in-memory.md).
+
 **Open, and no rule in the nodes can close it.** A copy of `data/` alone is noticed.
 
 **How it showed.** It was a known cost of [newcomers](newcomers.md). On real nodes, three such copies of four began to vote without the fourth.

@@ -1,5 +1,7 @@
 # A snapshot from the time of a rollback goes unnoticed
 
+> **Replaced.** Such a snapshot is now in doubt, and its test is gone with rollbacks to that build. See [the mark in memory](mark-in-memory.md).
+
 **Open, and no rule in this build can close it.** `441817a2` keeps no [note of its votes](bug-snapshot-of-the-last-view.md).
 
 **How it showed.** An independent tester (a model) rolled three validators of four back, took snapshots, and later started this build on them undeclared. Six final heights got other blocks.

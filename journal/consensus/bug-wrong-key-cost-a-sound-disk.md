@@ -27,4 +27,4 @@ That release reads no key in the data. So a disk that it takes for sound under t
 
 Each ran once. Both leave the same data at the stop, and the fork is worse, so we dropped it. Sparing only keys of no known set would not help, since a stale disk need not know its successors.
 
-The expected failure is `a_start_with_a_wrong_key_leaves_a_disk_that_is_sound_after_a_rollback`.
+Its expected failure was deleted when rollbacks to `441817a2` ended.

@@ -2,7 +2,7 @@
 
 - **Decision.** Each start records the birth time of a new file beside the blocks, and of one beside the votes. If a later start finds another time, the data is a copy, and counts as a lost disk.
 - **Main figure.** Three validators of four that were restored with `cp -a` made a second final block at a height that had one. They now wait for the fourth.
-- **Status.** Current. An image of a whole disk cannot be noticed, and is declared with one `touch`.
+- **Status.** Current. An image of a whole disk keeps birth times, and is left to [the mark in memory](mark-in-memory.md).
 
 Code: `crates/node/src/home/origin.rs`.
 

@@ -1,5 +1,7 @@
 # A check left a seal in a home of `385e602`
 
+> **Replaced.** A command that opens a state of format 2 now raises the format, which keeps `385e602` away. See [the mark in memory](../consensus/mark-in-memory.md#what-went-with-it).
+
 **That build later deleted the seal's run, and this one then reported a damaged file on a sound disk.** `db verify` and `db snapshot` now take their seals away again.
 
 **How it showed.** The seal was among the leads of independent testers (models). We first took it for harmless: the old build ignored it, and after 20,000 payments both builds found the home sound.
