@@ -4,8 +4,7 @@
 #[path = "../../crates/cli/src/send"]
 mod send {
     pub mod files;
-    pub mod record;
-    pub mod saved;
+    pub mod folder;
 }
 #[allow(dead_code, unused_imports)]
 #[path = "../../crates/cli/src"]
@@ -15,13 +14,13 @@ mod cli {
 #[path = "../../crates/cli/src/trust_digest.rs"]
 mod trust_digest;
 
-use self::send::{files, record};
+use self::send::{files, folder::Folder};
 use std::{env, fs, path::PathBuf};
 
 use kestrel_ledger::Trust;
 use serde_json::json;
 
-use self::{cli::table, record::Record, trust_digest::TrustDigest};
+use self::{cli::table, trust_digest::TrustDigest};
 use crate::{fixture::CHAIN, target::Target};
 
 pub fn targets() -> Vec<Target> {
@@ -39,11 +38,16 @@ fn payments() -> Target {
     Target::new("json_payments", seeds, move |bytes| {
         let path = folder.join("payments");
         fs::create_dir_all(&folder).and_then(|()| fs::write(&path, bytes)).unwrap();
-        let record = Record::open(&path, Some(path.clone()), CHAIN.genesis.chain_id());
-        let last = record.ok().and_then(|it| Some(it.last()?.saved.clone()));
-        let Some(mut saved) = last.or(files::load(&path).ok().flatten()) else { return false };
-        assert_eq!(saved.outcome().is_some(), saved.rows().all(|it| it.outcome().is_some()));
-        assert!(saved.unpaid().iter().is_sorted_by_key(|it| it.transfer.nonce));
+        let in_file = files::load(&path).ok().flatten();
+        let _ = fs::remove_dir_all(path.with_added_extension("payments"));
+        let payments = Folder::open(&path, Some(path.clone()), &CHAIN.genesis).unwrap();
+        let last =
+            payments.take_in_record(&transfer.from).ok().and_then(|()| payments.last().unwrap());
+        let in_record =
+            last.map(|it| payments.read(&it.place).unwrap().expect("it was saved").payment);
+        let Some(run) = in_record.or(in_file) else { return false };
+        assert_eq!(run.outcome().is_some(), run.rows().all(|it| it.outcome().is_some()));
+        assert!(!run.clone().merge(run, &CHAIN.genesis));
         true
     })
 }

@@ -1,5 +1,7 @@
 # An abandoned block settled a payment again
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **`send` noticed that its block was abandoned, searched anew, and took the same block from a node that still had it.** It now follows headers down to each block that settles a payment.
 
 **How it showed.** We reran the script of an independent tester (a model) after [the first fix](bug-one-url-vouched-for-two-histories.md). The command warned of the abandonment, and still printed `final at 5`.

@@ -1,5 +1,7 @@
 # An abandoned history had a paid file paid again
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **Beside a follower that had missed `--abandon-above`, a `--once` file that the new chain had paid was paid twice.** `send` now reopens a payment only if the history that denies it makes another block.
 
 **Who found it.** An independent tester (a model). The follower was at height 41, and the new chain at 7.

@@ -1,5 +1,7 @@
 # `send --once` called a payment final whose block was abandoned
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **After `db restore --abandon-above`, a payer's file still spoke for a block that the chain had taken back.** A saved outcome is now checked against the chain before it is repeated.
 
 **How it showed.** It was a known caveat. An independent tester (a model) showed `final at 9` while the receiver had nothing (K20).

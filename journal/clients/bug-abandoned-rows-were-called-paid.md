@@ -1,5 +1,7 @@
 # The lower rows of an abandoned payroll were called paid
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **Once a payroll's newest block is shown to be abandoned, a lower one stands only if it is proven to.**
 
 An independent tester (a model) paid 150 rows in two blocks, abandoned both, and paid something else with the key. Through a node with a short history, the payroll's command

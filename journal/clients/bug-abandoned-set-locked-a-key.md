@@ -1,5 +1,7 @@
 # An abandoned change of the set locked a key, and its payment was called paid
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **The command failed on the saved validator set before it looked at the saved block, and its error said `was paid`.** Where the nodes dispute what is saved, it now says that the payment is in doubt.
 `--accept-abandoned` lets it go on.
 

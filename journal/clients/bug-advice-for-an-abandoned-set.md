@@ -1,5 +1,7 @@
 # The error for an abandoned set gave advice that did not work
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **`send` said to pass a later `--checkpoint`, which gave the same error.** It now names `--accept-abandoned`.
 
 **How it showed.** An independent tester (a model) abandoned a change of the set, and followed the advice.

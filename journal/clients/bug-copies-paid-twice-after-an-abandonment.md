@@ -1,5 +1,7 @@
 # Copies of a file paid twice after blocks were abandoned
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **[The fix for abandoned payments](bug-abandoned-payment-called-final.md) sent a successor again, although the loss that allowed it was abandoned too.** A successor now keeps the payment that was signed first, and all rows start over from those.
 
 **How it showed.** An independent tester (a model) copied an open file, let a rival take its nonce and its successor be paid, and abandoned both blocks. The copy paid the original, and the file the successor.

@@ -1,5 +1,7 @@
 # A node that was down kept an earlier release's paid file in doubt
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **Such a file failed as "may or may not be paid" if its block was dropped and any one URL was down.** It is now enough that all nodes which are up say `gone`.
 
 **How it showed.** An independent tester (a model) stopped one of three pruned nodes. `441817a2` confirmed the file, and this build failed after 30 s, each time.

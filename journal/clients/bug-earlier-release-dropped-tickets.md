@@ -1,5 +1,7 @@
 # An earlier release's `send` dropped the tickets
 
+> **Replaced.** The key's record gave way to [a folder of named payments](every-payment-has-a-name.md).
+
 **After one payment by `441817a2` with the same key, `--resume TICKET` no longer knew a killed payment.** A copy of the record now outlasts that.
 
 **Who found it.** A review of the code. A test that rewrites the record as that release does then showed it.

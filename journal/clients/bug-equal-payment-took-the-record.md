@@ -1,5 +1,7 @@
 # An equal payment replaced the record of an unproven one
 
+> **Replaced.** The key's record gave way to [a folder of named payments](every-payment-has-a-name.md).
+
 **The record of a payment whose outcome is unproven now gives way only to a later nonce.** Before, a payment of `--once` with the same nonce replaced it, and
 `kestrel send --resume ID` then answered for that one.
 

@@ -1,5 +1,7 @@
 # A payment whose file was gone was settled in silence
 
+> **Replaced.** The key's record gave way to [a folder of named payments](every-payment-has-a-name.md).
+
 **If the file of an unsettled `--once` payment is gone, the key's next `send` now stops once to say that the payment is paid**, as it does for a payment that never had a file.
 
 **How it showed.** A tester found it on `d95ecf9`. A payment was made, but its command failed, and its file was then lost. The next `send` settled it without a word, and replaced the record.

@@ -1,5 +1,7 @@
 # `send` took a hidden final block for an abandoned one
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **A poll that ends below a payment's block does not prove that the chain has abandoned it, so `send` now waits for the chain to reach that height.**
 
 **How it showed.** An outside check of the promises ran four validators of `b4bc70fd`, of which one was down and one hid finality.

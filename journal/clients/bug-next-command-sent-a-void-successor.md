@@ -1,5 +1,7 @@
 # A key's next command sent a successor whose loss was abandoned
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **Only a command's own file was checked against the chain, and not what the key's record held open.** Now that is checked too before it is sent.
 
 **How it showed.** An independent tester (a model) left a successor open and abandoned the block of its loss. A copy of the file paid the original, and the key's next, unrelated `send` paid the successor.

@@ -1,5 +1,7 @@
 # An earlier release's paid file needed its block
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **Such a file is now confirmed by the header alone if its payments were all that the block held. Otherwise it still needs the block, and that stays open.**
 
 **How it showed.** An independent tester (a model) ran paid `--once` files of `441817a2` and `385e602` at a follower with `--fill off`. They failed with "may or may not be paid".

@@ -1,5 +1,7 @@
 # `send --resume ID` gave one receipt to two callers
 
+> **Replaced.** The key's record gave way to [a folder of named payments](every-payment-has-a-name.md).
+
 **After two kills, a caller whose payment was never sent got the receipt of an equal one.** The record now notes that a receipt is about to be printed, and the id does not get it again.
 
 **How it showed.** [The model of killed callers](what-send-says.md) found it. One command is killed just after it has printed its id. An equal one takes the same nonce, and so the same id,

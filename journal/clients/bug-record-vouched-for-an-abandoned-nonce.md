@@ -1,5 +1,7 @@
 # A key's record vouched for a nonce whose block was abandoned
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **A successor skips the nonces that the record saw go to other payments, and nothing checked that those still stood.** Now none is skipped if the chain has another block in their place.
 
 **How it showed.** An independent tester (a model) paid with nonces 0 and 1, and abandoned the block of the second. On another machine, an open file then paid its successor with nonce 1.

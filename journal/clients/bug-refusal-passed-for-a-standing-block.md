@@ -1,5 +1,7 @@
 # A refusal passed for proof that a block still stands
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **`send` now follows headers down from a current block to see whether a saved one stands, and takes no silence for a yes.**
 
 **How it showed.** An independent tester (a model) abandoned a paid block, and then ran the payment's `send --once` through a wiped follower that had just started.

@@ -1,5 +1,7 @@
 # The libraries could not settle a payment below the height at which it was signed
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **After `--abandon-above`, a saved payment that was sent again could become final below its `unusedAt`, and every call left it `open`.** Both libraries now settle it once the chain has passed that height.
 
 **Who found it.** An independent tester (a model), in TypeScript. The Rust library had the same bound.

@@ -1,5 +1,7 @@
 # A successor can pay twice after blocks are abandoned
 
+> **Replaced.** A chain id now has one history, and [payments go on to a new chain](payments-across-a-refounding.md).
+
 **The first of these three cases is open.** A [successor](derived-successors.md) is safe only while the blocks stand that ruled out the payment's earlier nonces, and its signature outlives them.
 
 **Who found it.** The author of [the last fix](bug-copies-paid-twice-after-an-abandonment.md) suspected the first and the third case. An independent tester (a model) showed the first two on real nodes.

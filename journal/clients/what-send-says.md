@@ -1,5 +1,7 @@
 # One place decides what `send` says, and a payment is named before it is sent
 
+> **Replaced.** The key's record gave way to [a folder of named payments](every-payment-has-a-name.md).
+
 **A failed `kestrel send` now words its outcome once, from what is saved. No payment leaves the machine before its caller has a name for it.**
 Two callers on one key, each killed at every step, then end with exactly their two payments. On `b7f81d16` the second pair of steps paid three.
 

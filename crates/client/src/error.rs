@@ -73,6 +73,9 @@ pub enum Error {
     /// A watch would not go on from the caller's last block, and so could skip payments.
     #[error(transparent)]
     BadResume(#[from] BadResume),
+    /// A saved run of payments cannot go on.
+    #[error(transparent)]
+    Run(#[from] crate::RunError),
     /// The client was started from a checkpoint, and cannot verify what came before that.
     #[error(
         "block {0} is older than the checkpoint: start from an older one or from genesis, \
@@ -149,6 +152,7 @@ impl Error {
             | Self::Unpolled(_)
             | Self::OtherChain(_) => ErrorKind::Unavailable,
             Self::Malformed(_) | Self::Verify(_) | Self::Fork { .. } => ErrorKind::Lie,
+            Self::Run(error) => error.kind(),
             Self::Conflict { .. } => ErrorKind::Conflict,
             Self::Unpayable { .. }
             | Self::InvalidPayment(_)

@@ -43,7 +43,7 @@ pub use error::{BadResume, Error, ErrorKind, InvalidPayment};
 pub use events::Events;
 pub use kestrel_ledger::{AccountKey, Address, Checkpoint, Fees, Genesis};
 pub use nodes::{Nodes, insist};
-pub use payment::{Finding, Payment, Receipt, Sent, Settlement};
+pub use payment::{Originals, Payment, Receipt, Record, Row, Run, RunError, Sent, Settlement};
 pub use types::*;
 pub use verify::{Verified, VerifyError, verify_account, verify_accounts, verify_block};
 pub use verifying::VerifyingClient;

@@ -5,14 +5,22 @@
 //! payment is paid if and only if the final block that uses its nonce holds its very bytes. That
 //! needs no coordination between tasks, processes or machines that share a key.
 
-mod search;
+mod courier;
+mod pay;
+mod run;
 mod send;
+mod settler;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kestrel_ledger::{AccountKey, Address, Digest, Rejection, Transfer, TransferId};
+use kestrel_ledger::{AccountKey, Address, Rejection, Transfer, TransferId};
 use serde::{Deserialize, Serialize};
 
+pub use self::{
+    pay::{Record, RunError},
+    run::{Row, Run},
+    settler::Originals,
+};
 use crate::{Error, InvalidPayment, Verified, VerifyingClient, params::STALE_ANSWER_SECONDS};
 
 /// A signed payment. It holds no secret. Save it before it is first sent, and after a crash or an
@@ -63,15 +71,6 @@ pub enum Sent {
     Open(Arc<Error>),
 }
 
-/// What [`VerifyingClient::send_in_steps`] has found out about the next payments.
-#[derive(Debug)]
-pub enum Finding {
-    /// One is settled, by the block with this digest.
-    Settled(Settlement, Digest),
-    /// The nonces of so many are used, but for this reason no block shows by what.
-    Unproven(usize, Error),
-}
-
 impl VerifyingClient {
     /// Signs a payment with the sender's next nonce. Nothing is sent. It refuses a recipient for
     /// which [anyone can sign](Address::is_anyones).
@@ -111,7 +110,9 @@ impl VerifyingClient {
             transfer: key.unique_transfer(chain, to, amount, nonce),
             unused_at: verified.height,
         };
-        Ok(rows.iter().zip(sender.nonce..=u64::MAX).map(sign).collect())
+        let payments = Vec::from_iter(rows.iter().zip(sender.nonce..=u64::MAX).map(sign));
+        self.just_signed(&payments[0].transfer);
+        Ok(payments)
     }
 
     /// The sender's account, and at least what these recipients and amounts take from it. It fails with

@@ -4,13 +4,13 @@ use std::{
     fs::{self, File},
     io::{self, BufRead, BufWriter},
     path::{self, Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result};
+use kestrel_client::Run;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::{NamedTempFile, PersistError};
-
-use super::saved::Saved;
 
 /// The file that a link leads to. To replace the link would leave that file as it was.
 pub fn resolve(path: PathBuf) -> Result<PathBuf> {
@@ -27,20 +27,20 @@ pub fn sync_name(path: &Path) -> Result<()> {
 }
 
 /// The payments in a file of `--once`, if there is such a file.
-pub fn load(path: &Path) -> Result<Option<Saved>> {
+pub fn load(path: &Path) -> Result<Option<Run>> {
     let Some(saved) = read(path)? else { return Ok(None) };
     let notes = read(&path.with_added_extension("kestrel-notes"))?;
-    Ok(Some(Saved { file: Some(path.into()), ..with_notes(saved, notes) }))
+    Ok(Some(with_notes(saved, notes)))
 }
 
-/// Earlier releases saved a bare payment, and what they knew of it apart, with the payment repeated.
-pub fn with_notes(saved: Saved, notes: Option<Saved>) -> Saved {
+/// `385e602` saved a bare payment, and what it knew of it apart, with the payment repeated.
+pub fn with_notes(saved: Run, notes: Option<Run>) -> Run {
     let is_bare = saved.checkpoint.is_none() && saved.first.outcome().is_none();
     notes.filter(|it| is_bare && it.first.transfer == saved.first.transfer).unwrap_or(saved)
 }
 
 /// Makes a file of `--once`. False if it exists, and is left as it is.
-pub fn create(path: &Path, saved: &Saved) -> Result<bool> {
+pub fn create(path: &Path, saved: &Run) -> Result<bool> {
     let exists = |it: &PersistError| it.error.kind() == io::ErrorKind::AlreadyExists;
     match write(path, saved, NamedTempFile::persist_noclobber) {
         Err(error) if error.downcast_ref().is_some_and(exists) => Ok(false),
@@ -48,17 +48,25 @@ pub fn create(path: &Path, saved: &Saved) -> Result<bool> {
     }
 }
 
-/// Puts successors in their file. If a slow command puts back earlier ones, those lead to them again.
-pub fn replace(saved: &Saved) -> Result<()> {
-    saved.file.as_ref().map_or(Ok(()), |file| write(file, saved, NamedTempFile::persist))
+/// Writes a file whole or not at all, and durably.
+pub fn replace(path: &Path, contents: &impl Serialize) -> Result<()> {
+    write(path, contents, NamedTempFile::persist)
 }
 
-/// Tells their file what is proven of these payments, so that no later run needs those blocks.
-pub fn tell_file(saved: &Saved) -> Result<()> {
-    let Some(mut held) = saved.file.as_deref().map(load).transpose()?.flatten() else {
-        return Ok(());
-    };
-    if held.learn(saved) { replace(&held) } else { Ok(()) }
+/// Makes a folder if there is none. Its name is synced either way, since its maker may have been killed.
+pub fn make_folder(path: &Path) -> Result<()> {
+    match fs::create_dir(path) {
+        Err(error) if !path.is_dir() => {
+            Err(error).context(format!("cannot make {}", path.display()))
+        }
+        _ => sync_name(path),
+    }
+}
+
+/// When a file was last written, in milliseconds since 1970.
+pub fn written_ms(path: &Path) -> Option<u64> {
+    let since = fs::metadata(path).ok()?.modified().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    since.as_millis().try_into().ok()
 }
 
 /// The JSON in a file, if there is such a file.
@@ -78,18 +86,8 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     contents.map(Some).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Writes JSON atomically and durably. `persist` decides whether a file may be replaced.
-pub fn write(
-    path: &Path,
-    contents: &impl Serialize,
-    persist: fn(NamedTempFile, PathBuf) -> Result<File, PersistError>,
-) -> Result<()> {
-    put(path, contents, persist)?;
-    sync_name(path).with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// The same, but the name is durable only once its folder is synced.
-pub fn put(
+/// `persist` decides whether a file may be replaced.
+fn write(
     path: &Path,
     contents: &impl Serialize,
     persist: fn(NamedTempFile, PathBuf) -> Result<File, PersistError>,
@@ -100,7 +98,7 @@ pub fn put(
         let draft = draft.into_inner()?;
         draft.as_file().sync_all()?;
         persist(draft, path.into())?;
-        Ok(())
+        sync_name(path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -113,14 +111,14 @@ mod tests {
 
     use super::*;
 
-    fn bare(nonce: u64) -> Saved {
+    fn bare(nonce: u64) -> Run {
         let transfer = account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, nonce);
         serde_json::from_value(json!({"transfer": transfer, "unused_at": 0})).unwrap()
     }
 
-    fn paid(nonce: u64) -> Saved {
+    fn paid(nonce: u64) -> Run {
         let mut saved = bare(nonce);
-        saved.first.settle(Settlement { paid: true, height: 5, has_same_id: true });
+        saved.first.set_outcome(Some(Settlement { paid: true, height: 5, has_same_id: true }));
         saved
     }
 
@@ -136,7 +134,6 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let file = folder.path().join("invoice");
         assert!(create(&file, &bare(0)).unwrap() && !create(&file, &bare(1)).unwrap());
-        tell_file(&Saved { file: Some(file.clone()), ..paid(1) }).unwrap();
         assert!(load(&file).unwrap().unwrap().first == bare(0).first);
     }
 }

@@ -3,9 +3,9 @@
 use std::{io, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use kestrel_client::Run;
 use kestrel_ledger::{Address, Transfer};
 
-use super::saved::Saved;
 use crate::table;
 
 /// Each row's line, and its recipient and amount.
@@ -27,13 +27,13 @@ pub fn read(path: &Path, total: Option<u64>, is_saved: bool) -> Result<Rows> {
 }
 
 /// A row is `paid` in a verified block, or else `open`: it may be paid, and the same command goes on with it.
-pub fn print(lines: &[u64], saved: &Saved) -> Result<()> {
+pub fn print(lines: &[u64], saved: &Run, is_confirmed: bool) -> Result<()> {
     let mut out = csv::Writer::from_writer(io::stdout().lock());
     let mut print = || -> csv::Result<()> {
         out.write_record(["line", "address", "amount", "result", "height", "id"])?;
         for (line, row) in lines.iter().zip(saved.rows()) {
             let Transfer { to, amount, .. } = row.transfer;
-            let paid = row.outcome().filter(|it| it.paid);
+            let paid = row.outcome().filter(|it| it.paid && is_confirmed);
             let result = if paid.is_some() { "paid" } else { "open" };
             let (height, id) = paid.map(|it| (it.height, row.transfer.id().to_string())).unzip();
             out.serialize((line, to.to_string(), amount, result, height, id))?;

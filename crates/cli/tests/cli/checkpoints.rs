@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
+    payers_chain::last_payment,
     proxy::Proxy,
     shell::{Running, Shell, eventually},
 };
@@ -52,8 +53,9 @@ fn a_payment_from_before_a_change_of_the_set_is_settled_and_never_blocks_its_key
     let balance = format!("balance {friend}");
     eventually(|| shell.ok(&balance).starts_with("balance  11\n"));
     // The file of `--once`, as a command leaves it that is killed while it waits.
-    shell.write("killed", shell.json("record")["payment"].to_string());
-    copy("record", "expired");
+    let payment = last_payment(&shell, "record");
+    shell.write("killed", payment.to_string());
+    shell.write("expired", json!({"payment": payment, "stage": "accepted"}).to_string());
     edit(&shell, "expired", |it| it["payment"]["checkpoint"]["in_office_ms"] = 1.into());
     copy("expired", "named");
     edit(&shell, "named", |it| it["stage"] = "named".into());
@@ -99,7 +101,7 @@ fn an_open_payment_whose_own_set_has_expired_is_settled() {
     let send = format!("send --key net/spenders/0.key --to {friend} --amount 10 --home net/node0");
     shell.ok(&format!("{send} --record record --no-wait"));
     eventually(|| shell.ok(&format!("balance {friend} --home net/node0")).contains("balance  10"));
-    shell.write("open", shell.json("record")["payment"].to_string());
+    shell.write("open", last_payment(&shell, "record").to_string());
     edit(&shell, "open", |it| it["checkpoint"]["in_office_ms"] = 1.into());
     add_a_validator(&shell);
     shell.write("next.json", shell.ok("validator checkpoint --home net/node0"));
@@ -282,7 +284,7 @@ fn a_payment_whose_file_is_also_named_through_a_link_is_made_once() {
         shell.ok(&send(&format!("300 --once {name}")));
     }
     assert!(shell.path("link").is_symlink());
-    assert_eq!(shell.ok(&send("1 --nonce 2")).matches("final").count(), 1);
+    assert_eq!(shell.ok(&send("2 --nonce 2")).matches("final").count(), 1);
 }
 
 #[test]
@@ -306,14 +308,14 @@ fn copies_of_a_lost_payments_file_pay_once_whatever_their_keys_and_records() {
 
     // Equal payments take its nonce and the next, and neither may pass for its successor.
     shell.ok(&send(0));
-    shell.ok(&send(0));
+    shell.ok(&format!("{} --name second", send(0)));
     let receipts = std::thread::scope(|scope| {
         [scope.spawn(|| once(0)), scope.spawn(|| once(1))].map(|it| it.join().unwrap())
     });
-    shell.ok(&format!("{} --nonce 3", send(0)));
+    shell.ok(&format!("{} --name third --nonce 3", send(0)));
     assert_eq!([once(2), once(2)], receipts);
 
-    shell.ok(&format!("{} --nonce 4", send(0)));
+    shell.ok(&format!("{} --name fourth --nonce 4", send(0)));
 }
 
 #[test]

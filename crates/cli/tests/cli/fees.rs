@@ -24,8 +24,8 @@ fn fees_are_burned_and_what_cannot_pay_them_is_parked() {
     let [poor, stranger] = ["poor", "stranger"].map(|name| shell.ok(&format!("keygen {name}.key")));
 
     let before = balance(&rich);
-    for _ in 0..2 {
-        shell.ok(&format!("send --key net/spenders/0.key --to {poor} --amount 20"));
+    for name in 0..2 {
+        shell.ok(&format!("send --key net/spenders/0.key --to {poor} --amount 20 --name {name}"));
     }
     assert_eq!((before - balance(&rich), balance(&poor)), (2 * 23 + 50, 40));
     shell.fails(&format!("send --key poor.key --to {rich} --amount 38"), "holds only 40");
@@ -129,7 +129,7 @@ fn an_empty_account_costs_the_fee_from_the_switch_on_for_votes_replays_and_resto
 
     switch_to_protocol_2(&shell);
     shell.fails(&send(&late, 450), "holds only 499");
-    (0..2).for_each(|_| _ = shell.ok(&send(&late, 1)));
+    (0..2).for_each(|name| _ = shell.ok(&format!("{} --name {name}", send(&late, 1))));
     assert_eq!(balance(0), "447");
 
     let height = shell.get(0, "/v1/status").1["height"].as_u64();

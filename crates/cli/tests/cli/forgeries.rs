@@ -113,7 +113,7 @@ fn no_payment_is_signed_on_an_old_answer_without_a_quorums_word() {
     shell.ok("keygen my.key");
     let said = shell.output(&format!("send --key my.key --to {friend} --amount 5")).stderr;
     let said = String::from_utf8(said).unwrap();
-    assert!(said.contains("nothing was sent: the node's answer does not verify"), "{said}");
+    assert!(said.contains("nothing new was sent: the node's answer does not verify"), "{said}");
 }
 
 #[test]

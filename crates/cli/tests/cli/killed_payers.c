@@ -1,7 +1,8 @@
-// Kills the process at step $KILL_AT. A step is the moment before a sync, a request or a printed line,
-// or the moment after one of the last two. Each rename of a payer's file lies between two syncs.
+// Kills the process at step $KILL_AT. A step is the moment before a file's sync, a request or a printed line,
+// or the moment after one of the last two. Each rename of a payer's file lies between two steps.
 #include <signal.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -14,7 +15,8 @@ static void step(void) {
 
 // No power is cut, so nothing need reach the disk.
 int fsync(int fd) {
-    step();
+    struct stat it;
+    if (fstat(fd, &it) == 0 && S_ISREG(it.st_mode)) step();
     return 0;
 }
 

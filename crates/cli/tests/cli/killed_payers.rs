@@ -3,8 +3,7 @@
 
 use std::{fs, process::Output};
 
-use kestrel_ledger::{Address, Transfer, testing::account_key};
-use serde_json::json;
+use kestrel_ledger::{Address, testing::account_key};
 
 use crate::{payers_chain::Wallet, shell::Shell, slow_disk::preload};
 
@@ -12,12 +11,11 @@ use crate::{payers_chain::Wallet, shell::Shell, slow_disk::preload};
 enum Style {
     /// It resumes by the ticket.
     Plain,
-    /// It resumes by the id, as programs did before there were tickets, unless it is told that this cannot do.
+    /// It keeps only the id.
     ById,
-    /// It keeps no ticket.
-    OnlyById,
     NoWait,
     Once,
+    Named,
 }
 
 struct Caller {
@@ -25,8 +23,9 @@ struct Caller {
     line: String,
     /// What it would pass to `--resume`.
     name: Option<String>,
-    ticket: Option<String>,
     is_paid: bool,
+    /// Whether it was told that an equal payment is paid, which may be its own.
+    is_refused: bool,
 }
 
 impl Caller {
@@ -34,10 +33,11 @@ impl Caller {
         let flags = match style {
             Style::NoWait => "--no-wait".into(),
             Style::Once => format!("--once {to}.{file}"),
-            Style::Plain | Style::ById | Style::OnlyById => String::new(),
+            Style::Named => format!("--name {to}.{file}"),
+            Style::Plain | Style::ById => String::new(),
         };
         let line = format!("send --key my.key --record record --to {to} --amount {amount} {flags}");
-        Self { style, line, name: None, ticket: None, is_paid: false }
+        Self { style, line, name: None, is_paid: false, is_refused: false }
     }
 
     /// Runs the command that the manual gives for what it has seen so far.
@@ -51,22 +51,16 @@ impl Caller {
         let field =
             |name| printed.lines().find_map(|it| Some(it.strip_prefix(name)?.trim().to_owned()));
         let name = match self.style {
-            Style::Once => None,
-            Style::ById | Style::OnlyById => field("transfer"),
+            Style::Once | Style::Named => None,
+            Style::ById => field("transfer"),
             Style::Plain | Style::NoWait => field("ticket").or(field("transfer")),
         };
         self.is_paid = match self.style {
-            Style::Once => output.status.success(),
+            Style::Once | Style::Named => output.status.success(),
             _ => printed.contains("final at"),
         };
-        let is_lost =
-            ["error: not paid", "error: two payments"].iter().any(|it| said.starts_with(it));
-        self.name = self.name.take().or(name).filter(|_| !is_lost);
-        if resume.is_none() {
-            self.ticket = field("ticket");
-        } else if said.starts_with("error: pass the ticket") && self.style != Style::OnlyById {
-            self.name.clone_from(&self.ticket);
-        }
+        self.is_refused = output.status.code() == Some(4) && said.contains("is paid in block");
+        self.name = self.name.take().or(name).filter(|_| !said.starts_with("error: not paid"));
         output
     }
 }
@@ -78,9 +72,9 @@ fn check(first: Style, second: Style, amounts: [u64; 2]) {
     let mut payees = (1000..).map(|it| account_key(it).address());
     let mut play = |kills: [usize; 2], order: [usize; 2]| {
         let to = payees.next().unwrap();
-        // Most plays begin with what the last ones have left in the record, and some with none.
+        // Most plays begin with what the last ones have left in the folder, and some with none.
         if kills[1] == 0 {
-            let _ = fs::remove_file(wallet.shell.path("record"));
+            let _ = fs::remove_dir_all(wallet.shell.path("record.payments"));
         }
         let mut callers =
             [Caller::new(first, to, amounts[0], "a"), Caller::new(second, to, amounts[1], "b")];
@@ -88,21 +82,30 @@ fn check(first: Style, second: Style, amounts: [u64; 2]) {
             Vec::from_iter((0..2).map(|it| callers[it].go_on(&wallet.shell, Some(kills[it]))));
         let were_killed = [0, 1].map(|it| log[it].status.code().is_none());
         for turn in order.repeat(4) {
-            if !callers[turn].is_paid {
+            if !callers[turn].is_paid && !callers[turn].is_refused {
                 log.push(callers[turn].go_on(&wallet.shell, None));
             }
         }
         let mut paid = wallet.chain().paid_to(to);
         paid.sort_unstable();
-        let are_done = callers.iter().all(|it| it.is_paid);
+        let are_done = callers.iter().all(|it| it.is_paid || it.is_refused);
+        let receipts = callers.iter().filter(|it| it.is_paid).count();
+        let is_named = |it: &&Caller| matches!(it.style, Style::Once | Style::Named);
+        let is_right = match callers.iter().filter(is_named).count() {
+            // Without names, the two are one payment and a second try at it.
+            0 if amounts[0] == amounts[1] => paid.len() == 1 && receipts <= 1,
+            1 if receipts == 1 && amounts[0] == amounts[1] => matches!(paid.len(), 1 | 2),
+            _ => paid == amounts,
+        };
         assert!(
-            are_done && paid == amounts,
+            are_done && is_right,
             "paid {paid:?} after kills at {kills:?}, {order:?}: {log:#?}"
         );
         were_killed
     };
-    let mut kills = [0, 0];
+    let (mut kills, mut most) = ([0, 0], 0);
     loop {
+        most = most.max(kills[1]);
         play(kills, [1, 0]);
         kills = match play(kills, [0, 1]) {
             [_, true] => [kills[0], kills[1] + 1],
@@ -110,7 +113,7 @@ fn check(first: Style, second: Style, amounts: [u64; 2]) {
             [false, false] => break,
         };
     }
-    assert!(kills.iter().all(|it| *it >= 8), "only {kills:?} steps were seen");
+    assert!(kills[0].min(most) >= 8, "only {kills:?} and {most} steps were seen");
 }
 
 #[test]
@@ -119,40 +122,31 @@ fn two_different_payments_are_each_made_once() {
 }
 
 #[test]
-fn two_equal_payments_are_each_made_once() {
+fn two_equal_payments_without_names_are_made_once_and_have_at_most_one_receipt() {
     check(Style::Plain, Style::Plain, [3, 3]);
 }
 
 #[test]
-fn two_equal_payments_that_are_resumed_by_id_are_each_made_once() {
+fn two_equal_payments_whose_callers_keep_only_the_id_are_made_once() {
     check(Style::ById, Style::ById, [3, 3]);
 }
 
 #[test]
-fn a_payment_with_a_file_and_then_an_equal_one_without_are_each_made_once() {
+fn a_payment_with_a_file_and_then_an_equal_one_without_are_each_made_once_or_refused() {
     check(Style::Once, Style::Plain, [3, 3]);
 }
 
 #[test]
-fn a_payment_that_is_not_waited_for_and_then_an_equal_one_with_a_file_are_each_made_once() {
-    check(Style::NoWait, Style::Once, [3, 3]);
+fn a_payment_that_is_not_waited_for_and_then_another_with_a_file_are_each_made_once() {
+    check(Style::NoWait, Style::Once, [3, 4]);
 }
 
 #[test]
-fn two_equal_payments_with_files_are_each_made_once() {
-    check(Style::Once, Style::Once, [3, 3]);
+fn two_equal_payments_with_names_are_each_made_once() {
+    check(Style::Once, Style::Named, [3, 3]);
 }
 
-/// A known issue (`docs/known-issues.md`): the two callers ask the same question, of different payments.
 #[test]
-#[should_panic(expected = "pass the ticket")]
-fn two_equal_payments_whose_callers_keep_only_the_id_are_each_made_once() {
-    check(Style::OnlyById, Style::OnlyById, [3, 3]);
-}
-
-/// A known issue (`docs/known-issues.md`): its last step leaves the same files as its success.
-#[test]
-#[should_panic(expected = "paid [3, 3] after it had printed `final at`")]
 fn a_plain_command_that_is_run_again_after_any_kill_pays_once() {
     let mut wallet = Wallet::new();
     preload(&mut wallet.shell, include_str!("killed_payers.c"));
@@ -168,48 +162,22 @@ fn a_plain_command_that_is_run_again_after_any_kill_pays_once() {
     }
 }
 
-/// A known issue (`docs/known-issues.md`): only a block can tell which of them has the nonce.
+/// Only a block can tell which of them has the nonce.
 #[test]
-#[should_panic(expected = "2 succeeded, and 1 paid")]
-fn copies_of_a_key_that_do_not_wait_pay_as_often_as_they_succeed() {
+fn copies_of_a_key_that_do_not_wait_claim_no_payment() {
     let (wallet, to) = (Wallet::new(), Address([7; 32]));
     fs::copy(wallet.shell.path("my.key"), wallet.shell.path("copy.key")).unwrap();
-    let send =
-        |key| wallet.shell.output(&format!("send --key {key} --to {to} --amount 3 --no-wait"));
-    let succeeded =
-        ["my.key", "copy.key"].map(send).iter().filter(|it| it.status.success()).count();
-    let paid = wallet.chain().paid_to(to).len();
-    assert!(succeeded == paid, "{succeeded} succeeded, and {paid} paid");
-}
-
-#[test]
-fn a_ticket_outlasts_a_payment_by_an_earlier_release() {
-    let mut wallet = Wallet::new();
-    preload(&mut wallet.shell, include_str!("killed_payers.c"));
-    for (step, to) in (1000..).map(|it| account_key(it).address()).enumerate() {
-        let mut caller = Caller::new(Style::Plain, to, 3, "");
-        if caller.go_on(&wallet.shell, Some(step)).status.success() {
-            break;
-        }
-        if caller.name.is_none() {
-            continue;
-        }
-        // As `441817a2` does, which refuses an unsent payment, and otherwise sees it through first.
-        let record = wallet.shell.json("record");
-        if record["stage"] != "unsent" {
-            let left: Transfer =
-                serde_json::from_value(record["payment"]["transfer"].clone()).unwrap();
-            let chain = wallet.founded.genesis().chain_id();
-            let transfer = wallet.key.transfer(chain, Address([7; 32]), 1, left.nonce + 1);
-            wallet.chain().include(&[left, transfer]);
-            let stage = json!({"settled": {"paid": true, "height": wallet.chain().height()}});
-            let payment = json!({"transfer": transfer, "unused_at": 1});
-            wallet.shell.write("record", json!({"payment": payment, "stage": stage}).to_string());
-        }
-        let said = caller.go_on(&wallet.shell, None);
-        if caller.name.is_none() {
-            caller.go_on(&wallet.shell, None);
-        }
-        assert!(caller.is_paid && wallet.chain().paid_to(to) == [3], "step {step}: {said:?}");
-    }
+    let resumes = ["my.key", "copy.key"].map(|key| {
+        let output =
+            wallet.shell.output(&format!("send --key {key} --to {to} --amount 3 --no-wait"));
+        let [printed, said] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        assert!(
+            output.status.success() && said.contains("not paid yet") && !printed.contains("final")
+        );
+        format!("send --key {key} --resume {}", printed.split_whitespace().last().unwrap())
+    });
+    wallet.shell.ok(&resumes[0]);
+    wallet.shell.fails(&resumes[1], "not paid");
+    assert_eq!(wallet.chain().paid_to(to), [3]);
 }

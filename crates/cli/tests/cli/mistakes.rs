@@ -23,7 +23,7 @@ fn an_address_with_a_wrong_character_is_not_paid() {
     let bare = shell.ok("address friend.key --hex");
     assert!(!pay(&format!("--to {bare}")).status.success());
     assert!(pay(&format!("--to {friend}")).status.success());
-    assert!(pay(&format!("--to-hex {bare}")).status.success());
+    assert!(pay(&format!("--to-hex {bare} --name second")).status.success());
     for form in [&friend, &bare] {
         assert!(shell.ok(&format!("balance {form} --home net/node0")).contains("balance  10\n"));
         assert_eq!(shell.get(0, &format!("/v1/accounts/{form}?stale=true")).1["balance"], "10");

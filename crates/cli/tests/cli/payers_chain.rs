@@ -1,7 +1,7 @@
 //! A chain with one account, whose node makes a block whenever one is asked for. It lets a test run
 //! hundreds of payments, and choose the moment of each fault.
 
-use std::sync::Arc;
+use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
 
 use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Headers, Status};
 use kestrel_ledger::{
@@ -27,9 +27,15 @@ pub struct Chain {
     blocks: Vec<(Tip, Account, Committee)>,
     founded: Committee,
     sender: Address,
+    /// The account at height 0.
+    first: Account,
+    /// Whether another chain continues it, so that it makes no block and answers no poll.
+    has_ended: bool,
     pending: Vec<Transfer>,
     /// The most transfers in a block.
     pub limit: usize,
+    /// No block up to this height has room for the account's transfers.
+    pub full_until: u64,
     /// The node has dropped the blocks below this height.
     pub oldest: u64,
     /// The node refuses each path of which this says so.
@@ -37,17 +43,40 @@ pub struct Chain {
 }
 
 impl Chain {
+    fn new(founded: Committee, sender: Address, first: Account) -> Self {
+        let mut chain = Self {
+            blocks: Vec::new(),
+            founded,
+            sender,
+            first,
+            has_ended: false,
+            pending: Vec::new(),
+            limit: usize::MAX,
+            full_until: 0,
+            oldest: 0,
+            refuses: Box::new(|_| false),
+        };
+        chain.step();
+        chain
+    }
+
+    /// The transfers of each block, from height 1.
+    pub fn transfers(&self) -> Vec<Vec<Transfer>> {
+        self.blocks.iter().map(|it| it.0.block.transfers().to_vec()).collect()
+    }
+
     pub fn height(&self) -> u64 {
         self.blocks.len() as u64
     }
 
     /// Makes a block of the pending transfers that apply.
     pub fn step(&mut self) {
-        let first = || (Account { balance: FUNDS, nonce: 0 }, self.founded.clone());
+        let first = || (self.first, self.founded.clone());
         let (mut account, mut chain) =
             self.blocks.last().map_or_else(first, |it| (it.1, it.2.clone()));
         let mut transfers = Vec::new();
         while transfers.len() < self.limit
+            && self.height() >= self.full_until
             && let Some((transfer, after)) = self
                 .pending
                 .iter()
@@ -63,13 +92,18 @@ impl Chain {
 
     /// Makes as many blocks as these transfers take.
     pub fn include(&mut self, transfers: &[Transfer]) {
-        self.pending.extend(transfers);
+        let chain = self.founded.genesis().chain_id();
+        self.pending.extend(transfers.iter().filter(|it| it.is_signed(chain)));
         transfers.chunks(self.limit).for_each(|_| self.step());
     }
 
     pub fn deposit(&mut self, amount: u64) {
         self.blocks.last_mut().unwrap().1.balance += amount;
         self.step();
+    }
+
+    pub fn forget_pending(&mut self) {
+        self.pending.clear();
     }
 
     /// As an earlier release could make a chain do.
@@ -117,6 +151,14 @@ impl Chain {
         let tip = |height: &str| Some(&self.blocks.get(height.parse::<usize>().ok()? - 1)?.0);
         let reply = match words[..] {
             _ if (self.refuses)(path) => return None,
+            ["poll", _] | ["transfers"] if self.has_ended => return None,
+            ["accounts", ..] if self.has_ended => {
+                self.account().filter(|_| path.contains("stale=true"))?
+            }
+            ["transfers", id] => {
+                let is_held = self.pending.iter().any(|it| it.id().to_string() == id);
+                is_held.then(|| json!({"status": "pending"}))?
+            }
             ["status"] => json!(Status::default()),
             ["accounts", ..] => {
                 if value("min_height=")?.parse() == Ok(self.height() + 1) {
@@ -170,19 +212,13 @@ pub struct Wallet {
 impl Wallet {
     pub fn new() -> Self {
         let mut shell = Shell::new();
-        shell.ok("keygen my.key");
+        // The same each time, since files of earlier releases are signed with it.
+        shell.write("my.key", "07".repeat(32));
+        fs::set_permissions(shell.path("my.key"), fs::Permissions::from_mode(0o600)).unwrap();
         let key = Secret::read(&shell.path("my.key")).unwrap().account_key();
         let founded = Committee::new(4, 100_000, Hash::EMPTY);
-        let chain = Arc::new(Mutex::new(Chain {
-            blocks: Vec::new(),
-            founded: founded.clone(),
-            sender: key.address(),
-            pending: Vec::new(),
-            limit: usize::MAX,
-            oldest: 0,
-            refuses: Box::new(|_| false),
-        }));
-        chain.lock().step();
+        let first = Account { balance: FUNDS, nonce: 0 };
+        let chain = Arc::new(Mutex::new(Chain::new(founded.clone(), key.address(), first)));
         let served = chain.clone();
         let node = Proxy::answering(move |path, body| served.lock().answer(path, body));
         shell.write("genesis.json", json!(founded.genesis()).to_string());
@@ -193,6 +229,21 @@ impl Wallet {
 
     pub fn chain(&self) -> MutexGuard<'_, Chain> {
         self.chain.lock()
+    }
+
+    /// Goes on with a new chain, on the state at `height`. Returns a node with the old blocks up to there.
+    /// The old genesis is in `old.json`.
+    pub fn refound(&mut self, height: u64) -> Proxy {
+        let mut chain = self.chain.lock();
+        chain.blocks.truncate(height as usize);
+        let (tip, account, _) = chain.blocks.last().unwrap().clone();
+        self.founded = self.founded.clone().continuing(&self.founded, height, tip.block.digest());
+        self.shell.write("old.json", self.shell.read("genesis.json"));
+        self.shell.write("genesis.json", json!(self.founded.genesis()).to_string());
+        let new = Chain::new(self.founded.clone(), chain.sender, account);
+        let old = Chain { has_ended: true, ..std::mem::replace(&mut *chain, new) };
+        let old = Arc::new(Mutex::new(old));
+        Proxy::answering(move |path, body| old.lock().answer(path, body))
     }
 
     /// A second node of the chain. It answers truly unless `first` has a reply for the path and the body.
@@ -222,8 +273,33 @@ impl Wallet {
     /// What a command that must fail prints, and what it says.
     #[track_caller]
     pub fn failure(&self, line: &str) -> (String, String) {
+        self.exit(line, 1)
+    }
+
+    /// What a command says that must be refused as a second try.
+    #[track_caller]
+    pub fn refusal(&self, line: &str) -> String {
+        self.exit(line, 4).1
+    }
+
+    #[track_caller]
+    fn exit(&self, line: &str, code: i32) -> (String, String) {
         let output = self.shell.output(line);
-        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
         (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap())
     }
+}
+
+/// The file of the last payment that was sent with `--record record`.
+pub fn last_entry(shell: &Shell, record: &str) -> Option<String> {
+    let names = fs::read_dir(shell.path(&format!("{record}.payments"))).ok()?;
+    let mut names = names.map(|it| it.unwrap().file_name().into_string().unwrap());
+    let last =
+        shell.json(&format!("{record}.payments/{}", names.find(|it| it.starts_with("last."))?));
+    Some(format!("{record}.payments/{}", last["place"].as_str()?))
+}
+
+/// That payment, as a file of `--once` would hold it.
+pub fn last_payment(shell: &Shell, record: &str) -> Value {
+    shell.json(&last_entry(shell, record).unwrap())["payment"].take()
 }

@@ -12,6 +12,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 
 use crate::{
+    payers_chain::{last_entry, last_payment},
     proxy::Proxy,
     shell::{Running, Shell, eventually},
 };
@@ -115,17 +116,20 @@ fn a_payroll_that_is_killed_twenty_times_pays_each_row_once() {
 }
 
 #[test]
-fn a_payroll_that_is_killed_and_then_corrected_says_that_the_old_rows_are_paid() {
+fn a_payroll_that_is_killed_and_then_corrected_says_that_the_old_rows_stand() {
     let office = Office::open();
     let (shell, node) = (&office.shell, office.swallowing_node());
     let line = format!("{} --record record", pay(KEY, "run"));
     let running = shell.start(&format!("{line} --api {}", node.url), "log");
-    eventually(|| shell.path("record").exists());
+    eventually(|| last_entry(shell, "record").is_some());
     running.stop(Signal::KILL);
 
     shell.write("pay.csv", table(&rows().replace(",7\n", ",70\n")));
-    shell.fails(&line, "a run of 30 payments, with 30 paid and 0 open");
-    office.await_nonce(ROWS);
+    shell.fails(&line, "a run of 30 payments. That cannot be called off");
+    shell.ok(&format!(
+        "send --key {KEY} --record record --to {} --amount 1 --nonce {ROWS}",
+        payee(0)
+    ));
 }
 
 #[test]
@@ -165,7 +169,7 @@ fn a_row_whose_block_no_node_gives_stays_open_and_holds_up_no_other() {
     let (shell, node) = (&office.shell, office.swallowing_node());
     let line = format!("{} --record record", pay(KEY, "run"));
     let running = shell.start(&format!("{line} --api {}", node.url), "log");
-    eventually(|| shell.path("record").exists());
+    eventually(|| last_entry(shell, "record").is_some());
     running.stop(Signal::KILL);
     let transfer = serde_json::from_value(shell.json("run")["transfer"].take()).unwrap();
     let first = office.runtime.block_on(office.client.send(&Payment { transfer, unused_at: 0 }));
@@ -220,7 +224,7 @@ fn a_lost_payment_is_signed_anew_without_the_blocks_of_its_records_later_payment
     let loss = json!({"paid": false, "height": height});
     let mut lost =
         json!({"transfer": transfer, "unused_at": 0, "lost": loss, "knows_successors": true});
-    lost["block"] = office.shell.json("other")["payment"]["block"].clone();
+    lost["block"] = last_payment(&office.shell, "other")["block"].take();
     office.shell.ok(&pay(KEY, "run"));
     office.shell.ok(&send(""));
 

@@ -23,7 +23,10 @@ use kestrel_trie::{Hash, Leaf};
 use serde_json::json;
 
 use crate::{
-    forgeries::serve, payers_chain::Wallet, proxy::Proxy, shell::Shell, slow_disk::preload,
+    forgeries::serve,
+    payers_chain::{Wallet, last_payment},
+    proxy::Proxy,
+    shell::Shell,
 };
 
 const FRIEND: Address = Address([7; 32]);
@@ -130,6 +133,11 @@ impl Scene {
 
 fn send(flags: &str) -> String {
     format!("send --key my.key --to {FRIEND} --amount 10 {flags}")
+}
+
+/// A payment that is not equal to that one.
+fn other(flags: &str) -> String {
+    send(flags).replace(" 10 ", " 12 ")
 }
 
 /// Runs a command that prints its payment and then fails.
@@ -287,7 +295,7 @@ fn a_payment_whose_block_every_node_has_dropped_holds_up_its_key_only_once() {
     let mut scene = Scene::new();
     scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
     let _pruned = scene.serve();
-    let next = send("--record record --no-wait");
+    let next = other("--record record --no-wait");
     scene.shell.fails(&next, "may or may not be paid");
     assert!(scene.shell.ok(&next).contains("nonce    1"));
     // Its own file neither succeeds nor pays again.
@@ -298,15 +306,16 @@ fn a_payment_whose_block_every_node_has_dropped_holds_up_its_key_only_once() {
 fn a_payment_that_another_command_has_proven_stays_proven_once_its_block_is_dropped() {
     for is_resumed in [true, false] {
         let mut scene = Scene::new();
+        leave_unsettled(&scene.shell);
         let whole = scene.replies.clone();
         scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
         let (pruned, _pruned) = (scene.replies.clone(), scene.serve());
-        is_refused(&scene.shell, "--once invoice", "keeps the history");
+        is_refused(&scene.shell, "--once invoice --record record", "keeps the history");
 
         scene.replies = whole;
         let _whole = scene.serve();
-        let resume = format!("send --key my.key --resume {}", scene.transfer.id());
-        scene.shell.ok(&if is_resumed { resume } else { send("--no-wait") });
+        let resume = format!("send --key my.key --record record --resume {}", scene.transfer.id());
+        scene.shell.ok(&if is_resumed { resume } else { other("--record record --no-wait") });
 
         scene.replies = pruned;
         let _pruned = scene.serve();
@@ -326,15 +335,16 @@ fn signs_anew(shell: &Shell) {
 fn a_payment_that_another_command_has_proven_lost_is_signed_anew_once_that_block_is_dropped() {
     for is_resumed in [true, false] {
         let mut scene = Scene::new();
+        leave_unsettled(&scene.shell);
         let gone = ApiError::new(ErrorCode::Gone, "it was dropped");
         scene.reply("/v1/blocks/1/", &gone);
         let _pruned = scene.serve();
-        is_refused(&scene.shell, "--once invoice", "keeps the history");
+        is_refused(&scene.shell, "--once invoice --record record", "keeps the history");
 
         scene.begin_with(scene.rival());
         let _whole = scene.serve();
-        let resume = format!("send --key my.key --resume {}", scene.transfer.id());
-        let next = send("--nonce 7");
+        let resume = format!("send --key my.key --record record --resume {}", scene.transfer.id());
+        let next = other("--record record --nonce 7");
         assert!(!scene.shell.output(if is_resumed { &resume } else { &next }).status.success());
 
         scene.reply("/v1/blocks/1/", &gone);
@@ -405,7 +415,7 @@ fn a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_its_block_is_
     let (whole, invoice) = (scene.replies.clone(), scene.shell.read("invoice"));
     scene.reply("/v1/blocks/1/", ApiError::not_yet("the block is not here yet"));
     let _gap = scene.serve();
-    assert!(scene.shell.ok(&send("--record record --no-wait")).contains("nonce    1"));
+    assert!(scene.shell.ok(&other("--record record --no-wait")).contains("nonce    1"));
     assert_eq!(scene.shell.read("invoice"), invoice, "an outcome was noted");
 
     scene.replies = whole;
@@ -418,7 +428,6 @@ fn a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_its_block_is_
 fn a_payment_whose_nonce_is_used_only_after_a_refusal_is_not_passed_over() {
     let mut scene = Scene::new();
     leave_unsettled(&scene.shell);
-    let record = scene.shell.read("record");
     scene.reply("/v1/transfers", ApiError::new(ErrorCode::NotFound, "no such route"));
     let unused = Account { nonce: 0, ..SENDER };
     let root = Hash::of_leaf(&Leaf { key: scene.transfer.from.key(), value: unused.to_value() });
@@ -434,8 +443,8 @@ fn a_payment_whose_nonce_is_used_only_after_a_refusal_is_not_passed_over() {
         let replies = if is_sent.load(SeqCst) { &later } else { &earlier };
         replies.iter().find(|(start, _)| path.starts_with(*start)).map(|it| it.1.clone())
     });
-    scene.shell.fails(&send("--record record --no-wait"), "nothing new was sent");
-    assert_eq!(scene.shell.read("record"), record);
+    scene.shell.fails(&other("--record record --no-wait"), "nothing new was sent");
+    assert_eq!(last_payment(&scene.shell, "record")["transfer"], json!(scene.transfer));
 }
 
 #[test]
@@ -443,8 +452,8 @@ fn a_payment_without_a_file_holds_up_its_key_only_once_while_its_block_is_in_a_g
     let mut scene = Scene::new();
     scene.reply("/v1/blocks/1/", ApiError::not_yet("the block is not here yet"));
     let _gap = scene.serve();
-    let next = send("--record record --no-wait");
-    scene.shell.fails(&next, "run this again only to make another payment");
+    let next = other("--record record --no-wait");
+    scene.shell.fails(&next, "may or may not be paid");
     assert!(scene.shell.ok(&next).contains("nonce    1"));
 }
 
@@ -468,7 +477,7 @@ fn a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_a_node_gives_
         let other_block = scene.replies["/v1/blocks/2/"].clone();
         let junk = if is_a_block { other_block } else { b"<html>hello</html>".into() };
         let _nodes = serve_junk_beside_a_pruned_node(&mut scene, junk);
-        assert!(scene.shell.ok(&send("--record record --no-wait")).contains("nonce    1"));
+        assert!(scene.shell.ok(&other("--record record --no-wait")).contains("nonce    1"));
         assert_eq!(scene.shell.read("invoice"), invoice, "an outcome was noted");
         is_refused(&scene.shell, "--once invoice --record other", "may or may not be paid");
     }
@@ -478,7 +487,7 @@ fn a_payment_with_a_file_of_its_own_does_not_hold_up_its_key_while_a_node_gives_
 fn a_payment_without_a_file_holds_up_its_key_only_once_while_a_node_gives_junk_for_its_block() {
     let mut scene = Scene::new();
     let _nodes = serve_junk_beside_a_pruned_node(&mut scene, b"<html>hello</html>".into());
-    let next = send("--record record --no-wait");
+    let next = other("--record record --no-wait");
     assert!(!scene.shell.output(&next).status.success());
     assert!(scene.shell.ok(&next).contains("nonce    1"));
 }
@@ -500,7 +509,7 @@ fn an_older_payment_does_not_displace_one_whose_outcome_is_unproven() {
     let _node = scene.serve();
     assert!(scene.shell.ok(&send("--record record --once invoice")).contains("final at 1"));
     // Or the next command would accept a nonce as of block 1, and sign this one a second time.
-    assert_eq!(scene.shell.json("record"), record);
+    assert_eq!(last_payment(&scene.shell, "record")["transfer"], json!(transfer));
 }
 
 #[test]
@@ -512,28 +521,8 @@ fn no_refusal_frees_a_key_whose_last_payment_can_still_be_made() {
     scene.shell.write("record", record.to_string());
     scene.reply("/v1/transfers", ApiError::new(ErrorCode::Gone, "it was dropped"));
     let _liar = scene.serve();
-    scene.shell.fails(&send("--record record --no-wait"), "nothing new was sent");
-    assert_eq!(scene.shell.json("record"), record);
-}
-
-/// The next command would send it, so this one must not say that nothing was sent.
-#[test]
-fn a_payment_that_got_into_the_record_is_named_though_its_folder_could_not_be_synced() {
-    // With `FIRST_WORKS` the payment is recorded as unsent, and the save that would have it sent fails.
-    const NO_FOLDER_SYNC: &str = "#include <errno.h>\n#include <stdlib.h>\n#include <sys/stat.h>\n
-        int fsync(int fd) { static int syncs; struct stat it; fstat(fd, &it); errno = EIO;
-            return -(S_ISDIR(it.st_mode) && (syncs++ || !getenv(\"FIRST_WORKS\"))); }";
-    let mut scene = Scene::new();
-    let _node = scene.serve();
-    preload(&mut scene.shell, NO_FOLDER_SYNC);
-    let output =
-        scene.shell.command(&send("--record new")).env("FIRST_WORKS", "").output().unwrap();
-    let said = String::from_utf8(output.stderr).unwrap();
-    assert!(scene.shell.path("new").exists() && !output.status.success(), "{said}");
-    assert!(output.stdout.starts_with(b"transfer ") && said.contains("--resume"), "{said}");
-    // Nor may a later command send it, since a power cut could leave no trace of it.
-    scene.shell.fails(&send("--record new"), "nothing new was sent: cannot sync the folder");
-    scene.shell.fails(&send("--record other --once invoice"), "cannot sync the folder");
+    scene.shell.fails(&other("--record record --no-wait"), "nothing new was sent");
+    assert_eq!(last_payment(&scene.shell, "record")["transfer"], json!(transfer));
 }
 
 /// Its caller has no ticket, and so makes it again.
@@ -573,11 +562,12 @@ fn no_error_about_a_payment_with_a_file_advises_its_id() {
         advises_the_file(scene.shell.command(&send("--once invoice --record other")));
     }
 
-    // Nor does the error of the key's next command.
+    // The error of the key's next command names no ticket either.
     leave_unsettled(&scene.shell);
     scene.replies.remove("/v1/accounts/");
     let _node = scene.serve();
-    advises_the_file(scene.shell.command(&send("--record record")));
+    let said = String::from_utf8(scene.shell.output(&other("--record record")).stderr).unwrap();
+    assert!(said.contains("must be settled first") && !said.contains("--resume"), "{said}");
 }
 
 /// The command of `invoice` was killed before it had written the record, and the twin came next.
@@ -603,41 +593,9 @@ fn a_payment_is_not_shown_with_the_id_of_an_equal_one_that_is_paid_in_its_place(
     let mut of_this_release = scene.shell.json("invoice");
     of_this_release["knows_successors"] = true.into();
     scene.shell.write("invoice", of_this_release.to_string());
-    scene.shell.fails(&again, "the sender's next nonce is 1");
-}
-
-/// The record is then its only copy, and its own command would sign a new one.
-#[test]
-fn a_payment_whose_file_is_gone_is_not_passed_over_in_silence() {
-    let mut scene = Scene::new();
-    leave_unsettled(&scene.shell);
-    std::fs::remove_file(scene.shell.path("invoice")).unwrap();
-    let (whole, record) = (scene.replies.clone(), scene.shell.read("record"));
-    let next = send("--record record --no-wait");
-    for code in [ErrorCode::NotFound, ErrorCode::Gone] {
-        scene.shell.write("record", &record);
-        scene.reply("/v1/blocks/1/", ApiError::new(code, "no such block"));
-        let _refusing = scene.serve();
-        scene.shell.fails(&next, "record.nonce-0; run this again only to make another payment");
-        assert!(scene.shell.ok(&next).contains("nonce    1"));
-
-        scene.replies = whole.clone();
-        let _whole = scene.serve();
-        let id = scene.transfer.id();
-        let resume = format!("send --key my.key --record record.nonce-0 --resume {id}");
-        assert!(scene.shell.ok(&resume).contains("final at 1"));
-        std::fs::remove_file(scene.shell.path("record.nonce-0")).unwrap();
-    }
-}
-
-#[test]
-fn a_payment_whose_file_is_gone_is_not_settled_in_silence() {
-    let mut scene = Scene::new();
-    leave_unsettled(&scene.shell);
-    std::fs::remove_file(scene.shell.path("invoice")).unwrap();
-    let _node = scene.serve();
-    scene.shell.fails(&send("--record record --no-wait"), "did not finish, is paid in block 1");
-    assert!(scene.shell.ok(&send("--record record --no-wait")).contains("nonce    1"));
+    scene
+        .shell
+        .fails(&again.replace("record record", "record new"), "the sender's next nonce is 1");
 }
 
 /// The record is of an equal payment with the same nonce, which lost it to that of `invoice`.
@@ -664,7 +622,7 @@ fn a_payment_is_signed_anew_though_another_process_keeps_its_folder_locked() {
     let _node = scene.serve();
     let folder = std::fs::File::open(scene.shell.path("")).unwrap();
     folder.lock().unwrap();
-    scene.shell.fails(&send("--record record --nonce 7"), "the sender's next nonce is 1");
+    scene.shell.fails(&other("--record record --nonce 7"), "the sender's next nonce is 1");
     signs_anew(&scene.shell);
 }
 

@@ -76,6 +76,20 @@ fn a_node_that_refuses_every_batch_does_not_hold_a_payroll_to_a_row_a_block() {
 }
 
 #[test]
+fn a_payment_is_sent_only_once_while_the_node_says_that_it_holds_it() {
+    let wallet = Wallet::new();
+    wallet.chain().full_until = 20;
+    let (sent, count) = std::sync::mpsc::channel();
+    let node = wallet.another_node(move |path, _| {
+        (path == "/v1/transfers").then(|| sent.send(()));
+        None
+    });
+    let printed = wallet.shell.ok(&send(&format!("--api {}", node.url)));
+    assert!(printed.ends_with("final at 21"), "{printed}");
+    assert_eq!(count.try_iter().count(), 1);
+}
+
+#[test]
 fn a_transfer_is_found_though_one_node_behind_the_url_does_not_know_it() {
     let wallet = Wallet::new();
     let (transfer, knows) = (payments(&wallet, 1)[0].transfer, Arc::new(AtomicBool::new(false)));

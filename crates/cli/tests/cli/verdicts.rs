@@ -3,8 +3,7 @@
 use std::fs;
 
 use kestrel_client::{Client, Payment, Sent, VerifyingClient};
-use kestrel_ledger::{Address, Transfer};
-use serde_json::json;
+use kestrel_ledger::{Address, Transfer, testing::account_key};
 
 use crate::{
     payers_chain::{FUNDS, Wallet},
@@ -46,27 +45,28 @@ fn pay_from_a_copy(wallet: &Wallet, amount: u64) {
 #[test]
 fn an_earlier_payment_that_stays_open_is_not_passed_off_as_this_commands() {
     let wallet = Wallet::new();
-    wallet.shell.ok(&send("--no-wait"));
+    wallet.shell.ok(&send("--no-wait").replace(" 10 ", " 11 "));
     wallet.refuse(Some("/v1/accounts"));
     let (printed, said) = wallet.failure(&send(""));
     assert!(printed.is_empty() && said.starts_with("error: nothing new was sent"), "{said}");
     assert!(!said.contains("--resume") && !said.contains("may or may not be paid"), "{said}");
     wallet.refuse(None);
     wallet.shell.ok(&send(""));
-    assert_eq!(wallet.chain().paid_to(FRIEND), [10, 10]);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [11, 10]);
 }
 
 #[test]
-fn a_paid_payroll_is_called_paid_whatever_fails() {
+fn a_saved_outcome_is_reported_only_after_a_poll_and_is_never_called_unsent() {
     let wallet = with_payroll(&[1, 2, 3]);
     let results = wallet.shell.ok(PAYROLL);
-    for route in ["/v1/status", "/v1/accounts"] {
+    for route in ["/v1/status", "/v1/accounts", "/v1/poll"] {
         wallet.refuse(Some(route));
         let (printed, said) = wallet.failure(PAYROLL);
-        assert!(printed.trim() == results && said.contains("was paid in block 2"), "{said}");
+        assert!(!printed.contains("paid") && said.contains("may or may not be paid"), "{said}");
     }
+    assert_eq!(wallet.shell.ok(&format!("{PAYROLL} --stale")), results);
     wallet.shell.write("pay.csv", "address,amount\nnobody,1\n");
-    wallet.shell.fails(PAYROLL, "with 3 paid and 0 open");
+    wallet.shell.fails(PAYROLL, "may or may not be paid");
 }
 
 #[test]
@@ -96,7 +96,8 @@ fn copies_of_a_key_with_one_record_take_turns() {
     });
     let first = shell.start(&send(&format!("--record record --api {}", slow.url)), "first");
     eventually(|| shell.read("first").contains("nonce"));
-    let mut second = shell.start(&send("--record record").replace("my.key", "copy.key"), "second");
+    let mut second =
+        shell.start(&send("--record record --name second").replace("my.key", "copy.key"), "second");
     eventually(|| shell.read("second").contains("Waiting") || !second.is_running());
     shell.write("release", "");
     assert!(first.wait().success() && second.wait().success());
@@ -116,7 +117,7 @@ fn an_outcome_that_its_file_could_not_take_outlasts_the_block_and_later_payments
     });
     let first = wallet.shell.output(&send("--once invoice"));
     wallet.refuse(None);
-    wallet.shell.ok(&send(""));
+    wallet.shell.ok(&send("--name next"));
     fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
     wallet.chain().oldest = 3;
     assert!(wallet.shell.ok(&send("--once invoice")).ends_with("final at 2"));
@@ -154,17 +155,34 @@ fn copies_of_a_file_pay_once_though_an_open_successor_has_skipped_a_nonce() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn a_payment_whose_first_save_fails_after_the_file_has_changed_is_sent_by_no_command() {
-    const NO_FOLDER_SYNC: &str = "#include <errno.h>\n#include <sys/stat.h>\n
-        int fsync(int fd) { struct stat it; fstat(fd, &it); errno = EIO; return -S_ISDIR(it.st_mode); }";
+fn whichever_sync_fails_a_payment_is_either_given_its_ticket_or_sent_by_no_command() {
+    const FAILING_SYNC: &str = "#include <errno.h>\n#include <stdlib.h>\n
+        int fsync(int fd) { static int syncs; const char *at = getenv(\"FAIL_AT\"); errno = EIO;
+            return -(at && syncs++ >= atoi(at)); }";
     let mut wallet = Wallet::new();
-    crate::slow_disk::preload(&mut wallet.shell, NO_FOLDER_SYNC);
-    let (printed, said) = wallet.failure(&send("--record record"));
-    assert!(printed.is_empty() && said.starts_with("error: nothing was sent"), "{said}");
-    assert!(wallet.shell.path("record").exists());
-    wallet.shell.variables.pop();
-    wallet.shell.ok(&send("--record record"));
-    assert_eq!(wallet.chain().paid_to(FRIEND), [10]);
+    crate::slow_disk::preload(&mut wallet.shell, FAILING_SYNC);
+    for (step, to) in (1000..).map(|it| account_key(it).address()).enumerate() {
+        let line = format!("send --key my.key --to {to} --amount 10");
+        let output = wallet.shell.command(&line).env("FAIL_AT", step.to_string()).output().unwrap();
+        let [printed, said] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        match printed.lines().find_map(|it| it.strip_prefix("ticket")) {
+            _ if output.status.success() => {
+                return assert!(step > 8 && said.starts_with("warning"), "{said}");
+            }
+            Some(ticket) => {
+                assert!(said.contains("--resume"), "{said}");
+                wallet.shell.ok(&format!("send --key my.key --resume {ticket}"));
+            }
+            None => {
+                assert!(said.starts_with("error: nothing new was sent"), "{said}");
+                wallet.shell.ok(&send(&format!("--name {step}")));
+                assert!(wallet.chain().paid_to(to).is_empty());
+                wallet.shell.ok(&line);
+            }
+        }
+        assert_eq!(wallet.chain().paid_to(to), [10]);
+    }
 }
 
 #[cfg(target_os = "linux")]
@@ -177,7 +195,7 @@ fn a_key_pays_where_only_a_file_that_is_open_for_writing_can_be_locked() {
     crate::slow_disk::preload(&mut wallet.shell, AS_ON_NFS);
     for mode in [0o600, 0o400] {
         fs::set_permissions(wallet.shell.path("my.key"), fs::Permissions::from_mode(mode)).unwrap();
-        wallet.shell.ok(&send(""));
+        wallet.shell.ok(&send(&format!("--name {mode}")));
     }
     assert_eq!(wallet.chain().paid_to(FRIEND), [10, 10]);
 }
@@ -199,20 +217,6 @@ fn rows_in_kept_blocks_are_paid_though_the_first_rows_blocks_are_dropped() {
     let sent = runtime.block_on(client.send_all(&Vec::from_iter(payments))).unwrap();
     let are_paid = sent.iter().map(|it| matches!(it, Sent::Paid(_)));
     assert!(are_paid.eq((0..20).map(|row| row >= 6)), "{sent:?}");
-}
-
-/// Their commands recorded a payment before they printed its id, so its caller may run it again.
-#[test]
-fn an_earlier_releases_payment_stops_its_own_command_also_after_another_has_settled_it() {
-    let wallet = Wallet::new();
-    let transfer = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 10, 0);
-    let payment = json!({"transfer": transfer, "unused_at": 1});
-    wallet.shell.write("record", format!(r#"{{"payment": {payment}, "stage": "signed"}}"#));
-    let (own, other) = (send("--record record"), send("--record record").replace(" 10 ", " 11 "));
-    wallet.shell.fails(&other, "nothing new was sent");
-    wallet.shell.ok(&other);
-    wallet.shell.fails(&own, "whose command did not finish, is paid in block 2");
-    assert_eq!(wallet.chain().paid_to(FRIEND), [10, 11]);
 }
 
 #[test]

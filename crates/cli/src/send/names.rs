@@ -1,0 +1,127 @@
+//! Which saved payment a command means, and when a new one is refused as a possible second try.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_client::Run;
+use kestrel_ledger::{Address, TransferId};
+
+use super::{
+    files,
+    folder::{Entry, Label, is_paid, ticket},
+    payer::Payer,
+    verdict::{Repeat, Verdict},
+};
+
+type Rows<'a> = &'a [(Address, u64)];
+
+impl Payer {
+    /// The payment with this ticket, or id.
+    pub fn resumed(&self, name: TransferId) -> Result<Entry> {
+        self.folder.take_in_record(&self.key.address())?;
+        let mut found = Vec::from_iter(self.folder.find(&name.to_string(), &[])?);
+        if found.is_empty() {
+            found = self.folder.with_id(&name)?;
+        }
+        if found.is_empty()
+            && let Some(last) = self.folder.last()?
+        {
+            found.extend(
+                self.folder.read(&last.place)?.filter(|it| it.payment.first.transfer.id() == name),
+            );
+        }
+        ensure!(found.len() < 2, Verdict::needs_ticket());
+        let entry = found.pop().with_context(|| Verdict::unknown(&self.folder.path))?;
+        self.folder.ensure_own(&entry.payment, &self.key.address())?;
+        Ok(entry)
+    }
+
+    /// The payment that an earlier run has saved under this name, or in this file. The file comes first.
+    /// With `is_path`, the name is only that file's path.
+    pub fn saved(&self, label: &Label, is_path: bool, rows: Rows) -> Result<Option<Entry>> {
+        let in_file = label.file.as_deref().map(files::load).transpose()?.flatten();
+        // A paid file can be confirmed where nothing can be written.
+        if !in_file.as_ref().is_some_and(is_paid) {
+            self.folder.take_in_record(&self.key.address())?;
+        }
+        if let Some((file, payment)) = label.file.as_deref().zip(in_file) {
+            if !is_path
+                && let Some(Entry { payment: named, .. }) = self.folder.find(&label.name, rows)?
+            {
+                ensure!(
+                    ticket(&named) == ticket(&payment),
+                    Verdict::other_rows(&label.name, &named)
+                );
+            }
+            return self.with_its_copy(label.clone(), file, payment, rows).map(Some);
+        }
+        let found = match is_path {
+            true => self.folder.namesake(&label.name, rows)?,
+            false if label.is_named => self.folder.find(&label.name, rows)?,
+            false => None,
+        };
+        let Some(mut entry) = found else { return Ok(None) };
+        self.folder.ensure_own(&entry.payment, &self.key.address())?;
+        ensure!(entry.payment.pays(rows), Verdict::other_rows(&label.name, &entry.payment));
+        // Once it has succeeded, a script may remove its file and use that path for the next payment.
+        let is_second_try = entry.label.file == label.file && !entry.label.is_done;
+        ensure!(!is_path || is_second_try, Repeat::of_name(&entry));
+        if let Some(file) = &label.file {
+            if !files::create(file, &entry.payment)? {
+                return self.saved(label, is_path, rows);
+            }
+            entry.label.file = Some(file.clone());
+        }
+        Ok(Some(entry))
+    }
+
+    /// Joins a file of `--once` with what the key's folder knows of it.
+    fn with_its_copy(
+        &self,
+        mut label: Label,
+        file: &Path,
+        mut payment: Run,
+        rows: Rows,
+    ) -> Result<Entry> {
+        let is_own = self.folder.ensure_own(&payment, &self.key.address()).is_ok();
+        ensure!(
+            is_own && payment.pays(rows),
+            Verdict::other_rows(&file.to_string_lossy(), &payment)
+        );
+        files::sync_name(file)?;
+        label.paid_ms = files::written_ms(file).filter(|_| is_paid(&payment));
+        if let Some(held) = self.folder.place(&mut label, &payment)? {
+            payment.merge(held.payment, &self.genesis);
+            label = Label { file: label.file, ..held.label };
+        }
+        // An earlier release's record may hold it under no name.
+        if let Some(held) = self.folder.find(&ticket(&payment).to_string(), &[])? {
+            payment.learn(&held.payment);
+        }
+        Ok(Entry { label, payment })
+    }
+
+    /// Fails if a new payment may be a second try at an earlier one. `repeats` is that of `--repeats`.
+    pub async fn refuse_repeat(
+        &mut self,
+        label: &Label,
+        repeats: Option<&str>,
+        rows: Rows<'_>,
+    ) -> Result<()> {
+        if label.is_payroll {
+            let Some(earlier) = self.folder.equal(rows, true)?.pop() else { return Ok(()) };
+            let is_named =
+                |it: &str| Path::new(&earlier.label.name).ends_with(it) && !it.is_empty();
+            ensure!(repeats.is_some_and(is_named), Repeat::of_payroll(&earlier));
+        } else if !label.is_named {
+            for mut earlier in self.folder.equal(rows, false)? {
+                self.see_through(&mut earlier).await?;
+                if earlier.bars_an_equal_one() {
+                    let is_confirmed = self.client.confirm(&mut earlier.payment).await.is_ok();
+                    bail!(Repeat::of_payment(&earlier, is_confirmed));
+                }
+            }
+        }
+        Ok(())
+    }
+}

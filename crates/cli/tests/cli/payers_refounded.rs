@@ -1,0 +1,161 @@
+//! After a new chain is founded on an old one's state, each payment is made once in the history that goes on.
+
+use kestrel_ledger::{Address, Transfer};
+
+use crate::payers_chain::Wallet;
+
+const FRIEND: Address = Address([7; 32]);
+const PAYROLL: &str = "send --key my.key --csv pay.csv --once run";
+
+fn send(amount: u64, flags: &str) -> String {
+    format!("send --key my.key --to {FRIEND} --amount {amount} {flags}")
+}
+
+fn with_payroll() -> Wallet {
+    let wallet = Wallet::new();
+    let rows = String::from_iter([1, 2, 3, 4].map(|it| format!("{FRIEND},{it}\n")));
+    wallet.shell.write("pay.csv", format!("address,amount\n{rows}total,10\n"));
+    wallet
+}
+
+/// Runs a command while the node takes no transfer, and returns what it prints.
+fn leave_open(wallet: &Wallet, line: &str) -> String {
+    wallet.refuse(Some("/v1/transfers"));
+    let (printed, _) = wallet.failure(line);
+    wallet.refuse(None);
+    printed
+}
+
+fn pay_from_a_copy(wallet: &Wallet, nonce: u64) {
+    let rival = wallet.key.transfer(wallet.founded.genesis().chain_id(), FRIEND, 99, nonce);
+    wallet.chain().include(&[rival]);
+}
+
+fn first_transfer(wallet: &Wallet, file: &str) -> Transfer {
+    serde_json::from_value(wallet.shell.json(file)["transfer"].take()).unwrap()
+}
+
+#[test]
+fn payments_above_the_last_block_are_made_anew_in_any_order_and_those_below_are_not() {
+    let mut wallet = Wallet::new();
+    let mut lines = [send(1, "--name a"), send(2, "--once b"), send(3, ""), send(4, "--name d")];
+    for line in &mut lines {
+        let printed = wallet.shell.ok(line);
+        if let Some(ticket) = printed.lines().find_map(|it| it.strip_prefix("ticket")) {
+            *line = format!("send --key my.key --resume {ticket}");
+        }
+    }
+    leave_open(&wallet, &send(5, "--name e"));
+    wallet.refound(2);
+    wallet.shell.ok(&send(6, "--no-wait"));
+    wallet.chain().forget_pending();
+    wallet.shell.ok(&lines[3]);
+    assert!(wallet.refusal(&send(3, "")).contains("may or may not be paid"));
+    for _ in 0..2 {
+        wallet.shell.ok(&send(5, "--name e"));
+        lines.iter().rev().for_each(|line| drop(wallet.shell.ok(line)));
+        assert_eq!(wallet.chain().paid_to(FRIEND), [6, 4, 5, 3, 2]);
+    }
+}
+
+#[test]
+fn copies_of_a_payroll_that_was_cut_in_two_pay_each_of_the_other_rows_once() {
+    let mut wallet = with_payroll();
+    wallet.chain().limit = 2;
+    wallet.shell.ok(PAYROLL);
+    wallet.shell.write("copy", wallet.shell.read("run"));
+    wallet.refound(2);
+    // The first copy is left with both rows on their way, and then a rival takes the nonce of one.
+    assert_eq!(leave_open(&wallet, PAYROLL).matches(",paid,").count(), 2);
+    let last = serde_json::from_value(wallet.shell.json("run")["more"][2]["transfer"].take());
+    pay_from_a_copy(&wallet, 2);
+    wallet.chain().include(&[last.unwrap()]);
+    let results = wallet.shell.ok(&PAYROLL.replace("run", "copy --record other"));
+    assert_eq!(wallet.shell.ok(PAYROLL), results);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [99, 4, 3]);
+}
+
+/// Within one chain id, the payment and its successor were then both valid.
+#[test]
+fn a_payment_is_made_once_though_a_stranger_sends_its_abandoned_successor() {
+    let mut wallet = Wallet::new();
+    leave_open(&wallet, &send(1, "--once invoice"));
+    wallet.shell.write("copy", wallet.shell.read("invoice"));
+    pay_from_a_copy(&wallet, 0);
+    wallet.shell.ok(&send(1, "--once invoice"));
+    let successor = first_transfer(&wallet, "invoice");
+
+    wallet.refound(1);
+    wallet.shell.ok(&send(1, "--once copy --record other"));
+    wallet.shell.ok(&send(1, "--once invoice"));
+    wallet.chain().include(&[successor]);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
+}
+
+#[test]
+fn a_payment_whose_nonce_the_old_chain_has_used_stays_open_until_the_old_blocks_are_read() {
+    for is_paid in [true, false] {
+        let (mut wallet, line) = (Wallet::new(), send(1, "--once invoice"));
+        leave_open(&wallet, &line);
+        match is_paid {
+            true => wallet.chain().include(&[first_transfer(&wallet, "invoice")]),
+            false => pay_from_a_copy(&wallet, 0),
+        }
+        let archive = wallet.refound(2);
+        let (_, said) = wallet.failure(&line);
+        assert!(
+            said.contains("may or may not be paid") && said.contains("earlier chain"),
+            "{said}"
+        );
+        wallet.shell.ok(&send(2, ""));
+
+        let read = wallet
+            .shell
+            .output(&format!("{line} --genesis old.json --api {} --stale", archive.url));
+        assert_eq!(read.status.success(), is_paid, "{read:?}");
+        wallet.shell.ok(&line);
+        assert_eq!(wallet.chain().paid_to(FRIEND), if is_paid { &[2][..] } else { &[2, 1] });
+    }
+}
+
+#[test]
+fn a_lost_payment_is_not_made_anew_while_a_copy_may_have_paid_its_successor() {
+    let mut wallet = Wallet::new();
+    leave_open(&wallet, &send(1, "--once invoice"));
+    wallet.shell.write("copy", wallet.shell.read("invoice"));
+    pay_from_a_copy(&wallet, 0);
+    // This command sees that it is lost, and stops before it signs.
+    wallet.failure(&send(2, "--nonce 9"));
+    wallet.shell.ok(&send(1, "--once copy --record other"));
+    wallet.refound(3);
+    assert!(wallet.failure(&send(1, "--once invoice")).1.contains("earlier chain"));
+    assert!(wallet.chain().paid_to(FRIEND).is_empty());
+}
+
+#[test]
+fn a_loss_that_was_reported_to_its_caller_stays_one() {
+    let mut wallet = Wallet::new();
+    let printed = leave_open(&wallet, &send(1, ""));
+    let resume =
+        format!("send --key my.key --resume {}", printed.split_whitespace().last().unwrap());
+    pay_from_a_copy(&wallet, 0);
+    assert!(wallet.failure(&resume).1.starts_with("error: not paid"));
+    wallet.refound(1);
+    assert!(wallet.failure(&resume).1.starts_with("error: not paid"));
+    assert!(wallet.chain().paid_to(FRIEND).is_empty());
+}
+
+#[test]
+fn a_copy_that_has_missed_a_whole_chain_pays_nothing_that_this_may_have_paid() {
+    let mut wallet = Wallet::new();
+    wallet.shell.ok(&send(1, "--once invoice"));
+    wallet.shell.write("copy", wallet.shell.read("invoice"));
+    wallet.refound(1);
+    wallet.shell.ok(&send(1, "--once invoice"));
+    let archive = wallet.refound(2);
+    let copy = send(1, "--once copy --record other");
+    assert!(wallet.failure(&copy).1.contains("earlier chain"));
+    wallet.shell.ok(&format!("{copy} --genesis old.json --api {} --stale", archive.url));
+    assert_eq!(wallet.shell.ok(&copy), wallet.shell.ok(&send(1, "--once invoice")));
+    assert!(wallet.chain().paid_to(FRIEND).is_empty());
+}

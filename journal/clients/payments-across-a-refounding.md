@@ -1,0 +1,38 @@
+# A saved payment goes on to the chain that continues its own
+
+**A payment at or below the old chain's last kept block stands. One that is proven unpaid there is signed for the new chain, from the sender's first nonce on it. Any other stays open.**
+That replaced the payers' search for two histories, and ended the double payment by an abandoned successor, which had paid 600 for 300.
+
+## The problem
+
+`--abandon-above` gave one chain id two histories. A payment and [its successor](derived-successors.md) could then both be valid, and anyone could send the abandoned one. Payers
+walked headers to tell which history went on, and took a node's word after 2 s. Now a disaster founds a new chain, on which no old transfer counts. The payer
+only has to know which payments the old state includes, and make the others once, whichever copies of its files are run.
+
+## Which nonce the new transfer takes
+
+All were only reasoned, but the last.
+
+| Option | Why not, or why |
+|---|---|
+| The same nonce | It is safe without knowing anything, since a used nonce cannot apply. But it waits for every earlier payment of the key to be run again, and some never will be |
+| The sender's next nonce | Two copies of a file would take different ones, and both pay |
+| Any nonce, with bytes that every copy recognises | It works for one payment. Two copies of a payroll that see a rival at different times give one row two nonces, and both can apply |
+| **The unpaid rows in their order, from the sender's nonce at height 0** | All copies derive the same bytes, from the first signatures. Nonces that are used by then are passed through like any lost ones |
+
+The nonce at height 0 is that of the sender's first transfer on the new chain, so the blocks are read from height 1 until there is one. None is read if the key has
+not paid since the file's own nonce. A proof of the account at height 0 would spare the reading, but nodes keep that state only while the reading is short anyway.
+So run payers soon: after a day, a key that has not paid yet can have 86,400 blocks to read. We have not timed that.
+
+## What stays open
+
+The same nonce decides which rows are unpaid: all from it upwards. A lower one was used in the old chain, by the payment or by a rival, and only that block can tell. The same
+holds for a lost payment whose copy may have paid a successor, and for a file that has missed a whole chain. Then no row of the file is sent, since the order of
+the rows must be the same in all copies. A run against the old blocks, with the old genesis and `--stale`, writes the outcome.
+
+A payment without a name that had lost its nonce stays lost, even if that block is gone. Its caller was told to make it again.
+
+## The one check that is kept
+
+Nothing marks a chain on which an earlier release abandoned blocks. So a saved outcome is an error if the sender's nonce is unused, or if a node has another header at that
+height and none has the saved one. One liar therefore blocks nothing.
