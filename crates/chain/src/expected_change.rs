@@ -31,6 +31,8 @@ pub struct Expectation {
     pub newcomers: Vec<Validator>,
     /// A change before this one is not final yet, and may bring more.
     pub awaits_earlier: bool,
+    /// The change takes this node out of the set.
+    pub leaves: bool,
     /// It has been shown the change for so long that it may soon grant leave to stop.
     pub gate_opens: bool,
 }

@@ -82,12 +82,14 @@ impl Chain {
     }
 
     /// Keeps this node in the line of those that are to go, for as long as it is called every few seconds.
-    /// Returns whether `judge` has been able to spare it, and all ahead of it, for the whole `notice`.
+    /// Returns whether `judge` has been able to spare it, and all ahead of it, for the whole `notice`, and it
+    /// `has_rehearsed` their absence. That is told for how long the peers have been able to hear of this turn.
     pub fn take_turn<E>(
         &self,
         wipes: bool,
         notice: Duration,
         judge: impl FnOnce(&[Leaver]) -> Result<(), E>,
+        has_rehearsed: impl FnOnce(&[Leaver], Duration) -> bool,
     ) -> Result<bool, E> {
         let (copies, rule, set) = (&self.shared.copies, rule(&self.shared), self.validators());
         let ticket = copies.turn.lock().queue(wipes, notice, rule.now, unix_ms());
@@ -103,7 +105,11 @@ impl Chain {
         ahead.sort_by_key(|it| (it.key, it.index));
         ahead.dedup();
         let verdict = judge(&ahead);
-        let may_go = copies.turn.lock().advance(verdict.is_ok(), notice, rule.now);
+        let lasted = copies.turn.lock().advance(verdict.is_ok(), rule.now);
+        let may_go = lasted.is_some_and(|it| has_rehearsed(&ahead, it) && it >= notice);
+        if may_go {
+            copies.turn.lock().grant(rule.now);
+        }
         self.shared.turn_note.outdated.notify_one();
         verdict.map(|()| may_go)
     }
@@ -147,6 +153,7 @@ impl Chain {
         Expectation {
             newcomers: newcomers.cloned().collect(),
             awaits_earlier: coming.serial() < change.serial,
+            leaves: change.action.leaver() == Some(&self.shared.key.mesh_key()),
             gate_opens: expected.is_wearing_off(now),
         }
     }

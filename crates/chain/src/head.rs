@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_net::{Lane, Peer};
+use kestrel_ledger::Certified;
+use kestrel_net::{Lane, Network, Peer};
 
 use crate::{
     error::Fault,
@@ -19,6 +20,19 @@ pub(crate) async fn ask(shared: &Shared, peer: &Peer, after: u64, want: Want) ->
     let request = HeadRequest { epoch: shared.lineage().latest().first_epoch(), after, want };
     let (service, patience) = (request.service(), LONG_POLL + CALL_TIMEOUT);
     shared.network.call_within(peer, service, Lane::Urgent, request.encode(), patience).await.ok()
+}
+
+/// For a caller without a chain, which knows the set that began in `epoch`. The peer waits a few seconds for a
+/// header above `after`. Nothing is verified.
+pub async fn newest_header_of(
+    network: &Network,
+    peer: &Peer,
+    epoch: u64,
+    after: u64,
+) -> Option<Certified> {
+    let request = HeadRequest { epoch, after, want: Want::Announcement };
+    let reply = network.call(peer, request.service(), Lane::Urgent, request.encode()).await.ok()?;
+    HeadReply::decode(reply).ok()?.head
 }
 
 /// Decodes and checks a reply of the head service. `None` if it is refused.

@@ -69,14 +69,14 @@ impl Turn {
         self.ticket
     }
 
-    /// Whether the node may go: it has been `clear` of those ahead of it for the whole `notice`.
-    pub(crate) fn advance(&mut self, is_clear: bool, notice: Duration, now: Instant) -> bool {
+    /// Says whether the node is `clear` of those ahead of it, and returns for how long it has been.
+    pub(crate) fn advance(&mut self, is_clear: bool, now: Instant) -> Option<Duration> {
         self.leaving_since = is_clear.then(|| self.leaving_since.unwrap_or(now));
-        let may_go = self.leaving_since.is_some_and(|since| now - since >= notice);
-        if may_go {
-            self.granted = Some(now);
-        }
-        may_go
+        self.leaving_since.map(|since| now - since)
+    }
+
+    pub(crate) fn grant(&mut self, now: Instant) {
+        self.granted = Some(now);
     }
 }
 
@@ -99,7 +99,8 @@ mod tests {
                     let mut others = (0..4).filter(|other| *other != node);
                     let is_ahead =
                         |it: usize| heard[it].is_some_and(|its| its.is_ahead(key(it), own));
-                    if turn.advance(!others.clone().any(is_ahead), notice, now) {
+                    if turn.advance(!others.clone().any(is_ahead), now) >= Some(notice) {
+                        turn.grant(now);
                         assert!(others.all(|it| last[it].is_none_or(|at| now - at >= LEAVE_LASTS)));
                         last[node] = Some(now);
                     }

@@ -44,7 +44,7 @@ enum Condition {
     Durable,
     /// Besides, that history is all of the chain's
     History,
-    /// The chain goes on without it, and another validator holds the state
+    /// Five blocks have become final without it, and another validator holds the state
     SafeToStop,
     /// Besides, f + 1 other validators have read the state back, and they or two named keepers its blocks
     SafeToWipe,
@@ -115,7 +115,9 @@ impl Args {
         let verdict = if self.is_a_gate() {
             let notice = health::notice(&status);
             match self.ask_leave(client, &status, began).await? {
-                Ok(false) if held > 3 * notice => Err("it has granted no leave".into()),
+                Ok(false) if held > 3 * notice => {
+                    Err("it has yet to see a quorum of the others vote without it".into())
+                }
                 verdict => verdict.map(|is_granted| is_granted && held >= notice),
             }
         } else if matches!(self.condition, Some(Condition::Voting)) && may_rely_on_others(&status) {

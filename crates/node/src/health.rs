@@ -140,7 +140,7 @@ pub fn may_stop_with(status: &Status, others: &[&Status]) -> Verdict {
     may_stop_without(status, validators().count(), validators().filter(|it| it.complete).count())
 }
 
-fn has_a_seat(status: &Status) -> bool {
+pub(crate) fn has_a_seat(status: &Status) -> bool {
     status.role == Role::Validator && !status.standby
 }
 

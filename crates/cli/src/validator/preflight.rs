@@ -1,13 +1,18 @@
 //! Asks the validators whether the chain would survive a change. No node can know that alone.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use kestrel_ledger::{Action, Candidate, ChainId, Change, Readiness, Validator, ValidatorSet};
+use kestrel_ledger::{
+    Action, BLOCK_TIME, Candidate, ChainId, Change, MeshKey, Readiness, Validator, ValidatorSet,
+};
 use kestrel_node::census::{self, Health, NoReport, OLDEST_COPY_BLOCKS, Report};
 
-use crate::params::{LEAVERS_TIMEOUT, SURVEY_TIMEOUT};
+use crate::params::{LEAVERS_TIMEOUT, SIGNERS_TIMEOUT, SURVEY_TIMEOUT};
 
 const NAMES_SHOWN: usize = 3;
 
@@ -17,6 +22,8 @@ pub struct Survey<'a> {
     reports: Vec<Result<Report, NoReport>>,
     /// Those that would not sign, each with the reason.
     absent: Vec<String>,
+    /// The others.
+    counted: Vec<MeshKey>,
 }
 
 impl<'a> Survey<'a> {
@@ -47,11 +54,13 @@ impl<'a> Survey<'a> {
             // A validator tells of no links in its first seconds.
             let is_known = signers.iter().all(|it| !it.health.signing || !it.standings.is_empty());
             let unlinked = census::poorly_linked(current, &signers);
+            let counted = signers.iter().map(|it| it.key).filter(|it| !unlinked.contains(it));
+            let counted = counted.collect();
             let unlinked = after.iter().filter(|it| unlinked.contains(&it.mesh_key));
             let unlinked =
                 unlinked.map(|it| format!("{} (lacks a link to another)", it.state_address));
             let absent = verdicts.into_iter().flatten().chain(unlinked).collect();
-            let survey = Self { after, reports, absent };
+            let survey = Self { after, reports, absent, counted };
             let has_quorum = survey.live() >= after.quorum();
             let is_leaving = |it: &Report| it.health.leaving.is_some();
             let awaits_leavers = survey.reports.iter().flatten().any(is_leaving)
@@ -74,9 +83,7 @@ impl<'a> Survey<'a> {
     }
 
     fn names(&self) -> String {
-        let more = self.absent.len().saturating_sub(NAMES_SHOWN);
-        let names = self.absent[..self.absent.len() - more].join(", ");
-        if more > 0 { format!("{names} and {more} more") } else { names }
+        list(&self.absent)
     }
 
     /// Fails unless a quorum would sign.
@@ -89,6 +96,50 @@ impl<'a> Survey<'a> {
             self.names()
         );
         Ok(())
+    }
+
+    /// A validator may only say that it signs. So fails unless those that were in a certificate above `tip` are a
+    /// quorum, with the newcomers. The members that `change` takes out are shown it, and then rehearse their absence.
+    pub async fn ensure_quorum_has_signed(
+        &self,
+        chain: &ChainId,
+        change: &Change,
+        [current, next]: [&ValidatorSet; 2],
+        tip: u64,
+    ) -> Result<()> {
+        let (began, mut seen) = (Instant::now(), BTreeSet::new());
+        let leavers = current.iter().filter(|it| self.after.index_of(&it.mesh_key).is_none());
+        let shown = Vec::from_iter(self.after.iter().chain(leavers).cloned());
+        let gather = async {
+            loop {
+                census::gather_signers(chain, current, tip, &mut seen).await?;
+                // An earlier change may take effect meanwhile.
+                if next.iter().ne(current.iter()) {
+                    census::gather_signers(chain, next, tip, &mut seen).await?;
+                }
+                let is_unseen =
+                    |it: &&MeshKey| current.index_of(it).is_some() && !seen.contains(*it);
+                let unseen = self.counted.iter().filter(is_unseen);
+                let unseen = unseen.filter_map(|it| current.get(current.index_of(it)?));
+                let unseen = Vec::from_iter(unseen.map(|it| it.state_address.to_string()));
+                if self.counted.len() - unseen.len() >= self.after.quorum() {
+                    return Ok(());
+                }
+                ensure!(
+                    began.elapsed() < SIGNERS_TIMEOUT,
+                    "this may halt the chain: it would need validators that say that they sign, and were \
+                     in no certificate for {} s: {}. Nothing was sent. If they are only slow, stop the \
+                     one that leaves once it is safe-to-stop and try again, or pass --force",
+                    SIGNERS_TIMEOUT.as_secs(),
+                    list(&unseen)
+                );
+                tokio::time::sleep(BLOCK_TIME).await;
+            }
+        };
+        tokio::select! {
+            outcome = gather => outcome,
+            never = keep_gates_shut(chain, change, &shown) => never,
+        }
     }
 
     pub fn warn(&self) {
@@ -124,6 +175,12 @@ impl<'a> Survey<'a> {
             anyhow::anyhow!("{error}. Not ready: {}. Nothing was sent", self.names())
         })
     }
+}
+
+fn list(all: &[String]) -> String {
+    let more = all.len().saturating_sub(NAMES_SHOWN);
+    let names = all[..all.len() - more].join(", ");
+    if more > 0 { format!("{names} and {more} more") } else { names }
 }
 
 /// Keeps the gates of the validators on which `change` counts shut, as a survey does. Never returns.
@@ -262,7 +319,12 @@ mod tests {
                     standings: Vec::new(),
                 })
             });
-            let survey = Survey { after: chain.set(), reports: reports.collect(), absent: vec![] };
+            let survey = Survey {
+                after: chain.set(),
+                reports: reports.collect(),
+                absent: vec![],
+                counted: vec![],
+            };
             survey.ensure_state_survives(5000).is_ok()
         };
         assert!(survives([5001, 4998]));

@@ -303,15 +303,15 @@ fn an_addition_is_refused_if_it_leaves_under_f_plus_1_complete_validators() {
     assert!(!is_added, "it has left one complete validator of five");
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[cfg(feature = "adversary")]
-#[should_panic(expected = "the gate has halted the chain")]
 fn a_stop_that_the_gate_allows_beside_a_liar_does_not_halt_the_chain() {
     let shell = Shell::with_testnet("--copy-state");
     let _liar = shell.start_node(&home(3), "--misbehave stall_finality");
     let [_one, _two, leaving] = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
-    if shell.output("wait --for safe-to-stop --timeout 2m --home net/node2").status.success() {
+    let mut wait = shell.start("wait --for safe-to-stop --timeout 2m --home net/node2", "wait.log");
+    eventually(|| !wait.is_running() || shell.read("wait.log").contains("withheld its votes"));
+    if !wait.is_running() && wait.wait().success() {
         drop(leaving);
     }
     let goal = shell.get(0, "/v1/status").1["height"].as_u64().map(|it| it + 10);
@@ -319,4 +319,16 @@ fn a_stop_that_the_gate_allows_beside_a_liar_does_not_halt_the_chain() {
         assert!(it["block_age_ms"].as_u64() < Some(15_000), "the gate has halted the chain");
         it["height"].as_u64() > goal
     });
+}
+
+/// Five validators of seven sign, and the six that would stay need five too.
+#[test]
+#[cfg(feature = "adversary")]
+fn a_removal_is_refused_if_the_rest_would_need_a_validator_that_only_says_that_it_signs() {
+    let mut fleet = Fleet::new(7, 0, "--accounts 300 --copy-state");
+    fleet.flags.insert(5, "--misbehave stall_finality");
+    fleet.start(0..6);
+    await_margin(&fleet.shell, 0..5, 1);
+    let liar = format!("127.0.0.1:{}. Nothing was sent", fleet.shell.base_port + 3 * 5 + 2);
+    assert_is_refused(&fleet, &removal(&fleet.shell), &liar);
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use axum::{Json, extract::State};
 use kestrel_chain::{Chain, Leaver};
-use kestrel_client::{ApiError, CheckedCopies, Leave, schema};
+use kestrel_client::{ApiError, CheckedCopies, Leave, Status, schema};
+use kestrel_consensus::{Handle, Rehearsed};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -12,7 +13,10 @@ use super::{
     Api,
     reply::{Query, Refusal, Reply},
 };
-use crate::health;
+use crate::health::{self, Verdict};
+
+/// By then the other validators have heard of a turn, so no more rehearse together than may go together.
+const REHEARSAL_BEGINS: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -59,7 +63,8 @@ pub(super) struct Purpose {
 /// Asks for leave to stop or wipe this node, and stops nothing.
 ///
 /// While it is called every few seconds, the node waits in line with others that are to go. Their gates count
-/// without it until 30 s after the last grant.
+/// without it until 30 s after the last grant. A validator also withholds a few `finalize` votes, each for at
+/// most 2 s, to see five blocks become final without it.
 #[utoipa::path(post, path = "/v1/leave", params(Purpose), responses(
     (status = 200, description = "It can be spared so far", body = Leave),
     (status = 400, description = "A bad query string", body = ApiError),
@@ -69,8 +74,10 @@ pub(super) async fn leave(
     State(api): State<Api>,
     Query(Purpose { wipe_waited_ms }): Query<Purpose>,
 ) -> Reply<Json<Leave>> {
-    let (chain, status) = (&api.node()?.chain, api.status());
+    let (node, status) = (api.node()?, api.status());
+    let (chain, consensus) = (&node.chain, node.backend.consensus());
     chain.approach_gate();
+    let rehearsal = consensus.map_or(Ok(()), |it| watch_the_others(it, chain, &status));
     let judge = |ahead: &[Leaver]| {
         if let Some(waited_ms) = wipe_waited_ms {
             health::seems_safe_to_wipe(&status)?;
@@ -83,12 +90,42 @@ pub(super) async fn leave(
     let in_turn = |ahead: &[Leaver]| {
         judge(ahead).map_err(|why| format!("another node is about to go, and then {why}"))
     };
+    let has_rehearsed = |ahead: &[Leaver], lasted| {
+        !health::has_a_seat(&status)
+            || consensus.is_some_and(|it| {
+                it.rehearse(lasted >= REHEARSAL_BEGINS);
+                rehearsed(it, chain, &status, ahead) == Rehearsed::Passed
+            })
+    };
     let (wipes, notice) = (wipe_waited_ms.is_some(), health::notice(&status));
-    let granted = judge(&[]).and_then(|()| {
+    let granted = judge(&[]).and(rehearsal).and_then(|()| {
         if chain.expects_a_change() {
             return Err("a change of the validators is on its way, and counts on it".into());
         }
-        chain.take_turn(wipes, notice, in_turn)
+        chain.take_turn(wipes, notice, in_turn, has_rehearsed)
     });
     Ok(Json(Leave { granted: granted.map_err(Refusal::not_yet)? }))
+}
+
+/// Gathers evidence for the margin while that holds. A validator whose rehearsal has failed leaves the line, so
+/// that the one at fault can be stopped.
+fn watch_the_others(consensus: &Handle, chain: &Chain, status: &Status) -> Verdict {
+    if !health::has_a_seat(status) || status.quorum_margin < Some(1) {
+        consensus.forget_rehearsal();
+        return Ok(());
+    }
+    consensus.rehearse(false);
+    match rehearsed(consensus, chain, status, &[]) {
+        Rehearsed::Passed | Rehearsed::Pending => Ok(()),
+        Rehearsed::Failed => Err("no block became final while it withheld its votes, so another \
+            validator that says that it signs does not, or is 2 s late. It tries again in a minute"
+            .into()),
+    }
+}
+
+/// The votes of those `ahead` are no evidence, nor those of a validator that has gone missing since it cast them.
+fn rehearsed(consensus: &Handle, chain: &Chain, status: &Status, ahead: &[Leaver]) -> Rehearsed {
+    let (set, missing) = (chain.validators(), status.missing_validators.iter());
+    let gone = ahead.iter().filter_map(|it| it.index).chain(missing.map(|it| *it as usize));
+    consensus.rehearsed(&set, &Vec::from_iter(gone.filter_map(|it| Some(set.get(it)?.mesh_key))))
 }
