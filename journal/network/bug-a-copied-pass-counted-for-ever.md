@@ -17,13 +17,11 @@ its caller stops counting as a validator.
 | Show both kinds of pass | They do not fit in the 512 bytes that skip the queue |
 | Refuse a key's undated pass once it has shown a dated one | An upgraded standby would demote its primary, and a rollback would not be noticed |
 
-**Beside `441817a2`.** Replies now name their instance, so a caller can tell the builds apart, and shows the undated pass only to the earlier one.
-A node that is shown an undated pass calls that validator's address, and refuses the pass if a later build answers there.
+**Beside `441817a2`.** Replies name their instance, so a caller could tell the builds apart, and showed the undated pass only to the earlier one. A node that was shown an undated pass called
+that validator's address, and refused the pass if a later build answered there. Until then a copy still counted. All that went when that build was [refused](../operating/refusing-older-builds.md).
 
-**Cost.** A signature a minute for each connection in use. Until its first reply from a node of `441817a2`, a validator is a stranger there.
-So is a process of `441817a2` whose address leads to an upgraded twin.
+**Cost.** A signature a minute for each connection in use.
 
-**What remains.** An undated pass counts until that call is answered, and for as long as its validator runs `441817a2`. A node forgets
-the used stamps when it restarts, so a copy under an hour old then counts once more.
+**What remains.** A node forgets the used stamps when it restarts, so a copy under an hour old then counts once more.
 
 **Tests.** `crates/net/tests/validators.rs`, and `a_connection_stays_a_validators_only_while_its_pass_is_renewed`.

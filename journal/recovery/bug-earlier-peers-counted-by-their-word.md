@@ -1,5 +1,7 @@
 # Peers on `441817a2` counted by their word
 
+> **Replaced.** That build is now [refused](../operating/refusing-older-builds.md).
+
 **During an upgrade, `safe-to-wipe` let the only keeper of the history go.** Such peers now count for no wipe.
 
 **How it showed.** A review of the design found it. We ran one keeper beside three validators of that build with `history_blocks = 40`. The gate passed, we stopped the keeper, and at height 60 all three called block 1 `gone`.

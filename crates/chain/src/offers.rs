@@ -66,15 +66,13 @@ pub(crate) struct Claim {
 pub(crate) enum ReadBack {
     Never,
     Since(Instant),
-    /// It runs an earlier release, which cannot be asked to.
-    Unable,
 }
 
 impl ReadBack {
     /// Whether a wipe that has been waited for `since` then must wait for another reading.
     pub(crate) fn is_due(self, since: Option<Instant>) -> bool {
         since.is_some_and(|since| match self {
-            Self::Never | Self::Unable => true,
+            Self::Never => true,
             Self::Since(began) => began < since,
         })
     }
@@ -167,11 +165,9 @@ impl Count<'_> {
     }
 
     /// What stays [beyond liars](Self::beyond_liars) when one more disk goes, so that this node is ready
-    /// without it. It can fetch the rest, so it need not guess what an earlier release keeps.
+    /// without it.
     pub(crate) fn plenty(&self, part: fn(&Claim) -> &Set) -> Set {
-        let claims = self
-            .of_validators()
-            .filter(|it| self.counts(it) && it.archive_read != ReadBack::Unable);
+        let claims = self.of_validators().filter(|it| self.counts(it));
         in_at_least(COPIES.max(self.rule.faults + 1) + 1, claims.map(part))
     }
 

@@ -188,6 +188,7 @@ impl Remote {
             Box::pin(async move {
                 let status =
                     first_status(&client).await.map_err(|error| explain(&client, error))?;
+                ensure_supported(&client, &status)?;
                 if let (Some(theirs), Some(genesis)) = (status.chain_id, genesis)
                     && theirs != *genesis.chain_id()
                 {
@@ -228,6 +229,12 @@ async fn first_status(client: &Client) -> Result<Status, Error> {
         }
     };
     retry(CONNECT_TIMEOUT, ask).await?
+}
+
+/// Fails if the node that has given this `status` runs a build that is too old.
+pub fn ensure_supported(client: &Client, status: &Status) -> Result<()> {
+    kestrel_node::health::is_supported(status)
+        .map_err(|why| anyhow!("refusing {}: {why}", client.url()))
 }
 
 /// Fails if `trust` has expired, unless that `is_accepted`.

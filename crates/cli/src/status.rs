@@ -11,7 +11,7 @@ use kestrel_node::health;
 
 use crate::{
     params::STALLED_SECONDS,
-    remote::{Remote, explain},
+    remote::{Remote, ensure_supported, explain},
 };
 
 /// Of the map and the strip of votes, so that they fit 80 columns.
@@ -42,7 +42,8 @@ impl Args {
         let clear = if redraw { CLEAR_SCREEN } else { "" };
         let gap = if self.watch { "\n" } else { "" };
         loop {
-            match client.overview().await.map_err(|error| explain(&client, error)) {
+            let overview = client.overview().await.map_err(|error| explain(&client, error));
+            match overview.and_then(|it| ensure_supported(&client, &it.status).map(|()| it)) {
                 Ok(overview) if self.json => say!("{}", serde_json::to_string(&overview.status)?),
                 Ok(overview) => say!("{clear}{}{gap}", render(&overview)),
                 // A watch outlives a restart of the node.

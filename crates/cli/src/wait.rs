@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures::future::try_join_all;
-use kestrel_client::{Client, Error, ErrorCode, Overview, Role, Status};
+use kestrel_client::{Client, Overview, Status};
 use kestrel_node::health::{self, Verdict};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    remote::{Remote, Resident, explain},
+    remote::{Remote, Resident, ensure_supported, explain},
     setup::parse_seconds,
 };
 
@@ -54,15 +54,6 @@ fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
     parse_seconds(text).map(Duration::from_secs).ok_or("expected a time such as 90s, 30m or 2h")
 }
 
-/// A node on which the condition holds.
-struct Look {
-    status: Status,
-    /// It has held for long enough.
-    has_passed: bool,
-    /// The home names it, so the list of URLs may do so too.
-    is_of_home: bool,
-}
-
 impl Args {
     /// All nodes must pass in one round, since the operator then acts on all of them.
     pub async fn run(self) -> Result<()> {
@@ -75,9 +66,8 @@ impl Args {
                     |why| if nodes.len() > 1 { format!("{}: {why}", client.url()) } else { why };
                 anyhow::Ok(self.look(client, resident.as_ref(), began, held).await?.map_err(name))
             });
-            let looks = Result::<Vec<_>, _>::from_iter(try_join_all(looks).await?);
-            match looks.and_then(|it| self.judge_together(&it).map(|()| it)) {
-                Ok(looks) if looks.iter().all(|it| it.has_passed) => return Ok(()),
+            match Result::<Vec<_>, _>::from_iter(try_join_all(looks).await?) {
+                Ok(has_passed) if has_passed.iter().all(|it| *it) => return Ok(()),
                 Ok(_) => holds_since = holds_since.or(Some(Instant::now())),
                 Err(reason) if began.elapsed() >= self.timeout => {
                     bail!("gave up after {} s: {reason}", began.elapsed().as_secs())
@@ -101,9 +91,10 @@ impl Args {
         resident: Option<&Resident>,
         began: Instant,
         held: Duration,
-    ) -> Result<Result<Look, String>> {
+    ) -> Result<Result<bool, String>> {
         // A wait outlives a restart of the node.
         let overview = client.overview().await.map_err(|it| format!("{:#}", explain(client, it)));
+        overview.iter().try_for_each(|it| ensure_supported(client, &it.status))?;
         let status = overview.and_then(|it| {
             resident.map_or(Ok(()), |resident| resident.has_given(&it.status))?;
             self.judge(&it).map(|()| it.status)
@@ -112,9 +103,9 @@ impl Args {
             Ok(status) => status,
             Err(why) => return Ok(Err(why)),
         };
-        let verdict = if self.is_a_gate() {
+        Ok(if self.is_a_gate() {
             let notice = health::notice(&status);
-            match self.ask_leave(client, &status, began).await? {
+            match self.ask_leave(client, began).await {
                 Ok(false) if held > 3 * notice => {
                     Err("it has yet to see a quorum of the others vote without it".into())
                 }
@@ -124,22 +115,6 @@ impl Args {
             check_readings(client).await.map(|()| true)
         } else {
             Ok(true)
-        };
-        Ok(verdict.map(|has_passed| Look { status, has_passed, is_of_home: resident.is_some() }))
-    }
-
-    /// Nodes take turns at a gate by themselves, but for those of an earlier release, which name no key.
-    fn judge_together(&self, looks: &[Look]) -> Verdict {
-        if !self.is_a_gate() || looks.iter().all(|it| it.status.mesh_key.is_some()) {
-            return Ok(());
-        }
-        let process = |it: &Look| (it.status.mesh_key, it.status.started_ms);
-        let is_listed = |it| looks.iter().any(|other| !other.is_of_home && process(other) == it);
-        let nodes = looks.iter().filter(|it| !it.is_of_home || !is_listed(process(it)));
-        let nodes = Vec::from_iter(nodes.map(|it| &it.status));
-        (0..nodes.len()).try_for_each(|at| {
-            health::may_stop_with(nodes[at], &[&nodes[..at], &nodes[at + 1..]].concat())
-                .map_err(|why| format!("name fewer nodes: once the others have gone, {why}"))
         })
     }
 
@@ -149,26 +124,10 @@ impl Args {
 
     /// Whether a node that can be spared may go now. Before a wipe its peers read their disks, and what
     /// they read before the wait `began` does not count.
-    async fn ask_leave(
-        &self,
-        client: &Client,
-        status: &Status,
-        began: Instant,
-    ) -> Result<Result<bool, String>> {
+    async fn ask_leave(&self, client: &Client, began: Instant) -> Result<bool, String> {
         let wipes = matches!(self.condition, Some(Condition::SafeToWipe));
-        Ok(match client.leave(wipes.then(|| began.elapsed())).await {
-            Ok(leave) => Ok(leave.granted),
-            Err(Error::Api(refusal)) if refusal.code == ErrorCode::NotFound => {
-                ensure!(
-                    !wipes,
-                    "{} cannot check its copies: upgrade that node first",
-                    client.url()
-                );
-                let stays = members_stay(client, status).await;
-                health::safe_to_stop(status).and(stays).map(|()| true)
-            }
-            Err(error) => Err(format!("{:#}", explain(client, error))),
-        })
+        let leave = client.leave(wipes.then(|| began.elapsed())).await;
+        leave.map(|it| it.granted).map_err(|error| format!("{:#}", explain(client, error)))
     }
 
     fn judge(&self, Overview { status, votes, .. }: &Overview) -> Verdict {
@@ -184,18 +143,6 @@ impl Args {
             Some(Condition::History) => health::keeps_the_history(status),
         }
     }
-}
-
-/// The status of an earlier release does not tell of a final change that waits for its epoch.
-async fn members_stay(client: &Client, status: &Status) -> Verdict {
-    if status.role != Role::Validator || status.standby {
-        return Ok(());
-    }
-    let sets = client.validators().await.map_err(|it| format!("{:#}", explain(client, it)))?;
-    if sets.next.iter().eq(sets.current.iter()) {
-        return Ok(());
-    }
-    Err(format!("the validators change in epoch {}", sets.next.first_epoch()))
 }
 
 /// Only the node knows whether its peers have read what it lacks.

@@ -103,7 +103,9 @@ impl Greeting {
             return format!("runs a release before 0.2.0, and this node {own}: upgrade that node");
         };
         if *build.protocols.end() < OLDEST_MESSAGES {
-            return format!("runs {build}, whose messages {own} does not speak: upgrade that node");
+            return format!(
+                "runs {build}, such as the build 385e602, whose messages {own} does not speak: upgrade that node"
+            );
         }
         let in_force = self.in_force.max(*in_force);
         let (who, says) =

@@ -3,9 +3,6 @@
 //! A pass is its key, a stamp, and its signature of the chain, the address that it is calling and the
 //! stamp, in hex. It buys precedence and never trust. Whoever reads the traffic can copy it, so it counts
 //! at one node, on the first connection that shows it there, and for a while.
-//!
-//! Earlier builds know only an *undated* pass, which has no stamp. It is shown only to them, and counts
-//! only for a validator at whose address no later build is known to answer.
 
 use std::{
     collections::HashMap,
@@ -24,13 +21,11 @@ use tokio::time::Instant;
 
 use crate::{
     Peer,
-    params::{ASK_BUILD_AGAIN, PASS_COST, PASS_LASTS, PASS_RENEWAL, PASS_SKEW},
+    params::{PASS_COST, PASS_LASTS, PASS_RENEWAL, PASS_SKEW},
 };
 
 const PASS_HEADER: &str = "kestrel-dated-pass";
-const UNDATED_HEADER: &str = "kestrel-pass";
 const NAMESPACE: &[u8] = b"kestrel/pass/v2";
-const UNDATED_NAMESPACE: &[u8] = b"kestrel/pass/v1";
 /// A stamp is the seconds since 1970, and then so many random bits.
 const RANDOM_BITS: u32 = 28;
 
@@ -42,17 +37,8 @@ pub(crate) struct Passes {
     name: Peer,
     /// Only while this node is a validator.
     own: Option<PrivateKey>,
-    validators: HashMap<Key, (Peer, Mutex<Spent>)>,
-    builds: HashMap<Peer, Mutex<Answering>>,
+    validators: HashMap<Key, Mutex<Spent>>,
     wall_clock: fn() -> Duration,
-}
-
-/// What is known of the build at a validator's address.
-#[derive(Default)]
-struct Answering {
-    takes_dated: Option<bool>,
-    /// When it last answered or was asked.
-    checked: Option<Instant>,
 }
 
 /// What this node shows on a connection that it has dialled.
@@ -60,8 +46,6 @@ struct Answering {
 pub(crate) struct Showing {
     /// With when it was signed, by both clocks.
     dated: Option<(HeaderValue, Instant, Duration)>,
-    undated: Option<HeaderValue>,
-    takes_dated: Option<bool>,
 }
 
 /// What a caller has shown on its connection.
@@ -72,19 +56,11 @@ pub(crate) struct Shown {
     /// and until its date fits a clock that may yet be put right.
     unspent: Option<(Key, u64)>,
     dated: Option<(Key, Instant)>,
-    undated: Option<Key>,
 }
 
 impl Passes {
     pub(crate) fn new(network_id: [u8; 32], name: Peer) -> Self {
-        Self {
-            network_id,
-            name,
-            own: None,
-            validators: HashMap::new(),
-            builds: HashMap::new(),
-            wall_clock,
-        }
+        Self { network_id, name, own: None, validators: HashMap::new(), wall_clock }
     }
 
     pub(crate) fn set_keys(&mut self, own: &PrivateKey, validators: Vec<(Key, Peer)>) {
@@ -94,12 +70,9 @@ impl Passes {
         if let Some((_, name)) = listed {
             self.name = name.clone();
         }
-        let (mut before, mut builds) =
-            (std::mem::take(&mut self.validators), std::mem::take(&mut self.builds));
-        for (key, peer) in validators {
-            self.builds.entry(peer.clone()).or_insert(builds.remove(&peer).unwrap_or_default());
-            let spent = before.remove(&key).map(|(_, spent)| spent).unwrap_or_default();
-            self.validators.insert(key, (peer, spent));
+        let mut before = std::mem::take(&mut self.validators);
+        for (key, _) in validators {
+            self.validators.insert(key, before.remove(&key).unwrap_or_default());
         }
     }
 
@@ -110,52 +83,29 @@ impl Passes {
     /// Adds a pass for `server` to a request's headers, if this node is a validator.
     pub(crate) fn show(&self, server: &Peer, showing: &mut Showing, headers: &mut HeaderMap) {
         let Some(own) = &self.own else { return };
-        let header = |pass: &[u8]| hex::encode(pass).try_into().expect("hex is a valid header");
-        if showing.takes_dated.or_else(|| self.takes_dated(server)) == Some(false) {
-            let sign =
-                || (own.public_key(), own.sign(UNDATED_NAMESPACE, &self.statement(server, &[])));
-            let pass = showing.undated.get_or_insert_with(|| header(&sign().encode()));
-            headers.insert(UNDATED_HEADER, pass.clone());
-            return;
-        }
         let now = (self.wall_clock)();
         showing
             .dated
             .take_if(|(_, signed, date)| signed.elapsed().max(date.abs_diff(now)) >= PASS_RENEWAL);
         let (pass, ..) = showing.dated.get_or_insert_with(|| {
             let stamp = now.as_secs() << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
-            let signature = own.sign(NAMESPACE, &self.statement(server, &stamp.to_be_bytes()));
-            (header(&(own.public_key(), stamp, signature).encode()), Instant::now(), now)
+            let signature = own.sign(NAMESPACE, &self.statement(server, stamp));
+            let pass = hex::encode((own.public_key(), stamp, signature).encode());
+            (pass.try_into().expect("hex is a valid header"), Instant::now(), now)
         });
         headers.insert(PASS_HEADER, pass.clone());
     }
 
-    /// Learns from a reply which pass `server` takes, and so which it shows.
-    pub(crate) fn on_reply(&self, server: &Peer, showing: &mut Showing, takes_dated: bool) {
-        let takes_dated = Some(takes_dated);
-        showing.takes_dated = takes_dated;
-        if let Some(build) = self.builds.get(server) {
-            *build.lock() = Answering { takes_dated, checked: Some(Instant::now()) };
-        }
-    }
-
     /// Checks the pass in a request's headers, unless it is the last one again. Returns what that has cost.
     pub(crate) fn check(&self, shown: &mut Shown, headers: &HeaderMap) -> u32 {
-        let pass = headers.get(PASS_HEADER).or_else(|| headers.get(UNDATED_HEADER));
+        let pass = headers.get(PASS_HEADER);
         let Some(pass) = pass.filter(|pass| shown.last.as_ref() != Some(pass)) else { return 0 };
         shown.last = Some(pass.clone());
         let bytes = bytes::Bytes::from(hex::decode(pass).unwrap_or_default());
-        let holds = |key: &PublicKey, namespace, stamp: &[u8], signature| {
-            key.verify(namespace, &self.statement(&self.name, stamp), &signature)
-        };
-        if let Ok((key, stamp, signature)) = <(PublicKey, u64, Signature)>::decode(bytes.clone())
-            && holds(&key, NAMESPACE, &stamp.to_be_bytes(), signature)
+        if let Ok((key, stamp, signature)) = <(PublicKey, u64, Signature)>::decode(bytes)
+            && key.verify(NAMESPACE, &self.statement(&self.name, stamp), &signature)
         {
             shown.unspent = key[..].try_into().ok().zip(Some(stamp));
-        } else if let Ok((key, signature)) = <(PublicKey, Signature)>::decode(bytes)
-            && holds(&key, UNDATED_NAMESPACE, &[], signature)
-        {
-            shown.undated = key[..].try_into().ok();
         }
         PASS_COST
     }
@@ -163,7 +113,7 @@ impl Passes {
     /// The validator that a caller counts as now.
     pub(crate) fn validator(&self, shown: &mut Shown) -> Option<Key> {
         if let Some((key, stamp)) = shown.unspent
-            && let Some((_, spent)) = self.validators.get(&key)
+            && let Some(spent) = self.validators.get(&key)
             && (self.wall_clock)().abs_diff(Duration::from_secs(stamp >> RANDOM_BITS)) <= PASS_SKEW
         {
             shown.unspent = None;
@@ -171,32 +121,12 @@ impl Passes {
                 shown.dated = Some((key, Instant::now()));
             }
         }
-        let is_early =
-            |key: &Key| self.address(key).and_then(|it| self.takes_dated(it)) != Some(true);
         let dated = shown.dated.filter(|(_, at)| at.elapsed() < PASS_LASTS).map(|(key, _)| key);
-        dated.or_else(|| shown.undated.filter(is_early)).filter(|key| self.address(key).is_some())
+        dated.filter(|key| self.validators.contains_key(key))
     }
 
-    /// An address that should be called now, to see whether this caller's undated pass counts.
-    pub(crate) fn in_doubt(&self, shown: &Shown) -> Option<Peer> {
-        let peer = self.address(&shown.undated?)?;
-        let checked = &mut self.builds.get(peer)?.lock().checked;
-        checked.is_none_or(|at| at.elapsed() >= ASK_BUILD_AGAIN).then(|| {
-            *checked = Some(Instant::now());
-            peer.clone()
-        })
-    }
-
-    fn address(&self, key: &Key) -> Option<&Peer> {
-        self.validators.get(key).map(|(peer, _)| peer)
-    }
-
-    fn takes_dated(&self, peer: &Peer) -> Option<bool> {
-        self.builds.get(peer)?.lock().takes_dated
-    }
-
-    fn statement(&self, server: &Peer, stamp: &[u8]) -> Vec<u8> {
-        [&self.network_id, server.as_str().as_bytes(), stamp].concat()
+    fn statement(&self, server: &Peer, stamp: u64) -> Vec<u8> {
+        [&self.network_id, server.as_str().as_bytes(), &stamp.to_be_bytes()].concat()
     }
 }
 

@@ -15,10 +15,10 @@ use crate::{
 /// No node offers it. The refusal has the header that is wanted.
 const PROBE: ServiceId = ServiceId::new("probe");
 
-/// What a process calls itself in its replies. Earlier builds say nothing.
-pub(crate) type Instance = Option<u64>;
+/// What a process calls itself in its replies.
+pub(crate) type Instance = u64;
 
-pub(crate) fn instance_in(headers: &HeaderMap) -> Instance {
+pub(crate) fn instance_in(headers: &HeaderMap) -> Option<Instance> {
     headers.get(INSTANCE_HEADER)?.to_str().ok()?.parse().ok()
 }
 
@@ -31,7 +31,7 @@ pub(crate) async fn probe(sockets: &Sockets, identity: &Identity, peer: &Peer) -
             h2::client::Builder::new().handshake::<_, Bytes>(stream).await.ok()?;
         let (reply, _) = sender.send_request(identity.request(PROBE, Lane::Urgent), true).ok()?;
         tokio::select! {
-            reply = reply => Some(instance_in(reply.ok()?.headers())),
+            reply = reply => instance_in(reply.ok()?.headers()),
             _ = connection => None,
         }
     };

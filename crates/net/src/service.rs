@@ -113,6 +113,9 @@ pub enum CallError {
     /// One of the two does not speak the protocol that is in force.
     #[error("the peer speaks another protocol")]
     WrongVersion,
+    /// Its replies name no instance. `441817a2` has the version and the protocols of later builds.
+    #[error("it runs a build before 728ee5cb, such as 441817a2 or 385e602: upgrade that node")]
+    OldBuild,
     /// The address leads back to this node.
     #[error("the address is this node's own")]
     Myself,
@@ -124,6 +127,6 @@ pub enum CallError {
 impl CallError {
     /// Whether the address led to a node that can be no peer of this one.
     pub(crate) fn is_of_wrong_node(self) -> bool {
-        matches!(self, Self::Myself | Self::WrongNetwork | Self::WrongVersion)
+        matches!(self, Self::Myself | Self::WrongNetwork | Self::WrongVersion | Self::OldBuild)
     }
 }

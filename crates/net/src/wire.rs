@@ -17,7 +17,7 @@ use crate::{
 
 pub(crate) const VERSION_HEADER: &str = "kestrel-version";
 const NETWORK_HEADER: &str = "kestrel-network";
-/// Replies have it too, from the builds that know dated passes.
+/// Replies have it too.
 pub(crate) const INSTANCE_HEADER: &str = "kestrel-instance";
 const LANE_HEADER: &str = "kestrel-lane";
 pub(crate) const TICKET_HEADER: &str = "kestrel-ticket";
@@ -84,6 +84,12 @@ impl Identity {
         let (own, other) = (self.greeting.read().0.clone(), greeting_in(headers));
         if self.reported.lock().is_news(other.as_ref(), Instant::now()) {
             tracing::warn!("protocol mismatch: {peer} {}", own.mismatch(other.as_ref()));
+        }
+    }
+
+    pub(crate) fn report_old_build(&self, peer: &Peer) {
+        if self.reported.lock().is_news(None, Instant::now()) {
+            tracing::warn!("refusing {peer}: {}", CallError::OldBuild);
         }
     }
 

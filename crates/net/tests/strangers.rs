@@ -131,7 +131,7 @@ fn calls_in_the_first_bytes(service: &str, pass: Option<&str>) -> Vec<u8> {
             .for_each(|it| head.extend([it.len() as u8].into_iter().chain(it.bytes())));
     }
     if let Some(pass) = pass {
-        head.extend([b"\x00\x0ckestrel-pass\x7f\x41", pass.as_bytes()].concat());
+        head.extend([b"\x00\x12kestrel-dated-pass\x7f\x51", pass.as_bytes()].concat());
         return [PREFACE, &frame(1, 5, 1, &head)].concat();
     }
     // The others name the same headers by their places in the table.
@@ -169,9 +169,10 @@ async fn no_call_skips_the_rate_limit_by_coming_first_or_among_others() {
     let (own, key) = (PrivateKey::from_seed(0), PrivateKey::from_seed(1));
     server
         .set_keys(&own, vec![(key.public_key()[..].try_into().unwrap(), server.address().clone())]);
-    let signed = [&[1; 32], server.address().as_str().as_bytes()].concat();
-    let pass =
-        hex::encode([&key.public_key()[..], &key.sign(b"kestrel/pass/v1", &signed)[..]].concat());
+    let stamp = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() << 28).to_be_bytes();
+    let signed = [&[1; 32], server.address().as_str().as_bytes(), &stamp].concat();
+    let signature = key.sign(b"kestrel/pass/v2", &signed);
+    let pass = hex::encode([&key.public_key()[..], &stamp, &signature[..]].concat());
     validator.write_all(&calls_in_the_first_bytes("dear", Some(&pass))).await.unwrap();
     while served.load(Relaxed) < 2 {
         validator.read_u8().await.expect("the validator is answered");

@@ -1,21 +1,14 @@
-//! Who counts as a validator, also beside the build before passes had stamps, and what a faulty one can take.
+//! Who counts as a validator, and what a faulty one can take.
 #![allow(clippy::unwrap_used)]
 
-use std::{
-    future::ready,
-    time::{Duration, SystemTime},
-};
+use std::{future::ready, time::SystemTime};
 
 use bytes::Bytes;
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use h2::client::SendRequest;
-use http::{HeaderMap, Request, Response};
-use kestrel_net::{Caller, Config, Lane, Network, Peer, ServiceId};
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    sync::mpsc,
-    time::{sleep, timeout},
-};
+use http::{Request, Response};
+use kestrel_net::{CallError, Caller, Config, Lane, Network, Peer, ServiceId};
+use tokio::net::{TcpListener, TcpSocket};
 
 const WHO: ServiceId = ServiceId::new("who");
 const CHAIN: [u8; 32] = [1; 32];
@@ -44,10 +37,6 @@ fn list(node: &Network, other: &Peer) {
 fn sign(seed: u64, namespace: &[u8], to: &Peer, stamp: &[u8]) -> String {
     let signature = key(seed).sign(namespace, &[&CHAIN, to.as_str().as_bytes(), stamp].concat());
     hex::encode([&key(seed).public_key()[..], stamp, &signature[..]].concat())
-}
-
-fn undated(seed: u64, to: &Peer) -> Pass {
-    ("kestrel-pass", sign(seed, b"kestrel/pass/v1", to, &[]))
 }
 
 fn dated(seed: u64, to: &Peer, minutes_ago: u64) -> Pass {
@@ -82,23 +71,6 @@ async fn counts(on: &SendRequest<Bytes>, pass: &Pass) -> bool {
     reply.into_body().data().await.unwrap().unwrap()[..] == [1]
 }
 
-/// A server that answers as the earlier build does, and the headers of the calls to its service `who`.
-async fn earlier_build() -> (Peer, mpsc::UnboundedReceiver<HeaderMap>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, (heard, calls)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
-    let serve = async move |stream| {
-        let mut connection = h2::server::handshake(stream).await.unwrap();
-        while let Some(Ok((request, mut respond))) = connection.accept().await {
-            if request.uri().path() == "/who" {
-                heard.send(request.headers().clone()).unwrap();
-            }
-            respond.send_response(Response::new(()), true).unwrap();
-        }
-    };
-    tokio::spawn(async move { serve(listener.accept().await.unwrap().0).await });
-    (address.into(), calls)
-}
-
 #[tokio::test]
 async fn a_pass_counts_only_on_the_first_connection_that_shows_it_and_only_while_it_is_recent() {
     let (server, validator) = (start(), start());
@@ -114,30 +86,19 @@ async fn a_pass_counts_only_on_the_first_connection_that_shows_it_and_only_while
 }
 
 #[tokio::test]
-async fn a_pass_that_was_copied_from_the_earlier_build_stops_counting_after_the_upgrade() {
-    let (server, upgraded) = (start(), start());
-    list(&server, upgraded.address());
-    let (copy, copier) = (undated(1, server.address()), connect(&server).await);
-    let stops = async {
-        while counts(&copier, &copy).await {
-            sleep(Duration::from_millis(10)).await;
+async fn a_server_that_answers_as_441817a2_does_is_refused_and_so_is_its_pass() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (node, old) = (start(), Peer::from(listener.local_addr().unwrap()));
+    tokio::spawn(async move {
+        let mut calls = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+        while let Some(Ok((_, mut respond))) = calls.accept().await {
+            respond.send_response(Response::new(()), true).unwrap();
         }
-    };
-    timeout(Duration::from_secs(90), stops).await.expect("the copy still counts");
-    assert!(!counts(&connect(&server).await, &copy).await);
-}
-
-#[tokio::test]
-async fn a_validator_of_the_earlier_build_and_this_one_know_each_other() {
-    let (node, (earlier, mut calls)) = (start(), earlier_build().await);
-    list(&node, &earlier);
-    let (header, pass) = undated(0, &earlier);
-    for expected in [None, Some(&pass[..])] {
-        node.call(&earlier, WHO, Lane::Urgent, Bytes::new()).await.unwrap();
-        let headers = calls.recv().await.unwrap();
-        assert_eq!(headers.get(header).map(|it| it.to_str().unwrap()), expected);
-    }
-    assert!(counts(&connect(&node).await, &undated(1, node.address())).await);
+    });
+    list(&node, &old);
+    assert_eq!(node.call(&old, WHO, Lane::Urgent, Bytes::new()).await, Err(CallError::OldBuild));
+    let undated = ("kestrel-pass", sign(1, b"kestrel/pass/v1", node.address(), &[]));
+    assert!(!counts(&connect(&node).await, &undated).await);
 }
 
 /// A validator's connection, and the one by QUIC that its ticket makes, if it gets one.

@@ -5,7 +5,10 @@
 use std::time::Duration;
 
 use kestrel_chain::Leaver;
-use kestrel_client::{CheckedCopies, FirstVote, HistoryCopies, Outcome, Role, Status, VoteRecord};
+use kestrel_client::{
+    CheckedCopies, FirstVote, HistoryCopies, Outcome, Phase, Role, Status, VoteRecord,
+};
+use kestrel_net::CallError;
 
 /// A machine that has just been switched off counts in the margin and the copies of others for up to this long.
 const NEWS_ARRIVES: Duration = Duration::from_secs(10);
@@ -17,6 +20,14 @@ pub type Verdict = Result<(), String>;
 
 fn require(holds: bool, otherwise: impl Into<String>) -> Verdict {
     if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+/// It runs a build that works with this one. Only older ones name no key once they have started.
+pub fn is_supported(status: &Status) -> Verdict {
+    require(
+        status.mesh_key.is_some() || status.phase == Phase::Starting,
+        CallError::OldBuild.to_string(),
+    )
 }
 
 /// It answers queries, and a rolling replacement may go on to the next machine.
@@ -94,7 +105,7 @@ pub fn durable(status: &Status) -> Verdict {
 pub fn keeps_the_history(status: &Status) -> Verdict {
     durable(status)?;
     require(status.history_blocks_left == Some(0), "it lacks blocks that are declared lost")?;
-    require(status.keeps_all_blocks, "it has history_blocks, or runs a release that does not say")
+    require(status.keeps_all_blocks, "it has history_blocks")
 }
 
 /// The chain goes on without it, and somebody else can supply the state.
@@ -131,20 +142,6 @@ pub(crate) fn may_stop_beside(status: &Status, ahead: &[Leaver]) -> Verdict {
     let validators = || ahead.iter().filter_map(|it| Some((it.index? as u32, it.has_state)));
     let signers = validators().filter(|(it, _)| !status.missing_validators.contains(it)).count();
     let copies = validators().filter(|(_, has_state)| *has_state).count();
-    may_stop_without(status, signers, copies)
-}
-
-/// The same for `others` that tell no peer that they are about to go, as nodes of an earlier release.
-pub fn may_stop_with(status: &Status, others: &[&Status]) -> Verdict {
-    let validators = || others.iter().filter(|it| has_a_seat(it));
-    may_stop_without(status, validators().count(), validators().filter(|it| it.complete).count())
-}
-
-pub(crate) fn has_a_seat(status: &Status) -> bool {
-    status.role == Role::Validator && !status.standby
-}
-
-fn may_stop_without(status: &Status, signers: usize, copies: usize) -> Verdict {
     if !has_a_seat(status) {
         return Ok(());
     }
@@ -153,6 +150,10 @@ fn may_stop_without(status: &Status, signers: usize, copies: usize) -> Verdict {
         other_copies: status.other_copies.map(|it| it.saturating_sub(copies as u64)),
         ..status.clone()
     })
+}
+
+pub(crate) fn has_a_seat(status: &Status) -> bool {
+    status.role == Role::Validator && !status.standby
 }
 
 /// By what the others say, it could be wiped. That is worth [checking](safe_to_wipe).
@@ -170,7 +171,7 @@ pub fn safe_to_wipe(status: &Status, checked: &CheckedCopies) -> Verdict {
     let needed = status.max_faulty + 1;
     let unread = format!(
         "only {state_copies} other validators have read a sealed copy of the whole state back from \
-         their disks, of {needed} needed; one on an earlier release cannot"
+         their disks, of {needed} needed"
     );
     require(state_copies >= needed, unread)?;
     let scarce = format!(

@@ -1,12 +1,10 @@
 //! What a node says that it keeps: the service `kept`, and what its caller makes of the answer.
 
-mod earlier;
-
 use std::{sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_ledger::MeshKey;
-use kestrel_net::{CallError, Lane, Peer, ServiceId};
+use kestrel_net::{Lane, Peer, ServiceId};
 use tokio::time::Instant;
 
 use super::own::handovers_from;
@@ -158,12 +156,8 @@ pub(crate) fn register(shared: &Arc<Shared>) {
 pub(crate) async fn ask(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Claim> {
     let (at, request) = (Instant::now(), vec![wanted.state.into(), wanted.archive.into()]);
     let call = shared.network.call_within(peer, KEPT, Lane::Urgent, request.into(), SURVEY_PERIOD);
-    let (kept, can_read_back) = match call.await {
-        Err(CallError::NoService) => (earlier::ask(shared, peer).await?, false),
-        reply => (Kept::decode(reply.ok()?).ok()?, true),
-    };
+    let kept = Kept::decode(call.await.ok()?).ok()?;
     let read = |ms| match at.checked_sub(Duration::from_millis(ms)) {
-        _ if !can_read_back => ReadBack::Unable,
         Some(began) if ms < u64::MAX => ReadBack::Since(began),
         _ => ReadBack::Never,
     };

@@ -13,33 +13,29 @@ use crate::{
     wire::{HELD, MAX_RANGES, Span},
 };
 
-/// The blocks `within` that a peer serves, and those in its own archive. A full reply may have left out
-/// lower ranges, which are asked for as long as a round allows.
-pub(super) async fn held(shared: &Shared, peer: &Peer, within: Heights) -> Option<[Set; 2]> {
+/// The blocks `within` that a peer serves. A full reply may have left out lower ranges, which are asked for as
+/// long as a round allows.
+pub(super) async fn held(shared: &Shared, peer: &Peer, within: Heights) -> Option<Set> {
     let page = async |top| {
         let request = Span { top, bottom: *within.start() }.encode();
         let call = shared.network.call_within(peer, HELD, Lane::Urgent, request, SURVEY_PERIOD);
-        let lists: [_; 2] = decode_list(call.await.ok()?, 2).ok()?.try_into().ok()?;
-        let [served, archived] = lists.map(|list| heights_in(list, top));
-        Some([served?, archived?])
+        heights_in(decode_list(call.await.ok()?, 2).ok()?.into_iter().next()?, top)
     };
-    let goes_on_at = |lists: &[Set; 2]| {
-        let full = lists.iter().filter(|it| it.len() == MAX_RANGES);
-        full.filter_map(|it| it.first()?.start().checked_sub(1)).max()
-    };
-    let mut lists = page(*within.end()).await?;
-    let mut next = goes_on_at(&lists);
+    let goes_on_at =
+        |page: &Set| page.first().filter(|_| page.len() == MAX_RANGES)?.start().checked_sub(1);
+    let mut served = page(*within.end()).await?;
+    let mut next = goes_on_at(&served);
     let rest = async {
         while let Some(top) = next
-            && lists.iter().all(|it| it.len() < MOST_RANGES)
+            && served.len() < MOST_RANGES
             && let Some(more) = page(top).await
         {
             next = goes_on_at(&more);
-            lists.iter_mut().zip(more).for_each(|(list, more)| list.extend(more));
+            served.extend(more);
         }
     };
     let _ = timeout(SURVEY_PERIOD, rest).await;
-    Some(lists)
+    Some(served)
 }
 
 fn heights_in(list: Bytes, top: u64) -> Option<Set> {

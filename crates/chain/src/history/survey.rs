@@ -183,7 +183,7 @@ async fn ask_fully(shared: &Shared, peer: &Peer) {
 /// A member of the working set that gives no answer keeps its last one.
 async fn ask_what_is_served(shared: &Shared, peer: &Peer) {
     let offers = &shared.copies.offers;
-    let Some([served, _]) = held(shared, peer, shared.lowest_kept()..=shared.height()).await else {
+    let Some(served) = held(shared, peer, shared.lowest_kept()..=shared.height()).await else {
         if !shared.peers().iter().any(|it| it.connected && it.peer == *peer) {
             offers.lock().by_peer.remove(peer);
         }

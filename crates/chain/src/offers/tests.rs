@@ -99,21 +99,6 @@ fn a_wipe_counts_only_recent_claims_of_disks_that_were_read_during_the_wait() {
 }
 
 #[test]
-fn a_peer_that_cannot_read_its_disk_back_counts_for_no_wipe() {
-    let earlier = |key| Claim {
-        state_read: ReadBack::Unable,
-        archive_read: ReadBack::Unable,
-        headers: set_of(1..=40),
-        ..claim(key, [1..=40])
-    };
-    let rule = Rule { read_since: Some(Instant::now()), ..rule() };
-    let offers = offers((0..6).map(earlier));
-    assert_eq!(offers.count(rule).state_copies(), 0);
-    assert!(offers.count(rule).beyond_liars(|it| &it.headers).is_empty());
-    assert!(spare(offers, rule).is_empty());
-}
-
-#[test]
 fn a_halt_takes_the_word_of_more_validators_than_may_lie_at_the_nodes_own_height() {
     let stand = |keys: &[u8], tip| keepers(keys).count(rule()).stand_at(tip);
     assert_eq!([39, 40, 99].map(|tip| stand(&[0, 1, 2], tip)), [false, true, false]);

@@ -8,9 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_client::{ApiError, ErrorCode, Role, Status, Validators};
-use kestrel_ledger::testing::Committee;
-use kestrel_trie::Hash;
+use kestrel_client::{Phase, Status};
 use serde_json::json;
 
 use crate::{
@@ -381,40 +379,17 @@ fn a_wait_on_two_nodes_ends_only_if_the_condition_holds_on_both_at_once() {
     assert!(wait.wait().success());
 }
 
-/// Like `441817a2`, the stand-in names no key, has no `/v1/leave`, and its status tells of no change.
-fn earlier_validator(started_ms: u64, next_size: usize) -> Proxy {
-    let (role, quorum_margin, other_copies) = (Role::Validator, Some(2), Some(6));
-    let status = Status { role, quorum_margin, other_copies, started_ms, ..Status::default() };
-    let overview = json!({ "status": status, "held": [], "votes": [], "peers": [], "missing": [] });
-    let [current, next] =
-        [7, next_size].map(|size| Committee::new(size, 8, Hash([0; 32])).set().clone());
-    let sets = Validators { height: 1, epoch: 0, current, next, pending: vec![], next_serial: 0 };
-    Proxy::inventing(move |path| {
-        let reply = match path {
-            "/v1/overview" => overview.clone(),
-            "/v1/validators" => json!(sets),
-            _ => json!(ApiError::new(ErrorCode::NotFound, "no such route")),
-        };
-        Some(reply.to_string().into())
-    })
-}
-
 #[test]
-fn a_validator_of_an_earlier_release_may_not_stop_while_a_final_change_waits() {
-    let node = earlier_validator(1, 6);
-    let wait = format!("wait --for safe-to-stop --timeout 0s --api {}", node.url);
-    crate::shell::Shell::new().fails(&wait, "the validators change");
-}
-
-#[test]
-fn a_wait_on_validators_of_an_earlier_release_passes_on_no_more_than_can_be_spared() {
-    let nodes = [1, 2, 3].map(|started_ms| earlier_validator(started_ms, 7));
-    let urls = nodes.each_ref().map(|it| it.url.as_str());
-    let wait =
-        |count| format!("wait --for safe-to-stop --timeout 0s --api {}", urls[..count].join(","));
-    let shell = crate::shell::Shell::new();
-    shell.fails(&wait(3), "name fewer nodes");
-    shell.ok(&wait(2));
+fn commands_refuse_a_node_that_like_441817a2_names_no_key() {
+    let node = Proxy::inventing(|path| {
+        let status = json!(Status { phase: Phase::Complete, ready: true, ..Status::default() });
+        let overview =
+            json!({ "status": status, "held": [], "votes": [], "peers": [], "missing": [] });
+        Some(if path == "/v1/overview" { overview } else { status }.to_string().into())
+    });
+    for command in ["wait --for safe-to-stop", "status"] {
+        crate::shell::Shell::new().fails(&format!("{command} --api {}", node.url), "441817a2");
+    }
 }
 
 #[test]

@@ -129,9 +129,7 @@ fn a_second_addition_counts_on_no_first_newcomer_that_a_validator_cannot_reach()
     assert_addition_is_refused(&fleet, 5, "a validator cannot reach its ports");
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "it has counted on the newcomer")]
 fn a_file_that_only_an_earlier_release_has_signed_counts_on_no_unreachable_newcomer() {
     let mut fleet = fleet_that_needs_a_newcomer();
     fleet.start([4]);
@@ -146,6 +144,7 @@ fn a_file_that_only_an_earlier_release_has_signed_counts_on_no_unreachable_newco
         let submitted = fleet.shell.output("validator submit change.json --home net/node0");
         assert!(!submitted.status.success(), "it has counted on the newcomer");
     }
+    assert_is_refused(&fleet, "validator submit change.json --home net/node0", "has no notice");
 }
 
 /// The node that is asked shows the first addition as pending, and no validator ever gets it.

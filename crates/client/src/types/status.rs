@@ -91,7 +91,7 @@ pub struct Status {
     /// `history_blocks` in its settings bounds them. It is 0 only on a node that is in touch with the
     /// chain, and has written or read every block since its start. Until then it may be null.
     pub history_blocks_left: Option<u64>,
-    /// The node's own key. Null while it starts, and from earlier releases.
+    /// The node's own key. Null while it starts.
     #[serde(default)]
     #[schema(value_type = Option<Hex32>)]
     pub mesh_key: Option<MeshKey>,
