@@ -286,9 +286,7 @@ fn no_gate_passes_on_a_validator_that_a_change_on_its_way_counts_on() {
     assert!(fleet.shell.read("wait.log").contains("a change of the validators is on its way"));
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "it has left one complete validator of five")]
 fn an_addition_is_refused_if_it_leaves_under_f_plus_1_complete_validators() {
     let mut fleet = Fleet::new(4, 1, "--accounts 20000 --copy-state");
     for node in 1..5 {
