@@ -1,6 +1,6 @@
 # Builds before `728ee5cb` are refused by name
 
-**Nodes and commands no longer work beside `441817a2` or `385e602`, and say so. The data of both still opens.** That deleted about 350 lines of code and tests, and ended the faults that came from guessing what such a peer does.
+**Nodes and commands no longer work beside `441817a2` or `385e602`, and say so. The data of both still opens.** That deleted 380 lines of code and tests for 140, and ended the faults that came from guessing what such a peer does.
 
 ## The problem
 
