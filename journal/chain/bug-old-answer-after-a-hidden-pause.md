@@ -1,5 +1,7 @@
 # A node answers from an old height after a pause that no clock shows
 
+> **Replaced.** [The client's clock](../clients/clients-send-their-time.md) now shows the pause. Only a request without a time can still get an old answer.
+
 **Open. The only fix that can work made each query take half a second, and was taken out again.** Such a pause breaks [A5](../../docs/promises.md#what-all-promises-assume).
 
 **Who found it.** It was the known remainder of [the fix for suspensions](bug-old-answer-after-suspension.md). We paused a follower for 9.5 s and took that time off its clocks. It then answered as current.

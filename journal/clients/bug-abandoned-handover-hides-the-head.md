@@ -1,5 +1,7 @@
 # After an abandoned change of the set, watches took abandoned blocks beside a current node
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **If the abandoned blocks held a handover, `kestrel transfer` and watches learnt it from a node that still had them, and called an abandoned payment verified.** They now refuse that block, but do not get the true one.
 
 **Who found it.** An independent tester (a model), in three runs of three, with a cut-off follower and a current validator. `441817a2` has it too.

@@ -1,5 +1,7 @@
 # A balancer that goes by the path gave all questions to one node
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **Behind haproxy with `balance uri`, `send --once` called an abandoned payment final.** Each of the 32 questions now has a path of its own.
 
 **Who found it.** An independent tester (a model), with two good nodes and a cut-off follower. It hit 1 of 16 payments in each of three runs.

@@ -1,5 +1,7 @@
 # A check that failed halfway lifted a refusal
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **A watch that had refused an abandoned block on proof gave it later.** A refusal now stands until a current node has the block.
 
 **Who found it.** An independent tester (a model), with a cut-off follower and a current node whose proxy refused blocks. That node was paused between its head and its headers. The command and TypeScript each printed the abandoned payment in 2 of 2 runs. In TypeScript it was a regression of [checking a refusal anew](bug-liars-word-stopped-a-watch.md).

@@ -1,5 +1,7 @@
 # A lagging node behind a balancer had all headers read
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **Beside a cut-off node behind the same URL, a paid `--once` file read every header since its block.** That node's refusal now says where its chain ends, and is passed over.
 
 **How it showed.** An independent tester (a model) saw 83 s for 170 blocks at a second a request, against 8.6 s before [the fix that caused it](bug-one-url-vouched-for-two-histories.md).

@@ -1,5 +1,7 @@
 # A liar that was alone for 20 s stopped a watch for good
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **A TypeScript watch, and so the exchange's program, refused a true block until it was restarted.** A refusal is now checked anew if no other block comes.
 
 **Who found it.** An independent tester (a model), on a chain of 2,400 blocks while the honest node restarted. It was a regression of [the sieve](bug-watches-took-abandoned-blocks.md).

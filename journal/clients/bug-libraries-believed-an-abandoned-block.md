@@ -1,5 +1,7 @@
 # The libraries gave a receipt from an abandoned block
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **Both libraries now settle a payment only by a block to which headers lead down from a current answer.** A liar that calls the abandoned history current can still mislead them.
 
 **Who found it.** A review of the code, after [the same bug in the command](bug-abandoned-block-settled-a-payment.md). We then showed it on real nodes:

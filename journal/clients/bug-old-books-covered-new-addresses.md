@@ -1,5 +1,7 @@
 # An earlier program's books passed for covering a new address
 
+> **Replaced.** Such books are now [refused, and counted anew](books-across-a-refounding.md).
+
 **The exchange's program never credited the earlier deposits of an address that was added just before its first run on the books of `441817a2`.** It now
 takes such books to cover only an address whose credit shows it.
 

@@ -1,5 +1,7 @@
 # One URL showed the head of one history, and vouched for a block of another
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **Behind nginx, `send --once` called an abandoned payment final, with honest nodes only.** A URL's word on a saved block must now hold 32 times, eight at once.
 
 **How it showed.** An independent tester (a model) put a good node and a cut-off follower with the old history behind one nginx, after `--abandon-above`. The command printed `final at 5`, and the receiver had nothing.

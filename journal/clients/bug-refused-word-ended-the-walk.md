@@ -1,5 +1,7 @@
 # A refused shortcut ended the walk through the headers
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **Behind a round-robin nginx with one cut-off node, a paid `--once` file that was 520 blocks old was not confirmed.** The walk now goes on without the node's word.
 
 **How it showed.** An independent tester (a model) saw "may or may not be paid" after 30 s. With the two nodes as two URLs it took 0.1 s.

@@ -1,5 +1,7 @@
 # A restart hid abandoned blocks from an exchange
 
+> **Replaced.** A watch now [resumes after a hash](books-across-a-refounding.md).
+
 **After `--abandon-above`, the guide's program ended once, was restarted, and credited a deposit a second time.** The books now hold their last block's hash, and no start goes on without that block.
 
 **How it showed.** An independent tester (a model) abandoned a credited deposit of 300, which its payer then made again. The address had 300, and was credited 600.

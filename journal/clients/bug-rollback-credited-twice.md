@@ -1,5 +1,7 @@
 # The exchange credited a deposit twice after a rollback of its program
 
+> **Replaced.** Such books are now [refused, and counted anew](books-across-a-refounding.md).
+
 **A customer who was added while the program of `441817a2` ran again was credited 140 for 70.** The rule for [that program's books](bug-old-books-covered-new-addresses.md) now applies whenever it has run.
 
 **Who found it.** An independent tester (a model).

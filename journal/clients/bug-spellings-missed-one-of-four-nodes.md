@@ -1,5 +1,7 @@
 # The spellings of a height missed one of four nodes
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **Behind haproxy's `balance uri` with one good node of four, abandoned payments passed for final, and some old blocks could not be read.** Some zeros are now spelt `%30`.
 
 **Who found it.** An independent tester (a model). `send --once` was wrong for 3 of 16 payments, `transfer` for 8 and `watch` for 12. With no fault and three short histories, blocks 1, 5 and 9 were `gone`.

@@ -1,5 +1,7 @@
 # A watch went by a head from before the abandonment
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **For a minute, a watch that was behind refused true blocks and printed an abandoned payment, beside a current node.** A kept head is now checked against a new one every 5 s, and before any refusal.
 
 **Who found it.** An independent tester (a model), with a watch whose reader was slow. The refusal was a regression of [the sieve](bug-watches-took-abandoned-blocks.md), which had been mended only in TypeScript. Both clients took the abandoned block.

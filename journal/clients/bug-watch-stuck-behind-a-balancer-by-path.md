@@ -1,5 +1,7 @@
 # Behind a balancer that goes by the path, a watch waited for good
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **Each repeat of a request for a block had the same path, and so met the same bad node.** Both clients now spell the height anew each time.
 
 **Who found it.** An independent tester (a model), while it attacked [the checks for abandoned blocks](bug-watches-took-abandoned-blocks.md). Another found that one node with a short history makes old blocks `gone`.

@@ -1,5 +1,7 @@
 # Watches and `kestrel transfer` took abandoned blocks
 
+> **Replaced.** A chain id now has one history, and clients keep [the poll rule](poll-rule.md).
+
 **Beside a cut-off follower with the old history, the exchange's program credited 70 to an address that held nothing.** A block is now passed over if headers show that the chain has gone on without it.
 
 **Who found it.** An independent tester (a model), on real nodes after `--abandon-above`. `kestrel transfer` and `watch` also printed the payment, although a good node was listed.

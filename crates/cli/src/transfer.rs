@@ -8,7 +8,7 @@ use futures::future::select_ok;
 use kestrel_client::{
     ApiError, Client, DropReason, Error, ErrorCode, TransferFate, VerifyError, VerifyingClient,
 };
-use kestrel_ledger::{Transfer, TransferId};
+use kestrel_ledger::{Genesis, Transfer, TransferId};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -84,7 +84,8 @@ async fn search(client: &mut VerifyingClient, id: TransferId) -> Result<(u64, Tr
         let found = find(&mut client.clone(), height, id).await?;
         Ok::<_, Error>((height, found.ok_or(VerifyError::Contradiction)?))
     };
-    let is_first_chain = client.trust().genesis().ancestors().is_empty();
+    let genesis = client.trust().genesis();
+    let is_first_chain = genesis.ancestors().is_empty();
     let (prove, slow, denial) = (&prove, &RefCell::new(BTreeSet::new()), &RefCell::new(None));
     let ask = |node: Client| async move {
         let (fate, as_of) = fate(&node, id, polled).await;
@@ -92,11 +93,15 @@ async fn search(client: &mut VerifyingClient, id: TransferId) -> Result<(u64, Tr
             if !slow.borrow().contains(&height)
                 && let Ok(proven) = timeout(CLAIM_TIMEOUT, prove(height)).await
             {
+                if proven.is_err() {
+                    check_chain(&node, genesis).await?;
+                }
                 return proven;
             }
             slow.borrow_mut().insert(height);
         }
         if let Some((height, why)) = as_of.zip(why_not_final(&fate, is_first_chain)) {
+            check_chain(&node, genesis).await?;
             denial.replace(Some(format!("not final at height {height}: {why}")));
         }
         let why = match fate? {
@@ -117,6 +122,12 @@ async fn search(client: &mut VerifyingClient, id: TransferId) -> Result<(u64, Tr
         (Err(error), Some(denial)) if !error.is_retryable() => bail!(denial),
         (found, _) => found.context(Unknown),
     }
+}
+
+/// A node that has missed a refounding is no liar, and its word says nothing of this chain.
+async fn check_chain(node: &Client, genesis: &Genesis) -> Result<(), Error> {
+    let theirs = node.status().await.ok().and_then(|it| it.chain_id);
+    theirs.filter(|it| it != genesis.chain_id()).map_or(Ok(()), |it| Err(Error::OtherChain(it)))
 }
 
 /// A node's word, and the polled height if the node has searched up to that. Behind a load balancer, the poll may

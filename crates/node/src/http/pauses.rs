@@ -7,6 +7,7 @@
 
 use std::{
     collections::HashMap,
+    future::pending,
     net::Ipv4Addr,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
@@ -20,12 +21,11 @@ use kestrel_work::clock;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::reply::{Refusal, Reply};
-
 /// A clock may gain so many milliseconds unnoticed.
 const TOLERANCE_MS: i128 = 2000;
-/// A request waits so long for its poll, which is as long as one poll may take.
-const POLL_WAIT: Duration = Duration::from_millis(3500);
+/// A request waits at most so long for its poll. By then no lease from before it has any effect, as the promise
+/// `fresh` says, so the node is current only by a later poll of its own.
+const OLD_LEASES_END: Duration = Duration::from_millis(5500);
 /// So many clocks that are ahead are remembered. Forgetting one costs a poll.
 const KEPT_CLOCKS: usize = 4096;
 
@@ -66,7 +66,7 @@ impl Leads {
         seen.own > self.own + TOLERANCE_MS || seen.client.is_some_and(is_unexplained)
     }
 
-    /// A poll that began after these readings has succeeded.
+    /// The node now goes by no poll from before these readings.
     fn explain(&mut self, seen: Seen) {
         self.own = seen.own;
         if let Some((lead, Some(clock))) = seen.client {
@@ -90,20 +90,21 @@ impl Pauses {
     }
 
     /// The lowest height that may be called current in the answer to a request with this reading.
-    pub async fn least_height(&self, chain: &Chain, reading: Option<ClockReading>) -> Reply<u64> {
+    pub async fn least_height(&self, chain: &Chain, reading: Option<ClockReading>) -> u64 {
         let elapsed = (clock::now() - self.began).as_millis() as i128;
         let lead = |unix_ms: u64| i128::from(unix_ms) - elapsed;
         let seen =
             Seen { own: lead(unix_ms()), client: reading.map(|it| (lead(it.unix_ms), it.clock)) };
         if self.leads.lock().suggest_a_pause(seen) {
-            timeout(POLL_WAIT, self.poll(chain)).await.ok().flatten().ok_or_else(|| {
-                Refusal::not_yet(
-                    "a clock says that this node was paused, and no poll has succeeded since",
-                )
-            })?;
+            let polled = async {
+                if self.poll(chain).await.is_none() {
+                    pending::<()>().await;
+                }
+            };
+            let _ = timeout(OLD_LEASES_END, polled).await;
             self.leads.lock().explain(seen);
         }
-        Ok(self.attested.load(Relaxed))
+        self.attested.load(Relaxed)
     }
 
     /// Waits for the success of a poll that begins after this call.
