@@ -15,10 +15,7 @@ use kestrel_trie::{Hash, Leaf};
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Value, json};
 
-use crate::{
-    proxy::{Proxy, plain},
-    shell::Shell,
-};
+use crate::{proxy::Proxy, shell::Shell};
 
 pub const FUNDS: u64 = 1_000_000;
 
@@ -251,17 +248,9 @@ impl Wallet {
         &self,
         first: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
     ) -> Proxy {
-        self.node_by_exact_path(move |path, body| first(&plain(path), body))
-    }
-
-    /// The same, but `first` sees how a height is spelt.
-    pub fn node_by_exact_path(
-        &self,
-        first: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
-    ) -> Proxy {
         let chain = self.chain.clone();
-        Proxy::by_exact_path(move |path, body| {
-            first(path, body).or_else(|| chain.lock().answer(&plain(path), body))
+        Proxy::answering(move |path, body| {
+            first(path, body).or_else(|| chain.lock().answer(path, body))
         })
     }
 

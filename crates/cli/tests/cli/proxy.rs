@@ -38,16 +38,6 @@ fn listen() -> (Runtime, TcpListener, u16) {
     (runtime, listener, port)
 }
 
-/// Without a sign or zeros before a height.
-pub fn plain(path: &str) -> String {
-    let without = |route| {
-        let rest = path.strip_prefix(route)?.replace("%30", "0");
-        let rest = rest.trim_start_matches(['+', '0']);
-        rest.starts_with(|it: char| it.is_ascii_digit()).then(|| format!("{route}{rest}"))
-    };
-    ["/v1/blocks/", "/v1/headers/"].into_iter().find_map(without).unwrap_or(path.into())
-}
-
 /// The answer to `path` if that asks for a poll: the first five test nodes know of nothing above `height`.
 pub fn poll(path: &str, chain: &ChainId, height: u64) -> Option<Vec<u8>> {
     let nonce = path.strip_prefix("/v1/poll?nonce=")?.parse().ok()?;
@@ -94,13 +84,6 @@ impl Proxy {
     pub fn answering(
         answer: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
     ) -> Self {
-        Self::by_exact_path(move |path, body| answer(&plain(path), body))
-    }
-
-    /// The same, but `answer` sees how a height is spelt.
-    pub fn by_exact_path(
-        answer: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
-    ) -> Self {
         let (runtime, listener, port) = listen();
         let reply = async move |uri: Uri, body: Bytes| {
             let body = answer(&uri.to_string(), &body).ok_or(StatusCode::NOT_FOUND)?;
@@ -122,9 +105,7 @@ impl Proxy {
         let (node, has_left) = (node.to_owned(), Arc::new(AtomicBool::new(false)));
         let reply = async move |uri: Uri, headers: HeaderMap| {
             let closes = headers.get("connection").is_some_and(|it| it == "close");
-            if let (false, Some(answer)) =
-                (has_left.fetch_or(closes, SeqCst), first(&plain(uri.path())))
-            {
+            if let (false, Some(answer)) = (has_left.fetch_or(closes, SeqCst), first(uri.path())) {
                 let Ok(refusal) = serde_json::from_str::<ApiError>(answer) else {
                     return (StatusCode::OK, answer.into());
                 };
@@ -145,7 +126,7 @@ impl Proxy {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let node = node.to_owned();
         let pass_on = async move |method: Method, uri: Uri, body: Bytes| {
-            let is_target = plain(uri.path()).contains(route);
+            let is_target = uri.path().contains(route);
             if is_target && method == Method::POST {
                 return (StatusCode::ACCEPTED, lie(Vec::new()));
             }

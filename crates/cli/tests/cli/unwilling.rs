@@ -135,7 +135,7 @@ fn a_payment_gets_past_a_node_to_which_haproxy_gives_the_path_of_its_account() {
     let wallet = Wallet::new();
     let bad = haproxy(&format!("/v1/accounts/{}", wallet.key.address().to_hex()));
     let refusal = serde_json::to_vec(&ApiError::not_yet("cut off")).ok();
-    let pool = wallet.node_by_exact_path(move |path, _| {
+    let pool = wallet.another_node(move |path, _| {
         refusal.clone().filter(|_| path.contains("/accounts/") && haproxy(path) == bad)
     });
     wallet.shell.ok(&send(&format!("--api {}", pool.url)));
