@@ -3,10 +3,10 @@
 //! The node that accepts a transfer answers for it. It sends it to the next leader that will really
 //! propose, against that leader's credit, and to each later one until the transfer is in a block or
 //! proven not to apply. Leaders never pass anything on, so a transfer crosses the network once or twice
-//! however many validators there are. Only a node that cannot reach the leaders has a peer adopt its
+//! however many validators there are. Only a node that cannot reach the leaders, or stops, has a peer adopt its
 //! transfers. To accept and to forward, a node reads only a sample of the senders' accounts.
 //!
-//! Nothing here is durable: an accepted transfer is lost with its node, unless a leader has it.
+//! Nothing here is durable: an accepted transfer is lost in a crash, unless a leader has it.
 //!
 //! `pool` (what is held), `route` (who gets it, and when), `changes` and `select` are plain logic.
 //! `mempool` puts them behind a lock. Below it, `admission` and `prefilter` decide what gets in, `draft`

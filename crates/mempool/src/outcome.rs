@@ -20,6 +20,9 @@ pub enum Full {
     /// One of its senders has no room.
     #[error("too many transfers from {0} are waiting")]
     Sender(Address),
+    /// The pool is [closed](crate::Mempool::close).
+    #[error("the node is stopping")]
+    Closed,
 }
 
 /// Why a transfer can never apply.
@@ -58,6 +61,6 @@ pub enum Dropped {
     StaleNonce,
     /// It was parked for too long.
     Expired,
-    /// Its room was needed, while it was parked or by its sender's next nonce.
+    /// Its room was needed, while it lacked funds or an earlier nonce.
     Evicted,
 }

@@ -35,10 +35,23 @@ impl<K: Eq + Hash, V: Copy> Recent<K, V> {
     }
 
     pub fn insert(&mut self, key: K, value: V) {
+        self.make_room();
+        self.young.insert(key, value);
+    }
+
+    /// Inserts at the cost of one lookup. The value starts anew, unless it is of the young generation.
+    pub fn young_or_default(&mut self, key: K) -> &mut V
+    where
+        V: Default,
+    {
+        self.make_room();
+        self.young.entry(key).or_default()
+    }
+
+    fn make_room(&mut self) {
         if self.young.len() >= self.generation {
             std::mem::swap(&mut self.young, &mut self.old);
             self.young.clear();
         }
-        self.young.insert(key, value);
     }
 }

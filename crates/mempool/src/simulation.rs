@@ -5,21 +5,23 @@
 //! Its view ends after 350 ms, and it is final after 550. Each transfer goes to a node drawn anew, so one
 //! sender's nonces arrive at different nodes. `--nocapture` shows the figures.
 
+mod surge;
+
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
     time::{Duration, Instant},
 };
 
 use kestrel_ledger::{
-    Block, Fees, MAX_TRANSFERS, MeshKey, Transfer, execute,
-    testing::FREE,
-    testing::{Committee, candidate},
+    Block, Fees, MAX_TRANSFERS, MeshKey, Transfer, TransferId, execute,
+    testing::{Committee, FREE, candidate},
 };
 use kestrel_net::Peer;
 use kestrel_trie::Fragment;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::surge::{Payers, Surge, worst_fill};
 use crate::{
     Config, Round,
     pool::{Identified, Picking, Pool, Spent, in_order},
@@ -63,8 +65,13 @@ struct Case {
     rate: u64,
     /// For so many seconds from the fifth on, the load is four times as high.
     burst: u64,
+    /// A load that takes the place of `rate`. The run goes on until it is paid.
+    surge: Option<Surge>,
     seconds: u64,
 }
+
+/// When each transfer was sent that is not final yet.
+type Unpaid = foldhash::HashMap<TransferId, u64>;
 
 struct Node {
     key: MeshKey,
@@ -133,6 +140,8 @@ struct Figures {
     /// The median wait of the busiest sender, who sends a tenth of all.
     busiest_p50_ms: u64,
     copies: f64,
+    /// See [`worst_fill`].
+    worst_fill: usize,
     /// The transfers that were sent for one turn, at the 75th percentile.
     sent_for_a_turn: usize,
     calls_a_second: u64,
@@ -152,9 +161,10 @@ fn run(case: Case) -> Figures {
     let members: Vec<_> = (0..validators + followers).map(|i| candidate(i).validator).collect();
     let index_of: HashMap<Peer, usize> =
         members.iter().map(|it| it.state_address.to_string().parse().unwrap()).zip(0..).collect();
+    let capacity = case.surge.map_or(Config::default().capacity, |it| it.pool_blocks * block_limit);
     let node = |key| Node {
         key,
-        pool: Pool::new(Config { remembered: 4 * rate as usize, ..Config::default() }),
+        pool: Pool::new(Config { capacity, remembered: 4 * rate as usize, ..Config::default() }),
         router: Router::default(),
         head: Block::clone(genesis.block()),
         schedules: Vec::new(),
@@ -166,7 +176,8 @@ fn run(case: Case) -> Figures {
     let mut agenda = BTreeMap::<u64, Vec<Happening>>::new();
     agenda.insert(0, vec![Happening::Enter(round)]);
     let (mut random, start) = (ChaCha8Rng::seed_from_u64(1), Instant::now());
-    let (mut nonces, mut sent, mut waits) = (vec![0; senders as usize], HashMap::new(), Vec::new());
+    let (mut nonces, mut sent, mut waits) =
+        (vec![0; senders as usize], Unpaid::default(), Vec::new());
     let (mut dialled, mut calls, mut copies) = (HashSet::new(), HashMap::<_, u64>::new(), 0);
 
     let mut clients: [Client; CLIENTS] = Default::default();
@@ -174,7 +185,12 @@ fn run(case: Case) -> Figures {
     let mut offered = HashMap::<Round, usize>::new();
     let (busiest, mut busiest_waits) = (address(0), Vec::new());
 
-    for ms in 0..1000 * (seconds + 8 + 2 * halt) {
+    let (mut payers, mut blocks, mut final_state) = (Payers::default(), vec![], accounts.clone());
+
+    for ms in 0..1000 * (seconds + 8 + 2 * halt) * if case.surge.is_some() { 3 } else { 1 } {
+        if case.surge.is_some() && ms > 1000 * seconds && sent.is_empty() {
+            break;
+        }
         let now = start + Duration::from_millis(ms);
         let due = agenda.remove(&ms).unwrap_or_default();
         let mut after = |delay: u64, what| agenda.entry(ms + delay.max(1)).or_default().push(what);
@@ -246,7 +262,8 @@ fn run(case: Case) -> Figures {
                                 .recheck(&sender, account, block.height(), Fees::ZERO, |_| None);
                         }
                     }
-                    replan = true;
+                    blocks.push((transfers.len(), sent.len()));
+                    (replan, final_state) = (true, state);
                 }
                 Happening::Call {
                     from,
@@ -283,8 +300,13 @@ fn run(case: Case) -> Figures {
                 }
             }
         }
-        let arrivals =
-            if ms < 1000 * seconds { rate * (ms + 1) / 1000 - rate * ms / 1000 } else { 0 };
+        payers.sign(ms, &case, &mut random, &mut sent);
+        payers.send(ms, &case, &mut random, &sent, (&mut nodes[entries.clone()], &final_state));
+        let arrivals = if ms < 1000 * seconds && case.surge.is_none() {
+            rate * (ms + 1) / 1000 - rate * ms / 1000
+        } else {
+            0
+        };
         for _ in 0..arrivals * if (5000..5000 + 1000 * case.burst).contains(&ms) { 4 } else { 1 } {
             // Uniform in the logarithm, which is Zipf's law: the first sender sends a tenth of all.
             let sender = (senders as f64).powf(random.random()) as u64 - 1;
@@ -334,7 +356,8 @@ fn run(case: Case) -> Figures {
         }
     }
 
-    assert!(sent.is_empty(), "{} transfers never became final in {case:?}", sent.len());
+    let worst_fill = worst_fill(&blocks, block_limit);
+    assert!(sent.is_empty(), "{} never became final in {case:?}, at {worst_fill}%", sent.len());
     assert!(nodes.iter().all(|node| node.pool.counts().outbox == 0));
     let mut offered = Vec::from_iter(offered.into_values());
     offered.sort_unstable();
@@ -345,6 +368,7 @@ fn run(case: Case) -> Figures {
         p99_ms: waits[waits.len() * 99 / 100],
         worst_ms: waits[waits.len() - 1],
         busiest_p50_ms: busiest_waits[busiest_waits.len() / 2],
+        worst_fill,
         copies: (100 * copies / waits.len()) as f64 / 100.0,
         sent_for_a_turn: offered[offered.len() * 3 / 4],
         calls_a_second: calls.values().sum::<u64>() / seconds,
@@ -373,6 +397,7 @@ fn plain(validators: usize, rate: u64, seconds: u64) -> Case {
         cold: 0.0,
         rate,
         burst: 0,
+        surge: None,
         seconds,
     }
 }

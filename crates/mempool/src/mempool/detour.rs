@@ -1,4 +1,4 @@
-//! Both ends of the call by which a node that cannot reach the leaders hands its outbox to a peer.
+//! Both ends of the call by which a node that cannot reach the leaders, or stops, hands its outbox to a peer.
 //!
 //! The peer forwards what it adopts as if its own clients had sent it, through a further peer if it
 //! must. The first node still answers for those transfers, and hands them over until they are final.
@@ -26,7 +26,9 @@ impl Mempool {
         let mut detour = Detour::default();
         loop {
             sleep(DETOUR_TICK).await;
-            while self.0.is_cut_off.load(Relaxed) && self.has_anything_to_forward() {
+            while (self.0.is_cut_off.load(Relaxed) || self.is_closed())
+                && self.has_anything_to_forward()
+            {
                 let connected = network.peers().into_iter().filter(|it| it.connected);
                 let peers = Vec::from_iter(connected.map(|it| it.peer));
                 let next = detour.next(Instant::now(), &peers, &mut self.0.pool.lock());
@@ -68,7 +70,7 @@ impl Mempool {
             let _ = new.map(|change| mempool.add_own_change(change));
 
             let (mut batch, pool) = (identify(&transfers), mempool.0.pool.lock());
-            let has_room = pool.outbox.adoption_room(origin) > 0;
+            let has_room = !mempool.is_closed() && pool.outbox.adoption_room(origin) > 0;
             batch
                 .retain(|(id, it)| has_room && !pool.outbox.holds(id) && !pool.history.is_void(it));
             batch

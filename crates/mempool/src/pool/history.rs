@@ -5,6 +5,7 @@ use std::{collections::VecDeque, hash::BuildHasher};
 use foldhash::{HashMap, HashSet, quality::RandomState};
 use kestrel_ledger::{Address, PROTOCOL, Transfer, TransferId};
 
+use super::pace::Pace;
 use crate::{Rejection, Round, params::TOUCHED_BLOCKS, recent::Recent};
 
 /// A transfer with its id, which is hashed once and outside the lock.
@@ -26,6 +27,10 @@ impl Spent {
         Self(nonces)
     }
 
+    pub fn next_nonces(&self) -> impl Iterator<Item = (&Address, &u64)> {
+        self.0.iter()
+    }
+
     /// Whether those blocks take from either of the transfer's accounts.
     pub fn touches(&self, transfer: &Transfer) -> bool {
         self.0.contains_key(&transfer.from) || self.0.contains_key(&transfer.to)
@@ -40,8 +45,8 @@ impl Spent {
 pub(crate) struct History {
     /// The heights of recent final transfers.
     finals: Recent<TransferId, u64>,
-    /// Lower bounds on the nonces of recent senders.
-    nonces: Recent<Address, u64>,
+    /// Lower bounds on the nonces of recent senders, and their paces.
+    nonces: Recent<Address, (u64, Pace)>,
     /// The accounts that each of the newest final blocks changed, from the newest back to any gap.
     /// They are hashed with a secret, to a quarter of their size.
     touched: VecDeque<HashSet<u64>>,
@@ -95,18 +100,27 @@ impl History {
         self.block_size = transfers.len().max(self.block_size * 15 / 16);
         for (id, transfer) in transfers {
             self.finals.insert(*id, height);
-            self.nonces.insert(transfer.from, transfer.nonce.saturating_add(1));
+            let (next, pace) = self.nonces.young_or_default(transfer.from);
+            (*next, *pace) = (transfer.nonce.saturating_add(1), pace.step(self.clock));
         }
     }
 
     /// Notes the nonce in an account that was read.
     pub fn learn(&mut self, address: &Address, nonce: u64) {
-        self.nonces.insert(*address, self.next_nonce(address).unwrap_or(0).max(nonce));
+        let (known, pace) = self.nonces.get(address).unwrap_or_default();
+        self.nonces.insert(*address, (known.max(nonce), pace));
     }
 
     /// A lower bound, if the sender is remembered.
     pub fn next_nonce(&self, address: &Address) -> Option<u64> {
-        self.nonces.get(address)
+        self.nonces.get(address).map(|(next, _)| next)
+    }
+
+    /// The same after the blocks in flight, and how fast it grows.
+    pub(super) fn outlook(&self, address: &Address) -> (Option<u64>, Pace) {
+        let (next, pace) = self.nonces.get(address).unzip();
+        let in_flight = self.in_flight.iter().filter_map(|(_, spent)| spent.0.get(address));
+        (in_flight.copied().max().max(next), pace.unwrap_or_default())
     }
 
     pub fn final_height(&self, id: &TransferId) -> Option<u64> {

@@ -3,30 +3,32 @@
 //! Each client's address has a queue, and the queues [take turns](super::shares), weighted by what has
 //! lately become final of each. So one client's junk stands ahead of nobody else, and earns no weight.
 //!
-//! A transfer leaves only when it is final, when its nonce is used, while it is [parked](parking), that
-//! is, proven not to apply. So a flood can have new
-//! transfers refused, but cannot push out a valid one. Of *rivals*, which have one sender and one nonce,
+//! Within a queue, [`order`] decides. A transfer leaves only when it is final, when its nonce is used, or
+//! while it [lacks](parking) funds or an earlier nonce. So a flood can have new transfers
+//! [refused](room), but cannot push out one that applies. Of [*rivals*](rivals), which have one sender and one nonce,
 //! only the first leaves this node, since no other node would know which that was.
 
 mod adoption;
+mod order;
 mod parking;
+mod rivals;
 mod room;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque, hash_map},
-    ops::RangeFrom,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use kestrel_ledger::{Address, Transfer, TransferId};
 
+pub(crate) use self::order::{Cursor, Place};
+use self::order::{Lack, Rank, Stage};
 use super::{
     history::{History, Identified},
-    shares::{Clock, Origin, Shares, in_turn},
+    pace::Pace,
+    shares::{Origin, Shares},
 };
 use crate::{
     Config, Dropped, Fate, Full,
-    params::{CLAIM_MARGIN, MERIT_BLOCKS, STUCK_BLOCKS},
+    params::{BLOCKS_IN_FLIGHT, CLAIM_MARGIN, DARING, MERIT_BLOCKS, STUCK_BLOCKS},
     recent::Recent,
     select::Accounts,
 };
@@ -39,77 +41,83 @@ pub(crate) enum Client {
     Peer(Origin),
 }
 
-/// A queue, and a *position* in it. Positions only grow. Those of one *half* of all senders are even.
-pub(crate) type Place = (Client, u64);
-
-/// How far one reader has come.
-#[derive(Default)]
-pub(crate) struct Cursor {
-    /// In each queue: the last position for either half, and the queue's [`Clock`].
-    queues: HashMap<Client, ([u64; 2], usize)>,
-    /// The half that it leaves for later.
-    pub defers: Option<usize>,
-}
-
-impl Cursor {
-    /// Goes back to just before a place, if it has passed that.
-    pub fn rewind(&mut self, (client, position): Place) {
-        if let Some((lasts, _)) = self.queues.get_mut(&client) {
-            let last = &mut lasts[position as usize % 2];
-            *last = (position - 1).min(*last);
-        }
-    }
-
-    fn halves(&self) -> impl Iterator<Item = usize> {
-        (0..2).filter(|half| Some(*half) != self.defers)
-    }
-
-    /// The positions of a queue that it has yet to look at.
-    fn rest(&self, client: &Client) -> RangeFrom<u64> {
-        let (lasts, _) = self.queues.get(client).copied().unwrap_or_default();
-        self.halves().map(|half| lasts[half]).min().unwrap_or(0) + 1..
-    }
-}
-
-/// All nodes agree on it, so one sender's nonces and a transfer's copies go to the same leader.
-fn half_of(sender: &Address) -> u64 {
-    sender.0.iter().map(|byte| u64::from(*byte)).sum::<u64>() % 2
-}
-
 struct Entry {
     transfer: Transfer,
     client: Client,
-    /// In its client's queue. It keeps that while it is parked.
-    position: u64,
-    is_parked: bool,
+    /// It keeps that while it is early or parked.
+    rank: Rank,
+    stage: Stage,
+    /// Whether it has been anything but due at the end of its queue.
+    is_stray: bool,
+    /// Its key in [`Queue::risen`], if it is there.
+    risen: u64,
     is_behind_a_rival: bool,
-    /// By the pool's clock: when a client last sent it, and when it was last parked, woken or moved.
+    /// Unlike the one in its rank, this never changes.
+    first_arrival: u64,
+    /// By the pool's clock: when a client last sent it, and when it came to its stage.
     born: u64,
     since: u64,
     /// When it first had its turn since.
     offered: Option<u64>,
 }
 
+impl Entry {
+    fn is_parked(&self) -> bool {
+        matches!(self.stage, Stage::Parked(_))
+    }
+}
+
 #[derive(Default)]
 struct Queue {
-    ids: BTreeMap<u64, TransferId>,
+    due: BTreeMap<Rank, TransferId>,
+    /// The strays among those, by when they became due. A reader may have passed their ranks by then.
+    risen: BTreeMap<u64, (Rank, TransferId)>,
+    /// By their own arrival.
+    early: BTreeMap<Rank, TransferId>,
     /// Grows with each of its transfers that becomes final, and fades.
     merit: usize,
+    /// By the pool's clock, until when it counts as moving because of that.
+    moves_until: u64,
+}
+
+impl Queue {
+    fn len(&self) -> usize {
+        self.due.len() + self.early.len()
+    }
 }
 
 #[derive(Default)]
 struct Sender {
     /// Its entries by nonce, and rivals in their order of arrival.
     by_nonce: VecDeque<(u64, TransferId)>,
+    /// So many of those have no gap before them. They are due, unless they lack funds.
+    in_line: usize,
+    /// The highest nonce in line that does not follow another.
+    leap: u64,
     parked: usize,
-    /// By the pool's clock, until when it counts as moving because one of its transfers became final.
-    moves_until: u64,
+    /// The nonce that the chain takes next, after the blocks in flight.
+    next: Option<u64>,
+    /// Whether that is more than a lower bound, and whether its account is to be read to find out.
+    is_read: bool,
+    is_doubted: bool,
+    pace: Pace,
 }
 
 impl Sender {
     /// Where the entries from this nonce on begin.
     fn start_of(&self, nonce: u64) -> usize {
         self.by_nonce.partition_point(|(held, _)| *held < nonce)
+    }
+
+    /// Has its account read soon, unless its next nonce is known by then.
+    fn doubt(&mut self, address: Address, clock: u64, doubted: &mut VecDeque<(u64, Address)>) {
+        if !self.is_read && !std::mem::replace(&mut self.is_doubted, true) {
+            doubted.push_back((clock + BLOCKS_IN_FLIGHT as u64, address));
+        }
+    }
+
+    fn end_of(&self, nonce: u64) -> usize {
+        self.by_nonce.partition_point(|(held, _)| *held <= nonce)
     }
 }
 
@@ -118,15 +126,25 @@ pub(crate) struct Outbox {
     entries: HashMap<TransferId, Box<Entry>>,
     senders: HashMap<Address, Sender>,
     queues: BTreeMap<Client, Queue>,
-    /// By the time at which they were parked, and their positions.
-    parked: BTreeMap<(u64, u64), TransferId>,
+    /// For each [`Lack`], by the time at which they were parked, and their arrival.
+    parked: [BTreeMap<(u64, u64), TransferId>; 2],
+    /// How many of each client's entries are behind a gap, early or parked.
+    behind: HashMap<Client, usize>,
+    /// The senders with a transfer that is due by a leap.
+    leaping: HashSet<Address>,
+    /// How far they may, in sixteenths of their pace.
+    daring: u64,
+    /// The senders whose gaps may not be real, each with the time for its recheck.
+    doubted: VecDeque<(u64, Address)>,
+    /// The senders with a transfer that has passed a rival.
+    passed: HashMap<Address, rivals::Passed>,
     /// The entries whose recipients were found to have no account, by recipient.
     absent: BTreeSet<(Address, TransferId)>,
     /// The entries that have had a turn, each between the time for its next recheck and that of the turn.
     watched: VecDeque<(u64, TransferId, u64)>,
     dropped: Recent<TransferId, Dropped>,
     penalty: adoption::Penalty,
-    last_position: u64,
+    last_arrival: u64,
     clock: u64,
 }
 
@@ -136,12 +154,17 @@ impl Outbox {
             entries: HashMap::default(),
             senders: HashMap::default(),
             queues: BTreeMap::new(),
-            parked: BTreeMap::new(),
+            parked: Default::default(),
+            behind: HashMap::default(),
+            leaping: HashSet::default(),
+            daring: *DARING.end(),
+            doubted: VecDeque::new(),
+            passed: HashMap::default(),
             absent: BTreeSet::new(),
             watched: VecDeque::new(),
             dropped: Recent::new(config.remembered / 4),
             penalty: adoption::Penalty::default(),
-            last_position: 0,
+            last_arrival: 0,
             clock: 0,
             config,
         }
@@ -149,25 +172,30 @@ impl Outbox {
 
     /// How many transfers are being forwarded.
     pub fn queued(&self) -> usize {
-        self.entries.len() - self.parked.len()
+        self.entries.len() - self.parked()
     }
 
     pub fn parked(&self) -> usize {
-        self.parked.len()
+        self.parked.iter().map(BTreeMap::len).sum()
     }
 
     fn queued_for(&self, client: Client) -> usize {
-        self.queues.get(&client).map_or(0, |queue| queue.ids.len())
+        self.queues.get(&client).map_or(0, Queue::len)
     }
 
     fn shares(&self) -> Shares {
-        Shares::of(self.queues.values().filter(|it| !it.ids.is_empty()).map(|it| it.merit))
+        Shares::of(self.queues.values().filter(|it| it.len() > 0).map(|it| it.merit))
     }
 
-    /// Whether over `most` transfers wait, and over its part of those are this client's.
+    /// How many of those have no gap before them.
+    pub fn due(&self) -> usize {
+        self.queues.values().map(|it| it.due.len()).sum()
+    }
+
+    /// Whether over `most` transfers are due, and over its part of those are this client's.
     pub fn is_over(&self, client: Client, most: usize) -> bool {
-        let is_over = |queue: &Queue| queue.ids.len() > self.shares().part(queue.merit, most);
-        self.queued() > most && self.queues.get(&client).is_some_and(is_over)
+        let is_over = |queue: &Queue| queue.due.len() > self.shares().part(queue.merit, most);
+        self.queued() > most && self.due() > most && self.queues.get(&client).is_some_and(is_over)
     }
 
     pub fn holds(&self, id: &TransferId) -> bool {
@@ -175,20 +203,21 @@ impl Outbox {
     }
 
     pub fn fate(&self, id: &TransferId) -> Option<Fate> {
-        let held = |it: &Entry| if it.is_parked { Fate::Parked } else { Fate::Pending };
+        let held = |it: &Entry| if it.is_parked() { Fate::Parked } else { Fate::Pending };
         self.entries.get(id).map(|it| held(it)).or_else(|| self.dropped.get(id).map(Fate::Dropped))
     }
 
     /// Whether these very bytes are being forwarded already. If they wait in a much longer queue than
     /// this client's, they move, or whoever learnt of a transfer could hide it behind junk.
     pub fn claim(&mut self, client: Client, (id, transfer): &Identified) -> bool {
-        let held = self.entries.get(id).filter(|it| !it.is_parked && it.transfer == *transfer);
+        let held = self.entries.get(id).filter(|it| !it.is_parked() && it.transfer == *transfer);
         let Some(entry) = held else { return false };
         if entry.client != client
             && entry.offered.is_none()
             && self.queued_for(entry.client) > self.queued_for(client) + CLAIM_MARGIN
         {
-            self.place(id, Some(client), false);
+            self.join(id, client);
+            self.queue(id);
         }
         true
     }
@@ -202,64 +231,41 @@ impl Outbox {
         accounts: &Accounts,
         history: &History,
     ) -> Result<usize, Full> {
-        let is_new = |(id, transfer): &&Identified| {
-            !history.is_void(transfer) && self.entries.get(id).is_none_or(|held| held.is_parked)
-        };
-        let batch = Vec::from_iter(batch.iter().filter(is_new));
+        let batch = self.new_in(batch, history);
         let crowded = self.room_for(client, &batch, accounts, history)?;
-        let mut queued = 0;
+        let queued = batch.iter().filter(|(_, it)| !accounts.refutes(it)).count();
+        self.evict_early(queued);
         for (id, transfer) in batch {
-            let is_parked = accounts.refutes(transfer);
-            if !is_parked {
-                queued += 1;
+            let woken = self.parked_rival_of(transfer);
+            if self.insert(*id, *transfer, client, history) {
+                self.join(id, client);
             }
-            let woken = self.to_wake_with(transfer, history).filter(|_| !is_parked);
-            self.insert(*id, *transfer, client);
-            self.place(id, Some(client), is_parked);
-            if let Some((nonce, most)) = woken {
-                self.wake(&transfer.from, nonce, most);
+            if accounts.refutes(transfer) {
+                self.park(id, Lack::Funds);
+            } else {
+                [*id].into_iter().chain(woken).for_each(|id| self.queue(&id));
             }
         }
-        self.evict(crowded);
+        self.evict_parked(crowded);
         Ok(queued)
     }
 
-    /// Up to `most` transfers beyond `cursor`, each with its place, leaving out those to `skip`.
-    pub fn load(
-        &mut self,
-        cursor: &mut Cursor,
-        most: usize,
-        skip: impl Fn(&TransferId, &Transfer) -> bool,
-    ) -> Vec<(Place, Identified)> {
-        let (shares, mut clocks, mut readers) = (self.shares(), Vec::new(), Vec::new());
-        for (client, queue) in self.queues.iter().filter(|(_, it)| !it.ids.is_empty()) {
-            let (lasts, time) = cursor.queues.get(client).copied().unwrap_or_default();
-            clocks.push(Clock { time, step: shares.step(queue.merit) });
-            readers.push((*client, lasts, queue.ids.range(cursor.rest(client))));
-        }
-        let load = in_turn(&mut clocks, most, |at| {
-            let (client, lasts, rest) = &mut readers[at];
-            rest.find_map(|(position, id)| {
-                let half = *position as usize % 2;
-                let is_due = cursor.defers != Some(half) && lasts[half] < *position;
-                cursor.halves().for_each(|half| lasts[half] = lasts[half].max(*position));
-                let entry = is_due.then(|| self.entries.get_mut(id))??;
-                if entry.offered.is_none() {
-                    entry.offered = Some(self.clock);
-                    self.watched.push_back((self.clock + STUCK_BLOCKS, *id, self.clock));
-                }
-                let goes = !entry.is_behind_a_rival && !skip(id, &entry.transfer);
-                goes.then_some(((*client, *position), (*id, entry.transfer)))
-            })
-        });
-        let ends = readers.into_iter().zip(clocks);
-        cursor.queues = ends.map(|((client, lasts, _), it)| (client, (lasts, it.time))).collect();
-        load
+    /// Whether [`Outbox::add`] would refuse the batch.
+    pub fn check_room(
+        &self,
+        client: Client,
+        batch: &[Identified],
+        accounts: &Accounts,
+        history: &History,
+    ) -> Result<(), Full> {
+        self.room_for(client, &self.new_in(batch, history), accounts, history).map(drop)
     }
 
-    /// Whether any queue goes on beyond `cursor`.
-    pub fn has_more(&self, cursor: &Cursor) -> bool {
-        self.queues.iter().any(|(client, it)| it.ids.range(cursor.rest(client)).next().is_some())
+    fn new_in<'a>(&self, batch: &'a [Identified], history: &History) -> Vec<&'a Identified> {
+        let is_new = |(id, transfer): &&Identified| {
+            !history.is_void(transfer) && self.entries.get(id).is_none_or(|held| held.is_parked())
+        };
+        batch.iter().filter(is_new).collect()
     }
 
     /// Removes what a final block settled, and wakes what it may have unblocked.
@@ -268,15 +274,17 @@ impl Outbox {
         self.penalty.on_final(self.clock);
         self.queues.retain(|_, queue| {
             queue.merit -= queue.merit.div_ceil(MERIT_BLOCKS);
-            queue.merit > 0 || !queue.ids.is_empty()
+            queue.merit > 0 || queue.len() > 0
         });
         for (id, transfer) in transfers {
             self.dropped.remove(id);
             if let Some(sender) = self.senders.get_mut(&transfer.from) {
-                sender.moves_until = self.clock + STUCK_BLOCKS;
+                (sender.pace, sender.is_read) = (sender.pace.step(self.clock), true);
                 self.use_nonces(&transfer.from, transfer.nonce.saturating_add(1), Some(id));
             }
         }
+        self.review_leaps();
+        self.review_rivals(transfers, has_skipped);
         self.wake_after(transfers, has_skipped);
         if has_skipped {
             // Another node may have brought them into a block that we did not see.
@@ -286,19 +294,24 @@ impl Outbox {
 
     /// Removes a sender's entries with nonces below `next`. `winner` took the last of those, if we saw it.
     pub fn use_nonces(&mut self, address: &Address, next: u64, winner: Option<&TransferId>) {
+        let Some(sender) = self.senders.get_mut(address) else { return };
+        sender.next = sender.next.max(Some(next));
         while let Some(sender) = self.senders.get(address)
             && let Some(&(nonce, id)) = sender.by_nonce.front().filter(|(nonce, _)| *nonce < next)
         {
             match winner {
                 Some(winner) if *winner == id => {
                     let client = self.remove(&id);
-                    self.queues.entry(client).or_default().merit += MERIT_BLOCKS;
+                    let queue = self.queues.entry(client).or_default();
+                    queue.merit += MERIT_BLOCKS;
+                    queue.moves_until = self.clock + STUCK_BLOCKS;
                 }
                 Some(_) if nonce + 1 == next => self.discard(id, Dropped::Conflict),
                 // An earlier nonce may have gone to this very transfer, in a block that we skipped.
                 _ => self.discard(id, Dropped::StaleNonce),
             }
         }
+        self.line_up(address);
     }
 
     fn discard(&mut self, id: TransferId, why: Dropped) {
@@ -310,61 +323,51 @@ impl Outbox {
         self.entries.get_mut(id).expect("the indexes agree")
     }
 
-    /// Makes an entry that has no place yet. One that is held keeps its bytes, since the id leaves out
-    /// the signature, by which two payers know whose payment it is.
-    fn insert(&mut self, id: TransferId, transfer: Transfer, client: Client) {
+    /// Makes an entry, and says whether it needs a place in this client's queue. One that is held keeps its
+    /// bytes, since the id leaves out the signature, by which two payers know whose payment it is.
+    fn insert(
+        &mut self,
+        id: TransferId,
+        transfer: Transfer,
+        client: Client,
+        history: &History,
+    ) -> bool {
+        let (next, pace) = history.outlook(&transfer.from);
+        let new = || Sender { pace, ..Sender::default() };
+        let sender = self.senders.entry(transfer.from).or_insert_with(new);
+        sender.next = sender.next.max(next);
         let slot = match self.entries.entry(id) {
-            hash_map::Entry::Occupied(held) => return held.into_mut().born = self.clock,
+            hash_map::Entry::Occupied(mut held) => {
+                held.get_mut().born = self.clock;
+                return held.get().client != client;
+            }
             hash_map::Entry::Vacant(slot) => slot,
         };
-        let list = &mut self.senders.entry(transfer.from).or_default().by_nonce;
-        let at = list.partition_point(|(held, _)| *held <= transfer.nonce);
+        let at = sender.end_of(transfer.nonce);
+        let list = &mut sender.by_nonce;
         // Most senders have one entry, and the list would make room for four.
         list.reserve_exact(usize::from(list.is_empty()));
         list.insert(at, (transfer.nonce, id));
+        let is_behind_a_rival = at > 0 && list[at - 1].0 == transfer.nonce;
+        if at == 0 && list.len() > 1 {
+            sender.doubt(transfer.from, self.clock, &mut self.doubted);
+        }
+        sender.in_line +=
+            usize::from(at < sender.in_line || at == sender.in_line && is_behind_a_rival);
         slot.insert(Box::new(Entry {
             transfer,
             client,
-            position: 0,
-            is_parked: false,
-            is_behind_a_rival: at > 0 && list[at - 1].0 == transfer.nonce,
+            rank: Rank::default(),
+            stage: Stage::Unlisted,
+            is_stray: false,
+            risen: 0,
+            is_behind_a_rival,
+            first_arrival: self.last_arrival,
             born: self.clock,
             since: self.clock,
             offered: None,
         }));
-    }
-
-    /// Parks or queues an entry. It keeps its position, unless it goes to the end of a `client`'s queue.
-    fn place(&mut self, id: &TransferId, client: Option<Client>, is_parked: bool) {
-        self.unlist(id);
-        self.last_position += 2;
-        let (position, clock) = (self.last_position, self.clock);
-        let entry = self.entry(id);
-        (entry.is_parked, entry.since, entry.offered) = (is_parked, clock, None);
-        if let Some(client) = client {
-            (entry.client, entry.position) = (client, position + half_of(&entry.transfer.from));
-        }
-        let (client, position, from) = (entry.client, entry.position, entry.transfer.from);
-        if is_parked {
-            self.penalty.parked += usize::from(matches!(client, Client::Peer(_)));
-            self.parked.insert((clock, position), *id);
-            self.senders.entry(from).or_default().parked += 1;
-        } else {
-            self.queues.entry(client).or_default().ids.insert(position, *id);
-        }
-    }
-
-    /// Takes an entry from its position, if it has one.
-    fn unlist(&mut self, id: &TransferId) {
-        let entry = &self.entries[id];
-        if entry.is_parked {
-            self.parked.remove(&(entry.since, entry.position));
-            self.senders.entry(entry.transfer.from).or_default().parked -= 1;
-        } else if let Some(queue) =
-            self.queues.get_mut(&entry.client).filter(|_| entry.position > 0)
-        {
-            queue.ids.remove(&entry.position);
-        }
+        true
     }
 
     /// Returns the client that had sent it.
@@ -377,8 +380,10 @@ impl Outbox {
         let at = (sender.start_of(transfer.nonce)..).find(|at| sender.by_nonce[*at].1 == *id);
         let at = at.expect("the indexes agree");
         sender.by_nonce.remove(at);
+        sender.in_line -= usize::from(at < sender.in_line);
         if sender.by_nonce.is_empty() {
             self.senders.remove(&transfer.from);
+            self.passed.remove(&transfer.from);
         } else if let Some(&(nonce, heir)) = sender.by_nonce.get(at)
             && nonce == transfer.nonce
         {

@@ -47,9 +47,9 @@ impl Outbox {
     /// A peer's part of `room`, and what it has `earned` beside that.
     fn share_of(&self, origin: Origin, room: usize, earned: fn(&Queue) -> usize) -> usize {
         let others = self.queues.iter().filter(|(client, queue)| {
-            matches!(client, Client::Peer(it) if *it != origin) && !queue.ids.is_empty()
+            matches!(client, Client::Peer(it) if *it != origin) && queue.len() > 0
         });
-        let unearned = others.map(|(_, it)| it.ids.len().saturating_sub(earned(it)));
+        let unearned = others.map(|(_, it)| it.len().saturating_sub(earned(it)));
         let (peers, held) = unearned.fold((1, 0), |(n, held), it| (n + 1, held + it));
         // Peers that came early hold more than a share, until their transfers leave.
         let part = (room / peers).max(1).min((ADOPTED_ROOMS * room).saturating_sub(held));
@@ -82,7 +82,7 @@ impl Outbox {
         let mut sender = *read.known.get(from)?;
         sender.nonce = history.next_nonce(from).unwrap_or(0).max(sender.nonce);
         let ids = self.senders.get(from).into_iter().flat_map(|it| &it.by_nonce);
-        let queued = ids.map(|(_, id)| &self.entries[id]).filter(|entry| !entry.is_parked);
+        let queued = ids.map(|(_, id)| &self.entries[id]).filter(|entry| !entry.is_parked());
         Some(queued.fold(sender, |sender, it| after(sender, &it.transfer, read).unwrap_or(sender)))
     }
 }

@@ -3,21 +3,19 @@
 //! A valid transfer is final a few blocks after its first turn, and its account is seldom read. For one
 //! that is not, the pool asks for the sender's account, and then drops it (its nonce is used), keeps
 //! forwarding it (it would apply), or parks it (a nonce is missing, or funds are). What has had no turn
-//! is never stuck, so a backlog costs no reading. And none is parked for a missing nonce while its sender's
-//! earlier ones are becoming final, since those most likely wait at other nodes.
+//! is not stuck, so a backlog costs one read at most, of each sender that seems to have a gap. And none is parked
+//! for a missing nonce while its sender's earlier ones are becoming final, since those most likely wait at other nodes.
 //!
-//! A parked transfer costs only memory, which it gives up to any newcomer. It wakes when a final block
-//! changes its sender's account, or when a client sends an earlier nonce. Only a few wake at a time, or a
-//! few bytes could bring junk back again and again. Those that apply then wake more.
-//!
-//! A recheck puts a later rival first once it finds that it applies, and that the earlier ones lack funds.
+//! A parked transfer costs only memory, which it gives up to any newcomer. One that lacks a nonce goes on
+//! when it is [due](super::order). One that lacks funds wakes when a final block changes its sender's account. Only
+//! a few wake at a time, or a few bytes could bring junk back again and again. Those that apply then wake more.
 
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 use kestrel_ledger::{Account, Address, Fees, Transfer, TransferId};
 
-use super::{Entry, History, Identified, Outbox};
+use super::{Entry, Identified, Lack, Outbox, Stage};
 use crate::{
     Dropped,
     params::{STUCK_BLOCKS, WOKEN_A_TRANSFER},
@@ -43,6 +41,19 @@ impl Outbox {
                 wanted.extend(next.map(|(_, id)| self.entries[id].transfer.to).chain([from]));
             }
         }
+        while wanted.len() < limit
+            && let Some((_, from)) = self.doubted.pop_front_if(|it| it.0 <= self.clock)
+        {
+            let Some(sender) = self.senders.get_mut(&from).filter(|it| it.is_doubted) else {
+                continue;
+            };
+            sender.is_doubted = !sender.is_read
+                && (sender.next.is_none() || sender.in_line < sender.by_nonce.len());
+            if sender.is_doubted {
+                self.doubted.push_back((self.clock + STUCK_BLOCKS, from));
+                wanted.extend(senders.insert(from).then_some(from));
+            }
+        }
         (senders.into_iter().collect(), wanted)
     }
 
@@ -58,11 +69,13 @@ impl Outbox {
         fees: Fees,
         exists: impl Fn(&Address) -> Option<bool>,
     ) {
-        let Some(sender) = self.senders.get(address) else { return };
-        let is_moving = self.clock < sender.moves_until;
-        let mut lacks_funds = false;
+        self.on_funds(address, |_| account.balance);
+        let Some(sender) = self.senders.get_mut(address) else { return };
+        (sender.next, sender.is_read) = (Some(account.nonce), true);
+        let (is_moving, mut lacks_funds) = (sender.pace.at(self.clock) > 0, false);
         let list = Vec::from_iter(sender.by_nonce.iter().copied());
-        let (Account { mut balance, nonce: mut next }, mut is_early) = (account, false);
+        self.line_up_anew(address);
+        let Account { mut balance, nonce: mut next } = account;
         for rivals in list.chunk_by(|a, b| a.0 == b.0) {
             let nonce = rivals[0].0;
             let held =
@@ -85,17 +98,16 @@ impl Outbox {
                     && cost(transfer, exists(&transfer.to) != Some(true), balance).is_some()
                     && held[..at].iter().all(|(_, it)| least(it, account.balance).is_none())
                 {
-                    self.promote(id, &held[0].0);
+                    let costs = held[..at].iter().filter_map(|(_, it)| least(it, u64::MAX));
+                    self.pass_rivals(id, account.balance, costs.min().unwrap_or(u64::MAX));
                 }
-                // One that had its turn before an earlier nonce goes behind that.
-                let entry = &self.entries[id];
-                if entry.is_parked || is_early && self.is_stuck(entry) {
-                    self.place(id, Some(entry.client), false);
+                if self.entries[id].is_parked() {
+                    self.queue(id);
                 }
-                is_early |= self.entries[id].offered.is_none();
                 balance -= least_cost - if transfer.to == *address { transfer.amount } else { 0 };
                 next = next.saturating_add(1);
             }
+            let lack = if nonce > next && !lacks_funds { Lack::Nonce } else { Lack::Funds };
             for (id, _) in
                 held.iter().filter(|it| first.is_none_or(|(_, first, _)| first.0 != it.0))
             {
@@ -104,7 +116,7 @@ impl Outbox {
                     true if entry.born + self.config.parked_blocks <= self.clock => {
                         self.discard(*id, Dropped::Expired);
                     }
-                    true => self.place(id, None, true),
+                    true => self.park(id, lack),
                     false => {}
                 }
             }
@@ -115,39 +127,11 @@ impl Outbox {
         entry.offered.is_some_and(|at| at + STUCK_BLOCKS <= self.clock)
     }
 
-    /// Puts an entry before its rivals, of which `first` was the first.
-    fn promote(&mut self, id: &TransferId, first: &TransferId) {
-        self.entry(first).is_behind_a_rival = true;
-        self.entry(id).is_behind_a_rival = false;
-        let Transfer { from, nonce, .. } = self.entries[id].transfer;
-        let sender = self.senders.entry(from).or_default();
-        sender.by_nonce.retain(|(_, held)| held != id);
-        sender.by_nonce.insert(sender.start_of(nonce), (nonce, *id));
-    }
-
-    /// From which nonce on a client's transfer wakes its sender's entries, and how many.
-    ///
-    /// A parked rival holds it back, and so gets another try. The sender's next nonce wakes the whole
-    /// run that it was missing from. If that run is junk, the transfer is parked with it, and so cannot
-    /// wake it a second time.
-    pub(super) fn to_wake_with(&self, it: &Transfer, history: &History) -> Option<(u64, usize)> {
+    /// The parked rival that would hold a client's transfer back, and so gets another try.
+    pub(super) fn parked_rival_of(&self, it: &Transfer) -> Option<TransferId> {
         let sender = self.senders.get(&it.from).filter(|sender| sender.parked > 0)?;
-        let mut later = sender.by_nonce.range(sender.start_of(it.nonce)..).peekable();
-        if later.peek()?.0 == it.nonce {
-            return Some((it.nonce, 1));
-        }
-        let mut last = it.nonce;
-        let run = later.take_while(|(held, _)| *held - std::mem::replace(&mut last, *held) <= 1);
-        let is_next = history.next_nonce(&it.from) == Some(it.nonce);
-        Some((it.nonce.saturating_add(1), if is_next { run.count().max(1) } else { 1 }))
-    }
-
-    /// Wakes those that are parked among `most` of a sender's entries from `nonce` on.
-    pub(super) fn wake(&mut self, address: &Address, nonce: u64, most: usize) {
-        let Some(sender) = self.senders.get(address) else { return };
-        let ids = sender.by_nonce.range(sender.start_of(nonce)..).take(most).map(|(_, id)| *id);
-        let woken = Vec::from_iter(ids.filter(|id| self.entries[id].is_parked));
-        woken.iter().for_each(|id| self.place(id, Some(self.entries[id].client), false));
+        let (nonce, id) = sender.by_nonce.get(sender.start_of(it.nonce))?;
+        (*nonce == it.nonce && self.entries[id].is_parked()).then_some(*id)
     }
 
     /// Wakes what a final block may have unblocked, and gives up what has been parked for too long.
@@ -156,27 +140,39 @@ impl Outbox {
         if has_skipped {
             // The blocks that were skipped may have changed any account.
             changed.extend(self.senders.keys().map(|address| (*address, self.config.per_sender)));
+            self.senders.values_mut().for_each(|it| (it.is_read, it.is_doubted) = (false, true));
+            self.doubted = self.senders.keys().map(|address| (self.clock, *address)).collect();
         }
-        for (_, transfer) in transfers.iter().take_while(|_| !self.parked.is_empty()) {
+        let may_wake = self.parked[Lack::Funds as usize].len() + self.passed.len() > 0;
+        for (_, transfer) in transfers.iter().take_while(|_| may_wake) {
             for address in [transfer.from, transfer.to] {
                 if self.senders.get(&address).is_some_and(|sender| sender.parked > 0) {
                     *changed.entry(address).or_default() += WOKEN_A_TRANSFER;
                 }
             }
             let made = (transfer.to, TransferId([0; 32]))..=(transfer.to, TransferId([255; 32]));
-            for (_, id) in self.absent.extract_if(made, |_| true) {
-                changed.entry(self.entries[&id].transfer.from).or_insert(1);
+            for (_, id) in Vec::from_iter(self.absent.extract_if(made, |_| true)) {
+                let from = self.entries[&id].transfer.from;
+                self.restore_rivals(&from);
+                changed.entry(from).or_insert(1);
             }
         }
         for (address, most) in changed {
             let ids = self.senders[&address].by_nonce.iter().map(|(_, id)| id);
-            let parked = ids.filter(|id| self.entries[*id].is_parked).take(most);
-            Vec::from_iter(parked.copied()).iter().for_each(|id| self.place(id, None, false));
+            let wakes = |id: &&TransferId| match self.entries[*id].stage {
+                Stage::Parked(lack) => lack == Lack::Funds || has_skipped,
+                _ => false,
+            };
+            Vec::from_iter(ids.filter(wakes).take(most).copied())
+                .iter()
+                .for_each(|id| self.queue(id));
         }
-        while let Some(&id) = self.parked.values().next()
-            && self.entries[&id].since + self.config.parked_blocks <= self.clock
-        {
-            self.discard(id, Dropped::Expired);
+        for lack in [Lack::Funds, Lack::Nonce] {
+            while let Some((&(since, _), &id)) = self.parked[lack as usize].first_key_value()
+                && since + self.config.parked_blocks <= self.clock
+            {
+                self.discard(id, Dropped::Expired);
+            }
         }
     }
 }

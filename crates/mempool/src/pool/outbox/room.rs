@@ -1,14 +1,21 @@
 //! Whether a batch fits in the outbox, and what gives way to it.
 //!
-//! Parked transfers give way to any, and queued ones to none. Those would never leave without their sender's
-//! next nonce, so a batch that brings it may go beyond each bound by one sender's. Alone, it always fits:
-//! a sender has only one.
+//! Parked transfers give way to any, and those that are [due](super::order) to none. A quarter of the room is
+//! kept for those: the less of it is left, the more of a batch must be due. To refuse loses nothing, so early
+//! transfers that were accepted give way only where that has not been enough.
+//!
+//! A sender's transfers would never leave without its next nonce, so a batch that brings it may go
+//! beyond the sender's bound by as much again. Alone, it always fits: a sender has only one.
 
 use foldhash::HashMap;
 use kestrel_ledger::{Address, Transfer};
 
 use super::{Client, History, Identified, Outbox};
-use crate::{Dropped, Full, params::OF_FREE_ROOM, select::Accounts};
+use crate::{
+    Dropped, Full,
+    params::{KEPT_FOR_DUE, OF_FREE_ROOM},
+    select::Accounts,
+};
 
 impl Outbox {
     /// The senders that the batch takes beyond their bound, unless it does not fit.
@@ -19,6 +26,16 @@ impl Outbox {
         accounts: &Accounts,
         history: &History,
     ) -> Result<Vec<Address>, Full> {
+        let is_awaited = |it: &Transfer| {
+            matches!(client, Client::Api(_))
+                && history.next_nonce(&it.from) == Some(it.nonce)
+                && !accounts.refutes(it)
+                && self.first_queued(&it.from).is_some_and(|first| it.nonce < first)
+        };
+        let is_sole_next = matches!(batch, [(_, only)] if is_awaited(only));
+        if !is_sole_next && !self.has_room(client, batch, accounts, history) {
+            return Err(Full::Pool);
+        }
         let mut growth = HashMap::<Address, (usize, &Transfer)>::default();
         for (_, transfer) in batch {
             let (count, lowest) = growth.entry(transfer.from).or_insert((0, transfer));
@@ -29,52 +46,114 @@ impl Outbox {
         for (address, (growth, lowest)) in growth {
             let sender = self.senders.get(&address);
             let (held, parked) = sender.map_or((0, 0), |it| (it.by_nonce.len(), it.parked));
-            let fits = |extra: usize| {
-                let free = self.config.capacity.saturating_add(extra).saturating_sub(self.queued());
-                if batch.len() > free || self.queued_for(client) > free.saturating_mul(OF_FREE_ROOM)
-                {
-                    Err(Full::Pool)
-                } else if held - parked + growth > most.saturating_add(extra) {
-                    Err(Full::Sender(address))
-                } else {
-                    Ok(())
-                }
-            };
-            if let Err(full) = fits(0) {
-                let is_awaited = matches!(client, Client::Api(_))
-                    && history.next_nonce(&address) == Some(lowest.nonce)
-                    && !accounts.refutes(lowest)
-                    && self.first_queued(&address).is_some_and(|first| lowest.nonce < first);
-                if !is_awaited {
-                    return Err(full);
-                } else if batch.len() > 1 {
-                    fits(most)?;
-                }
+            let excess = (held - parked + growth).saturating_sub(most);
+            if excess > 0 && !is_sole_next && (excess > most || !is_awaited(lowest)) {
+                return Err(Full::Sender(address));
             }
             crowded.extend((held + growth > most).then_some(address));
         }
         Ok(crowded)
     }
 
+    /// Whether a client has so little room left that a batch of this size may be refused.
+    pub fn is_tight(&self, client: Client, batch: usize) -> bool {
+        let free = self.config.capacity.saturating_sub(self.entries.len() - self.parked[0].len());
+        free < batch.max(self.config.capacity / KEPT_FOR_DUE)
+            || self.queued_for(client) > free.saturating_mul(OF_FREE_ROOM)
+    }
+
+    fn has_room(
+        &self,
+        client: Client,
+        batch: &[&Identified],
+        accounts: &Accounts,
+        history: &History,
+    ) -> bool {
+        if batch.is_empty() || !self.is_tight(client, batch.len()) {
+            return true;
+        }
+        let (capacity, queue) = (self.config.capacity, self.queues.get(&client));
+        let (kept, free) = (capacity / KEPT_FOR_DUE, capacity.saturating_sub(self.queued()));
+        let fits = |held: usize, free: usize| {
+            batch.len() <= free && held <= free.saturating_mul(OF_FREE_ROOM)
+        };
+        let funded = batch.iter().map(|(_, it)| it).filter(|it| !accounts.refutes(it));
+        let [due, early] = self.count_due_and_early(client, funded.collect(), history);
+        // A client may have no batch that is all due, if it shuffles its transfers.
+        let is_stalled = queue.is_none_or(|it| it.moves_until <= self.clock);
+        if due == batch.len() || due > 0 && is_stalled {
+            return fits(
+                queue.map_or(0, |it| it.due.len()),
+                free.max(kept.saturating_sub(self.due())),
+            );
+        }
+        // Or another client's junk would keep out all that is early.
+        let behind = self.behind.get(&client).copied().unwrap_or(0);
+        let has_few = behind * self.behind.len() * KEPT_FOR_DUE < capacity;
+        fits(self.queued_for(client), free)
+            && (has_few || early * kept <= batch.len() * free.saturating_sub(self.parked[1].len()))
+    }
+
+    /// How many of these would be due, and how many early.
+    fn count_due_and_early(
+        &self,
+        client: Client,
+        mut transfers: Vec<&Transfer>,
+        history: &History,
+    ) -> [usize; 2] {
+        transfers.sort_unstable_by_key(|it| (it.from, it.nonce));
+        let mut due = 0;
+        for own in transfers.chunk_by(|a, b| a.from == b.from) {
+            let sender = self.senders.get(&own[0].from);
+            let known = sender.and_then(|it| it.reach(self.clock, self.daring));
+            let lowest = sender.map_or(own[0].nonce, |it| it.by_nonce[0].0);
+            let mut reach = known.max(history.outlook(&own[0].from).0).unwrap_or(lowest);
+            if let Some(last) = sender.and_then(|it| it.by_nonce.get(it.in_line.checked_sub(1)?))
+                && self.entries[&last.1].client == client
+            {
+                reach = reach.max(last.0.saturating_add(1));
+            }
+            for transfer in own {
+                if transfer.nonce <= reach {
+                    (due, reach) = (due + 1, reach.max(transfer.nonce.saturating_add(1)));
+                }
+            }
+        }
+        [due, transfers.len() - due]
+    }
+
     /// The lowest nonce of a sender that is being forwarded.
     fn first_queued(&self, address: &Address) -> Option<u64> {
         let mut held = self.senders.get(address)?.by_nonce.iter();
-        held.find(|(_, id)| !self.entries[id].is_parked).map(|(nonce, _)| *nonce)
+        held.find(|(_, id)| !self.entries[id].is_parked()).map(|(nonce, _)| *nonce)
     }
 
-    /// Brings those senders within their bounds, and then the whole outbox, by what was parked longest.
-    pub(super) fn evict(&mut self, crowded: Vec<Address>) {
+    /// Makes room to queue so many. The clients with the most early transfers lose their newest.
+    pub(super) fn evict_early(&mut self, newcomers: usize) {
+        while let excess @ 1.. = (self.queued() + newcomers).saturating_sub(self.config.capacity)
+            && let Some(queue) = self.queues.values().max_by_key(|it| it.early.len())
+            && !queue.early.is_empty()
+        {
+            for id in Vec::from_iter(queue.early.values().rev().take(excess).copied()) {
+                self.discard(id, Dropped::Evicted);
+            }
+        }
+    }
+
+    /// Brings those senders within their bounds, and then the whole outbox, by what is parked.
+    pub(super) fn evict_parked(&mut self, crowded: Vec<Address>) {
         for address in crowded {
-            let held = &self.senders[&address].by_nonce;
+            let Some(sender) = self.senders.get(&address) else { continue };
+            let held = &sender.by_nonce;
             let parked =
-                held.iter().rev().map(|(_, id)| *id).filter(|id| self.entries[id].is_parked);
+                held.iter().rev().map(|(_, id)| *id).filter(|id| self.entries[id].is_parked());
             for id in Vec::from_iter(parked.take(held.len().saturating_sub(self.config.per_sender)))
             {
                 self.discard(id, Dropped::Evicted);
             }
         }
         while self.entries.len() > self.config.capacity
-            && let Some(&id) = self.parked.values().next()
+            && let Some(&id) = self.parked.iter().find_map(|it| it.values().next())
         {
             self.discard(id, Dropped::Evicted);
         }

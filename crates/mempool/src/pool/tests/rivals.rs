@@ -137,9 +137,8 @@ fn the_later_of_two_rivals_goes_on_once_the_earlier_is_parked() {
     assert_eq!(sent_on(&mut pool), [[valid], [valid]]);
 }
 
-/// P24 asks for this, and P23 for the opposite. See journal/mempool/bug-correction-replaces-an-overdraft.md.
+/// P24: the later passes only while the earlier cannot apply.
 #[test]
-#[should_panic(expected = "the later has replaced the earlier")]
 fn the_earlier_of_two_rivals_comes_first_when_its_funds_are_late() {
     let (mut pool, earlier, later) = (Pool::new(CONFIG), pay(1, 9, 11, 0), pay(1, 9, 10, 0));
     pool.submit(&[earlier, later]).unwrap();

@@ -1,4 +1,4 @@
-//! A sender's next nonce, when later ones have taken all the room.
+//! Transfers that apply, when later nonces have taken the room.
 
 use super::*;
 
@@ -9,7 +9,7 @@ fn own(nonces: impl IntoIterator<Item = u64>) -> Vec<Identified> {
 /// A sender's next nonce is 5, and 7 to 16 fill its bound. Others may fill the rest of the pool.
 fn crowded(is_full: bool) -> Pool {
     let mut pool = Pool::new(CONFIG);
-    pool.history.learn(&address(1), 5);
+    (1..=4).for_each(|sender| pool.history.learn(&address(sender), 5));
     let senders = 1..=if is_full { 4 } else { 1 };
     let later = senders.flat_map(|from| (7..17).map(move |it| pay(from, 9, 1, it)));
     pool.submit(&Vec::from_iter(later)).unwrap();
@@ -18,23 +18,59 @@ fn crowded(is_full: bool) -> Pool {
 }
 
 #[test]
-fn the_next_nonce_gets_into_a_full_pool_and_all_that_was_accepted_stays() {
-    for is_full in [false, true] {
-        let (mut pool, batch) = (crowded(is_full), own((17..=25).chain([5])));
-        pool.submit(&batch).unwrap();
-        assert_eq!(pool.fates(&batch), [Fate::Pending; 10]);
-        assert_eq!(pool.fates(&own(7..17)), [Fate::Pending; 10], "an accepted transfer is evicted");
-    }
+fn the_next_nonce_passes_its_senders_bound_and_all_that_was_accepted_stays() {
+    let (mut pool, batch) = (crowded(false), own((17..=25).chain([5])));
+    pool.submit(&batch).unwrap();
+    assert_eq!(pool.fates(&batch), [Fate::Pending; 10]);
+    assert_eq!(pool.fates(&own(7..17)), [Fate::Pending; 10], "an accepted transfer is evicted");
+}
+
+#[test]
+fn in_a_full_pool_transfers_behind_a_gap_give_way_to_those_that_apply_up_to_a_quarter() {
+    let (mut pool, valid) = (crowded(true), Vec::from_iter((10..20).map(|it| pay(it, 9, 1, 0))));
+    pool.submit(&valid).unwrap();
+    assert_eq!(pool.fates(&valid), [Fate::Pending; 10]);
+    assert_eq!(pool.fates(&[pay(4, 9, 1, 7)]), [Fate::Dropped(Dropped::Evicted)]);
+    assert_eq!(pool.counts().outbox, CONFIG.capacity);
+    assert_eq!(pool.submit(&[pay(20, 9, 1, 0)]), Err(Full::Pool), "blocks would be no fuller");
 }
 
 #[test]
 fn the_next_nonce_alone_gets_in_when_the_room_for_such_batches_is_used_up() {
     let mut pool = crowded(true);
-    pool.submit(&own((17..=25).chain([5]))).unwrap();
-    pool.history.learn(&address(2), 5);
+    pool.submit(&Vec::from_iter((10..20).map(|it| pay(it, 9, 1, 0)))).unwrap();
     assert_eq!(pool.submit(&[pay(2, 9, 1, 5), pay(2, 9, 1, 6)]), Err(Full::Pool));
     pool.submit(&[pay(2, 9, 1, 5)]).unwrap();
     assert_eq!(pool.submit(&[pay(2, 9, 2, 5)]), Err(Full::Pool), "a sender has only one");
+}
+
+#[test]
+fn the_last_quarter_of_the_room_goes_to_batches_by_how_much_of_them_applies() {
+    let mut pool = Pool::new(Config { capacity: 400, per_sender: 400, ..CONFIG });
+    pool.history.learn(&address(1), 0);
+    pool.add_own(0, &own(1..171), &Accounts::default()).unwrap();
+    pool.add_own(1, &own(171..341), &Accounts::default()).unwrap();
+    pool.submit(&[pay(2, 9, 1, 0)]).unwrap();
+    pool.finalize(&[pay(2, 9, 1, 0)]);
+    // Six tenths of that quarter are free.
+    let batch = |early: u64| {
+        [own(341..341 + early), Vec::from_iter((early..10).map(|it| pay(10 + it, 9, 1, 0)))]
+            .concat()
+    };
+    assert_eq!(pool.submit(&batch(7)), Err(Full::Pool));
+    pool.submit(&batch(6)).unwrap();
+}
+
+#[test]
+fn one_clients_gaps_neither_keep_anothers_out_nor_have_them_evicted() {
+    let mut pool = Pool::new(Config { capacity: 400, per_sender: 400, ..CONFIG });
+    (1..=2).for_each(|sender| pool.history.learn(&address(sender), 0));
+    pool.add_own(1, &own(1..391), &Accounts::default()).unwrap();
+    let spread = [1, 3, 5].map(|nonce| pay(2, 9, 1, nonce));
+    pool.add_own(2, &spread, &Accounts::default()).unwrap();
+    pool.add_own(1, &Vec::from_iter((10..100).map(|it| pay(it, 9, 1, 0))), &Accounts::default())
+        .unwrap();
+    assert_eq!(pool.fates(&spread), [Fate::Pending; 3]);
 }
 
 #[test]

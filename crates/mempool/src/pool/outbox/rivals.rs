@@ -1,0 +1,67 @@
+//! Which of the transfers with one sender and one nonce is the first.
+//!
+//! It is the one that came first. A later one *passes* it if a recheck finds that the later has the funds, and
+//! that no earlier one has. That ends as soon as an earlier one may have them. The payments to the sender
+//! are added up for that, or anyone could hold a correction back with dust.
+
+use kestrel_ledger::{Address, Transfer, TransferId};
+
+use super::{Identified, Outbox};
+
+/// For a sender: the most that it can have, and the least that a passed transfer would cost.
+pub(super) struct Passed {
+    balance: u64,
+    needed: u64,
+}
+
+impl Outbox {
+    /// Puts an entry before its rivals, which lack funds since they cost at least `needed`.
+    pub(super) fn pass_rivals(&mut self, id: &TransferId, balance: u64, needed: u64) {
+        let Transfer { from, nonce, .. } = self.entries[id].transfer;
+        let passed = self.passed.entry(from).or_insert(Passed { balance, needed });
+        passed.needed = passed.needed.min(needed);
+        let sender = self.senders.entry(from).or_default();
+        let at = sender.start_of(nonce);
+        let first = sender.by_nonce[at].1;
+        sender.by_nonce.retain(|(_, held)| held != id);
+        sender.by_nonce.insert(at, (nonce, *id));
+        self.entry(&first).is_behind_a_rival = true;
+        self.entry(id).is_behind_a_rival = false;
+    }
+
+    /// Notes what a sender has now, given the most that it could have before.
+    pub(super) fn on_funds(&mut self, address: &Address, balance: impl FnOnce(u64) -> u64) {
+        let Some(passed) = self.passed.get_mut(address) else { return };
+        passed.balance = balance(passed.balance);
+        if passed.balance >= passed.needed {
+            self.restore_rivals(address);
+        }
+    }
+
+    /// Notes the payments in a final block.
+    pub(super) fn review_rivals(&mut self, transfers: &[Identified], has_skipped: bool) {
+        if has_skipped {
+            Vec::from_iter(self.passed.keys().copied())
+                .iter()
+                .for_each(|it| self.restore_rivals(it));
+        }
+        for (_, Transfer { to, amount, .. }) in transfers {
+            if self.passed.is_empty() {
+                break;
+            }
+            self.on_funds(to, |balance| balance.saturating_add(*amount));
+        }
+    }
+
+    /// Puts a sender's rivals back in their order of arrival. A recheck may find that too hopeful.
+    pub(super) fn restore_rivals(&mut self, address: &Address) {
+        let passed = self.passed.remove(address);
+        let Some(sender) = passed.and(self.senders.get_mut(address)) else { return };
+        let list = sender.by_nonce.make_contiguous();
+        list.sort_by_cached_key(|(nonce, id)| (*nonce, self.entries[id].first_arrival));
+        for (at, (nonce, id)) in list.iter().enumerate() {
+            let is_behind = at > 0 && list[at - 1].0 == *nonce;
+            self.entries.entry(*id).and_modify(|it| it.is_behind_a_rival = is_behind);
+        }
+    }
+}

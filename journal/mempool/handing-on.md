@@ -1,0 +1,36 @@
+# A node keeps no payment that it cannot pass on
+
+- **Decision.** A node that is not current and reaches no validator refuses payments. A clean stop refuses new ones, and for up to 5 s waits for the others and hands them to peers.
+- **Main figure.** Nine restarts under 200 payments a second left 12 of 20 senders stuck, and now leave none.
+- **Status.** Current.
+
+## The problem
+
+An independent tester (a model) put three followers behind a balancer. One had no peers and refused every query, but accepted payments. It held up 298 of a sender's 300, since later nonces wait for each one.
+And restarts by the runbook lost accepted payments, since a planned stop was handled like a crash. The shipped clients send again, but a bank's own program may not.
+
+## Refusing
+
+| Refuse when | Why not |
+|---|---|
+| The node is not current | In a halt no node is. Payments that wait at the nodes become final in the first blocks after it |
+| It has no peer | Two followers that are cut off together would still accept |
+| Calls to the leaders fail | A follower behind a relay never reaches one. And an idle node makes no calls |
+| **It is not current, and no validator is connected** | Chosen. In the tester's script all 300 are final, with 1.1 s at p99 |
+
+Only the last was built. A follower behind a relay refuses during a halt, which costs its clients a retry. A minority that is cut off together with a validator looks like a halt, and accepts.
+
+Refusing at once failed a test that sends as soon as its node is up, as a user's script would. So in its first 2 s a node has the request wait for a link. While it still opens its data, it accepts as before.
+
+## Stopping
+
+The node goes on voting and following until its outbox is empty. In three stops that we timed, that took 0.2 to 1.0 s. Only finality shows that a transfer is safe, and only waiting helps one whose earlier nonce is at another node.
+For a halt or a backlog it also uses [the call by which peers adopt transfers](bug-adopting-junk.md), which `728ee5cb` answers too.
+
+A peer adopts at most 4,096, and only those that apply. So behind a long backlog, or behind a gap in a halt, the rest is forgotten as in a crash, and the log says how many.
+Saving the outbox to the disk would cover a restart, but no node that is retired, and it would bring back days-old payments. It was not built.
+
+## Clients that send again
+
+A client asks the node that accepted a batch about its oldest unpaid transfer, and sends nothing while that is `pending`, for 32 blocks at most. The route existed, so older nodes answer too.
+The lab's load does the same with `asks = true`.
