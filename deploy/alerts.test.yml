@@ -171,3 +171,28 @@ tests:
       - expr: count by (code) (max_over_time(ALERTS{alertstate="firing"}[30m]))
         eval_time: 30m
         exp_samples: [{labels: '{code="no_bbr"}', value: 1}]
+
+  - name: small blocks beside a long queue, and not full blocks, a short queue or a halt
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_mempool_transfers{instance="small",kind="outbox"}', values: 9000x10}
+      - {series: 'kestrel_block_transfers{instance="small"}', values: 100x10}
+      - {series: 'kestrel_block_limit{instance="small"}', values: 500x10}
+      - {series: 'kestrel_last_block_timestamp_seconds{instance="small"}', values: 0+60x10}
+      - {series: 'kestrel_mempool_transfers{instance="full",kind="outbox"}', values: 9000x10}
+      - {series: 'kestrel_block_transfers{instance="full"}', values: 490x10}
+      - {series: 'kestrel_block_limit{instance="full"}', values: 500x10}
+      - {series: 'kestrel_last_block_timestamp_seconds{instance="full"}', values: 0+60x10}
+      - {series: 'kestrel_mempool_transfers{instance="idle",kind="outbox"}', values: 150x10}
+      - {series: 'kestrel_mempool_transfers{instance="idle",kind="parked"}', values: 9000x10}
+      - {series: 'kestrel_block_transfers{instance="idle"}', values: 100x10}
+      - {series: 'kestrel_block_limit{instance="idle"}', values: 500x10}
+      - {series: 'kestrel_last_block_timestamp_seconds{instance="idle"}', values: 0+60x10}
+      - {series: 'kestrel_mempool_transfers{instance="halted",kind="outbox"}', values: 9000x10}
+      - {series: 'kestrel_block_transfers{instance="halted"}', values: 100x10}
+      - {series: 'kestrel_block_limit{instance="halted"}', values: 500x10}
+      - {series: 'kestrel_last_block_timestamp_seconds{instance="halted"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="KestrelSmallBlocks",instance="small"}', value: 1}]

@@ -142,6 +142,16 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The mempool keeps refusing transfers for lack of room."}
 
+      - alert: KestrelSmallBlocks
+        # A halted chain has its own alert.
+        expr: |
+          (min_over_time(kestrel_mempool_transfers{kind="outbox"}[2m]) > ignoring (kind) kestrel_block_limit)
+            and ignoring (kind) avg_over_time(kestrel_block_transfers[2m]) < kestrel_block_limit / 2
+            and ignoring (kind) time() - kestrel_last_block_timestamp_seconds < 60
+        for: 3m
+        labels: {severity: ticket}
+        annotations: {summary: "Blocks are under half full, though more than a block waits at this node. The leaders lack time, or its clients have left out nonces."}
+
       - alert: KestrelHostUnfit
         expr: kestrel_host_warning == 1
         for: 10m

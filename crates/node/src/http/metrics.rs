@@ -219,6 +219,9 @@ fn register_status(registry: &mut Registry, api: &Api) {
     if let Some(tip) = api.0.node.get().and_then(|node| node.chain.tip().borrow().clone()) {
         let transfers = tip.block.records().len();
         gauge("block_transfers", "Transfers in the newest final block", transfers as f64);
+        if let Some(rules) = tip.next_set.rules(tip.height() + 1, &api.0.genesis) {
+            gauge("block_limit", "The most transfers in the next block", rules.limit() as f64);
+        }
         gauge("validators", "The size of the current set", tip.next_set.len() as f64);
         gauge("quorum", "How many of that set must sign", tip.next_set.quorum() as f64);
     }
