@@ -192,6 +192,10 @@ pub struct Load {
     pub resend: f64,
     /// The share of accepted requests after which the client moves on to the next node.
     pub rotate: f64,
+    // Behind a backlog it saves most copies, as it does for the shipped clients. It is off because
+    // copies are the harder load. Turn it on to measure what users get. See journal/mempool/one-order.md.
+    /// Whether clients wait while a node says that it holds what is overdue.
+    pub asks: bool,
 }
 
 impl Default for Load {
@@ -214,6 +218,7 @@ impl Default for Load {
             invalid: 0.001,
             resend: 0.0,
             rotate: 0.0,
+            asks: false,
         }
     }
 }

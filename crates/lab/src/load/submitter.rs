@@ -3,11 +3,12 @@
 //! also play a client that is impatient, and soon sends a copy through another node.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, btree_map},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use kestrel_client::TransferFate;
 use kestrel_ledger::Transfer;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -26,6 +27,8 @@ use crate::{
 const MOST_A_REQUEST: usize = 1024;
 /// Counted in blocks, not seconds, so that a halted chain is not flooded with copies.
 const PATIENCE_BLOCKS: u64 = 5;
+/// For so many a client believes a node that says it holds a transfer.
+const TRUST_BLOCKS: u64 = 32;
 const PAUSE: Duration = Duration::from_millis(50);
 /// An impatient client sends its copy within this time, which may be after the block is final.
 const MOST_BEFORE_A_COPY: Duration = Duration::from_secs(3);
@@ -37,11 +40,18 @@ pub struct Submitter {
     /// Picks one of them, and moves on at each failure.
     turn: usize,
     waiting: BTreeMap<Serial, Transfer>,
-    /// What a node has accepted, with the newest final height at the time.
-    accepted: VecDeque<(u64, Parcel)>,
+    accepted: VecDeque<Accepted>,
     /// No transfer from this serial on has been sent.
     fresh: Serial,
     rng: ChaCha8Rng,
+}
+
+struct Accepted {
+    parcel: Parcel,
+    node: Node,
+    /// The newest final height when the node took it, and when it last said that it holds it.
+    sent: u64,
+    heard: u64,
 }
 
 impl Submitter {
@@ -63,7 +73,7 @@ impl Submitter {
             while let Ok(parcel) = inbox.try_recv() {
                 self.waiting.extend(parcel);
             }
-            self.reclaim_overdue();
+            self.reclaim_overdue().await;
             if !self.waiting.is_empty() {
                 self.send().await;
                 continue;
@@ -77,16 +87,32 @@ impl Submitter {
     }
 
     /// Queues again, for the next node, what was accepted long ago and is still not final.
-    fn reclaim_overdue(&mut self) {
+    async fn reclaim_overdue(&mut self) {
         let (fetched, before) = (self.lab.fetched.load(Relaxed), self.waiting.len());
-        while let Some((_, mut parcel)) =
-            self.accepted.pop_front_if(|(head, _)| *head + PATIENCE_BLOCKS <= fetched)
+        // A node's answer about the oldest stands for all that is overdue there.
+        let mut holds = BTreeMap::new();
+        while let Some(mut overdue) =
+            self.accepted.pop_front_if(|it| it.heard + PATIENCE_BLOCKS <= fetched)
         {
-            let pending = self.lab.pending.lock();
-            parcel.retain(|(_, transfer)| pending.get(transfer).is_some_and(|sent| sent.valid));
-            self.waiting.extend(parcel);
+            self.keep_unpaid(&mut overdue.parcel);
+            let Some((_, oldest)) = overdue.parcel.first() else { continue };
+            let asks = self.lab.scenario.load.asks && fetched < overdue.sent + TRUST_BLOCKS;
+            if asks && let btree_map::Entry::Vacant(answer) = holds.entry(overdue.node) {
+                let fate = self.lab.nodes[overdue.node].client.transfer(&oldest.id()).await;
+                answer.insert(matches!(fate, Ok(TransferFate::Pending)));
+            }
+            if asks && holds[&overdue.node] {
+                self.accepted.push_back(Accepted { heard: fetched, ..overdue });
+            } else {
+                self.waiting.extend(overdue.parcel);
+            }
         }
         self.turn += usize::from(self.waiting.len() > before);
+    }
+
+    fn keep_unpaid(&self, parcel: &mut Parcel) {
+        let pending = self.lab.pending.lock();
+        parcel.retain(|(_, transfer)| pending.get(transfer).is_some_and(|sent| sent.valid));
     }
 
     async fn send(&mut self) {
@@ -96,12 +122,14 @@ impl Submitter {
         let is_fresh = first >= self.fresh && last - first + 1 == count as u64;
         self.fresh = self.fresh.max(last + 1);
 
-        if submit(&self.lab, self.entry(0), &parcel, is_fresh).await {
+        let node = self.entry(0);
+        if submit(&self.lab, node, &parcel, is_fresh).await {
             if self.rng.random::<f64>() < self.lab.scenario.load.resend {
                 self.send_a_copy(parcel.clone());
             }
             self.turn += usize::from(self.rng.random::<f64>() < self.lab.scenario.load.rotate);
-            self.accepted.push_back((self.lab.head.load(Relaxed), parcel));
+            let sent = self.lab.head.load(Relaxed);
+            self.accepted.push_back(Accepted { parcel, node, sent, heard: sent });
         } else {
             self.waiting.extend(parcel);
             self.turn += 1;
