@@ -28,7 +28,7 @@ class Evidence:
     def __init__(self, record: Record, timeline: Timeline, chain: Chain, replay: Replay) -> None:
         self.record, self.timeline, self.chain, self.replay = record, timeline, chain, replay
         self._nodes: Container[int] = record.nodes
-        self._statuses = record.by_node("status")
+        self._statuses, self._usage = record.by_node("status"), record.by_node("usage")
         #: The first sight anywhere of each block, by its hash in hex.
         self.first_sight: dict[str, dict] = {}
         for event in sorted(record["proposal"] + record["vote"], key=lambda event: event["t"]):
@@ -90,9 +90,10 @@ class Evidence:
         return len(around) == 2 and not any(may_be_whole)
 
     def statuses(self, node: int, start: float, end: float) -> list[dict]:
-        statuses = self._statuses[node]
-        first, last = (bisect_right(statuses, time, key=_time) for time in (start, end))
-        return statuses[first:last]
+        return _between(self._statuses[node], start, end)
+
+    def usage(self, node: int, start: float, end: float) -> list[dict]:
+        return _between(self._usage[node], start, end)
 
     def completeness(self, node: int, start: float, end: float) -> set[bool]:
         """All that the node's statuses said in that span about being complete."""
@@ -204,6 +205,11 @@ class Evidence:
 def _replaces_state(line: dict) -> bool:
     step = line["step"]
     return step["do"] in ("wipe", "init", "restore") and step.get("under", "") in ("", "state")
+
+
+def _between(lines: list[dict], start: float, end: float) -> list[dict]:
+    first, last = (bisect_right(lines, time, key=_time) for time in (start, end))
+    return lines[first:last]
 
 
 def _time(line: dict) -> float:

@@ -4,10 +4,17 @@ import gzip
 import json
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 FORMAT = 1
+
+
+def serials_of(submission: dict) -> Sequence[int]:
+    serials = submission["serials"]
+    if isinstance(serials, dict):
+        return range(serials["first"], serials["first"] + serials["count"])
+    return serials
 
 
 class Record:

@@ -118,15 +118,19 @@ class Story:
         event["signature"] = sign([node], self.genesis.vote_message(step, subject)).hex()
         return self.note("event", node=node, event=event)["event"]
 
-    def block(self, voters=None, root: bytes | None = None, before_final=lambda header: None):
-        """One second: a payment that makes an account, the votes, and a query to each node."""
-        self.now += 1
-        voters, serial = sorted(self.up) if voters is None else voters, self.head.height
-        balance, nonce = self.accounts[0]
+    def pay(self) -> dict[int, tuple]:
+        """The next block's transfers by serial, already applied: one that makes an account."""
+        serial, (balance, nonce) = self.head.height, self.accounts[0]
         payment = (0, 100 + serial, 1, nonce)
         self.accounts |= {0: (balance - 1 - self.burned, nonce + 1), 100 + serial: (1, 0)}
         self.note("batch", first=serial, transfers=[payment], flaws=[])
-        body = body_digest([POPULATION.sign(self.genesis.chain_id, payment)])
+        return {serial: payment}
+
+    def block(self, voters=None, root: bytes | None = None, before_final=lambda header: None):
+        """One second: the payments, the votes, and a query to each node."""
+        self.now += 1
+        voters, payments = sorted(self.up) if voters is None else voters, self.pay()
+        body = body_digest([POPULATION.sign(self.genesis.chain_id, it) for it in payments.values()])
         encoded = self.propose(root or self.root(), body)
         header = Header(encoded)
         for node in voters:
@@ -138,11 +142,11 @@ class Story:
         said = {"height": header.height, "state_root": header.state_root.hex()}
         block = {**said, "hash": header.digest.hex(), "parent": header.parent.hex()}
         block |= {"header": encoded.hex(), "certificate": self.certify(proposal, voters)}
-        self.note("block", node=0, block=block, transfers=[serial])
+        self.note("block", node=0, block=block, transfers=list(payments))
         for node in self.up:
             self.note("event", node=node, event={"type": "final", "block": block["hash"], **said})
             self.status(node)
-            self.ask(node, (0, 7, ABSENT)[serial % 3])
+            self.ask(node, (0, 7, ABSENT)[(header.height - 1) % 3])
 
     def blocks(self, count: int, voters=None) -> None:
         for _ in range(count):

@@ -1,6 +1,6 @@
 """The judges. Each takes the evidence, and adds to the verdict under names in docs/promises.md."""
 
-from . import answers, fates, payments, recovery, reports, saved, stamps, state, votes
+from . import answers, fates, full_blocks, payments, recovery, reports, saved, stamps, state, votes
 
 #: The costly ones, which need to see only one node's lines at a time.
 JUDGES_OF_EACH_NODE = [votes.signatures_hold, answers.answers_are_right]
@@ -14,6 +14,7 @@ JUDGES = [
     answers.ready_is_true,
     saved.everyone_names_one_chain,
     saved.transfers_are_kept,
+    full_blocks.blocks_reach_the_floor,
     reports.protocol_is_the_chains,
     stamps.stamps_are_their_leaders_clocks,
     fates.fates_are_true,
@@ -33,4 +34,5 @@ TIMED_JUDGES = [
     recovery.newcomers_do_not_lead,
     recovery.filling_nodes_do_not_lead,
     reports.margin_is_true,
+    full_blocks.blocks_reach_the_limit,
 ]

@@ -1,6 +1,7 @@
 """What is final stays final, everywhere, and no valid transfer is turned away."""
 
 from ..evidence import Evidence, who
+from ..record import serials_of
 from ..verdict import Verdict
 
 
@@ -40,10 +41,8 @@ def transfers_are_kept(evidence: Evidence, verdict: Verdict) -> None:
     """No valid transfer is refused for good, and each becomes final."""
     replay = evidence.replay
     for line in evidence.honest("submission"):
-        serials, reply = line["serials"], line["reply"]
-        first_time = isinstance(serials, dict)
-        if first_time:
-            serials = range(serials["first"], serials["first"] + serials["count"])
+        serials, reply = serials_of(line), line["reply"]
+        first_time = isinstance(line["serials"], dict)
         if "error" in reply and not reply["error"]["retryable"]:
             verdict.breaks("transfers", f"{who(line)} refused for good: {reply['error']['code']}")
         for rejected in reply.get("ok", {}).get("rejected", []):
