@@ -24,6 +24,9 @@ If that jumps back, the turn lasts for 30 s from the start. If it jumps ahead, t
 Our first test took one refusal for proof, which the old build gave too, from a claim of before the crash.
 On real processes, each gate of a rolling restart took 10 to 11 s, and one after `kill -9` 40 s. With `chattr +i` on the folder, the gate passed and the node ran on.
 
-## What stays open
+## A disk that refuses the note
 
-If `data/chain` refuses or delays every write from the notice to the crash, the turn is forgotten. `a_turn_that_the_disk_never_took_outlasts_a_crash` is the expected failure.
+If `data/chain` refused or delayed every write from the notice to the crash, the turn was still forgotten, and that is just the node that an operator wants to stop. So each grant is now also a mark on a tmpfs,
+made before the answer and at most once a second. It outlives the process, and needs no disk. `a_turn_that_the_disk_never_took_outlasts_a_crash` was the expected failure.
+
+A turn can still be lost if such a disk's machine also reboots, and its validator signs again within the 30 s. Neither place then has anything.

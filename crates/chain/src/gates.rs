@@ -108,7 +108,8 @@ impl Chain {
         let lasted = copies.turn.lock().advance(verdict.is_ok(), rule.now);
         let may_go = lasted.is_some_and(|it| has_rehearsed(&ahead, it) && it >= notice);
         if may_go {
-            copies.turn.lock().grant(rule.now);
+            let wipes = copies.turn.lock().grant(rule.now);
+            self.shared.turn_note.remember_grant(unix_ms(), wipes);
         }
         self.shared.turn_note.outdated.notify_one();
         verdict.map(|()| may_go)

@@ -75,8 +75,10 @@ impl Turn {
         self.leaving_since.map(|since| now - since)
     }
 
-    pub(crate) fn grant(&mut self, now: Instant) {
+    /// Returns whether anyone has asked to wipe it in this turn.
+    pub(crate) fn grant(&mut self, now: Instant) -> bool {
         self.granted = Some(now);
+        self.wipes
     }
 }
 

@@ -1,33 +1,47 @@
 //! Carries a node's turn over a crash, after which its operator may still stop it.
 //!
 //! The *note* is an empty file whose name says when the turn was last prolonged. So it cannot be torn, and
-//! needs no free block of the disk. A node can do without it: `journal/recovery/bug-crash-ended-a-turn.md`.
+//! needs no free block of the disk. A turn that is granted is also noted in memory, in case the disk refuses or
+//! hangs: `journal/recovery/bug-crash-ended-a-turn.md`.
 
 use std::{io, sync::Arc, time::Duration};
 
-use kestrel_disk::Disk;
+use kestrel_disk::{Disk, Volatile};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use super::Turn;
+use crate::params::TURN_NOTED_EVERY;
+
+const PREFIX: &str = "turn-to-";
 
 pub(crate) struct Note {
     disk: Arc<dyn Disk>,
     /// The notes that may be on the disk. `None` once the node has been told to stop.
     files: Mutex<Option<Vec<String>>>,
+    /// With the last grant that it has. `None` once the node has been told to stop.
+    memory: Mutex<Option<(Arc<Volatile>, u64)>>,
     pub(crate) outdated: Notify,
 }
 
 impl Note {
     /// Also returns what is left of an earlier process's turn. The `clock` shows `now` in Unix milliseconds.
-    pub(crate) fn open(disk: Arc<dyn Disk>, now: Instant, clock: u64) -> (Self, Turn) {
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        memory: Option<Arc<Volatile>>,
+        now: Instant,
+        clock: u64,
+    ) -> (Self, Turn) {
         let mut files = disk.list().unwrap_or_default();
         files.retain(|it| parse(it).is_some());
-        let turn = files.iter().filter_map(|it| parse(it)).max().and_then(|(at, wipes)| {
+        let marks = memory.iter().flat_map(|it| it.find(PREFIX));
+        let names = files.iter().cloned().chain(marks.map(|(_, rest)| format!("{PREFIX}{rest}")));
+        let turn = names.filter_map(|it| parse(&it)).max().and_then(|(at, wipes)| {
             let granted = now.checked_sub(Duration::from_millis(clock.saturating_sub(at)))?;
             Some(Turn { ticket: at, wipes, granted: Some(granted), ..Turn::default() })
         });
-        let note = Self { disk, files: Mutex::new(Some(files)), outdated: Notify::new() };
+        let memory = Mutex::new(memory.map(|it| (it, 0)));
+        let note = Self { disk, files: Mutex::new(Some(files)), memory, outdated: Notify::new() };
         (note, turn.unwrap_or_default())
     }
 
@@ -38,8 +52,19 @@ impl Note {
         }
     }
 
+    /// Notes in memory that leave is granted `at` a Unix time. It never waits for the disk.
+    pub(crate) fn remember_grant(&self, at: u64, wipes: bool) {
+        if let Some((memory, last)) = &mut *self.memory.lock()
+            && Duration::from_millis(last.abs_diff(at)) >= TURN_NOTED_EVERY
+        {
+            *last = at;
+            let _ = memory.set(PREFIX, &name((at, wipes))[PREFIX.len()..]);
+        }
+    }
+
     /// Removes the note, and takes no other.
     pub(crate) fn end(&self) {
+        self.memory.lock().take().inspect(|(memory, _)| memory.clear(PREFIX));
         if let Some(files) = &mut self.files.lock().take() {
             self.replace(files, None);
         }
@@ -67,7 +92,7 @@ impl Note {
 }
 
 fn name((at, wipes): (u64, bool)) -> String {
-    format!("turn-to-{}-{at}", if wipes { "wipe" } else { "stop" })
+    format!("{PREFIX}{}-{at}", if wipes { "wipe" } else { "stop" })
 }
 
 fn parse(file: &str) -> Option<(u64, bool)> {
@@ -86,7 +111,7 @@ mod tests {
 
     fn noted() -> (Arc<MemoryDisk>, Note) {
         let disk = Arc::new(MemoryDisk::new());
-        let (note, _) = Note::open(disk.clone(), Instant::now(), 0);
+        let (note, _) = Note::open(disk.clone(), None, Instant::now(), 0);
         note.set(Some((AT - 1000, false)));
         note.set(Some((AT, true)));
         (disk, note)
@@ -95,7 +120,7 @@ mod tests {
     /// Whether a node that starts at `clock` is leaving so much `later`, and then whether it wipes.
     fn resumed(disk: &Arc<MemoryDisk>, clock: u64, later: Duration) -> Option<bool> {
         let now = Instant::now();
-        let intent = Note::open(disk.clone(), now, clock).1.intent(now + later);
+        let intent = Note::open(disk.clone(), None, now, clock).1.intent(now + later);
         intent.filter(|it| it.is_leaving).map(|it| it.wipes)
     }
 
@@ -118,16 +143,26 @@ mod tests {
         assert!(disk.list().unwrap().is_empty());
     }
 
-    /// Expected to fail: see `docs/known-issues.md`.
     #[test]
-    #[should_panic(expected = "the turn is forgotten")]
+    #[cfg(target_os = "linux")]
     fn a_turn_that_the_disk_never_took_outlasts_a_crash() {
-        let disk = Arc::new(MemoryDisk::new());
-        let (note, _) = Note::open(disk.clone(), Instant::now(), AT);
+        let (disk, place) =
+            (Arc::new(MemoryDisk::new()), tempfile::tempdir_in("/dev/shm").unwrap());
+        let start = || {
+            let memory = Volatile::open(vec![place.path().into()], "key", place.path());
+            let (note, turn) = Note::open(disk.clone(), Some(memory.into()), Instant::now(), AT);
+            (note, turn.intent(Instant::now()).is_some_and(|it| it.is_leaving))
+        };
+        let (note, _) = start();
         disk.fail_after(Some(0));
         note.set(Some((AT, false)));
+        note.remember_grant(AT, false);
         disk.fail_after(None);
-        assert!(resumed(&disk, AT, Duration::ZERO).is_some(), "the turn is forgotten");
+        let (note, is_leaving) = start();
+        assert!(is_leaving, "the turn is forgotten");
+        note.end();
+        note.remember_grant(AT, false);
+        assert!(!start().1, "it has outlasted a stop");
     }
 
     #[test]
