@@ -72,6 +72,13 @@ impl BlockFolder {
         Archive::open(Arc::new(Subfolder::new(dir.into()))).map(Self)
     }
 
+    /// For the last copy of some blocks, which is only read: it undoes one flipped bit in each.
+    pub fn mending(self) -> io::Result<Self> {
+        let mut drive = self.0.drive.clone();
+        drive.mends = true;
+        Archive::on(drive).map(Self)
+    }
+
     /// The height of the newest block with a certificate, or 0.
     pub fn height(&self) -> u64 {
         self.0.newest_certified().map_or(0, |record| record.height())

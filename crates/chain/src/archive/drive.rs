@@ -13,12 +13,14 @@ use kestrel_disk::Disk;
 #[derive(Clone)]
 pub(super) struct Drive {
     pub(super) disk: Arc<dyn Disk>,
+    /// Whether a record with one flipped bit is given as it was. Its damage then goes unnoticed.
+    pub(super) mends: bool,
     failed_reads: Arc<AtomicU64>,
 }
 
 impl Drive {
     pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, failed_reads: Arc::default() }
+        Self { disk, mends: false, failed_reads: Arc::default() }
     }
 
     /// Applies the rule to the outcome of a read, or of opening a file for one.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use kestrel_disk::{File, SECTOR_BYTES};
 use kestrel_ledger::{Header, Wire};
 
-use super::drive::Drive;
+use super::{drive::Drive, mend::mended};
 use crate::record::Record;
 
 pub(crate) const HEIGHTS: u64 = 1024;
@@ -150,7 +150,8 @@ impl<'a> Segment<'a> {
             let held = len.saturating_sub(offset).min(SECTOR_BYTES as u64) as usize;
             let is_read = held == 0 || self.read(&mut bytes[..held], offset) == Some(true);
             let sector = bytes.as_chunks().0.iter().copied().map(Slot::decode);
-            slots.extend(sector.map(|slot| (is_read && slot.end() <= len).then_some(slot)));
+            let may_fit = |slot: Slot| slot.end() <= len || self.drive.mends;
+            slots.extend(sector.map(|slot| (is_read && may_fit(slot)).then_some(slot)));
         }
         Table((0..).zip(slots).map(|(at, slot)| Some(self.or_found(at, slot?))).collect())
     }
@@ -172,10 +173,22 @@ impl<'a> Segment<'a> {
 
     /// The record that a slot points at, or `None` if either is damaged or the slot is empty.
     pub(super) fn record(&self, height: u64, slot: Slot) -> Option<Bytes> {
-        let is_possible = (1..=Record::MAX_SIZE).contains(&slot.len());
-        (is_possible && slot.end() <= self.size()?).then_some(())?;
-        let bytes = self.unchecked_start(slot, slot.len())?;
-        (checksum(height, &bytes) == slot.checksum).then(|| bytes.into())
+        let read = |slot: Slot| {
+            let is_possible = (1..=Record::MAX_SIZE).contains(&slot.len());
+            (is_possible && slot.end() <= self.size()?).then_some(())?;
+            let bytes = self.unchecked_start(slot, slot.len())?;
+            let difference = checksum(height, &bytes) ^ slot.checksum;
+            Some((bytes, difference))
+        };
+        let found = match read(slot) {
+            Some((bytes, 0)) => return Some(bytes.into()),
+            found => (self.drive.mends && !slot.is_empty()).then_some(found)?,
+        };
+        let flipped = |bit: u32| (u128::from_be_bytes(slot.encode()) ^ (1 << bit)).to_be_bytes();
+        let mut elsewhere =
+            (u32::BITS..u128::BITS).filter_map(|bit| read(Slot::decode(flipped(bit))));
+        let (bytes, difference) = elsewhere.find(|it| it.1 == 0).or(found)?;
+        mended(bytes, difference).map(Into::into)
     }
 
     pub(super) fn get(&self, height: u64) -> Option<Bytes> {

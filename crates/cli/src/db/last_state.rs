@@ -51,7 +51,7 @@ impl LastState {
         scratch: TempDir,
     ) -> Result<Self> {
         let (folder, mut progress) = (Folder::to_read(backup, genesis)?, Progress::new());
-        let bodies = BlockFolder::open(&folder.path.join(BACKED_UP_BLOCKS))?;
+        let bodies = BlockFolder::open(&folder.path.join(BACKED_UP_BLOCKS))?.mending()?;
         // A backup of a node that lacks some accounts promises no height, and yet has all the others.
         let promised = folder.height()?;
         let newest = promised.unwrap_or(0).max(bodies.height());

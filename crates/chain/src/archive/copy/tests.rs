@@ -6,7 +6,7 @@ use kestrel_ledger::{
 use kestrel_trie::Hash;
 
 use super::*;
-use crate::archive::handovers::COPIES;
+use crate::archive::{HEIGHTS, handovers::COPIES};
 
 /// Twelve blocks, of which the third ends the first set. They differ from those of any other call from
 /// the height `fork` on.
@@ -66,9 +66,9 @@ fn below_a_lost_height_a_block_without_a_certificate_needs_a_pin() {
 }
 
 #[test]
-fn certified_ancestors_of_a_block_from_an_abandoned_history_are_not_taken() {
-    let ((_, tips), (_, abandoned)) = (history(13), history(6));
-    let from = disk_with(abandoned[..8].iter().chain(&tips[8..]));
+fn certified_ancestors_of_a_block_from_a_fork_are_not_taken() {
+    let ((_, tips), (_, forked)) = (history(13), history(6));
+    let from = disk_with(forked[..8].iter().chain(&tips[8..]));
     assert_eq!(gaps_of_a_copy(&from, &Pins::new()), [1..=8]);
 }
 
@@ -109,4 +109,28 @@ fn handovers_that_cannot_be_read_are_missed_and_are_not_overwritten() {
     assert!(matches!(onto, Err(CopyError::Handovers)));
     COPIES.iter().for_each(|name| spoilt.set_unopenable(name, false));
     assert_eq!(open(&spoilt).0.handovers(), handovers);
+}
+
+#[test]
+fn no_flipped_bit_of_a_block_or_its_slot_keeps_it_from_a_folder_that_mends() {
+    let (_, tips) = history(13);
+    let disk = disk_with(&tips[..2]);
+    let file = disk.open("0000000000.blocks-v1").unwrap();
+    let (slots, records) = (16..48, 16 * HEIGHTS..file.size().unwrap());
+    for (at, bit) in
+        slots.flat_map(|at| (0..8).map(move |bit| (at, bit))).chain(records.map(|at| (at, at % 8)))
+    {
+        let mut byte = [0];
+        file.read(at, &mut byte).unwrap();
+        file.write(at, &[byte[0] ^ (1 << bit)]).unwrap();
+        let folder = open(&disk).mending().unwrap();
+        assert_eq!(folder.gaps(1..=2), [], "bit {bit} of byte {at}");
+        for tip in &tips[..2] {
+            let record = folder.record(tip.height()).unwrap();
+            assert!(
+                record.block == tip.block && record.certificate.as_ref() == Some(&tip.certificate)
+            );
+        }
+        file.write(at, &byte).unwrap();
+    }
 }
