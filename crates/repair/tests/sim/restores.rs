@@ -1,13 +1,14 @@
 //! Restores from sound pieces, whose heights come in any order of the keys.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_ledger::{Account, Fees};
 use kestrel_repair::{Config, Losses, roll_alone, salvage};
 use kestrel_store::{Disk, MemoryDisk, Store, pieces_in};
 use kestrel_sync::Threads;
-use kestrel_trie::{Leaf, Lookup};
+use kestrel_trie::{Leaf, Lookup, Position};
 use rand::RngExt;
 
 use crate::archive::NodeBlocks;
@@ -18,29 +19,31 @@ use crate::world::{Setup, World};
 const TIP: u64 = 16;
 
 /// A disk for each height. Each range that has a seal at the tip keeps only that of one drawn height.
-fn scatter(world: &World) -> Vec<Arc<MemoryDisk>> {
+fn scatter(world: &World, all: RangeInclusive<u64>) -> Vec<Arc<MemoryDisk>> {
     let range = |name: &str| Vec::from_iter(name.split('-').skip(1).take(2)).join("-");
     let seals =
         |disk: &MemoryDisk| disk.list().unwrap().into_iter().filter(|it| it.ends_with(".seal"));
-    let disks = Vec::from_iter((0..=TIP).map(|height| {
+    let disks = Vec::from_iter(all.clone().map(|height| {
         let (disk, state) = (MemoryDisk::new(), world.ledger.lock().state(height));
         let store = Store::open_on(disk.clone(), world.setup.store).unwrap();
         store.load_at(height, state.leaves().iter().copied()).unwrap();
         disk.synced_copy()
     }));
     assert!(seals(&disks[0]).count() >= 8);
-    let mut ranges = Vec::from_iter(seals(&disks[TIP as usize]).map(|name| range(&name)));
+    let mut ranges = Vec::from_iter(seals(disks.last().unwrap()).map(|name| range(&name)));
     ranges.sort_by_key(|range| range.split_once('-').unwrap().1.to_owned());
     let mut rng = world.rng.lock();
-    let mut heights = Vec::from_iter(ranges.iter().map(|_| rng.random_range(0..=TIP)));
+    let mut heights = Vec::from_iter(ranges.iter().map(|_| rng.random_range(all.clone())));
     // A store renews its pieces in laps, so their heights mostly rise with the keys and fall once.
     if rng.random_bool(0.75) {
         heights.sort_unstable();
         heights.rotate_left(rng.random_range(0..ranges.len()));
     }
     for (wanted, kept) in ranges.into_iter().zip(heights) {
-        // Genesis stays whole, since ranges split as the state grows.
-        for (_, disk) in (0..).zip(&disks).filter(|(height, _)| ![0, kept].contains(height)) {
+        // The oldest stays whole, since ranges split as the state grows.
+        for (_, disk) in
+            all.clone().zip(&disks).filter(|(height, _)| ![*all.start(), kept].contains(height))
+        {
             for name in seals(disk).filter(|name| range(name) == wanted) {
                 disk.rename(&name, &format!("{name}.lost")).unwrap();
             }
@@ -94,7 +97,7 @@ fn pieces_of_any_heights_in_any_order_roll_to_the_executed_state() {
     for seed in 0..24 {
         simulate(async {
             let world = grown(seed);
-            let (disks, root) = (scatter(&world), world.ledger.lock().root(TIP));
+            let (disks, root) = (scatter(&world, 0..=TIP), world.ledger.lock().root(TIP));
             let config = config(&world, disks);
             let store = Store::open_on(MemoryDisk::new(), world.setup.store).unwrap();
             let blocks = NodeBlocks { world, node: 0 };
@@ -124,24 +127,56 @@ fn a_salvage_differs_from_the_executed_state_by_exactly_what_it_names() {
     for seed in 0..24 {
         simulate(async {
             let (world, is_damaged) = (grown(seed), seed % 8 < 6);
-            let disks = scatter(&world);
+            let disks = scatter(&world, 0..=TIP);
             if is_damaged {
                 spoil(&disks);
             }
-            let (store, config) = (world.setup.store, config(&world, disks));
-            let store = Store::open_on(MemoryDisk::new(), store).unwrap();
-            let blocks = NodeBlocks { world: world.clone(), node: 0 };
-            let collect = |leaves: &mut dyn Iterator<Item = Leaf>| Vec::from_iter(leaves);
-            let (leaves, losses) =
-                salvage(store, blocks, config, |_| (), collect).await.unwrap().unwrap();
+            let losses = assert_salvaged(&world, disks).await;
             with_lost_keys += usize::from(!losses.keys.is_empty());
             with_spared_fees += usize::from(!losses.fees.is_empty());
             assert!(is_damaged || losses.keys.is_empty(), "seed {seed}");
             assert!(is_damaged || world.setup.switch_at > 0 || losses == Losses::default());
-            assert!(leaves == expected(&world, &losses), "seed {seed}: {losses:?}");
         });
     }
     assert!(with_lost_keys >= 12 && with_spared_fees >= 6, "{with_lost_keys} {with_spared_fees}");
+}
+
+/// Every other account of a line held just the fee before it was paid, and then made the next, which may be lost.
+#[test]
+fn a_salvage_charges_no_fee_that_rests_on_a_lost_account() {
+    for seed in 0..8 {
+        simulate(async {
+            let store = kestrel_store::Config { file_bytes: 2 << 10, ..FOUR.store };
+            let world = Arc::new(World::new(Setup { seed, nodes: 1, store, switch_at: 0, ..FOUR }));
+            world.ledger.lock().grow_lines(500, Position::ROOT);
+            (1..=2).for_each(|height| world.machine(0).archive.add(height));
+            world.machine(0).archive.headers.insert(0);
+            world.machine(0).archive.sync();
+            let disks = scatter(&world, 1..=2);
+            spoil(&disks);
+            assert_salvaged(&world, disks).await;
+        });
+    }
+}
+
+#[test]
+fn a_salvage_uses_no_piece_from_below_a_rotten_block() {
+    simulate(async {
+        let world = grown(0);
+        let disks = scatter(&world, 0..=TIP);
+        world.machine(0).archive.blocks.remove(&8);
+        let losses = assert_salvaged(&world, disks).await;
+        assert!(losses.block == Some(8) && !losses.keys.is_empty(), "{losses:?}");
+    });
+}
+
+pub async fn assert_salvaged(world: &Arc<World>, disks: Vec<Arc<MemoryDisk>>) -> Losses {
+    let store = Store::open_on(MemoryDisk::new(), world.setup.store).unwrap();
+    let (blocks, config) = (NodeBlocks { world: world.clone(), node: 0 }, config(world, disks));
+    let collect = |leaves: &mut dyn Iterator<Item = Leaf>| Vec::from_iter(leaves);
+    let (leaves, losses) = salvage(store, blocks, config, |_| (), collect).await.unwrap().unwrap();
+    assert!(leaves == expected(world, &losses), "seed {}: {losses:?}", world.setup.seed);
+    losses
 }
 
 /// The true state without the lost keys, in which each spared fee that was paid is given back.
@@ -157,9 +192,9 @@ fn expected(world: &World, losses: &Losses) -> Vec<Leaf> {
         *refunds.entry(fee.sender.key()).or_default() +=
             world.setup.fees.account * u64::from(has_paid);
     }
-    let mut leaves = ledger.state(TIP).leaves().to_vec();
+    let mut leaves = ledger.state(ledger.tip()).leaves().to_vec();
     leaves.retain(|leaf| !losses.keys.iter().any(|lost| lost.covers(&leaf.key)));
-    assert!(leaves.len() > world.setup.accounts / 2);
+    assert!(leaves.len() > world.setup.accounts / 4);
     for leaf in &mut leaves {
         let account = Account::from_value(&leaf.value).unwrap();
         let balance = account.balance + refunds.get(&leaf.key).unwrap_or(&0);

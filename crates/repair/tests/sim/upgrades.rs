@@ -1,9 +1,12 @@
 //! Rolls over the blocks of an earlier build, which do not say who paid the account fee.
 
+use std::sync::Arc;
+
 use kestrel_store::{MemoryDisk, Store};
 use kestrel_trie::Position;
 
 use crate::cases::{FOUR, KILL, STORE};
+use crate::restores::assert_salvaged;
 use crate::run::{Run, simulate};
 use crate::world::{SECOND, Setup};
 
@@ -72,5 +75,19 @@ fn a_roll_passes_an_earlier_builds_blocks_that_paid_many_empty_accounts_without_
         run.start(0);
         run.wait(7 * SECOND).await;
         assert!(run.world.process(0).unwrap().store.is_complete(), "the state has not come back");
+    });
+}
+
+#[test]
+fn a_salvage_brings_back_that_state_to_within_the_fees_that_it_names() {
+    simulate(async {
+        let run = Run::across_an_upgrade(Setup { upgrade_at: 50, ..FOUR }, true).await;
+        let disks = {
+            let machine = run.world.machine(0);
+            [machine.disk.synced_copy(), machine.backup.as_ref().unwrap().synced_copy()]
+                .map(Arc::new)
+        };
+        let losses = assert_salvaged(&run.world, disks.into()).await;
+        assert!(losses.keys.is_empty() && !losses.fees.is_empty());
     });
 }
