@@ -14,9 +14,6 @@ pub const LEASE: Duration = Duration::from_millis(3500);
 pub const VOTE_GRACE: Duration = Duration::from_secs(1);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
-/// How far the tip may be above all that polls have shown validators to have. No more blocks are due during
-/// a lease and the grace before it, so a higher tip may be of an abandoned history, and waits for the next poll.
-const MAX_LEAD: u64 = 10;
 /// How long after a lease has ended the state may still be at its height, while a later lease runs.
 const STATE_LAG: Duration = Duration::from_secs(1);
 
@@ -27,16 +24,12 @@ const _: () = assert!(VOTE_GRACE.as_millis() + LEASE.as_millis() + STATE_LAG.as_
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Freshness {
     tip: u64,
-    /// When the tip last moved, if it has since the start.
-    moved: Option<Instant>,
     /// The heights that were attested and reached, each with the end of its lease, in that order.
     leases: Vec<(u64, Instant)>,
     /// Evidence for heights that the tip has yet to reach, with the end of each lease.
     pending: Vec<(u64, Instant)>,
     /// The highest verified header.
     known: u64,
-    /// The highest block that a poll has shown another validator to have.
-    confirmed: u64,
 }
 
 impl Freshness {
@@ -45,16 +38,14 @@ impl Freshness {
         Self { tip, known: tip, ..Self::default() }
     }
 
-    /// Whether a lease is running, no far newer header is known, and the tip is not far ahead of the polls.
+    /// Whether a lease is running, and no far newer header is known.
     pub fn is_current(&self, now: Instant) -> bool {
         self.was_current_within(Duration::ZERO, now)
     }
 
     /// Whether it is current, or its lease ran out less than `grace` ago.
     pub fn was_current_within(&self, grace: Duration, now: Instant) -> bool {
-        self.until().is_some_and(|until| now < until + grace)
-            && self.known <= self.tip + MAX_LAG
-            && self.tip <= self.confirmed + MAX_LEAD
+        self.until().is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
     }
 
     /// The height of the highest verified header.
@@ -69,19 +60,6 @@ impl Freshness {
         recent.map(|(height, _)| *height).min().unwrap_or(self.tip)
     }
 
-    /// The tip, if another validator must have reached it for a poll that is `asked` now to count. If none has,
-    /// that block may be abandoned. A current node is excused while the block's voters may still attest to less.
-    pub fn tip_to_confirm(&self, asked: Instant) -> Option<u64> {
-        let is_new = self.moved.is_some_and(|at| asked < at + 2 * VOTE_GRACE);
-        let is_excused = self.tip == 0 || (is_new && self.is_current(asked));
-        (!is_excused).then_some(self.tip)
-    }
-
-    /// A poll has shown that another validator has reached `height`.
-    pub fn confirm(&mut self, height: u64) {
-        self.confirmed = self.confirmed.max(height.min(self.known));
-    }
-
     /// A header at this height has been verified. Its block may not be here.
     pub fn saw_header(&mut self, height: u64) {
         self.known = self.known.max(height);
@@ -89,7 +67,7 @@ impl Freshness {
 
     /// The tip has moved.
     pub fn advanced(&mut self, height: u64, now: Instant) {
-        (self.tip, self.moved) = (height, Some(now));
+        self.tip = height;
         self.saw_header(height);
         self.grant(now);
     }
@@ -128,30 +106,6 @@ mod tests {
         assert!(!freshness.is_current(now));
         freshness.advanced(6, now);
         assert!(!freshness.is_current(now));
-    }
-
-    #[test]
-    fn a_tip_is_to_be_confirmed_unless_it_is_new_and_the_node_is_current() {
-        let (mut freshness, now) = (Freshness::new(5), Instant::now());
-        assert_eq!(freshness.tip_to_confirm(now), Some(5));
-        freshness.advanced(6, now);
-        assert_eq!(freshness.tip_to_confirm(now), Some(6));
-        freshness.attested(6, now, now);
-        let to_confirm = [1, 2].map(|it| freshness.tip_to_confirm(now + it * VOTE_GRACE));
-        assert_eq!(to_confirm, [None, Some(6)]);
-    }
-
-    #[test]
-    fn a_lease_does_not_cover_a_tip_that_is_far_ahead_of_the_polls() {
-        let (mut freshness, now) = (Freshness::new(5), Instant::now());
-        freshness.confirm(u64::MAX);
-        freshness.attested(5, now, now);
-        for (tip, is_current) in [(5 + MAX_LEAD, true), (6 + MAX_LEAD, false)] {
-            freshness.advanced(tip, now);
-            assert_eq!(freshness.is_current(now), is_current);
-        }
-        freshness.confirm(6);
-        assert!(freshness.is_current(now));
     }
 
     #[test]

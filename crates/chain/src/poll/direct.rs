@@ -45,11 +45,11 @@ impl Answer {
 
 /// Asks until enough have answered. `None` if too few did, at whatever height. The `tally` is then
 /// no evidence, and has the provisional attestations too, so that it can tell why. Those who have `brought` an
-/// answer are not asked. A member attests to at least `after`, even if its own height is lower.
+/// answer are not asked.
 pub(super) async fn ask_members(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
-    (nonce, after): (Nonce, u64),
+    nonce: Nonce,
     brought: &BTreeMap<MeshKey, Answer>,
     tally: &mut Tally,
 ) -> Option<Answers> {
@@ -58,7 +58,7 @@ pub(super) async fn ask_members(
     let ask = async |index| match brought.get(&set.get(index)?.mesh_key) {
         _ if Some(index) == me => Some(own_answer(shared, index, nonce)),
         Some(answer) => Some(answer.clone()),
-        None => ask_member(shared, set, index, (nonce, after)).await,
+        None => ask_member(shared, set, index, nonce).await,
     };
     let mut calls: FuturesUnordered<_> = (0..set.len()).map(ask).collect();
     let (mut attestations, mut with_provisional) = (Vec::new(), tally.clone());
@@ -104,9 +104,9 @@ async fn ask_member(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
     index: usize,
-    (nonce, after): (Nonce, u64),
+    nonce: Nonce,
 ) -> Option<Answer> {
-    let peer = address(set.get(index)?)?;
+    let (peer, after) = (address(set.get(index)?)?, shared.height());
     let reply =
         HeadReply::decode(ask(shared, &peer, after, Want::Attestation(nonce)).await?).ok()?;
     let (height, signature) = (reply.height().max(after), reply.signature.clone()?);

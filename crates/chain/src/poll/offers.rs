@@ -57,8 +57,7 @@ pub(crate) async fn take(shared: Arc<Shared>) {
         let Offers { nonce, brought } = offers.send_replace(Offers::new());
         let set = shared.lineage().latest().clone();
         let mut tally = Tally::new(set.len(), shared.genesis.epochs().first(set.first_epoch()));
-        let question = (nonce, shared.height());
-        let _ = timeout(LEASE, ask_members(&shared, &set, question, &brought, &mut tally)).await;
+        let _ = timeout(LEASE, ask_members(&shared, &set, nonce, &brought, &mut tally)).await;
     }
 }
 

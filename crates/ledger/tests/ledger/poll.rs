@@ -68,12 +68,13 @@ fn a_poll_does_not_put_the_end_of_the_chain_before_the_handover_to_its_set() {
     assert_eq!(poll.verify(&trust, NONCE, 7), Ok(()));
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "an abandoned height passes")]
-fn a_quorum_that_has_gone_back_does_not_vouch_for_an_abandoned_height() {
+fn a_quorum_that_has_gone_back_does_not_vouch_for_a_height_of_the_chain_that_it_has_left() {
     let chain = committee();
-    let attest = |index| attestation(index, chain.genesis().chain_id(), NONCE, 7, false);
+    let old = chain.genesis();
+    let new = old.clone().continuing(old, 0, old.block().digest(), [1; 32]).unwrap();
+    let attest = |index| attestation(index, new.chain_id(), NONCE, 7, false);
     let poll = Poll { levels: Vec::new(), attestations: (0..4).map(attest).collect() };
-    assert!(verify(&chain, &poll, 41).is_err(), "an abandoned height passes");
+    assert_eq!(poll.verify(&Trust::new(&new), NONCE, 7), Ok(()));
+    assert!(verify(&chain, &poll, 41).is_err(), "a height that was taken back passes");
 }

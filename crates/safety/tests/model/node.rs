@@ -190,7 +190,6 @@ impl Node {
     /// Whether a poll that holds now would make the node current.
     pub fn would_be_current(&self) -> bool {
         let mut freshness = self.freshness.clone();
-        freshness.confirm(freshness.known());
         freshness.attested(freshness.known(), *NOW, *NOW);
         freshness.is_current(*NOW)
     }
