@@ -1,5 +1,7 @@
 # A follower was current on abandoned blocks
 
+> **Replaced.** No chain abandons blocks any more. See [One chain id, one history](../recovery/one-chain-id-one-history.md).
+
 **A follower that missed `--abandon-above` said `ready`, and answered from the abandoned history.** Its polls now count only if some validator has reached its tip.
 
 **Who found it.** An independent tester (a model), on real processes. The follower was at height 41 and the new chain at 7. `kestrel balance` verified a false balance, `send --once` called an abandoned payment final, and a paid file paid again.

@@ -1,5 +1,7 @@
 # A validator or standby was current on abandoned blocks
 
+> **Replaced.** No chain abandons blocks any more. See [One chain id, one history](../recovery/one-chain-id-one-history.md).
+
 **[The check that stops a follower](bug-follower-current-on-abandoned-blocks.md) left out nodes whose key is in the set, and tips that had just moved.** It now covers them.
 A missed node can still hand its blocks to others, and so halt restored validators.
 

@@ -1,5 +1,7 @@
 # A follower that was paused was current on an abandoned block
 
+> **Replaced.** No chain abandons blocks any more. See [One chain id, one history](../recovery/one-chain-id-one-history.md).
+
 **A follower that was paused or cut off during `--abandon-above`, and came back as the new chain stood at its own height, answered from its abandoned block.** It now exits with 3 instead.
 
 **How it showed.** An independent tester (a model) attacked [the fix for nodes that restart](bug-member-current-on-abandoned-blocks.md) on real processes. `kestrel balance` printed 777 as verified where the chain had 0.

@@ -30,7 +30,7 @@ None of the rejected ones was built, so they have no figures.
 - **Blocks.** One function serves both ways: from a certified block down by the parents' hashes, with each certificate checked. A backup first compares
   the two histories at the lower of their tips, so that a folder never mixes the sides of a fork.
 - **Trust.** A restore begins at the home's genesis or checkpoint, never at the folder's. It does not renew the trusting period, but for `--abandon-above`, which is the operator's word.
-- **`--abandon-above`** writes a mark of a vote at the last certificate's round, and no mark of a blank disk. Removing marks is not enough, since a folder of votes without a round counts as blank.
+- **`--abandon-above`**, which [a new chain has replaced](../recovery/one-chain-id-one-history.md), wrote a mark of a vote at the last certificate's round, and no mark of a blank disk. Removing marks is not enough, since a folder of votes without a round counts as blank.
   It also stamps the data, or `data.old` beside it would make it look swapped.
 - **As a source,** a folder is trusted no more than a peer. A block must have the node's own proven header.
 

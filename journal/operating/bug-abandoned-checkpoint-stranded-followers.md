@@ -1,5 +1,7 @@
 # The recipe for a declared fork stranded followers
 
+> **Replaced.** No chain abandons blocks any more. See [One chain id, one history](../recovery/one-chain-id-one-history.md).
+
 **A follower that had lost its data kept the checkpoint of an abandoned set, and took every validator for a liar.**
 Every node that is not restored with `--abandon-above` now follows one recipe, which drops its checkpoints.
 

@@ -8,4 +8,4 @@
 
 **Fix.** If a block fails on a state that none has confirmed, the node fetches the block at the state's height and compares. It still ends, since only the operator may give up a state.
 
-**Test.** `a_snapshot_of_an_abandoned_history_is_blamed_and_not_the_build` fails without the fix.
+**Test.** `a_snapshot_of_a_fork_is_blamed_and_not_the_build` fails without the fix.

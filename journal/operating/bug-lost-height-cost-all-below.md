@@ -13,4 +13,4 @@ are left out. Retired sets' certificates do count here, unlike in a node: it kee
 **Cost.** A search below a gap reads blocks that may have no proof. `--follow` does that once in each pass, and not each second.
 
 **Tests.** `a_height_that_is_lost_costs_no_block_below_it`, `below_a_lost_height_a_block_without_a_certificate_needs_a_pin` and
-`certified_ancestors_of_a_block_from_an_abandoned_history_are_not_taken`.
+`certified_ancestors_of_a_block_from_a_fork_are_not_taken`.

@@ -71,8 +71,7 @@ impl Args {
         {
             ensure!(
                 self.continued(&fetched).await?.sets().contains(set),
-                "{name} knows later validators than these nodes do. Name another node, or if the \
-                 chain has abandoned blocks, see \"Leave an abandoned history\" in docs/disasters.md"
+                "{name} knows later validators than these nodes do: name another node"
             );
         }
         let checkpoint = own.into_iter().fold(fetched.checkpoint(), Checkpoint::or_newer);

@@ -44,7 +44,7 @@ pub use self::{
     count::VoteCount,
     marks::{
         BLANK, MARKS_FOLDER, awaits_first_vote, has_voted, is_marked_blank, mark_damaged,
-        mark_last_vote, mark_restored,
+        mark_restored,
     },
     memory::{TOKEN as BOOT_TOKEN, VoteMemory},
     signer::has_signed_last_vote,

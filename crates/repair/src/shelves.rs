@@ -1,6 +1,6 @@
 //! The pieces on one machine: its store's, and those of its backup folders.
 //!
-//! A folder may be of another chain, or of the abandoned side of a fork. So a piece covers no key, here or
+//! A folder may be of another chain, or of the other side of a fork. So a piece covers no key, here or
 //! in a reply, unless it has the root of its header.
 
 use std::cmp::Reverse;

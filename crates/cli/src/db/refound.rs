@@ -41,16 +41,16 @@ impl Args {
         let (new, home): (Genesis, _) = (read_json(&self.genesis)?, Home::open(&self.home)?);
         let parent = *check_lineage(&home, &new)?;
         new.check_possession().context("get the genesis file again")?;
+        let (state_dir, old) = (home.state_dir(), *home.genesis.chain_id());
+        if let Err(error) = fs::remove_dir_all(state_dir.join(SCRATCH)) {
+            ensure!(error.kind() == std::io::ErrorKind::NotFound, error);
+        }
         if !home.awaits_refounding(&new)? {
             say!("the home is on the chain {} already, and was left as it is", new.chain_id());
             return Ok(());
         }
         compare_with_home(&home, &new)?;
 
-        let (state_dir, old) = (home.state_dir(), *home.genesis.chain_id());
-        if let Err(error) = fs::remove_dir_all(state_dir.join(SCRATCH)) {
-            ensure!(error.kind() == std::io::ErrorKind::NotFound, error);
-        }
         let load = |backup: &PathBuf| {
             let loaded = self.load(&home, backup, &new, &parent);
             // It is still empty if this has made it.

@@ -10,10 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_chain::{Anchors, BlockFolder, CopyError, Taken, save_own_checkpoint};
-use kestrel_ledger::{Checkpoint, unix_ms};
+use kestrel_chain::{Anchors, BlockFolder, CopyError, Taken};
 use kestrel_node::home::{
-    BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, Restoring, TRUST_DIR, checkpoints,
+    BACKED_UP_BLOCKS, BACKED_UP_PIECES, DATA_DIR, Home, Restoring, checkpoints,
 };
 use kestrel_store::{Backup, Piece};
 
@@ -29,12 +28,9 @@ pub struct Args {
     pub home: PathBuf,
     /// The folder that `kestrel db backup` has written
     folder: PathBuf,
-    // It lets a chain go on after every validator has lost its data. It is off because it takes back
-    // payments that were final. Turn it on only then. See journal/operating/backups.md.
-    /// FORK the chain: have it go on from this height, although later blocks may have been final. Only
-    /// if every validator has lost its data, and with the same height on all
-    #[arg(long, value_name = "HEIGHT")]
-    abandon_above: Option<u64>,
+    // Only so that whoever gives it learns what has replaced it.
+    #[arg(long, hide = true, num_args = 0..=1, default_missing_value = "")]
+    abandon_above: Option<String>,
     // It gets the state out of a backup whose history has rotted. It is off because another copy may have
     // those blocks. Turn it on if none has. See journal/operating/backups.md.
     /// Leave out damaged blocks and handovers that the state does not need, and damaged blocks at the end
@@ -44,6 +40,11 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        ensure!(
+            self.abandon_above.is_none(),
+            "--abandon-above is gone, since a chain id has one history. Found a new chain on the backup \
+             with `kestrel genesis --continue` and `kestrel db refound`: see docs/disasters.md"
+        );
         let data = self.home.join(DATA_DIR);
         let mut made = vec![data.join("identity.json"), data.join("lock"), data];
         made.retain(|path| path.symlink_metadata().is_err());
@@ -55,12 +56,7 @@ impl Args {
         let (height, blocks) =
             restored.with_context(|| format!("cannot restore {}", self.folder.display()))?;
         say!("restored and verified the state at height {height}, and {blocks}");
-        match self.abandon_above {
-            Some(_) => {
-                say!("the chain goes on from there once a quorum is restored so and started")
-            }
-            None => say!("start the node; a validator counts as blank until it has voted again"),
-        }
+        say!("start the node; a validator counts as blank until it has voted again");
         Ok(())
     }
 
@@ -68,16 +64,7 @@ impl Args {
     fn restore(&self, home: &Home) -> Result<(u64, String)> {
         let folder = Folder::to_read(&self.folder, &home.genesis)?;
         let newest = folder.height()?.context("no backup to it has finished: run one again")?;
-        let top = match self.abandon_above {
-            Some(top) => top,
-            None => self.readable_top(&folder.path, newest)?,
-        };
-        ensure!(top <= newest, "it ends at height {newest}: give --abandon-above no more");
-        let is_abandoned = |it: &Checkpoint| !is_reached(it, top, &home.genesis);
-        ensure!(
-            self.abandon_above.is_none() || !home.checkpoint.as_ref().is_some_and(is_abandoned),
-            "the home's checkpoint is from above that height: comment out `checkpoint` in config.toml"
-        );
+        let top = self.readable_top(&folder.path, newest)?;
         let restoring = home.begin_restore()?;
         let filled = self.fill(home, &restoring, &folder.path, top);
         Ok((top, filled.inspect_err(|_| drop(restoring.cancel()))?))
@@ -126,16 +113,9 @@ impl Args {
             bail!("block {} is damaged: use another copy, or --force to leave it out", range.end());
         }
         let (headers, bodies) = (blocks.clone(), blocks.clone());
-        roll(&super::open(home)?, Blocks { headers, bodies, trust: trust.clone(), top }, pieces)?;
+        roll(&super::open(home)?, Blocks { headers, bodies, trust, top }, pieces)?;
 
-        if self.abandon_above.is_none() {
-            restoring.end()?;
-        } else {
-            // The old one may have expired, or name a set that is being abandoned.
-            let own = Checkpoint { in_office_ms: unix_ms(), ..trust.checkpoint_at(top) };
-            save_own_checkpoint(&home.path().join(TRUST_DIR), &own)?;
-            restoring.end_as_whole_chain(blocks.certificate(top).as_ref())?;
-        }
+        restoring.end()?;
         Ok(super::describe_blocks(&blocks, top))
     }
 }

@@ -1,6 +1,9 @@
 //! `kestrel genesis --continue`: the genesis of a new chain whose first state is a backup's.
 
-use std::{num::NonZeroU32, path::PathBuf};
+use std::{
+    num::{NonZeroU16, NonZeroU32},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Action, Candidate, Checkpoint, Genesis, Governance, Validator, ValidatorSet};
@@ -51,7 +54,7 @@ impl Args {
         let governance = governance.unwrap_or_else(|| set.governance(&old).clone());
         let trusting = trusting.or(old.trusting().map_or(0, |it| it.period_s))?;
         let protocol = set.switch().map_or(old.protocol(), |it| it.protocol);
-        let limit = u16::try_from(set.block_limit(&old))?.try_into()?;
+        let limit: NonZeroU16 = u16::try_from(set.block_limit(&old))?.try_into()?;
         let (height, digest, salt) = (last.header.height, last.header.digest(), rand::random());
         let with_root = |root| {
             Genesis::new(root, validators.clone(), governance.clone(), old.epochs())?
@@ -69,6 +72,7 @@ impl Args {
         eprintln!("chain      {}", genesis.chain_id());
         eprintln!("continues  {} from block {height}, {digest}", old.chain_id());
         eprintln!("root       {}", genesis.state_root());
+        eprintln!("rules      protocol {protocol}, and {limit} transfers a block");
         genesis.validators().iter().for_each(|it| eprintln!("validator  {}", it.mesh_key));
         genesis.governance().keys.iter().for_each(|it| eprintln!("governor   {it}"));
         eprintln!("Give this one file to all: each run of this command makes another chain.");

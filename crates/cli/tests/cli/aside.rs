@@ -4,10 +4,7 @@ use std::{collections::BTreeSet, ffi::OsStr, fs, os::unix::fs::symlink};
 
 use rustix::process::Signal;
 
-use crate::{
-    runbook::{Machine, network},
-    shell::Shell,
-};
+use crate::{runbook::network, shell::Shell};
 
 const LINKS: [(&str, &str); 3] = [
     ("net/node0/data/state", "fast"),
@@ -69,37 +66,6 @@ fn data_that_is_set_aside_is_never_mixed_with_other_data_nor_used_in_part() {
     shell.ok(&db("set-aside new"));
     shell.ok(&db("put-back old"));
     assert!(shell.ok(&db("verify")).contains("accounts  300\nholes     0\n"));
-}
-
-#[test]
-fn a_follower_without_data_leaves_a_set_that_was_abandoned() {
-    let mut shell = Shell::with_testnet("--followers 1 --epoch-blocks 4 --trusting-period 14d");
-    let mut machines = Vec::from_iter((0..4).map(|node| Machine::start(&mut shell, node)));
-    shell.await_status("net/node0", |it| it["durable"] == true && it["height"].as_u64() > Some(0));
-    shell.ok("db backup --home net/node0 kept");
-    let top = kestrel_chain::BlockFolder::open(&shell.path("kept/blocks")).unwrap().height();
-    let keys = "--key net/governance/0.key --key net/governance/1.key";
-    shell.ok(&format!("validator block-limit 5000 --home net/node0 {keys} --force"));
-    let later = shell.get(0, "/v1/status").1["height"].as_u64().unwrap() + 5;
-    shell.await_status("net/node0", |it| it["height"].as_u64() > Some(later));
-    let digest = |shell: &Shell| shell.ok("validator checkpoint --digest --home net/node0");
-    shell.ok(&format!("join --home net/node4 --from {} --trust {}", shell.api(0), digest(&shell)));
-    machines.push(Machine::start(&mut shell, 4));
-    crate::shell::eventually(|| shell.path("net/node4/trust/checkpoint.json").exists());
-
-    for (node, machine) in machines.iter_mut().enumerate() {
-        machine.process().stop(Signal::KILL);
-        fs::remove_dir_all(shell.path(&format!("net/node{node}/data"))).unwrap();
-    }
-    for (node, machine) in machines[..4].iter_mut().enumerate() {
-        shell.ok(&format!("db restore --home net/node{node} kept --abandon-above {top}"));
-        machine.restart(&mut shell);
-    }
-    shell.await_status("net/node0", |it| it["height"].as_u64() > Some(top) && it["ready"] == true);
-    let (url, digest) = (shell.api(0), digest(&shell));
-    let blanks = [("URL", &*url), ("DIGEST", &digest), ("systemctl stop", ":")];
-    machines[4].follow(&mut shell, "Leave an abandoned history", &blanks);
-    shell.await_status("net/node4", |it| it["ready"] == true && it["durable"] == true);
 }
 
 #[test]

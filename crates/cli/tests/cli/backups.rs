@@ -4,6 +4,8 @@ mod disaster;
 #[cfg(target_os = "linux")]
 mod faults;
 #[cfg(target_os = "linux")]
+mod refounding;
+#[cfg(target_os = "linux")]
 mod restores;
 mod small_damage;
 
@@ -94,7 +96,7 @@ fn fails(shell: &Shell, line: &str, advice: &str) {
 }
 
 #[test]
-fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_fork() {
+fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_new_chain() {
     let shell = Shell::with_testnet("--epoch-blocks 4 --transfer-fee 1 --account-fee 100");
     let (nodes, load) = (start_validators(&shell), Load::start(&shell, 1, 10));
     shell.ok("db backup --home net/node0 kept");
@@ -112,7 +114,7 @@ fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_f
 
     let top = height_of(&shell, "kept").unwrap();
     await_height(&shell, 0, top + 1);
-    let abandoned = pay_a_friend(&shell, "abandoned");
+    let taken_back = pay_a_friend(&shell, "taken-back");
     shell.ok("db backup --home net/node0 later");
     let blocks = Vec::from_iter((1..=top).map(|height| block(&shell, 0, height)));
     drop(load);
@@ -130,31 +132,32 @@ fn a_chain_that_loses_all_data_comes_back_from_a_backup_but_only_as_a_declared_f
     drop(blank);
 
     // One operator has a newer backup than the height that all have agreed on.
+    shell.write("new.json", shell.ok("genesis --continue kept"));
     for (node, folder) in (0..).zip(["kept", "kept", "later", "kept"]) {
         let data = shell.path(&home(node)).join("data");
         let _ = fs::rename(&data, data.with_extension("old"));
-        let fork = format!("db restore --home {} --abandon-above {top}", home(node));
-        let output = shell.output(&format!("{fork} {folder}"));
+        let refound = format!("db refound --home {} --genesis new.json", home(node));
+        let output = shell.output(&format!("{refound} {folder}"));
         // On a slow machine, the state of `later` has by then been sealed above that height.
         if !output.status.success() {
             assert!(String::from_utf8(output.stderr).unwrap().contains("no state from height"));
-            shell.ok(&format!("{fork} kept"));
+            shell.ok(&format!("{refound} kept"));
         }
     }
+    let (old, new) = (shell.json("net/genesis.json"), shell.json("new.json"));
+    assert_eq!(new["state_root"], blocks[top as usize - 1]["state_root"]);
+    assert_eq!((&new["fees"], &new["governance"]["threshold"]), (&old["fees"], &1.into()));
     let _nodes = start_validators(&shell);
-    let new = pay_a_friend(&shell, "new");
-    assert_eq!([&saved, &abandoned, &new].map(|it| balance(&shell, 0, it)), ["777", "0", "777"]);
+    let new = pay_a_friend(&shell, "fresh");
+    assert_eq!([&saved, &taken_back, &new].map(|it| balance(&shell, 0, it)), ["777", "0", "777"]);
     let people: Population = read_json(&shell.path("net/accounts.json")).unwrap();
-    for node in 0..4 {
-        assert!((1..=top).map(|height| block(&shell, node, height)).eq(blocks.iter().cloned()));
-    }
     for address in (0..people.accounts).map(|index| people.address(index)) {
         let path = format!("/v1/accounts/{}", hex::encode(address.0));
         eventually(|| shell.get(3, &path).1["exists"] == true);
     }
     await_history(&shell, 0);
-    fails(&shell, "db backup --home net/node0 later", "different blocks");
-    assert!(shell.ok("db backup --home net/node0 kept").contains("every block"));
+    fails(&shell, "db backup --home net/node0 kept", "another chain");
+    assert!(shell.ok("db backup --home net/node0 next").contains("every block"));
 }
 
 #[test]
@@ -193,7 +196,7 @@ fn bad_input_changes_nothing_and_a_second_backup_repairs_the_first() {
     fails(&other, &format!("db backup --home net/node0 {}", kept.display()), "another chain");
     fails(&other, &format!("db restore --home net/node0 {}", kept.display()), "another chain");
     fails(&shell, "db restore --home net/node1 kept", "was left as it is");
-    fails(&shell, &format!("{restore} --abandon-above 100000"), "it ends at height");
+    fails(&shell, &format!("{restore} --abandon-above 100000"), "kestrel db refound");
 
     for (extension, offset, advice) in
         [("run", 100, "no sound copy of"), ("blocks-v1", 16 + 15, "block 1 is damaged")]

@@ -114,25 +114,21 @@ fn a_node_whose_disk_refuses_the_mark_of_a_violation_ends_only_once_it_has_made_
             if (strstr(path, "safety-violation") && access("recovered", F_OK)) return errno = EROFS, -1;
             return syscall(SYS_openat, -100, path, flags, mode);
         }"#;
-    let mut shell = Shell::with_testnet("--followers 1");
-    let start =
-        |shell: &Shell| [0, 1, 2, 3].map(|it| shell.start_node(&format!("net/node{it}"), ""));
-    let validators = start(&shell);
+    let mut shell = Shell::with_testnet("--followers 1 --seed twice");
+    let validators = [0, 1, 2, 3].map(|it| shell.start_node(&format!("net/node{it}"), ""));
     let mut follower = start_with(&mut shell, REFUSE, "net/node4", "");
-    shell.await_status(HOME, |it| it["durable"] == true && it["height"].as_u64() > Some(0));
-    shell.ok("db backup --home net/node0 kept");
-    let top = kestrel_chain::BlockFolder::open(&shell.path("kept/blocks")).unwrap().height();
-    shell.await_status("net/node4", |it| it["height"].as_u64() > Some(top));
-    // It would give them the abandoned block back.
+    shell.await_status("net/node4", |it| it["height"].as_u64() > Some(0));
+    // It would give them its blocks back.
     follower.signal(Signal::STOP);
     drop(validators);
-    for node in 0..4 {
-        std::fs::remove_dir_all(shell.path(&format!("net/node{node}/data"))).unwrap();
-        shell.ok(&format!("db restore --home net/node{node} kept --abandon-above {top}"));
-    }
-    let _validators = start(&shell);
+    // The same keys begin the same chain once more.
+    let port = shell.base_port;
+    shell.ok(&format!(
+        "testnet fork --validators 4 --followers 1 --accounts 300 --seed twice --base-port {port}"
+    ));
+    let _validators = [0, 1, 2, 3].map(|it| shell.start_node(&format!("fork/node{it}"), ""));
     let theirs = kestrel_chain::BlockFolder::open(&shell.path("net/node4/data/chain")).unwrap();
-    shell.await_status(HOME, |it| it["height"].as_u64() > Some(theirs.height() + 3));
+    shell.await_status("fork/node0", |it| it["height"].as_u64() > Some(theirs.height() + 3));
     follower.signal(Signal::CONT);
     let refusals = || shell.read("net/node4.log").matches("cannot mark the violation").count();
     eventually(|| refusals() >= 5 || !follower.is_running());

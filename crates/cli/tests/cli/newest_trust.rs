@@ -49,9 +49,8 @@ fn a_home_never_goes_back_to_the_founders_though_genesis_has_not_expired() {
         shell.ok(&format!("join --home net/node5 --from {} --trust {word}", shell.api(0)));
         assert_eq!(serial(5), Some(1));
     }
-    // So it is after the chain has abandoned that handover.
     let join = format!("join --home net/node5 --from {} --trust {of_founders}", node.url);
-    shell.fails(&join, "abandoned history");
+    shell.fails(&join, "knows later validators");
 }
 
 #[test]

@@ -417,9 +417,11 @@ fn a_home_that_an_earlier_release_restored_as_the_whole_chain_has_lost_no_vote()
     let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
     let chain = kestrel_chain::BlockFolder::open(&shell.path("net/node3/data/chain")).unwrap();
-    let (last, votes) = (chain.certificate(chain.height()), shell.path("net/node3/data/consensus"));
+    let last = chain.certificate(chain.height()).unwrap();
+    assert!(last.view() < 128, "a mark's name has a byte for each 7 bits");
+    let mark = format!("data/consensus/marks/{:02x}{:02x}", last.epoch(), last.view());
     in_homes(&shell, [3], "rm -r data/*/key-* data/consensus/votes.* data/consensus/marks");
-    kestrel_consensus::mark_last_vote(&votes, last.as_ref()).unwrap();
+    in_homes(&shell, [3], &format!("mkdir data/consensus/marks && touch {mark}"));
     assert!(!start_says_restored(&shell, 3), "it counts as lost");
 }
 

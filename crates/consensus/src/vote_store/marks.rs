@@ -14,9 +14,8 @@ use std::{
 };
 
 use commonware_codec::{DecodeExt, Encode};
-use commonware_consensus::types::{Epoch, Round, View};
+use commonware_consensus::types::{Round, View};
 use kestrel_disk::{Disk, Folder};
-use kestrel_ledger::Certificate;
 use parking_lot::Mutex;
 
 use super::VoteMemory;
@@ -37,13 +36,6 @@ pub fn mark_restored(directory: &Path) -> io::Result<()> {
 /// The same for one that takes the place of a damaged one, whose validator is therefore no newcomer.
 pub fn mark_damaged(directory: &Path) -> io::Result<()> {
     create_in(directory, &[DAMAGED, BLANK])
-}
-
-/// Says of an empty one that its validator has never voted beyond this certificate, and is not blank.
-/// Unless that is true, it may sign against its earlier votes.
-pub fn mark_last_vote(directory: &Path, last: Option<&Certificate>) -> io::Result<()> {
-    let round = |it: &Certificate| Round::new(Epoch::new(it.epoch()), View::new(it.view()));
-    create_in(directory, &[&hex::encode(last.map_or(Round::zero(), round).encode())])
 }
 
 /// Whether its marks say that a vote may have been sent from it.

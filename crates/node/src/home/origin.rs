@@ -222,7 +222,7 @@ fn is_copy(folder: &Path) -> io::Result<bool> {
     is_outdated(folder, !all.iter().any(|it| begins(it, &format!("{STAMP}{UNBORN}"))))
 }
 
-fn begins(file: &Path, start: &str) -> bool {
+pub(super) fn begins(file: &Path, start: &str) -> bool {
     file.file_name().is_some_and(|it| it.to_string_lossy().starts_with(start))
 }
 

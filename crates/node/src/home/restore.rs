@@ -7,12 +7,13 @@ use std::{
 };
 
 use kestrel_chain::{NEWCOMER_FILE, durable::sync_folder};
-use kestrel_ledger::Certificate;
+use kestrel_consensus::BOOT_TOKEN;
 
 use super::{
     Home, HomeError, RESTORED_FILE, create_durably, data_folders,
     folders::present,
     names::{list, own_entries},
+    origin::begins,
     owner::named_key,
 };
 
@@ -81,12 +82,15 @@ impl Home {
     }
 
     pub(super) fn clear_data(&self) -> io::Result<()> {
+        // The mark of a newcomer stays, and so must the name of its key and the token of its mark in memory.
+        let is_newcomer = self.chain_dir().join(NEWCOMER_FILE).try_exists()?;
+        let stays = |file: &PathBuf| {
+            let is_named = file.parent() == Some(&self.chain_dir()) && named_key(file).is_some();
+            is_newcomer && (file.ends_with(NEWCOMER_FILE) || is_named || begins(file, BOOT_TOKEN))
+        };
         for folder in present(data_folders(&self.data).skip(1))? {
             let mut files = files_in(&folder)?;
-            // The mark of a newcomer stays, and so must the name of its key.
-            if files.iter().any(|file| file.ends_with(NEWCOMER_FILE)) {
-                files.retain(|file| !file.ends_with(NEWCOMER_FILE) && named_key(file).is_none());
-            }
+            files.retain(|file| !stays(file));
             files.sort_by_key(|file| file.ends_with(RESTORING_FILE));
             files.iter().try_for_each(fs::remove_file)?;
             sync_folder(&folder)?;
@@ -148,24 +152,6 @@ impl Restoring<'_> {
             .and_then(|()| fs::rename(data.join(RESTORING_FILE), data.join(RESTORED_FILE)))
             .and_then(|()| sync_folder(data))
             .map_err(HomeError::io(data))
-    }
-
-    /// The same, as one that has lost nothing and has never voted beyond the `last` certificate.
-    pub fn end_as_whole_chain(&self, last: Option<&Certificate>) -> Result<(), HomeError> {
-        let (home, data) = (self.home, &self.home.data);
-        let (chain, votes) = (home.chain_dir(), home.consensus_dir());
-        create_durably(&home.path, &chain)?;
-        let end = || {
-            kestrel_consensus::mark_last_vote(&votes, last)?;
-            home.stamp_anew();
-            let marks = present([chain.join(NEWCOMER_FILE), data.join(RESTORED_FILE)])?;
-            marks.iter().try_for_each(fs::remove_file)?;
-            [&chain, &votes, data].into_iter().try_for_each(|it| sync_folder(it))?;
-            self.release_folders()?;
-            fs::remove_file(data.join(RESTORING_FILE))?;
-            sync_folder(data)
-        };
-        end().map_err(HomeError::io(data))
     }
 
     fn ensure_same_folders(&self) -> io::Result<()> {

@@ -164,7 +164,7 @@ impl World<'_> {
         shell.await_status(&home(4), |it| (it["role"] == "validator") == self.has_five);
     }
 
-    /// Either the blocks stay and a node is given the folder, or nothing stays and all are restored.
+    /// Either the blocks stay and a node is given the folder, or nothing stays and all found a new chain.
     fn lose_all_and_restore(&mut self) {
         let (shell, keeps_blocks) = (self.shell, self.rng.random_bool(0.3));
         let top = height_of(shell, "kept").unwrap();
@@ -173,6 +173,7 @@ impl World<'_> {
         assert!(BTreeSet::from_iter(pieces.iter().map(|it| it.position())).len() >= 8);
         let blocks = Vec::from_iter((1..=top).map(|height| block(shell, 0, height)));
         self.nodes.drain(..).for_each(|node| _ = node.stop(Signal::KILL));
+        shell.write("new-genesis.json", shell.ok("genesis --continue kept"));
         for home in (0..NODES).map(home) {
             let lost = shell.path(&home).join(if keeps_blocks { "data/state" } else { "data" });
             fs::remove_dir_all(lost).unwrap();
@@ -181,14 +182,23 @@ impl World<'_> {
                 config.chain.backups = vec![shell.path("kept")];
                 shell.write(&format!("{home}/config.toml"), config.to_toml());
             } else {
-                shell.ok(&format!("db restore --home {home} kept --abandon-above {top}"));
+                shell.ok(&format!("db refound --home {home} --genesis new-genesis.json kept"));
                 let report = shell.ok(&format!("db verify --home {home}"));
                 assert!(report.contains(blocks[top as usize - 1]["state_root"].as_str().unwrap()));
                 assert!(report.contains("holes     0\n") && report.contains("missing   0 blocks"));
             }
         }
+        if !keeps_blocks {
+            // The old blocks stay with a follower of the old chain.
+            let port = shell.base_port + 3 * NODES;
+            shell.ok(&format!("init --home old --genesis kept/genesis.json --base-port {port}"));
+            assert!(shell.ok("db restore --home old kept").contains("every block"));
+            let _old = shell.start_node("old", "");
+            shell.await_status("old", |_| true);
+            assert!((1..=top).map(|height| block(shell, NODES, height)).eq(blocks.iter().cloned()));
+        }
         self.nodes = start_all(shell);
-        for node in 0..NODES {
+        for node in (0..NODES).filter(|_| keeps_blocks) {
             await_height(shell, node, top + 1);
             await_history(shell, node);
             assert!((1..=top).map(|height| block(shell, node, height)).eq(blocks.iter().cloned()));
