@@ -5,16 +5,15 @@
 
 use crate::{
     Setup,
-    world::{Group, HANDOVER, World, members, round},
+    world::{BEGINNINGS, Group, World, members, round},
 };
 
-const FOUNDERS: usize = 0;
-const SUCCESSORS: usize = 1;
-
 pub fn hold(setup: &Setup, world: &World) -> bool {
-    let end_is_remembered = world.behind.count_ones() <= faults(setup.sets[FOUNDERS]);
-    few_are_faulty(setup, world, SUCCESSORS)
-        && (few_are_faulty(setup, world, FOUNDERS) || end_is_remembered)
+    let last = setup.sets.len() - 1;
+    let end_is_remembered =
+        |epoch: usize| world.behind[epoch].count_ones() <= faults(setup.sets[epoch]);
+    few_are_faulty(setup, world, last)
+        && (0..last).all(|it| few_are_faulty(setup, world, it) || end_is_remembered(it))
 }
 
 /// Fewer than n - 2f members lie or have lost their disks.
@@ -27,23 +26,23 @@ fn few_are_faulty(setup: &Setup, world: &World, epoch: usize) -> bool {
 /// Of a set that has been replaced, any number may be wiped, as long as at most f are *behind*: they
 /// lie, or have a disk that holds neither the set's end nor a `finalize` of its last view.
 ///
-/// That does not apply while the set is in office, or if it could be taken for a new one.
-pub fn behind(setup: &Setup, world: &World) -> Group {
-    let founders = setup.sets[FOUNDERS];
-    let last_round = round(0, world.epochs[FOUNDERS].view - 1);
-    let (mut behind, mut knows_a_block) = (founders & !setup.honest(), false);
-    for index in members(founders & setup.honest()) {
+/// That does not apply while the set is in office, or if the founders could be taken for new.
+pub fn behind(setup: &Setup, world: &World, epoch: usize) -> Group {
+    let (set, handover) = (setup.sets[epoch], BEGINNINGS[epoch + 1]);
+    let last_round = round(epoch, world.epochs[epoch].view - 1);
+    let (mut behind, mut knows_a_block) = (set & !setup.honest(), false);
+    for index in members(set & setup.honest()) {
         let node = &world.nodes[index];
         if !node.was_wiped || node.has_old_disk {
-            if node.tip == 0 {
-                return founders;
+            if node.tip == 0 && epoch == 0 {
+                return set;
             }
             knows_a_block = true;
-            behind |= Group::from(node.tip < HANDOVER && node.finalized < last_round) << index;
+            behind |= Group::from(node.tip < handover && node.finalized < last_round) << index;
         }
     }
     let looks_new = !knows_a_block && behind != 0;
-    if world.height < HANDOVER || looks_new { founders } else { world.behind | behind }
+    if world.height < handover || looks_new { set } else { world.behind[epoch] | behind }
 }
 
 fn faults(set: Group) -> u32 {

@@ -1,6 +1,6 @@
 //! A model check of the real fence, tally and freshness together, with `stateright`.
 //!
-//! Four founders hand over to a second set. An adversary chooses every quorum and who learns of each
+//! Four founders hand over to a second set, and that perhaps to a third. An adversary chooses every quorum and who learns of each
 //! block, restarts nodes on good, empty and old disks, and may control one validator. Every reachable
 //! state within [`assumptions`] is visited. `journal/consensus/model-check.md` has the results and the limits.
 //!
@@ -22,7 +22,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::{
     node::Disk,
-    world::{Action, Group, NODES, World, epoch_after, members},
+    world::{Action, Group, NODES, World, members},
 };
 
 const NO_SECOND_VOTE: &str = "no fence is open where a vote was forgotten";
@@ -31,13 +31,15 @@ const NOT_FOOLED: &str = "no node is current behind a final block";
 const RECOVERS: &str = "a validator that forgot a vote has voted again, and its attestations count";
 
 /// The founders and a fifth.
-const GROWN: [Group; 2] = [0b01111, 0b11111];
+const GROWN: &[Group] = &[0b01111, 0b11111];
 /// A fifth in the place of founder 0.
-const REPLACED: [Group; 2] = [0b01111, 0b11110];
+const REPLACED: &[Group] = &[0b01111, 0b11110];
+/// A fifth in the place of founder 3, and then both.
+const THREE_SETS: &[Group] = &[0b01111, 0b10111, 0b11111];
 
 #[derive(Clone, Copy, Debug)]
 struct Setup {
-    sets: [Group; 2],
+    sets: &'static [Group],
     liar: Option<usize>,
     /// The nodes that may restart, the disks that they may find, and how many restarts in all.
     victims: Group,
@@ -46,9 +48,11 @@ struct Setup {
     /// Whether any number of disks may be lost. That is for searches in which nobody lies or hides a loss.
     has_no_bound: bool,
     /// The last view of each epoch.
-    views: [u64; 2],
+    views: &'static [u64],
     /// Whether the search begins at genesis, and not once block 1 is final everywhere.
     from_genesis: bool,
+    /// What has happened after that.
+    then: &'static [Action],
     /// Whether the signers of a final block always learn that it is final.
     signers_are_told: bool,
     /// A rule that forked the chain: a new block whose stamp is about now makes a node current.
@@ -59,6 +63,8 @@ struct Setup {
     damaged_look_new: bool,
     /// The same for one that was wiped.
     wiped_look_new: bool,
+    /// Another: blank claims count in any set after the one in which a node caught up.
+    later_sets_look_new: bool,
     /// A rule that gave old answers: f + 1 attestations, the node's own among them, renew a lease.
     renews_with_few: bool,
     /// Another: a validator attests to its tip although it has sent a `finalize` above it.
@@ -76,13 +82,15 @@ const SMALL: Setup = Setup {
     disks: &[Disk::Wiped],
     restarts: 2,
     has_no_bound: false,
-    views: [3, 1],
+    views: &[3, 1],
     from_genesis: false,
+    then: &[],
     signers_are_told: false,
     trusts_stamps: false,
     counts_blank_claims: false,
     damaged_look_new: false,
     wiped_look_new: false,
+    later_sets_look_new: false,
     renews_with_few: false,
     voters_decided: false,
     restarts_decided: false,
@@ -145,7 +153,8 @@ impl Model for Setup {
             Action::Notarize { epoch, signers },
             Action::Finalize { epoch, signers, told: self.honest() },
         ];
-        let steps = first_block.into_iter().filter(|_| !self.from_genesis);
+        let steps =
+            first_block.into_iter().filter(|_| !self.from_genesis).chain(self.then.iter().copied());
         vec![steps.fold(World::genesis(self), |world, step| world.apply(self, step).unwrap())]
     }
 
@@ -164,8 +173,10 @@ impl Model for Setup {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NO_SECOND_VOTE, |setup: &Self, world: &World| {
-                world.nodes.iter().all(|node| {
-                    let (epoch, fence) = (epoch_after(node.tip), &node.fence);
+                world.nodes.iter().enumerate().all(|(index, node)| {
+                    let is_lax = setup.later_sets_look_new && node.has_left_first_epoch();
+                    let lax = is_lax.then(|| world.fence_with_blank_claims(index));
+                    let (epoch, fence) = (node.epoch(), lax.as_ref().unwrap_or(&node.fence));
                     let permission = |round| fence.permission(round, &setup.voters(epoch));
                     node.forgotten[epoch].map(permission) != Some(Permission::Everything)
                 })
@@ -175,7 +186,7 @@ impl Model for Setup {
             }),
             Property::always(NOT_FOOLED, |_, world: &World| !world.fooled),
             Property::sometimes(RECOVERS, |_, world: &World| {
-                let mut forgetful = world.nodes.iter().filter(|node| node.forgotten != [None; 2]);
+                let mut forgetful = world.nodes.iter().filter(|node| node.forgotten != [None; 3]);
                 forgetful.any(|node| node.has_recovered() && node.is_past_earlier_votes)
             }),
         ]
@@ -218,6 +229,18 @@ fn wiped_validators_that_passed_for_newcomers_skipped_the_first_block_of_a_new_s
 }
 
 #[test]
+fn wiped_validators_that_caught_up_in_one_former_set_signed_twice_in_the_next() {
+    let then = &[
+        Action::Notarize { epoch: 0, signers: 0b00111 },
+        Action::Finalize { epoch: 0, signers: 0b00111, told: 0 },
+    ];
+    let setup = Setup { sets: THREE_SETS, views: &[3, 2, 0], then, ..SMALL };
+    assert!(Setup { later_sets_look_new: true, ..setup }.breaks(NO_SECOND_VOTE));
+    Setup { later_sets_look_new: true, sets: &THREE_SETS[..2], ..setup }.check();
+    setup.check();
+}
+
+#[test]
 fn a_renewal_by_few_let_one_liar_keep_a_validator_current() {
     assert!(
         Setup { renews_with_few: true, liar: Some(3), restarts: 0, ..SMALL }.breaks(NOT_FOOLED)
@@ -234,8 +257,8 @@ fn voters_that_attested_to_their_tips_hid_a_final_block() {
 fn the_rule_keeps_its_promises() {
     for setup in [
         SMALL,
-        Setup { victims: 0b00111, disks: &[Disk::Old(1)], restarts: 3, views: [3, 0], ..SMALL },
-        Setup { victims: 0b00001, disks: OLD_TOO, restarts: 1, views: [3, 2], ..SMALL },
+        Setup { victims: 0b00111, disks: &[Disk::Old(1)], restarts: 3, views: &[3, 0], ..SMALL },
+        Setup { victims: 0b00001, disks: OLD_TOO, restarts: 1, views: &[3, 2], ..SMALL },
         Setup { liar: Some(3), disks: OLD_TOO, from_genesis: true, ..SMALL },
         Setup { liar: Some(4), disks: OLD_TOO, ..SMALL },
         Setup { liar: Some(3), disks: &[Disk::Kept, Disk::Wiped], ..SMALL },
@@ -253,22 +276,22 @@ fn the_rule_keeps_its_promises_in_larger_runs() {
         Setup { sets: REPLACED, disks: OLD_TOO, ..SMALL },
         Setup { liar: Some(3), disks: any_disk, restarts: 3, ..SMALL },
         Setup { liar: Some(3), disks: any_disk, from_genesis: true, ..SMALL },
-        Setup { liar: Some(3), victims: 0b10001, disks: OLD_TOO, views: [3, 2], ..SMALL },
+        Setup { liar: Some(3), victims: 0b10001, disks: OLD_TOO, views: &[3, 2], ..SMALL },
         Setup {
             liar: Some(3),
             victims: 0b00001,
             disks: OLD_TOO,
             restarts: 1,
-            views: [4, 3],
+            views: &[4, 3],
             ..SMALL
         },
-        Setup { liar: Some(3), disks: OLD_TOO, views: [4, 2], ..SMALL },
+        Setup { liar: Some(3), disks: OLD_TOO, views: &[4, 2], ..SMALL },
         Setup { victims: 0b00111, restarts: 3, ..SMALL },
         Setup {
             disks: &[Disk::Damaged],
             has_no_bound: true,
             from_genesis: true,
-            views: [3, 0],
+            views: &[3, 0],
             ..SMALL
         },
         Setup { disks: &[Disk::Damaged, Disk::Wiped], liar: Some(3), ..SMALL },

@@ -52,9 +52,13 @@ pub struct Node {
     wiped_in_office: bool,
 
     // Known only to the model.
+    /// How many validator sets there are.
+    sets: usize,
+    /// The epoch in which this process caught up.
+    first_epoch: usize,
     /// For each epoch, the highest round of a vote, and of one that the disk has lost.
-    voted: [Option<Round>; 2],
-    pub forgotten: [Option<Round>; 2],
+    voted: [Option<Round>; 3],
+    pub forgotten: [Option<Round>; 3],
     pub forgotten_finalize: Option<Round>,
     /// Whether it has voted since it last lost its disk.
     has_voted: bool,
@@ -73,10 +77,11 @@ impl Hash for Node {
             (self.has_voted, self.was_wiped, self.has_old_disk, self.is_damaged).hash(state);
             self.wiped_in_office.hash(state);
         } else {
-            (self.fence.claim(self.signed), self.fence.is_clear(Epoch::new(1))).hash(state);
+            self.fence.claim(self.signed).hash(state);
+            (1..self.sets as u64).for_each(|it| self.fence.is_clear(Epoch::new(it)).hash(state));
         }
         // The engine never goes back to an epoch that its tip has left.
-        let since = round(epoch_after(self.tip), 0);
+        let since = round(self.epoch(), 0);
         (self.timed_out.max(since), self.tip, self.has_caught_up(), self.is_chain_blank)
             .hash(state);
         (self.is_past_earlier_votes, self.awaited).hash(state);
@@ -90,7 +95,7 @@ impl Hash for Node {
 }
 
 impl Node {
-    pub fn first(me: usize, can_lose_disk: bool) -> Self {
+    pub fn first(me: usize, sets: usize, can_lose_disk: bool) -> Self {
         Self {
             fence: Fence::new(me, Round::zero(), true),
             freshness: Freshness::new(0),
@@ -104,11 +109,13 @@ impl Node {
             finalized: Round::zero(),
             is_damaged: false,
             wiped_in_office: false,
-            voted: [None; 2],
-            forgotten: [None; 2],
+            voted: [None; 3],
+            forgotten: [None; 3],
             forgotten_finalize: None,
             has_voted: false,
             can_lose_disk,
+            sets,
+            first_epoch: 0,
             has_restarted: false,
             was_wiped: false,
             has_old_disk: false,
@@ -133,7 +140,7 @@ impl Node {
                     (tip, round(0, 1), false, false);
                 next.has_old_disk = true;
             }
-            Disk::Damaged => (next.signed, is_blank) = (round(epoch_after(self.tip), 0), true),
+            Disk::Damaged => (next.signed, is_blank) = (round(self.epoch(), 0), true),
         }
         next.is_damaged =
             disk == Disk::Damaged || (disk == Disk::Kept && self.is_damaged && is_blank);
@@ -147,6 +154,15 @@ impl Node {
         (next.fence, next.freshness) =
             (Fence::new(me, next.signed, is_blank), Freshness::new(next.tip));
         Some(next)
+    }
+
+    pub fn epoch(&self) -> usize {
+        epoch_after(self.sets, self.tip)
+    }
+
+    /// Whether it has restarted, and has caught up in an earlier epoch than its present one.
+    pub fn has_left_first_epoch(&self) -> bool {
+        self.has_restarted && self.may_vote && self.first_epoch < self.epoch()
     }
 
     pub fn attestation(&self) -> Attestation {
@@ -168,7 +184,7 @@ impl Node {
         self.tip = height;
         self.awaited = if height < self.awaited { self.awaited } else { 0 };
         // As `Guard::begin_epoch` does.
-        self.signed = self.signed.max(round(epoch_after(height), 0));
+        self.signed = self.signed.max(round(self.epoch(), 0));
         self.freshness.advanced(height, *NOW);
         self.fence.observe_final(proposed, voters);
     }
@@ -177,9 +193,10 @@ impl Node {
     pub fn catch_up(&mut self, setup: &Setup, me: usize) {
         if !std::mem::replace(&mut self.may_vote, true) {
             let is_in = |epoch: usize| setup.sets[epoch] >> me & 1 == 1;
-            let epoch = epoch_after(self.tip);
+            let epoch = self.epoch();
+            self.first_epoch = epoch;
             self.wiped_in_office |= std::mem::take(&mut self.is_chain_blank) && is_in(epoch);
-            let may_have_voted = (self.tip > 0 && is_in(epoch_after(self.tip - 1)))
+            let may_have_voted = (self.tip > 0 && is_in(epoch_after(self.sets, self.tip - 1)))
                 || (self.wiped_in_office && !setup.wiped_look_new)
                 || (self.is_damaged && !setup.damaged_look_new);
             let is_newcomer = !may_have_voted || setup.counts_blank_claims;

@@ -1,7 +1,7 @@
 //! The network around the nodes: what is certified, and what an adversary may do next.
 //!
 //! The engine is reduced to its certificates. Epoch 0 has blocks 1 and 2, and block 2 hands over to
-//! another set, whose epoch has block 3. Two blocks of one view are not told apart: if no honest
+//! another set, whose epoch has block 3. That may hand over to a third, which makes block 4. Two blocks of one view are not told apart: if no honest
 //! validator can contradict itself, the engine's own argument gives one chain.
 //!
 //! Answers are not messages in flight. One more answer never closes a fence or fails a tally, so
@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use commonware_consensus::types::{Epoch, Round, View};
-use kestrel_safety::{Attestation, Claim, Permission, Tally};
+use kestrel_safety::{Attestation, Claim, Fence, Permission, Tally};
 
 use crate::{
     Setup, assumptions,
@@ -21,7 +21,8 @@ use crate::{
 pub const NODES: usize = 5;
 /// f, for sets of four and of five.
 const FAULTS: usize = 1;
-pub const HANDOVER: u64 = 2;
+/// The height after which each epoch begins.
+pub const BEGINNINGS: [u64; 3] = [0, 2, 3];
 /// A set of nodes, one bit each.
 pub type Group = u8;
 
@@ -37,9 +38,9 @@ pub fn epoch_of(round: Round) -> usize {
     round.epoch().get() as usize
 }
 
-/// The epoch that a node with this tip takes part in.
-pub fn epoch_after(tip: u64) -> usize {
-    usize::from(tip >= HANDOVER)
+/// The epoch that a node with this tip takes part in, where there are so many `sets`.
+pub fn epoch_after(sets: usize, tip: u64) -> usize {
+    BEGINNINGS[1..sets].iter().filter(|handover| **handover <= tip).count()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,15 +110,15 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     pub nodes: [Arc<Node>; NODES],
-    pub epochs: [Progress; 2],
+    pub epochs: [Progress; 3],
     /// The round that first proposed each block, from height 1.
-    proposed: [Option<Round>; 3],
+    proposed: [Option<Round>; 4],
     pub height: u64,
     pub restarts: u8,
     /// Those that have lost a disk since the last moment at which all had voted again.
     pub lost: Group,
-    /// The founders that have been behind the end of their set at some time since then.
-    pub behind: Group,
+    /// The members of the first two sets that have been behind the end of that set at some time since then.
+    pub behind: [Group; 2],
     /// Whether a node became or stayed current behind the chain.
     pub fooled: bool,
 }
@@ -129,14 +130,14 @@ impl World {
             Progress { view: 1, voted: 0, notarized: None, finalized: 0, contradicted: 0 };
         let mut world = Self {
             nodes: std::array::from_fn(|node| {
-                Arc::new(Node::first(node, setup.victims >> node & 1 == 1))
+                Arc::new(Node::first(node, setup.sets.len(), setup.victims >> node & 1 == 1))
             }),
-            epochs: [progress; 2],
-            proposed: [None; 3],
+            epochs: [progress; 3],
+            proposed: [None; 4],
             height: 0,
             restarts: 0,
             lost: 0,
-            behind: 0,
+            behind: [0; 2],
             fooled: false,
         };
         (0..NODES).for_each(|node| world.introduce(setup, node));
@@ -149,7 +150,9 @@ impl World {
     }
 
     pub fn actions(&self, setup: &Setup, actions: &mut Vec<Action>) {
-        for (epoch, progress) in self.epochs.iter().enumerate().take(epoch_after(self.height) + 1) {
+        for (epoch, progress) in
+            self.epochs.iter().enumerate().take(epoch_after(setup.sets.len(), self.height) + 1)
+        {
             for signers in setup.quorums(epoch) {
                 if progress.view <= setup.views[epoch] {
                     actions.push(Action::Notarize { epoch, signers });
@@ -194,7 +197,7 @@ impl World {
                     self.vote(setup, node, round(epoch, view), Vote::First)?;
                 }
                 // An epoch's last block is proposed again until it is known to be final.
-                let mut blocks = self.proposed[[0..2, 2..3][epoch].clone()].iter_mut();
+                let mut blocks = self.proposed[[0..2, 2..3, 3..4][epoch].clone()].iter_mut();
                 if let Some(block) = blocks.find(|block| block.is_none()) {
                     *block = Some(round(epoch, view));
                 }
@@ -250,7 +253,9 @@ impl World {
         if members(self.lost).all(|node| self.nodes[node].has_recovered()) {
             self.lost = 0;
         }
-        self.behind = if self.lost == 0 { 0 } else { assumptions::behind(setup, &self) };
+        let is_former = |epoch| self.lost != 0 && epoch + 1 < setup.sets.len();
+        self.behind =
+            [0, 1].map(|it| if is_former(it) { assumptions::behind(setup, &self, it) } else { 0 });
         Some(self)
     }
 
@@ -293,6 +298,16 @@ impl World {
         }
     }
 
+    /// The node's fence as it would be in its present epoch, if blank claims counted there.
+    pub fn fence_with_blank_claims(&self, node: usize) -> Fence<usize> {
+        let mut fence = Fence::new(node, self.nodes[node].signed, false);
+        fence.catch_up(Epoch::new(self.nodes[node].epoch() as u64), false);
+        for (other, it) in self.nodes.iter().enumerate() {
+            fence.hear(other, Claim { ever_signed: Some(it.signed), ..it.fence.claim(it.signed) });
+        }
+        fence
+    }
+
     /// That of the block which was notarized in `round`.
     fn height_of(&self, round: Round) -> u64 {
         self.proposed.iter().flatten().filter(|proposed| **proposed <= round).count() as u64
@@ -302,7 +317,7 @@ impl World {
     fn round_of_tip(&self, node: usize) -> Round {
         let tip = self.nodes[node].tip;
         let proposed = tip.checked_sub(1).and_then(|index| self.proposed[index as usize]);
-        proposed.unwrap_or_default().max(round(epoch_after(tip), 0))
+        proposed.unwrap_or_default().max(round(self.nodes[node].epoch(), 0))
     }
 
     /// As consensus's guard does whenever its fence or its tip has changed.
@@ -317,7 +332,7 @@ impl World {
 
     /// As `kestrel-chain` polls. The mark on disk for a set's last block is left out, as it only adds caution.
     fn poll(&mut self, setup: &Setup, node: usize) {
-        let (this, epoch) = (&self.nodes[node], epoch_after(self.nodes[node].tip));
+        let (this, epoch) = (&self.nodes[node], self.nodes[node].epoch());
         let attestation = |member: usize| match setup.liar {
             Some(liar) if liar == member => Attestation { height: 0, blank: false },
             _ => self.nodes[member].attestation(),
@@ -329,7 +344,7 @@ impl World {
                     && (it.awaited <= this.tip || setup.voters_decided))
         };
         let holds = |signers: &mut dyn Iterator<Item = usize>| {
-            let mut tally = Tally::new(setup.voters(epoch).len(), [0, HANDOVER + 1][epoch]);
+            let mut tally = Tally::new(setup.voters(epoch).len(), BEGINNINGS[epoch] + 1);
             signers.for_each(|member| tally.hear(attestation(member)));
             tally.lacking(this.freshness.known()) == 0
         };
@@ -362,9 +377,8 @@ impl World {
     /// Whether the node's engine can be in this round. It fetches the handover if it has to.
     fn enter(&mut self, setup: &Setup, node: usize, round: Round) -> Option<()> {
         let epoch = epoch_of(round);
-        self.learn(setup, node, HANDOVER * epoch as u64);
-        (epoch_after(self.nodes[node].tip) == epoch && setup.sets[epoch] >> node & 1 == 1)
-            .then_some(())
+        self.learn(setup, node, BEGINNINGS[epoch]);
+        (self.nodes[node].epoch() == epoch && setup.sets[epoch] >> node & 1 == 1).then_some(())
     }
 
     fn vote(&mut self, setup: &Setup, node: usize, round: Round, vote: Vote) -> Option<()> {
@@ -377,7 +391,7 @@ impl World {
     }
 
     fn vote_alone(&mut self, setup: &Setup, node: usize, vote: Vote) -> Option<()> {
-        let epoch = epoch_after(self.height);
+        let epoch = epoch_after(setup.sets.len(), self.height);
         let progress = &mut self.epochs[epoch];
         let (view, voted) = match vote {
             Vote::First => (progress.view, &mut progress.voted),
