@@ -141,6 +141,12 @@ impl<K: Ord + Clone> Fence<K> {
         self.look_for_clear_epoch();
     }
 
+    /// Forgets the answers of `validator`.
+    pub(crate) fn forget(&mut self, validator: &K) {
+        self.claims.remove(validator);
+        self.blank.remove(validator);
+    }
+
     /// Records that a block first proposed in `round` is final.
     pub fn observe_final(&mut self, round: Round, voters: Arc<[K]>) {
         self.newest_final = Some((round, voters));
@@ -198,6 +204,11 @@ impl<K: Ord + Clone> Fence<K> {
     pub fn is_too_blank(&self, voters: &[K]) -> bool {
         let remember = self.claims_of(voters).filter(|claim| claim.ever_signed.is_some());
         self.claims_of(voters).count() >= quorum(voters) && remember.count() <= faults(voters.len())
+    }
+
+    /// Whether it knows from which round on it may sign, even if it is held.
+    pub fn is_known(&self, epoch: Epoch, voters: &[K]) -> bool {
+        self.believes(epoch) && (self.is_clear(epoch) || self.high_water(voters).is_some())
     }
 
     /// What may be signed in `round`, whose epoch has these `voters`.

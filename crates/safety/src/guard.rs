@@ -170,6 +170,15 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
         }
     }
 
+    /// Records that `validator`'s answers came from a home that is [deposed](crate::Terms). With tenure they stay, since
+    /// every failover would otherwise shut the fences of the others.
+    pub fn disbelieve(&mut self, validator: &K) {
+        if !self.tenure.is_held() {
+            self.tenure.forget(validator);
+            self.fence.forget(validator);
+        }
+    }
+
     /// Answers that waited in a socket during a pause say nothing of the time since.
     fn notice_pause(&mut self, now: Moment) {
         if self.awake.is_some_and(|awake| now.since(awake) >= PAUSE) {

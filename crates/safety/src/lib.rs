@@ -3,7 +3,7 @@
 //! An old or empty disk cannot tell what its owner did before, so nothing on it is evidence. These
 //! rules decide from what validators say now. They do no I/O and never see a block's timestamp. The
 //! wall clock can only make an answer to another validator more cautious. `tests/model` checks the
-//! first three rules together, and `tests/twins.rs` the third and the fourth.
+//! first three rules together, `tests/twins.rs` the third and the fourth, and `tests/terms` the third and the fifth.
 //!
 //! # The rule
 //!
@@ -21,7 +21,8 @@
 //!    reached when this process started.
 //! 4. [`Tenure`]: a process signs only while no other with its key can. If another may have, it learns
 //!    its fence anew.
-//! 5. [`Guard`]: every signature needs the leave of both. A `notarize` or a `finalize` also needs
+//! 5. [`Terms`]: a home that takes a key over takes a higher term. One with a lower term is not answered or believed.
+//! 6. [`Guard`]: every signature needs the leave of the fence and of tenure. A `notarize` or a `finalize` also needs
 //!    [`Evidence`] that the block was executed and synced here, and a round gets one `notarize`.
 //!
 //! # What the rule trusts
@@ -35,6 +36,7 @@
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/inquirer.rs` | sent by that validator over the mesh, to this process |
 //! | A [`Connection`] | `consensus/transport/links.rs`, `consensus/signing/leases.rs` | that peer's only one with this key, and ended or overdue before the peer answers another process, unless it says that it [may owe a lease](Sharing::MayGoOn) |
+//! | A [`Term`] | `consensus/signing/terms/` | signed by that key, and synced where a [`Witness`] says so. An answer brings all that its sender knows |
 //! | This disk's highest round | `consensus/vote_store/marks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/vote_store/marks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
 //! | That a validator is a newcomer | `chain/blank.rs`, `consensus/signing/guard.rs` | so only if its disk is older than its set, or its key is new |
@@ -53,6 +55,7 @@ mod guard;
 mod history;
 mod tally;
 mod tenure;
+mod terms;
 
 pub use fence::{Claim, Fence, Permission};
 pub use freshness::{Freshness, LEASE, VOTE_GRACE};
@@ -60,6 +63,7 @@ pub use guard::{Answer, Evidence, Guard, PAUSE, Question, ROUNDS_KEPT, Refusal, 
 pub use history::Moment;
 pub use tally::{Attestation, Tally};
 pub use tenure::{Connection, Sharing, Tenure};
+pub use terms::{Holding, Term, Terms, Witness};
 
 /// How many of so many members may lie.
 fn faults(members: usize) -> usize {

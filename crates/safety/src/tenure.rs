@@ -135,6 +135,11 @@ impl<K: Ord + Clone> Tenure<K> {
         self.is_held = self.is_held || self.has_quorum(voters, &[Peer::Ours]);
     }
 
+    /// Forgets the answers of `key`.
+    pub(crate) fn forget(&mut self, key: &K) {
+        self.peers.remove(key);
+    }
+
     /// Records that the process has stood still, so that peers may have hung up without its knowledge.
     pub fn was_paused(&mut self) {
         let ours = self.peers.values_mut().filter(|it| it.1 == Peer::Ours);

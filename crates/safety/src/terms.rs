@@ -1,0 +1,293 @@
+//! Which of the homes with one key may sign, however long the others have been away.
+//!
+//! [Tenure](crate::Tenure) keeps two processes from signing at once. But a home that was away while another signed has
+//! a sound disk that lacks those votes, and a quorum of such homes would take the chain back. So a home signs under
+//! a *term*, and one that takes over takes a higher term. Validators keep the highest term of each key, and pass
+//! all on. They neither answer nor believe a home with a lower one, and such a home is *deposed*.
+//!
+//! A blank home shows no term, and takes the next with its first vote. A standby's *promotion* takes the next, and
+//! ends once n - f others that are not blank have synced it. No quorum then answers the old home. The promoted home
+//! does not count among them, since it could be deposed in turn without the old one's knowledge.
+
+use std::collections::BTreeMap;
+
+use crate::fence::quorum;
+
+/// Any two are ordered, even if two homes took the same number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Term {
+    /// Raised only by a promotion that is not forced. That so outranks the terms which were taken without waiting,
+    /// even if nobody has heard of them.
+    pub promotions: u32,
+    /// Higher than that of the highest term which its home knew of.
+    pub number: u64,
+    /// Drawn by that home.
+    pub draw: u32,
+}
+
+impl Term {
+    /// That of a key's first home, which nobody need record.
+    pub const FIRST: Self = Self { promotions: 0, number: 0, draw: 0 };
+}
+
+/// What a home's disk says of its own term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Holding {
+    /// It has none, and takes one with its first vote.
+    Nothing,
+    /// It has none, and needs a promotion.
+    Standby,
+    /// It has signed under this one.
+    Term(Term),
+}
+
+/// What an answer says of its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Witness {
+    /// The term that it shows.
+    pub shown: Option<Term>,
+    /// Such a home may yet leave its key to one that knows nothing of this answer.
+    pub is_blank: bool,
+    /// The highest term of the asker's key on its disk. `None` from a release without terms, which cannot be waited for.
+    pub synced: Option<Term>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Promotion {
+    term: Option<Term>,
+    is_forced: bool,
+}
+
+/// What one home knows of terms. `K` names a validator.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Terms<K> {
+    me: K,
+    holding: Holding,
+    promotion: Option<Promotion>,
+    highest: BTreeMap<K, Term>,
+    witnesses: BTreeMap<K, Witness>,
+}
+
+impl<K: Ord + Clone> Terms<K> {
+    /// Those of a home that knows of no other's.
+    pub fn new(me: K, holding: Holding) -> Self {
+        let (promotion, highest, witnesses) = Default::default();
+        let mut terms = Self { me, holding, promotion, highest, witnesses };
+        if let Holding::Term(term) = holding {
+            terms.take(term);
+        }
+        terms
+    }
+
+    /// What its disk must say.
+    pub fn holding(&self) -> Holding {
+        self.holding
+    }
+
+    /// The highest term that `key` is known to have signed.
+    pub fn highest(&self, key: &K) -> Term {
+        self.highest.get(key).copied().unwrap_or(Term::FIRST)
+    }
+
+    /// Records a term that `key` has signed.
+    pub fn learn(&mut self, key: K, term: Term) {
+        if term > self.highest(&key) {
+            self.highest.insert(key, term);
+        }
+    }
+
+    /// Whether a home of `key` that has `shown` this is answered and believed.
+    pub fn admits(&self, key: &K, shown: Option<Term>) -> bool {
+        shown.is_none_or(|term| term >= self.highest(key))
+    }
+
+    /// The term in this home's questions and answers.
+    pub fn shown(&self) -> Option<Term> {
+        match (self.promotion, self.holding) {
+            (Some(promotion), _) => promotion.term,
+            (None, Holding::Term(term)) => Some(term),
+            (None, _) => None,
+        }
+    }
+
+    /// Whether another home has taken a higher term.
+    pub fn is_deposed(&self) -> bool {
+        !self.admits(&self.me, self.shown())
+    }
+
+    /// Whether terms let this home sign.
+    pub fn may_sign(&self) -> bool {
+        self.promotion.is_none() && self.holding != Holding::Standby && !self.is_deposed()
+    }
+
+    /// The term to take without waiting. It has the `drawn` number if that is high enough, so that a clock can order
+    /// homes that know nothing of each other.
+    pub fn next(&self, drawn: Term) -> Term {
+        let Term { promotions, number, .. } = self.highest(&self.me);
+        Term { promotions, number: drawn.number.max(number.saturating_add(1)), draw: drawn.draw }
+    }
+
+    /// Records that this home signs under `term` from now on.
+    pub fn take(&mut self, term: Term) {
+        (self.holding, self.promotion) = (Holding::Term(term), None);
+        self.learn(self.me.clone(), term);
+    }
+
+    /// Begins a promotion.
+    pub fn promote(&mut self) {
+        self.promotion = Some(Promotion { term: None, is_forced: false });
+    }
+
+    /// Has the promotion under way, if any, wait for nobody.
+    pub fn force(&mut self) {
+        self.promotion.iter_mut().for_each(|it| it.is_forced = true);
+    }
+
+    /// Whether a promotion is under way.
+    pub fn is_being_promoted(&self) -> bool {
+        self.promotion.is_some()
+    }
+
+    /// Gives a promotion up. It returns false, and changes nothing, once its term may have deposed the only other home.
+    pub fn withdraw(&mut self) -> bool {
+        if let Some(Promotion { term: Some(term), .. }) = self.promotion {
+            if !self.is_deposed() {
+                return false;
+            }
+            self.holding = Holding::Term(term);
+        }
+        self.promotion = None;
+        !self.may_sign()
+    }
+
+    /// Takes an answer, and returns whether to believe it.
+    pub fn hear(&mut self, key: K, witness: Witness) -> bool {
+        let is_believed = self.admits(&key, witness.shown);
+        self.witnesses.extend(is_believed.then_some((key, witness)));
+        is_believed
+    }
+
+    /// Forgets the answers that have turned out to be from deposed homes, and returns their keys.
+    pub fn forget_deposed(&mut self) -> Vec<K> {
+        let deposed = self.witnesses.iter().filter(|(key, it)| !self.admits(key, it.shown));
+        let keys = Vec::from_iter(deposed.map(|(key, _)| key.clone()));
+        self.witnesses.retain(|key, _| !keys.contains(key));
+        keys
+    }
+
+    /// Forgets all answers.
+    pub fn forget_witnesses(&mut self) {
+        self.witnesses.clear();
+    }
+
+    /// Whether a promotion could use another answer from `key`.
+    pub fn lacks_answer(&self, key: &K) -> bool {
+        self.promotion.is_some_and(|it| !self.has_synced(key, it.term.unwrap_or(Term::FIRST)))
+    }
+
+    /// Takes a promotion as far as the answers allow. Call it only while nothing else keeps the home from signing.
+    ///
+    /// The term is taken only once enough others are there to sync it, so that a promotion in vain deposes nobody.
+    pub fn advance(&mut self, voters: &[K], drawn: Term) {
+        let Some(Promotion { term, is_forced }) = self.promotion else { return };
+        // Under four validators, there are no n - f others, and no liars.
+        let needed = if is_forced { 0 } else { quorum(voters).min(voters.len() - 1) };
+        let synced = voters.iter().filter(|it| self.has_synced(it, term.unwrap_or(Term::FIRST)));
+        if synced.count() < needed || self.is_deposed() {
+            return;
+        }
+        match term {
+            Some(term) => self.take(term),
+            None => {
+                let mut term = self.next(drawn);
+                term.promotions = term.promotions.saturating_add((!is_forced).into());
+                self.learn(self.me.clone(), term);
+                self.promotion = Some(Promotion { term: Some(term), is_forced });
+            }
+        }
+    }
+
+    fn has_synced(&self, key: &K, term: Term) -> bool {
+        self.witnesses.get(key).is_some_and(|it| {
+            !it.is_blank && self.admits(key, it.shown) && it.synced.is_none_or(|it| it >= term)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SOUND: Witness =
+        Witness { shown: Some(Term::FIRST), is_blank: false, synced: Some(Term::FIRST) };
+    const DRAWN: Term = Term { draw: 7, ..Term::FIRST };
+
+    fn promoted() -> Terms<usize> {
+        let mut terms = Terms::new(0, Holding::Standby);
+        terms.promote();
+        terms
+    }
+
+    /// Has the first of so many `members` hear `others`, who sync whatever it shows.
+    fn exchange(terms: &mut Terms<usize>, members: usize, others: &[Witness]) -> bool {
+        for _ in 0..2 {
+            for (key, witness) in (1..).zip(others) {
+                terms.hear(key, Witness { synced: terms.shown().max(SOUND.synced), ..*witness });
+            }
+            terms.advance(&Vec::from_iter(0..members), DRAWN);
+        }
+        terms.may_sign()
+    }
+
+    #[test]
+    fn a_promotion_needs_a_quorum_of_others_or_all_of_them_and_deposes_nobody_without() {
+        for (members, needed) in [(2, 1), (3, 2), (4, 3), (6, 5), (7, 5), (300, 201)] {
+            let (terms, mut others) = (&mut promoted(), vec![SOUND; needed]);
+            others[0].is_blank = true;
+            assert!(!exchange(terms, members, &others) && terms.shown().is_none());
+            assert!(exchange(terms, members, &vec![SOUND; needed]));
+        }
+        assert!(exchange(&mut promoted(), 1, &[]));
+    }
+
+    #[test]
+    fn a_promotion_waits_for_each_sync_unless_it_is_forced_or_the_peer_knows_no_terms() {
+        let waiting = &mut promoted();
+        (1..4).for_each(|key| assert!(waiting.hear(key, SOUND)));
+        assert!(!exchange(waiting, 4, &[SOUND; 2]) && waiting.lacks_answer(&3));
+        assert!(!waiting.withdraw(), "its term is out");
+        let (mut forced, mut mixed) = (waiting.clone(), waiting.clone());
+        forced.force();
+        mixed.hear(3, Witness { shown: None, synced: None, ..SOUND });
+        assert!(exchange(&mut forced, 4, &[]) && exchange(&mut mixed, 4, &[]));
+    }
+
+    #[test]
+    fn of_two_homes_that_take_one_number_one_is_deposed() {
+        let mut homes = [1, 2].map(|draw| {
+            let mut terms = Terms::new(0, Holding::Nothing);
+            terms.take(terms.next(Term { draw, ..Term::FIRST }));
+            terms
+        });
+        let taken = homes.each_ref().map(|it| it.highest(&0));
+        homes.iter_mut().for_each(|it| taken.iter().for_each(|term| it.learn(0, *term)));
+        assert_eq!(taken.map(|it| it.number), [1, 1]);
+        assert_eq!(homes.map(|it| it.may_sign()), [false, true]);
+    }
+
+    #[test]
+    fn a_promotion_outranks_a_term_that_a_blank_home_has_shown_to_nobody() {
+        let unheard = Terms::new(0, Holding::Nothing).next(Term { number: u64::MAX, ..DRAWN });
+        let terms = &mut promoted();
+        assert!(exchange(terms, 4, &[SOUND; 3]) && terms.shown() > Some(unheard));
+    }
+
+    #[test]
+    fn an_answer_counts_only_until_its_home_is_known_to_be_deposed() {
+        let terms = &mut promoted();
+        (1..4).for_each(|key| assert!(terms.hear(key, SOUND)));
+        terms.learn(3, Term { number: 1, ..Term::FIRST });
+        assert!(!exchange(terms, 4, &[SOUND; 3]));
+        assert_eq!(terms.forget_deposed(), [3]);
+    }
+}
