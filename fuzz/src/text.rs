@@ -67,11 +67,11 @@ fn notes() -> Target {
     let (key, chain, beat) =
         (node_key(0), CHAIN.genesis.chain_id(), Beat { process: 7, age_ms: 900 });
     let note = Note { key: key.mesh_key(), beat, stance: Stance::Signed(1, 2), heard: vec![beat] };
-    let real = json(&Signed { signature: key.sign_note(chain, &json(&note)), note });
+    let real = json(&Signed { signature: key.sign_note(chain, &json(&note)), note, term: None });
     Target::new("json_twins", vec![real.clone(), [b"[", &real[..], b"]"].concat()], move |bytes| {
         let one = serde_json::from_slice::<Signed>(bytes).map(|it| vec![it]);
         let Ok(notes) = one.or_else(|_| serde_json::from_slice(bytes)) else { return false };
-        assert!(notes.iter().all(|it| it.holds(chain) == (json(it) == real)));
+        assert!(notes.iter().all(|it| it.holds(chain) == (json(&Signed { term: None, ..it.clone() }) == real)));
         true
     })
 }

@@ -9,7 +9,7 @@ use std::{
 use kestrel_ledger::{BLOCK_TIME, MAX_VALIDATORS};
 use kestrel_net::Sockets;
 
-use crate::{params::REST_SHARE, vote_store::VoteCount};
+use crate::{params::REST_SHARE, signing::terms::book::TermBook, vote_store::VoteCount};
 
 /// How to run consensus.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub struct Config {
     pub directory: PathBuf,
     /// Where its votes are counted, so that an old copy of that folder can be noticed.
     pub count: Option<VoteCount>,
+    /// The terms of that folder, if the caller shares them. Otherwise they are read there.
+    pub terms: Option<TermBook>,
     /// Where other validators connect.
     pub listen: SocketAddr,
     /// Shared with the node's other connections.
@@ -46,6 +48,7 @@ impl Config {
         Self {
             directory,
             count: None,
+            terms: None,
             listen,
             sockets: Sockets::default(),
             block_time: BLOCK_TIME,

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use commonware_consensus::marshal::coding::types::coding_config_for_participants;
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use commonware_parallel::Sequential;
-use kestrel_ledger::{Block, Transfer, engine::round};
-use kestrel_safety::Claim;
+use kestrel_ledger::{Block, ChainId, NodeKey, Transfer, engine::round};
+use kestrel_safety::{Claim, Term};
 
 pub use crate::vote_store::fuzzing::{
     read_view_files, read_vote_log, vote_record, vote_records, write_vote_log,
@@ -15,7 +15,13 @@ use crate::{
         pieces::{self, Audience, Loads, Piece},
         slices::{Label, Slice},
     },
-    signing::inquirer::{Message, Reply},
+    signing::{
+        inquiry::{Message, Reply, Request},
+        terms::{
+            exchange::{Asking, Telling},
+            signed::SignedTerm,
+        },
+    },
 };
 
 /// In a set so large, a short slice does not travel whole.
@@ -31,7 +37,18 @@ pub fn inquiries() -> Vec<Vec<u8>> {
     let signed = round(3, 200);
     let claim = Claim { signed, ever_signed: Some(signed), timed_out: round(3, 1) };
     let reply = Reply { nonce: 7, age_ms: 900, claim, was_shared: false, is_complete: true };
-    let messages = [Message::Ask { nonce: 7, age_ms: 900, ago_ms: 800 }, Message::Answer(reply)];
+    let (request, synced) = (
+        Request { nonce: 7, age_ms: 900, ago_ms: 800 },
+        Term { promotions: 4, number: 5, draw: 6 },
+    );
+    let term = SignedTerm::new(&NodeKey::from_seed(&[1; 32]), &ChainId([2; 32]), synced);
+    let messages = [
+        Message::Ask(request, None),
+        Message::Answer(reply, None),
+        Message::Ask(request, Some(Asking { shown: Some(term), digest: [3; 32] })),
+        Message::Answer(reply, Some(Telling { shown: None, synced, highest: vec![term] })),
+        Message::Refusal(term),
+    ];
     messages.map(|message| message.encode().as_ref().to_vec()).into()
 }
 

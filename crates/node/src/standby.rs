@@ -5,6 +5,8 @@
 //!
 //! A process that has been unable to sign for a while is *stuck*. It goes on trying, but claims no more than one that
 //! stands aside. The disk of one whose twin may sign counts as lost, since it lacks those votes.
+//!
+//! A home that learns of a higher [term](kestrel_consensus::TermBook) of its key is a standby from then on.
 
 mod note;
 mod twins;
@@ -17,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use kestrel_chain::Chain;
-use kestrel_consensus::Handle;
+use kestrel_consensus::{Handle, TermBook};
 use kestrel_net::Network;
 use kestrel_work::blocking;
 use parking_lot::Mutex;
@@ -26,7 +28,7 @@ use tracing::{error, info, warn};
 
 use self::note::Stance;
 use self::twins::{Twin, Twins};
-use crate::home::{Home, PROMOTE_FILE};
+use crate::home::{FORCE_FILE, Home, HomeError, PROMOTE_FILE};
 use crate::monitor::participation::Participation;
 
 const TICK: Duration = Duration::from_millis(50);
@@ -38,10 +40,14 @@ const REST: Duration = Duration::from_secs(3);
 /// With no block for so long, the chain counts as halted.
 const HALTED_AFTER: Duration = Duration::from_secs(4);
 const OFFER_EVERY: Duration = Duration::from_millis(500);
+const DEPOSED: &str = "another home has taken this validator's key over, so this node is a \
+                       standby until `kestrel validator promote`";
 
 pub struct Standby {
+    pub terms: TermBook,
     twins: Twins,
     stance: watch::Sender<Stance>,
+    has_been_idle: AtomicBool,
     is_stuck: AtomicBool,
     is_key_contested: AtomicBool,
     participation: Participation,
@@ -53,17 +59,28 @@ pub struct Standby {
 
 impl Standby {
     /// Call it before the status can show a standby, since it drops any request that an earlier process left.
-    pub fn new(home: &Home, is_standby: bool, participation: Participation) -> Self {
+    pub fn new(
+        home: &Home,
+        is_standby: bool,
+        participation: Participation,
+    ) -> Result<Self, HomeError> {
         let _ = fs::remove_file(home.data_dir().join(PROMOTE_FILE));
-        Self {
-            twins: Twins::new(home.key.clone(), *home.genesis.chain_id()),
+        let _ = fs::remove_file(home.data_dir().join(FORCE_FILE));
+        let (votes, chain) = (home.consensus_dir(), *home.genesis.chain_id());
+        let terms = TermBook::open(&votes, home.key.clone(), chain, is_standby)
+            .map_err(HomeError::io(&votes))?;
+        let is_standby = is_standby || terms.is_deposed();
+        Ok(Self {
+            has_been_idle: AtomicBool::new(is_standby),
+            terms,
+            twins: Twins::new(home.key.clone(), chain),
             stance: watch::Sender::new(if is_standby { Stance::Standby } else { Stance::Starting }),
             is_stuck: AtomicBool::new(false),
             is_key_contested: AtomicBool::new(false),
             participation,
-            votes: home.consensus_dir(),
+            votes,
             signed: Mutex::default(),
-        }
+        })
     }
 
     /// Whether this process waits to be promoted.
@@ -74,6 +91,11 @@ impl Standby {
     /// Whether it leaves the signing to another.
     pub fn is_idle(&self) -> bool {
         self.stance() < Stance::Starting
+    }
+
+    /// Whether it has done so at any time.
+    pub fn has_been_idle(&self) -> bool {
+        self.has_been_idle.load(Relaxed)
     }
 
     /// Whether it has a twin, and neither is a standby.
@@ -101,9 +123,12 @@ impl Standby {
         consensus: &OnceLock<Handle>,
     ) -> Infallible {
         tokio::join!(
-            self.decide(data, chain, consensus),
+            self.decide(data, network, chain, consensus),
             self.attest_in_halts(chain),
-            self.twins.run(network, chain, || rank(self.stance(), self.is_stuck.load(Relaxed)))
+            self.twins.run(network, chain, &self.terms, || rank(
+                self.stance(),
+                self.is_stuck.load(Relaxed)
+            ))
         )
         .0
     }
@@ -120,12 +145,19 @@ impl Standby {
         }
     }
 
-    async fn decide(&self, data: &Path, chain: &Chain, consensus: &OnceLock<Handle>) -> Infallible {
+    async fn decide(
+        &self,
+        data: &Path,
+        network: &Network,
+        chain: &Chain,
+        consensus: &OnceLock<Handle>,
+    ) -> Infallible {
         let (request, mut since) = (data.join(PROMOTE_FILE), Instant::now());
         let (mut retreat, mut stuck_from) =
             (self.stance().min(Stance::Aside), since + STUCK_STARTING_AFTER);
         let (mut rests_until, mut tips, mut last_block) = (since, chain.tip(), since);
         let (mut lacks_votes, mut is_marked, mut has_met_twin) = (self.is_standby(), false, false);
+        let mut is_deposed = false;
         loop {
             if lacks_votes && !is_marked {
                 self.mark_votes_as_lacking().await;
@@ -134,6 +166,12 @@ impl Standby {
             tokio::time::sleep(TICK).await;
             let (stance, twins) = (self.stance(), self.twins.present(Instant::now()));
             let is_promoted = stance == Stance::Standby && request.exists();
+            self.follow_requests(data, is_promoted);
+            if !std::mem::replace(&mut is_deposed, self.terms.is_deposed()) && is_deposed {
+                warn!("{DEPOSED}");
+                network.stand_by();
+                retreat = Stance::Standby;
+            }
             let voting = consensus.get().filter(|consensus| consensus.voting());
             let turn = voting.and_then(|consensus| *consensus.turn().borrow());
             let opened = turn.filter(|_| stance == Stance::Starting).map(|it| (it.epoch, it.view));
@@ -155,7 +193,8 @@ impl Standby {
             }
             let is_stuck = Instant::now() >= stuck_from;
             self.is_stuck.store(is_stuck, Relaxed);
-            if is_stuck {
+            let awaits_term = self.terms.is_being_promoted() && self.terms.shown().is_none();
+            if is_stuck || (awaits_term && stance == Stance::Starting) {
                 rests_until = Instant::now() + REST;
             }
             let situation = Situation {
@@ -166,15 +205,21 @@ impl Standby {
                 since,
                 retreat,
                 is_promoted,
+                is_deposed,
+                awaits_term,
                 reached: self.signed.lock().take().max(opened),
             };
-            let next = situation.next(&twins);
+            let next = match situation.next(&twins) {
+                Stance::Standby if !self.terms.withdraw() => Stance::Aside,
+                next => next,
+            };
+            self.has_been_idle.fetch_or(next < Stance::Starting, Relaxed);
             if self.stance.send_replace(next) < Stance::Starting {
                 since = Instant::now();
             }
             match next {
                 Stance::Signed(..) => retreat = Stance::Aside,
-                Stance::Standby if stance != next => {
+                Stance::Standby if stance != next && !is_deposed => {
                     warn!("not promoted, since another process signs with this key");
                 }
                 _ if is_promoted => {
@@ -196,12 +241,22 @@ impl Standby {
         }
     }
 
+    fn follow_requests(&self, data: &Path, is_promoted: bool) {
+        if is_promoted {
+            self.terms.promote();
+        }
+        if self.terms.is_being_promoted() && fs::remove_file(data.join(FORCE_FILE)).is_ok() {
+            warn!("this promotion is forced, and waits for no other validator to record it");
+            self.terms.force();
+        }
+    }
+
     /// The process stays idle until this has succeeded.
     async fn mark_votes_as_lacking(&self) {
         loop {
-            let votes = self.votes.clone();
-            let Err(error) = blocking(move || kestrel_consensus::mark_restored(&votes)).await
-            else {
+            let (votes, terms) = (self.votes.clone(), self.terms.clone());
+            let mark = move || kestrel_consensus::mark_restored(&votes).and_then(|()| terms.save());
+            let Err(error) = blocking(mark).await else {
                 return;
             };
             warn!(%error, "cannot record that another process signs, and so cannot take over");
@@ -239,13 +294,16 @@ struct Situation {
     process: u64,
     stance: Stance,
     is_stuck: bool,
-    /// Whether it was stuck a moment ago.
+    /// Whether it was stuck, or awaited a term, a moment ago.
     is_resting: bool,
     /// When it was last idle. A twin that was last seen before may be the one whose place it has taken.
     since: Instant,
     /// The stance that it takes if it gives way.
     retreat: Stance,
     is_promoted: bool,
+    is_deposed: bool,
+    /// Whether its promotion has yet to take a term. It may wait in vain, where a twin could end the halt.
+    awaits_term: bool,
     /// The epoch and view in which it has just signed, or has first become able to.
     reached: Option<(u64, u64)>,
 }
@@ -253,10 +311,13 @@ struct Situation {
 impl Situation {
     fn next(self, twins: &[Twin]) -> Stance {
         let outranks = |twin: &Twin| {
+            let own = (rank(self.stance, self.is_stuck), self.process);
             twin.seen >= self.since
-                && (twin.stance, twin.process) > (rank(self.stance, self.is_stuck), self.process)
+                && ((twin.stance, twin.process) > own
+                    || (self.awaits_term && twin.stance == Stance::Starting))
         };
         match self.stance {
+            _ if self.is_deposed => Stance::Standby,
             Stance::Standby if !self.is_promoted => Stance::Standby,
             Stance::Aside if self.is_resting => Stance::Aside,
             Stance::Aside if twins.iter().any(|twin| twin.stance > Stance::Aside) => Stance::Aside,
@@ -295,6 +356,8 @@ mod tests {
                 since,
                 retreat: Aside,
                 is_promoted: false,
+                is_deposed: false,
+                awaits_term: false,
                 reached,
             };
             let twin = Twin { process, stance: twin, seen, age_ms: 0 };
@@ -314,6 +377,8 @@ mod tests {
             since,
             retreat: Aside,
             is_promoted: false,
+            is_deposed: false,
+            awaits_term: false,
             reached: None,
         };
         let aside = Situation { stance: stuck.next(&twins), is_stuck: false, ..stuck };

@@ -6,7 +6,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::Role;
-use kestrel_node::home::{DATA_DIR, PROMOTE_FILE};
+use kestrel_node::home::{DATA_DIR, FORCE_FILE, PROMOTE_FILE};
 use tokio::time::{sleep, timeout};
 
 use crate::remote::{Remote, Resident, explain};
@@ -16,9 +16,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder of a node that runs on this machine with --standby
+    /// The folder of a node that runs on this machine as a standby
     #[arg(long, env = "KESTREL_HOME", value_name = "DIR")]
     home: PathBuf,
+    /// End a halt: sign although too few other validators are voting to record the failover. Start the old primary
+    /// only with --standby afterwards
+    #[arg(long)]
+    force: bool,
 }
 
 impl Args {
@@ -31,9 +35,13 @@ impl Args {
             before.role == Role::Validator,
             "this node is still starting, or its key is not in the set: see `kestrel status`"
         );
-        if before.standby {
-            fs::write(&request, [])
-                .with_context(|| format!("cannot make {}", request.display()))?;
+        let force = self.home.join(DATA_DIR).join(FORCE_FILE);
+        // An interrupted command may have left one.
+        let _ = fs::remove_file(&force);
+        for (file, is_wanted) in [(&force, self.force), (&request, before.standby)] {
+            if is_wanted {
+                fs::write(file, []).with_context(|| format!("cannot make {}", file.display()))?;
+            }
         }
         let takes_over = async {
             while request.exists() {
@@ -52,11 +60,18 @@ impl Args {
                 sleep(POLL).await;
             }
         };
-        match timeout(PATIENCE, takes_over).await {
+        let outcome = timeout(PATIENCE, takes_over).await;
+        let _ = fs::remove_file(&force);
+        match outcome {
             Ok(outcome) => outcome?,
             Err(_) if fs::remove_file(&request).is_ok() => {
                 bail!("the node did not take the request, and is still a standby: see its log")
             }
+            Err(_) if !self.force => bail!(
+                "the node is promoted but does not vote yet. It will once a quorum of the other \
+                 validators is voting, and has recorded the failover: see `kestrel status`. If the \
+                 chain has halted and needs this node, run the command again with --force"
+            ),
             Err(_) => bail!(
                 "the node is promoted but does not vote yet. It will once it reaches a quorum: see \
                  `kestrel status`"

@@ -275,9 +275,8 @@ fn founders_keys_that_are_copied_into_new_homes_do_not_begin_the_chain_again() {
     start_three_that_wait(&shell);
 }
 
-/// Expected to fail: see `docs/known-issues.md`. A home that was away is also what an image of it would be.
+/// The first stays away while the other two sign, and so only they know of its successor.
 #[test]
-#[should_panic(expected = "they go on from their backups")]
 fn primaries_that_were_away_while_their_keys_signed_do_not_take_the_chain_back() {
     let shell = without_memory("--copy-state");
     run_for_a_while(&shell);
@@ -286,7 +285,14 @@ fn primaries_that_were_away_while_their_keys_signed_do_not_take_the_chain_back()
         run_for_a_while(&shell);
     }
     in_homes(&shell, 1..4, "rm -r data trust && mv away/* .");
-    start_three_that_wait(&shell);
+    let _nodes = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    (1..4).for_each(|node| shell.await_status(&format!("net/node{node}"), |_| true));
+    crate::shell::eventually(|| {
+        let [first, second, third] = [1, 2, 3].map(|node| shell.get(node, "/v1/status").1);
+        let is_voting = [&first, &second, &third].iter().any(|it| it["voting"] == true);
+        assert!(!is_voting, "they go on from their backups");
+        first["standby"] == true && [second, third].iter().all(|it| it["connected_validators"] == 1)
+    });
 }
 
 /// Expected to fail: see `docs/known-issues.md`.

@@ -21,6 +21,7 @@ use crate::{
 };
 
 const IN_USE: &str = "key is in use by another process";
+const UNRECORDED: &str = "too few other validators are voting to record";
 
 fn home(node: u16) -> String {
     format!("net/node{node}")
@@ -215,16 +216,31 @@ fn standbys_that_have_once_signed_do_not_take_the_chain_back() {
 
 /// The restarted validator's poll goes to the dead primary's address.
 #[test]
-fn a_failover_ends_a_halt_in_which_another_validator_has_restarted() {
+fn only_a_forced_failover_ends_a_halt_in_which_another_validator_has_restarted() {
     let mut scene = Scene::new();
     scene.start(4, "--standby");
     eventually(|| scene.says(4, "ready") && scene.says(4, "complete"));
     [2, 3].into_iter().for_each(|node| scene.stop(node, Signal::KILL));
     scene.restart(1, "");
     scene.shell.write("net/node4/data/promote", "");
-    scene.shell.await_status(&home(4), |it| it["connected_validators"] == 2);
+    eventually(|| scene.shell.read("net/node4.log").contains(UNRECORDED));
+    assert!(!scene.says(4, "voting") && scene.votes.lock().iter().all(|(node, _)| *node == 3));
+    scene.shell.ok("validator promote --force --home net/node4");
     scene.await_vote(4);
     scene.assert_no_conflict();
+}
+
+#[test]
+fn a_promotion_that_waits_in_a_halt_gives_way_to_the_returning_primary() {
+    let mut scene = Scene::new();
+    scene.start(4, "--standby");
+    eventually(|| scene.says(4, "ready"));
+    [2, 3].into_iter().for_each(|node| scene.stop(node, Signal::KILL));
+    scene.shell.write("net/node4/data/promote", "");
+    scene.shell.await_status(&home(4), |it| it["connected_validators"] == 2);
+    scene.start(3, "");
+    scene.await_vote(3);
+    assert!(scene.says(4, "standby") && scene.count(4, "notarize") == 0);
 }
 
 #[test]
@@ -310,9 +326,9 @@ fn failovers_among_kills_pauses_and_returning_primaries_sign_no_conflicting_vote
         }
         if race.is_none_or(|promote| promote.wait().success()) {
             (primary, standby) = (standby, primary);
-            eventually(|| {
-                scene.says(standby, "key_in_use_elsewhere") && !scene.says(standby, "voting")
-            });
+            // A wiped home has no term, and cannot tell that it is the older.
+            let sign = if kind == 2 { "key_in_use_elsewhere" } else { "standby" };
+            eventually(|| scene.says(standby, sign) && !scene.says(standby, "voting"));
         }
         scene.await_vote(primary);
         scene.stop(standby, Signal::KILL);
@@ -365,8 +381,16 @@ fn the_disk_of_a_twin_that_has_stood_aside_counts_as_lost() {
     scene.start(4, "");
     scene.await_vote(4);
     scene.start(3, "");
-    eventually(|| blank.exists());
+    eventually(|| blank.exists() && scene.says(3, "standby"));
     scene.await_vote(4);
     scene.stop(3, Signal::KILL);
     assert!(blank.exists());
+
+    // That was a blank home's term. It holds without that home, and until a promotion.
+    scene.stop(4, Signal::KILL);
+    scene.start(3, "");
+    eventually(|| scene.says(3, "standby"));
+    scene.shell.ok("validator promote --home net/node3");
+    scene.await_vote(3);
+    scene.assert_no_conflict();
 }

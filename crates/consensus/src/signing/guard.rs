@@ -13,7 +13,7 @@ use kestrel_work::clock;
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
-use super::evidence::Executed;
+use super::{evidence::Executed, terms::book::TermBook};
 use crate::{roster::Voters, vote_store::Marks};
 
 type Rule = kestrel_safety::Guard<PublicKey, Executed>;
@@ -22,7 +22,7 @@ pub(crate) struct Guard {
     me: MeshKey,
     rule: watch::Sender<Rule>,
     /// Held while the mark is removed, so that no other vote overtakes that.
-    blank_mark: Mutex<Option<Arc<Marks>>>,
+    blank_mark: Mutex<Option<(Arc<Marks>, TermBook)>>,
     /// Why it could not be removed. Nothing is signed after that.
     failure: SetOnce<io::Error>,
     is_founder: SetOnce<bool>,
@@ -34,7 +34,7 @@ impl Guard {
     pub fn new(
         me: PublicKey,
         on_disk: Round,
-        blank_mark: Option<Arc<Marks>>,
+        blank_mark: Option<(Arc<Marks>, TermBook)>,
         started: Instant,
     ) -> Self {
         let rule =
@@ -76,7 +76,8 @@ impl Guard {
         let mut mark = self.blank_mark.lock();
         let first_vote = self.read().fence.claim(Round::zero()).ever_signed;
         if let Some(round) = first_vote
-            && let Some(Err(error)) = mark.take().map(|mark| mark.end_blankness_at(round))
+            && let Some(Err(error)) =
+                mark.take().map(|(marks, terms)| terms.end_blankness_at(&marks, round))
         {
             let _ = self.failure.set(error);
         }
@@ -103,6 +104,12 @@ impl Guard {
             }
             rule.review(open, round, voters.as_ref(), Moment::at(clock::now()))
         });
+    }
+
+    /// Whether only a [hold](Self::hold) keeps this process from signing in `epoch`, or views that must pass first.
+    pub fn is_ready(&self, epoch: Epoch, voters: &Voters) -> bool {
+        let rule = self.read();
+        rule.has_tenure() && rule.fence.is_known(epoch, voters.as_ref())
     }
 
     /// Nothing is signed while the votes are held.

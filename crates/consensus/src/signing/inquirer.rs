@@ -1,5 +1,5 @@
 //! Asks the other validators what they had signed when this process started, and answers them.
-//! The same messages show whether this process has its key [to itself](kestrel_safety::Tenure).
+//! The same messages show whether this process has its key [to itself](kestrel_safety::Tenure), and carry the [terms](super::terms).
 //!
 //! Each validator is asked as soon as it is connected, again until it answers, and from then on to
 //! renew its [lease](super::leases). While this node is stuck in a view where it may not sign, it keeps asking
@@ -13,23 +13,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
-use commonware_runtime::IoBuf;
-use kestrel_safety::{Answer, Claim, Moment, Question, Sharing};
+use kestrel_safety::{Answer, Connection, Moment, Question, Sharing};
 use kestrel_work::clock;
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::{
     guard::Guard,
-    leases::{Grants, Nonce, draw_process, renewal, term},
+    inquiry::{Message, Reply, Request},
+    leases::{Grants, Nonce, draw_process, lease_time, renewal},
+    terms::exchange::{Asking, Exchange, Telling},
 };
 use crate::{
     error::Error,
-    params::{CLOCK_RATE_MARGIN, JOINING, RETRY, TICK},
+    params::{CLOCK_RATE_MARGIN, RETRY, TICK},
     progress::Progress,
     status::Status,
     transport::{
@@ -42,59 +42,6 @@ use crate::{
 
 /// The number of the questions of a [`Ping`].
 const PING: u16 = u16::MAX;
-
-/// The [`Nonce`] names the asking process and its question, so that no earlier answer is taken for fresh. Both
-/// messages carry the sender's age, so that of two validators each knows whether the other is new.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Message {
-    /// About the moment `ago_ms` ago.
-    Ask {
-        nonce: u128,
-        age_ms: u64,
-        ago_ms: u64,
-    },
-    Answer(Reply),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Reply {
-    pub nonce: u128,
-    pub age_ms: u64,
-    pub claim: Claim,
-    /// Whether an earlier connection with the asker's key has ended since the moment asked about.
-    pub was_shared: bool,
-    pub is_complete: bool,
-}
-
-impl Message {
-    pub fn encode(self) -> IoBuf {
-        match self {
-            Self::Ask { nonce, age_ms, ago_ms } => (0u8, nonce, age_ms, ago_ms).encode(),
-            Self::Answer(Reply { nonce, age_ms, claim, was_shared, is_complete }) => {
-                let claim = (claim.signed, claim.ever_signed, claim.timed_out);
-                (1u8, nonce, age_ms, claim, was_shared, is_complete).encode()
-            }
-        }
-        .into()
-    }
-
-    pub fn decode(bytes: IoBuf) -> Option<Self> {
-        match bytes.as_ref().first()? {
-            0 => {
-                let (_, nonce, age_ms, ago_ms) = <(u8, u128, u64, u64)>::decode(bytes).ok()?;
-                Some(Self::Ask { nonce, age_ms, ago_ms })
-            }
-            1 => {
-                let (_, nonce, age_ms, signed, ever_signed, timed_out, was_shared, is_complete) =
-                    <(u8, u128, u64, Round, Option<Round>, Round, bool, bool)>::decode(bytes)
-                        .ok()?;
-                let claim = Claim { signed, ever_signed, timed_out };
-                Some(Self::Answer(Reply { nonce, age_ms, claim, was_shared, is_complete }))
-            }
-            _ => None,
-        }
-    }
-}
 
 /// Puts the same question to everyone only to see who answers in time. It has a number of its own, so
 /// the fence never hears those answers.
@@ -119,7 +66,7 @@ impl Ping {
         *self.answered.lock() = (nonce, HashSet::new());
         self.outlet.clone().send(
             Recipients::All,
-            Message::Ask { nonce, age_ms, ago_ms: 0 }.encode(),
+            Message::Ask(Request { nonce, age_ms, ago_ms: 0 }, None).encode(),
             true,
         );
         sleep(time).await;
@@ -143,6 +90,9 @@ pub(crate) struct Inquirer {
     pub links: Arc<Links>,
     pub ping: Arc<Ping>,
     pub status: Arc<Status>,
+    pub terms: Arc<Exchange>,
+    /// The peers whose last question or answer spoke of terms. Any other is asked in both ways.
+    pub knows_terms: Mutex<HashSet<PublicKey>>,
     /// See [`Config::takes_over`](crate::Config::takes_over).
     pub takes_over: bool,
     /// When each peer's lease ends.
@@ -156,48 +106,93 @@ impl Inquirer {
             failed = self.listen(process, outlet.clone(), inlet) => failed,
             Err(failed) = self.ask(process, outlet) => failed,
             never = self.review_connections() => match never {},
+            never = self.terms.keep_saved() => match never {},
             never = self.warn_of_blank_disks() => match never {},
         }
     }
 
     async fn listen(&self, process: u64, mut outlet: Outlet, inlet: Inlet) -> Error {
         let mut grants = Grants::new(self.started);
-        let take = |peer: PublicKey, bytes| match Message::decode(bytes) {
-            Some(Message::Ask { nonce, age_ms, ago_ms }) => {
-                self.record_age(&peer, age_ms);
-                let (ago, now) = (Duration::from_millis(ago_ms), clock::now());
-                let (loss, members) = (self.links.last_loss(&peer), self.members());
-                grants.is_founder = self.guard.is_founder() && self.votes.marks.is_first_start;
-                let may_owe = grants.may_owe(Duration::ZERO, members, now);
-                let (asker, nonce) = Nonce::of_asker(nonce, age_ms, may_owe);
-                if !grants.grant((peer.clone(), asker), loss, members, now) {
-                    return;
+        let take = |peer: PublicKey, bytes| {
+            match Message::decode(bytes) {
+                Some(Message::Ask(request, asking)) => {
+                    if let Some(answer) = self.answer(&peer, request, asking, &mut grants) {
+                        outlet.send(Recipients::One(peer), answer.encode(), true);
+                    }
                 }
-                let reply = Reply {
-                    nonce,
-                    age_ms: millis_since(self.started),
-                    claim: self
-                        .guard
-                        .read()
-                        .claim(ago.mul_f64(1.0 - CLOCK_RATE_MARGIN), Moment::at(clock::now())),
-                    was_shared: loss.is_some_and(|it| now - it.at < ago)
-                        || grants.was_shared_within(&peer, ago, now)
-                        || grants.may_owe(ago, members, now),
-                    is_complete: !self.status.is_filling(),
-                };
-                outlet.send(Recipients::One(peer), Message::Answer(reply).encode(), true);
-            }
-            Some(Message::Answer(reply)) => {
-                let (question, ours) = (self.guard.read().question(), Nonce::decode(reply.nonce));
-                if (ours.process, ours.question) != (process, number_of(question)) {
-                    self.ping.hear(peer, reply.nonce);
-                } else if self.renew(&peer, ours) {
-                    self.hear(peer, question, reply);
+                Some(Message::Answer(reply, telling)) => {
+                    let (question, ours) =
+                        (self.guard.read().question(), Nonce::decode(reply.nonce));
+                    if (ours.process, ours.question) != (process, number_of(question)) {
+                        self.ping.hear(peer, reply.nonce);
+                    } else if self.believes(&peer, reply, telling) && self.renew(&peer, ours) {
+                        self.hear(peer, question, reply);
+                    }
                 }
-            }
-            None => {}
+                Some(Message::Refusal(higher)) => self.terms.book.learn_of_twin(higher),
+                None => {}
+            };
         };
         inlet.serve(take).await
+    }
+
+    fn answer(
+        &self,
+        peer: &PublicKey,
+        Request { nonce, age_ms, ago_ms }: Request,
+        asking: Option<Asking>,
+        grants: &mut Grants<PublicKey>,
+    ) -> Option<Message> {
+        let asker = Nonce::decode(nonce);
+        if asker.may_owe {
+            return None;
+        }
+        if asker.question != PING {
+            self.note_release(peer, asking.is_some());
+        }
+        self.record_age(peer, age_ms);
+        let telling = asking.map(|it| self.terms.answer(peer, it)).transpose();
+        self.disbelieve_the_deposed();
+        let telling = match telling {
+            Ok(telling) => telling,
+            Err(higher) => return higher.map(Message::Refusal),
+        };
+        let (ago, now) = (Duration::from_millis(ago_ms), clock::now());
+        let (loss, members) = (self.links.last_loss(peer), self.members());
+        grants.is_founder = self.guard.is_founder() && self.votes.marks.is_first_start;
+        grants.grant((peer.clone(), asker), loss, members, now).then_some(())?;
+        let reply = Reply {
+            nonce: Nonce { may_owe: grants.may_owe(Duration::ZERO, members, now), ..asker }
+                .encode(),
+            age_ms: millis_since(self.started),
+            claim: self
+                .guard
+                .read()
+                .claim(ago.mul_f64(1.0 - CLOCK_RATE_MARGIN), Moment::at(clock::now())),
+            was_shared: loss.is_some_and(|it| now - it.at < ago)
+                || grants.was_shared_within(peer, ago, now)
+                || grants.may_owe(ago, members, now),
+            is_complete: !self.status.is_filling(),
+        };
+        Some(Message::Answer(reply, telling))
+    }
+
+    fn believes(&self, peer: &PublicKey, reply: Reply, telling: Option<Telling>) -> bool {
+        self.note_release(peer, telling.is_some());
+        let is_believed = self.terms.hear(peer, telling, reply.claim.ever_signed.is_none());
+        self.disbelieve_the_deposed();
+        is_believed
+    }
+
+    fn disbelieve_the_deposed(&self) {
+        for peer in self.terms.forget_deposed() {
+            self.guard.update(|rule| rule.disbelieve(&peer));
+        }
+    }
+
+    fn note_release(&self, peer: &PublicKey, knows_terms: bool) {
+        let peers = &mut self.knows_terms.lock();
+        let _ = if knows_terms { peers.insert(peer.clone()) } else { peers.remove(peer) };
     }
 
     fn members(&self) -> usize {
@@ -209,7 +204,7 @@ impl Inquirer {
     fn renew(&self, peer: &PublicKey, ours: Nonce) -> bool {
         let now = clock::now();
         let asked = now.min(self.started + Duration::from_millis(ours.age_ms));
-        let until = asked + term(self.members());
+        let until = asked + lease_time(self.members());
         self.leases.lock().insert(peer.clone(), until);
         now < until
     }
@@ -218,11 +213,7 @@ impl Inquirer {
         let complete = &self.status.peers_complete;
         complete.send_if_modified(|peers| reply.is_complete && peers.insert((&peer).into()));
         self.record_age(&peer, reply.age_ms);
-        // A release without leases does not say that it has forgotten whom it was with before its start. If that
-        // counted from the first, validators that join together would all have to ask twice.
-        let is_younger = reply.age_ms < millis_since(question.about);
-        let was_shared = reply.was_shared || (is_younger && clock::now() - self.started > JOINING);
-        let sharing = match (Nonce::decode(reply.nonce).may_owe, was_shared) {
+        let sharing = match (Nonce::decode(reply.nonce).may_owe, reply.was_shared) {
             (true, _) => Sharing::MayGoOn,
             (false, true) => Sharing::Over,
             (false, false) => Sharing::Never,
@@ -246,10 +237,11 @@ impl Inquirer {
     async fn review_connections(&self) -> Infallible {
         loop {
             if let Some((roster, round)) = self.progress.current() {
-                let (mut open, now) = (self.links.connections(), clock::now());
-                for (peer, connection) in &mut open {
-                    connection.is_overdue |= self.leases.lock().get(peer) <= Some(&now);
-                }
+                let (open, now) = (self.links.connections(), clock::now());
+                let open = Vec::from_iter(open.into_iter().map(|(peer, id)| {
+                    let is_overdue = self.leases.lock().get(&peer) <= Some(&now);
+                    (peer, Connection { id, is_overdue })
+                }));
                 let has_twin = self.takes_over || self.status.has_twin.load(Relaxed);
                 self.guard.review(open, has_twin, round, roster.voters());
             }
@@ -285,6 +277,7 @@ impl Inquirer {
     async fn ask(&self, process: u64, mut outlet: Outlet) -> Result<Infallible, Error> {
         let mut asked: HashMap<PublicKey, (Question, Instant)> = HashMap::new();
         let (mut next_spread, mut takes_over) = (clock::now(), self.takes_over);
+        let mut shown = None;
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -294,12 +287,15 @@ impl Inquirer {
             let (now, question) = (clock::now(), self.guard.read().question());
             asked
                 .retain(|_, (what, at)| *what == question && now - *at < renewal(roster.set.len()));
+            // A new term goes to everybody at once.
+            if std::mem::replace(&mut shown, self.terms.book.shown()) != shown {
+                asked.clear();
+            }
+            let is_wanted = |peer| self.wants_answer(peer, round) || self.terms.lacks_answer(peer);
             takes_over &= !self.guard.read().has_tenure();
             let peers: Vec<_> = (connected.iter())
                 .filter(|peer| {
-                    asked
-                        .get(peer)
-                        .is_none_or(|(_, at)| now - *at >= RETRY && self.wants_answer(peer, round))
+                    asked.get(peer).is_none_or(|(_, at)| now - *at >= RETRY && is_wanted(peer))
                 })
                 .cloned()
                 .collect();
@@ -308,8 +304,7 @@ impl Inquirer {
                 let [age_ms, ago_ms] = [self.started, question.about].map(millis_since);
                 let question = number_of(question);
                 let nonce = Nonce { process, takes_over, question, age_ms, may_owe: false };
-                let ask = Message::Ask { nonce: nonce.encode(), age_ms, ago_ms };
-                outlet.send(Recipients::Some(peers), ask.encode(), true);
+                self.put(&mut outlet, peers, nonce, ago_ms);
             }
 
             if !self.guard.read().is_stuck(round) {
@@ -322,6 +317,17 @@ impl Inquirer {
                 next_spread = now + RETRY;
                 self.certificates.in_epoch(round.epoch()).send(self.routes.gossip(), entry, true);
             }
+        }
+    }
+
+    fn put(&self, outlet: &mut Outlet, mut peers: Vec<PublicKey>, nonce: Nonce, ago_ms: u64) {
+        let request = |it: Nonce| Request { nonce: it.encode(), age_ms: it.age_ms, ago_ms };
+        let ask = Message::Ask(request(nonce), Some(self.terms.ask()));
+        outlet.send(Recipients::Some(peers.clone()), ask.encode(), true);
+        peers.retain(|peer| !self.knows_terms.lock().contains(peer));
+        if !peers.is_empty() {
+            let copy = Message::Ask(request(Nonce { may_owe: true, ..nonce }), None);
+            outlet.send(Recipients::Some(peers), copy.encode(), true);
         }
     }
 }

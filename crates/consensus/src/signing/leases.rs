@@ -28,19 +28,19 @@ pub(super) fn renewal(members: usize) -> Duration {
 }
 
 /// For how long the asker counts on an answer.
-pub(super) fn term(members: usize) -> Duration {
+pub(super) fn lease_time(members: usize) -> Duration {
     renewal(members) + ANSWER_TIMEOUT
 }
 
 /// For how long the answerer keeps its word. The holder may sign for a [`PAUSE`] after it last looked at its leases.
 fn promise(members: usize) -> Duration {
-    (term(members) + PAUSE).mul_f64(1.0 + CLOCK_RATE_MARGIN)
+    (lease_time(members) + PAUSE).mul_f64(1.0 + CLOCK_RATE_MARGIN)
 }
 
 /// What a question says of itself, in the 128 bits that every release echoes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Nonce {
-    /// Its seat and a random number, or [`UNNAMED`].
+    /// Its seat and a random number.
     pub process: u64,
     /// Whether it has been a standby or has stood aside, and has not had tenure since.
     pub takes_over: bool,
@@ -48,19 +48,17 @@ pub(super) struct Nonce {
     pub question: u16,
     /// The age of the process when it asked.
     pub age_ms: u64,
-    /// Set only in an echo: the answerer [may owe](Grants::may_owe) another process a lease.
+    /// In an echo: the answerer [may owe](Grants::may_owe) another process a lease. In a question: it is only
+    /// the copy, for a release without terms, of one that has them.
     pub may_owe: bool,
 }
 
-/// Any process of a release without leases, which draws all of each nonce.
-const UNNAMED: u64 = 0;
-
 pub(super) fn draw_process(seat: u32) -> u64 {
-    u64::from(seat) << 32 | u64::from(rand::random::<u32>().max(1))
+    u64::from(seat) << 32 | u64::from(rand::random::<u32>())
 }
 
 fn have_other_seats(one: u64, other: u64) -> bool {
-    one != UNNAMED && other != UNNAMED && one >> 32 != other >> 32
+    one >> 32 != other >> 32
 }
 
 impl Nonce {
@@ -79,14 +77,6 @@ impl Nonce {
             takes_over: bits >> (Self::AGE_BITS + 1) & 1 == 1,
             question: (bits >> (Self::AGE_BITS + 2)) as u16,
             age_ms: bits as u64 % (1 << Self::AGE_BITS),
-        }
-    }
-
-    /// The sender of a question with these `bits` and this age, and what to echo to it.
-    pub fn of_asker(bits: u128, age_ms: u64, may_owe: bool) -> (Self, u128) {
-        match Self::decode(bits) {
-            asker if asker.age_ms == age_ms => (asker, Self { may_owe, ..asker }.encode()),
-            drawn => (Self { process: UNNAMED, takes_over: false, age_ms, ..drawn }, bits),
         }
     }
 }
@@ -174,8 +164,8 @@ mod tests {
                 let started = Instant::now();
                 let (mut grants, asked) = (Grants::new(started), started + 60 * SECOND);
                 assert!(grants.grant((7, HOLDER), None, members, asked));
-                let loss = Some(Loss { at: asked + term(members), was_silent });
-                let last_signature = asked + term(members) + PAUSE;
+                let loss = Some(Loss { at: asked + lease_time(members), was_silent });
+                let last_signature = asked + lease_time(members) + PAUSE;
                 assert_eq!(grants.grant((7, asker), loss, members, last_signature), is_answered);
                 let later = last_signature + SECOND;
                 assert!(grants.grant((7, asker), loss, members, later));
@@ -188,7 +178,7 @@ mod tests {
     fn a_peer_that_has_restarted_lets_nobody_take_over_from_a_holder_that_it_has_forgotten() {
         let (started, standby) = (Instant::now(), Nonce { takes_over: true, ..HOLDER });
         let mut grants = Grants::new(started);
-        assert!(!grants.grant((7, standby), None, 4, started + term(4)));
+        assert!(!grants.grant((7, standby), None, 4, started + lease_time(4)));
         assert!(grants.grant((8, HOLDER), None, 4, started));
     }
 
@@ -197,21 +187,10 @@ mod tests {
         let started = Instant::now();
         let echo = |now| {
             let may_owe = Grants::<u8>::new(started).may_owe(Duration::ZERO, 4, now);
-            Nonce::decode(Nonce::of_asker(HOLDER.encode(), HOLDER.age_ms, may_owe).1)
+            Nonce::decode(Nonce { may_owe, ..HOLDER }.encode())
         };
-        let last_signature = started + term(4) + PAUSE;
+        let last_signature = started + lease_time(4) + PAUSE;
         assert_eq!(echo(last_signature), Nonce { may_owe: true, ..HOLDER });
         assert_eq!(echo(last_signature + SECOND), HOLDER);
-    }
-
-    #[test]
-    fn a_release_without_leases_gets_each_of_its_nonces_back_unchanged() {
-        let started = Instant::now();
-        let (mut grants, now) = (Grants::new(started), started + 60 * SECOND);
-        for bits in [u128::MAX / 3, u128::MAX / 5] {
-            let (asker, echo) = Nonce::of_asker(bits, 90_000, true);
-            let loss = Loss { at: now, was_silent: true };
-            assert!(echo == bits && grants.grant((7, asker), Some(loss), 4, now));
-        }
     }
 }

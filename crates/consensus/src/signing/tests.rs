@@ -17,13 +17,14 @@ use commonware_cryptography::{
 use commonware_parallel::Sequential;
 use futures::FutureExt;
 use kestrel_ledger::{
+    ChainId,
     engine::{Commitment, Proposal},
     testing::{Committee, node_key},
 };
 use kestrel_safety::{Answer, Claim, Moment, ROUNDS_KEPT, Sharing};
 use kestrel_trie::Hash;
 
-use super::{evidence::Executed, guard::Guard, scheme::Guarded};
+use super::{evidence::Executed, guard::Guard, scheme::Guarded, terms::book::TermBook};
 use crate::event::Voted;
 use crate::vote_store::{Marks, VoteStore};
 
@@ -43,7 +44,7 @@ impl Bench {
         Self::with(None)
     }
 
-    fn with(blank_mark: Option<Arc<Marks>>) -> Self {
+    fn with(blank_mark: Option<(Arc<Marks>, TermBook)>) -> Self {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
         let guard = Arc::new(Guard::new(
             node_key(0).mesh().public_key(),
@@ -233,7 +234,7 @@ fn without_its_connections_it_only_times_out_the_view_that_it_was_in() {
 #[test]
 fn the_guard_is_blank_only_on_an_empty_disk() {
     let is_blank = |blank: bool| {
-        let blank = blank.then(|| marks(tempfile::tempdir().unwrap().path()));
+        let blank = blank.then(|| blank_mark(tempfile::tempdir().unwrap().path()));
         Guard::new(node_key(0).mesh().public_key(), round(0), blank, Instant::now())
             .read()
             .fence
@@ -248,6 +249,10 @@ fn start(folder: &Path) -> (bool, Round) {
     (marks.is_blank(), marks.highest())
 }
 
+fn blank_mark(folder: &Path) -> (Arc<Marks>, TermBook) {
+    (marks(folder), TermBook::open(folder, node_key(0), ChainId([0; 32]), false).unwrap())
+}
+
 fn marks(folder: &Path) -> Arc<Marks> {
     VoteStore::open(folder).unwrap().marks
 }
@@ -258,7 +263,7 @@ fn the_disk_is_no_longer_blank_and_knows_the_round_by_the_time_that_the_first_vo
     for is_nullify in [false, true] {
         let folder = tempfile::tempdir().unwrap();
         assert_eq!(start(folder.path()), (true, round(0)));
-        let bench = Bench::with(Some(marks(folder.path()))).fenced_at(7);
+        let bench = Bench::with(Some(blank_mark(folder.path()))).fenced_at(7);
         (8..=9).for_each(|view| bench.execute(view, 0));
         assert_eq!(bench.signs(8, 0), [false; 2]);
         assert_eq!(start(folder.path()), (true, round(0)), "a refused vote proves nothing");
@@ -271,7 +276,7 @@ fn the_disk_is_no_longer_blank_and_knows_the_round_by_the_time_that_the_first_vo
 fn a_nullify_of_a_dead_view_leaves_the_disk_blank() {
     let folder = tempfile::tempdir().unwrap();
     start(folder.path());
-    let bench = Bench::with(Some(marks(folder.path())));
+    let bench = Bench::with(Some(blank_mark(folder.path())));
     let claim = Claim { signed: round(7), ever_signed: Some(round(7)), timed_out: round(7) };
     bench.hear_from_all(claim);
     assert!(bench.nullifies(7));
@@ -281,7 +286,7 @@ fn a_nullify_of_a_dead_view_leaves_the_disk_blank() {
 #[test]
 fn nothing_is_signed_if_the_blank_mark_cannot_be_removed() {
     let folder = tempfile::tempdir().unwrap();
-    let bench = Bench::with(Some(marks(folder.path()))).fenced_at(7);
+    let bench = Bench::with(Some(blank_mark(folder.path()))).fenced_at(7);
     fs::remove_dir_all(folder.path().join("marks")).unwrap();
     fs::write(folder.path().join("marks"), "no folder").unwrap();
     bench.execute(9, 0);

@@ -124,12 +124,6 @@ impl Keepalive {
         }
     }
 
-    /// Whether a question and its answer should have come by now. A peer of a release without leases
-    /// may then give this connection's place to another process.
-    pub fn is_overdue(&self, connections: usize, now: Instant) -> bool {
-        now - self.heard.max(self.grew) >= usual_quiet(connections) + PEER_TIMEOUT
-    }
-
     pub fn told(&mut self, own: Standing, now: Instant) {
         self.told = Some((own, now));
     }

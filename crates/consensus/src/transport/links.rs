@@ -15,7 +15,6 @@ use commonware_p2p::{Recipients, Sender as _};
 use commonware_runtime::{IoBuf, IoBufs};
 use commonware_stream::Receiver;
 use kestrel_limit::{Downlink, Flow};
-use kestrel_safety::Connection;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -78,15 +77,11 @@ impl Links {
         Arc::new(Self { me, open, downlink, flows, doubts, returned, lost, calling })
     }
 
-    /// The connections on which the peer has spoken. It may have refused any other.
-    pub fn connections(&self) -> Vec<(PublicKey, Connection)> {
-        let (open, now) = (self.open.borrow(), Instant::now());
-        let describe = |(peer, link): (&PublicKey, &Arc<Link>)| {
-            let keepalive = link.keepalive.lock();
-            let is_overdue = keepalive.is_overdue(open.len(), now);
-            keepalive.has_spoken.then(|| (peer.clone(), Connection { id: link.id, is_overdue }))
-        };
-        open.iter().filter_map(describe).collect()
+    /// The connections on which the peer has spoken, each with its id. It may have refused any other.
+    pub fn connections(&self) -> Vec<(PublicKey, u64)> {
+        let open = self.open.borrow();
+        let spoken = open.iter().filter(|(_, link)| link.keepalive.lock().has_spoken);
+        spoken.map(|(peer, link)| (peer.clone(), link.id)).collect()
     }
 
     pub fn id_of(&self, peer: &PublicKey) -> Option<u64> {

@@ -1,7 +1,7 @@
 //! Who may be in the mesh, and keeping connections to them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
@@ -17,7 +17,7 @@ use commonware_utils::{
     Hostname,
     ordered::{Map, Set},
 };
-use kestrel_ledger::{Digest, Endpoint, Genesis, Tip, ValidatorSet};
+use kestrel_ledger::{Digest, Endpoint, Genesis, MeshKey, Tip, ValidatorSet};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc, watch},
@@ -40,6 +40,8 @@ struct State {
     /// The current set, and how many changes to it have been accepted.
     basis: Option<(Digest, usize)>,
     addresses: Arc<BTreeMap<PublicKey, Address>>,
+    /// The keys of `addresses`.
+    keys: Arc<BTreeSet<MeshKey>>,
     /// Without those about to become one.
     validators: Set<PublicKey>,
     connected: Arc<[PublicKey]>,
@@ -88,9 +90,15 @@ impl Members {
         }
         let mut state = self.0.lock();
         state.basis = basis;
+        state.keys = Arc::new(addresses.keys().map(MeshKey::from).collect());
         (state.addresses, state.validators) = (Arc::new(addresses), validators);
         state.publish();
         state.changed.notify_one();
+    }
+
+    /// All but this node's.
+    pub fn keys(&self) -> Arc<BTreeSet<MeshKey>> {
+        self.0.lock().keys.clone()
     }
 
     pub(super) fn address_of(&self, peer: &PublicKey) -> Option<Ingress> {

@@ -1,6 +1,6 @@
 //! Tells every validator of this one's [wish](crate::pacing::wish), and of why each of its blocks ended.
 //!
-//! Both go with the keepalives, where earlier releases ignore them. Such a leader holds no block back.
+//! Both go with the keepalives.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -13,7 +13,6 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::IoBuf;
-use kestrel_safety::Connection;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -109,7 +108,7 @@ impl Wishes {
     pub(super) async fn tell(
         &self,
         me: PublicKey,
-        links: impl Fn() -> Vec<(PublicKey, Connection)>,
+        links: impl Fn() -> Vec<(PublicKey, u64)>,
         status: &Status,
     ) -> Infallible {
         let (mut said, mut since, mut told) = (NO_WISH, Instant::now(), HashSet::new());
@@ -121,7 +120,7 @@ impl Wishes {
             }
             if wish.min(said) != NO_WISH {
                 let to =
-                    links().into_iter().filter(|(_, it)| told.insert(it.id)).map(|(peer, _)| peer);
+                    links().into_iter().filter(|(_, it)| told.insert(*it)).map(|(peer, _)| peer);
                 self.outlet.clone().send(
                     Recipients::Some(to.collect()),
                     (WISH, wish).encode(),

@@ -281,10 +281,15 @@ async fn an_epoch_is_not_marked_until_the_last_block_of_the_one_before_is_on_dis
         .until("it to see the epoch end", |log| log.given.iter().any(|it| it.0 == 0 && it.1 >= 9))
         .await;
     network.blocks(8).await;
-    // A mark's name is "blank" or a round, in hex.
+    // A mark's name is "blank" or a round, in hex, or a term.
     let marks = fs::read_dir(network.directory(0).join("marks")).unwrap().flatten();
     let names = Vec::from_iter(marks.filter_map(|mark| mark.file_name().into_string().ok()));
-    assert!(names.iter().all(|name| name == "626c616e6b" || name.starts_with("00")), "{names:?}");
+    assert!(
+        names.iter().all(|name| name == "626c616e6b"
+            || name.starts_with("00")
+            || name.starts_with("term-")),
+        "{names:?}"
+    );
 
     network.behaviour(0).archive_sticks_at.store(0, SeqCst);
     network.all_vote([0]).await;

@@ -36,6 +36,9 @@ pub struct Note {
 pub struct Signed {
     pub note: Note,
     pub signature: Signature,
+    /// Its sender's [term](kestrel_consensus::SignedTerm), which has a signature of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub term: Option<String>,
 }
 
 impl Signed {

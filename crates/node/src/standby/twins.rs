@@ -4,6 +4,8 @@
 //! and gets the notes that others with its key have left there. A note repeats the *beats* of those that its
 //! sender last got. A beat is a nonce with a date: a process's random name, and its age. So only a note that
 //! repeats this process's beat is evidence, and no liar can make one or keep it fresh.
+//!
+//! A note also shows its sender's term, since a home whose twin has all its connections hears of none on the mesh.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use kestrel_chain::Chain;
+use kestrel_consensus::TermBook;
 use kestrel_ledger::{ChainId, MeshKey, NodeKey};
 use kestrel_net::{Lane, Network, ServiceId};
 use parking_lot::Mutex;
@@ -69,7 +72,13 @@ impl Twins {
     }
 
     /// Keeps the notes of other validators, and exchanges this one's for as long as it is in the set.
-    pub async fn run(&self, network: &Network, chain: &Chain, stance: impl Fn() -> Stance) {
+    pub async fn run(
+        &self,
+        network: &Network,
+        chain: &Chain,
+        terms: &TermBook,
+        stance: impl Fn() -> Stance,
+    ) {
         let (kept, served) = (Arc::new(Keeper::default()), chain.clone());
         network.register(TWINS, move |_, _, request: Bytes| {
             let is_of_member = |it: &Signed| {
@@ -85,14 +94,19 @@ impl Twins {
             let own = set.index_of(&self.key.mesh_key()).filter(|_| keeper < set.len())?;
             let peer =
                 set.get((own + keeper) % set.len())?.state_address.to_string().parse().ok()?;
-            let call =
-                network.call(&peer, TWINS, Lane::Urgent, to_json(&self.sign(stance(), heard)));
+            let term = terms.shown().map(|it| it.to_string());
+            let note = Signed { term, ..self.sign(stance(), heard) };
+            let call = network.call(&peer, TWINS, Lane::Urgent, to_json(&note));
             serde_json::from_slice(&timeout(LASTS, call).await.ok()?.ok()?).ok()
         };
         let visit = async |keeper| {
             let mut heard = Vec::new();
             loop {
-                heard = self.take(exchange(keeper, heard).await.unwrap_or_default());
+                let notes: Vec<Signed> = exchange(keeper, heard).await.unwrap_or_default();
+                for term in notes.iter().filter_map(|it| it.term.as_ref()?.parse().ok()) {
+                    terms.learn_of_twin(term);
+                }
+                heard = self.take(notes);
                 sleep(if heard.is_empty() { ALONE } else { TOGETHER }).await;
             }
         };
@@ -103,7 +117,7 @@ impl Twins {
         let beat =
             Beat { process: self.process, age_ms: self.started.elapsed().as_millis() as u64 };
         let note = Note { key: self.key.mesh_key(), beat, stance, heard };
-        Signed { signature: self.key.sign_note(&self.chain, &to_json(&note)), note }
+        Signed { signature: self.key.sign_note(&self.chain, &to_json(&note)), note, term: None }
     }
 
     /// Takes the notes that a keeper gave, and returns the beats to repeat to it.
@@ -179,7 +193,8 @@ mod tests {
         let this = process(0, 1);
         let beat = || vec![this.sign(Stance::Starting, Vec::new()).note.beat];
         let earlier = process(0, 1).sign(Stance::Signed(0, 2), Vec::new());
-        let forged = Signed { note: Note { heard: beat(), ..earlier.note.clone() }, ..earlier };
+        let forged =
+            Signed { note: Note { heard: beat(), ..earlier.note.clone() }, ..earlier.clone() };
         let others = [process(1, 1), process(0, 2)].map(|it| it.sign(Stance::Signed(0, 2), beat()));
         for note in
             [earlier, forged, this.sign(Stance::Signed(0, 2), beat())].into_iter().chain(others)
@@ -196,6 +211,7 @@ mod tests {
         let (keeper, longest) = (Keeper::default(), Beat { process: u64::MAX, age_ms: u64::MAX });
         for _ in 0..3 * NOTES {
             let note = process(0, 1).sign(Stance::Signed(u64::MAX, u64::MAX), vec![longest; NOTES]);
+            let note = Signed { term: Some("00".repeat(112)), ..note };
             assert!(to_json(&note).len() < 1000);
             assert!(keeper.swap(note, Instant::now()).len() < NOTES);
         }

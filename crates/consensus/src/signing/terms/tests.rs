@@ -1,0 +1,152 @@
+use std::{fs, path::Path};
+
+use commonware_consensus::types::{Epoch, Round, View};
+use commonware_cryptography::{Signer, ed25519::PublicKey};
+use futures::FutureExt;
+use kestrel_ledger::{
+    Genesis,
+    testing::{Committee, node_key},
+};
+use kestrel_safety::{Holding, Term};
+use kestrel_trie::Hash;
+use tempfile::{TempDir, tempdir};
+
+use super::{
+    book::{TermBook, forget_own_term},
+    exchange::{Exchange, Telling},
+    signed::SignedTerm,
+};
+use crate::{
+    transport::members::Members,
+    vote_store::{MARKS_FOLDER, VoteStore},
+};
+
+const SECOND: Term = Term { promotions: 1, ..Term::FIRST };
+
+fn genesis(validators: usize) -> Genesis {
+    Committee::new(validators, 100, Hash([0; 32])).genesis().clone()
+}
+
+fn key(node: usize) -> PublicKey {
+    node_key(node).mesh().public_key()
+}
+
+fn signed(node: usize, term: Term) -> SignedTerm {
+    SignedTerm::new(&node_key(node), genesis(4).chain_id(), term)
+}
+
+fn open(folder: &Path, node: usize, is_standby: bool) -> TermBook {
+    TermBook::open(folder, node_key(node), *genesis(4).chain_id(), is_standby).unwrap()
+}
+
+struct Home {
+    folder: TempDir,
+    members: Members,
+    terms: Exchange,
+}
+
+/// One of four, whose disk is as a release without terms has left it.
+fn home(node: usize, is_blank: bool) -> Home {
+    let (folder, members) = (tempdir().unwrap(), Members::default());
+    members.follow(&key(node), &genesis(4), None);
+    let book = open(folder.path(), node, false);
+    book.begin(is_blank);
+    Home { folder, terms: Exchange::new(book, node_key(node).mesh_key(), members.clone()), members }
+}
+
+fn telling(highest: &[SignedTerm]) -> Option<Telling> {
+    Some(Telling { shown: None, synced: Term::FIRST, highest: highest.into() })
+}
+
+#[test]
+fn a_home_with_a_lower_term_is_refused_and_disbelieved_and_stays_deposed_after_a_restart() {
+    let (old, peer) = (home(0, false), home(1, false));
+    let stale = old.terms.answer(&key(1), peer.terms.ask()).unwrap();
+    assert!(peer.terms.hear(&key(0), Some(stale.clone()), false));
+    assert!(peer.terms.hear(&key(2), telling(&[signed(0, SECOND)]), false));
+    assert_eq!(peer.terms.forget_deposed(), [key(0)]);
+    assert!(!peer.terms.hear(&key(0), Some(stale), false));
+
+    old.terms.book.learn_of_twin(peer.terms.answer(&key(0), old.terms.ask()).unwrap_err().unwrap());
+    old.terms.book.save().unwrap();
+    assert!(open(old.folder.path(), 0, false).is_deposed());
+    assert!(
+        peer.terms.answer(&key(0), home(0, true).terms.ask()).is_ok(),
+        "a blank home shows none"
+    );
+}
+
+#[test]
+fn only_its_own_keys_signature_for_this_chain_deposes_a_home() {
+    let (this, real) = (home(0, false), signed(0, SECOND).to_string());
+    let raised = format!("{}f{}", &real[..70], &real[71..]).parse().unwrap();
+    let renamed = format!("{}{}", &real[..64], &signed(3, SECOND).to_string()[64..]);
+    let elsewhere = SignedTerm::new(&node_key(0), genesis(5).chain_id(), SECOND);
+    for forgery in [raised, renamed.parse().unwrap(), elsewhere] {
+        this.terms.book.learn_of_twin(forgery);
+        assert!(!this.terms.hear(&key(3), telling(&[forgery]), false));
+        assert!(!this.terms.book.is_deposed());
+    }
+}
+
+#[test]
+fn a_peer_says_that_it_has_synced_a_term_only_once_it_has_and_passes_it_on_only_to_those_who_lack_it()
+ {
+    let (peer, other) = (home(1, false), home(2, false));
+    let mut asking = home(0, true).terms.ask();
+    asking.shown = Some(signed(0, SECOND));
+    assert_eq!(peer.terms.answer(&key(0), asking).unwrap().synced, Term::FIRST);
+    peer.terms.book.save().unwrap();
+    assert_eq!(peer.terms.answer(&key(0), asking).unwrap().synced, SECOND);
+
+    let book = open(peer.folder.path(), 1, false);
+    let restarted = Exchange::new(book, node_key(1).mesh_key(), peer.members);
+    for expected in [&[signed(0, SECOND)][..], &[]] {
+        let told = restarted.answer(&key(2), other.terms.ask()).unwrap();
+        assert_eq!(told.highest, expected);
+        assert!(other.terms.hear(&key(1), Some(told), false));
+    }
+}
+
+#[test]
+fn the_terms_of_other_keys_count_once_those_are_members_and_fill_no_disk_before() {
+    let this = home(0, true);
+    assert!(this.terms.hear(&key(1), telling(&[signed(4, SECOND)]), false));
+    assert!(this.terms.book.is_saved());
+    this.members.follow(&key(0), &genesis(5), None);
+    this.terms.until_entitled(|| None).now_or_never().unwrap();
+    assert_eq!(this.terms.book.state().rule.highest(&node_key(4).mesh_key()), SECOND);
+}
+
+#[test]
+fn the_first_vote_puts_the_next_term_and_all_others_on_the_disk_and_a_copy_is_a_new_home() {
+    let this = home(0, true);
+    let (folder, book) = (this.folder.path(), &this.terms.book);
+    assert!(this.terms.hear(&key(1), telling(&[signed(0, SECOND), signed(2, SECOND)]), false));
+    let marks = VoteStore::open(folder).unwrap().marks;
+    book.end_blankness_at(&marks, Round::new(Epoch::zero(), View::new(7))).unwrap();
+    let (taken, again) = (book.shown().unwrap(), open(folder, 0, false));
+    assert!(taken.term > SECOND && again.shown() == Some(taken) && !again.is_deposed());
+    assert_eq!(again.state().rule.highest(&node_key(2).mesh_key()), SECOND);
+
+    book.save().unwrap();
+    let names = fs::read_dir(folder.join(MARKS_FOLDER)).unwrap().count();
+    assert_eq!(names, 3, "a round and two terms");
+    forget_own_term(folder).unwrap();
+    let copy = open(folder, 0, false);
+    assert!(copy.shown().is_none() && copy.state().rule.next(Term::FIRST) > taken.term);
+}
+
+#[test]
+fn a_standby_that_is_started_without_its_flag_waits_as_a_promotion_does() {
+    let folder = tempdir().unwrap();
+    let standby = open(folder.path(), 0, true);
+    assert!(!standby.is_being_promoted() && !standby.state().rule.may_sign());
+    standby.save().unwrap();
+    let book = open(folder.path(), 0, false);
+    assert!(book.is_being_promoted());
+    book.force();
+    (0..2).for_each(|_| book.advance(&[node_key(0).mesh_key()]));
+    book.save().unwrap();
+    assert!(matches!(open(folder.path(), 0, false).state().rule.holding(), Holding::Term(_)));
+}
