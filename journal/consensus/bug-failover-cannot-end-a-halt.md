@@ -1,6 +1,6 @@
 # A failover could not end a halt in which another validator had restarted
 
-**A restarted validator waited for the attestation of a promoted standby that nobody could call.** The standby now brings it.
+**A restarted validator waited for the attestation of a promoted standby that nobody could call.** The standby now brings it. Since [terms](terms.md), such a failover must also be forced.
 
 **How it showed.** An independent tester (a model) had one validator of four down, killed a primary, restarted a third and promoted the standby. All three were on the mesh, and no block came.
 
@@ -11,5 +11,5 @@ A second poll of its own keeps this out of the schedule of ordinary ones. Sendin
 
 **Cost.** In a halt, such a validator calls each other one up to twice a second. The restarted one needs this build. Offers make nobody current, so with a bare quorum queries are refused until the name leads to the standby.
 
-**Test.** `a_failover_ends_a_halt_in_which_another_validator_has_restarted` fails without the fix.
+**Test.** `only_a_forced_failover_ends_a_halt_in_which_another_validator_has_restarted` fails without the fix.
 As an expected failure it slept for 15 s. It now waits for the standby's `finalize`, with the patience of all tests on a busy machine. The tester's whole script takes 22 s.

@@ -1,5 +1,7 @@
 # A primary that was away while its twin signed passes for a good disk
 
+> **Replaced.** See [terms](terms.md). The proof below holds only for a failover that ends a halt, which now needs `--force`.
+
 **Open, and no rule in the nodes can close it.** The same holds for an image of a whole home.
 
 **How it showed.** A review of [the fix for former primaries](bug-former-primary-passed-for-a-good-disk.md) found it. On real nodes, three such homes of four went on voting without the fourth.

@@ -4,7 +4,7 @@
   every test run, the model checker `stateright` drives that real code through all orders of events within set bounds.
 - **Main figure.** The check finds the known fork in the old rule, and found five more ways to sign twice. All are
   fixed. The rules now hold in 52 million states, of which every test run visits 1.9 million.
-- **Status.** Current. [One case is reasoned to remain](#what-it-does-not-show).
+- **Status.** Current. The last case [below](#what-it-does-not-show) is closed, as [a third set](terms.md#a-third-set) has since shown.
 
 Code: `crates/safety/tests/model/`.
 

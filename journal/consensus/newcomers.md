@@ -43,7 +43,7 @@ The last is `wiped_validators_that_passed_for_newcomers_skipped_the_first_block_
 It did find one in our first version. A newcomer voted in its set's first view and was wiped, while the old set had yet to learn that its last block was final. Their provisional attestations let it catch up
 in the old set, where it was no member, and so pass for new. Only members now catch up on provisional attestations.
 
-The fence no longer asks which set a node caught up in. That also removes the cause of [the fork through two former sets](model-check.md#what-it-does-not-show), though the model has too few sets to show it.
+The fence no longer asks which set a node caught up in. That also removes the cause of [the fork through two former sets](model-check.md#what-it-does-not-show), as [a model with a third set](terms.md#a-third-set) has since shown.
 
 ## The cost
 

@@ -10,7 +10,7 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 
 | Lead | Basis | To try |
 |---|---|---|
-| The model check has too few sets to show [a fork through two former sets](../consensus/newcomers.md), and only f = 1 | Read | Enlarge the model |
+| The model check of the fence has only f = 1 | Read | Enlarge the model |
 | Two followers of `441817a2` at different abandoned heights may pass for a history that goes on, so that `send` reopens a payment | Read | Put both behind one balancer |
 | TypeScript's `client.block` never asks whether a block was abandoned | Read | Ask a follower that missed `--abandon-above` |
 | Behind round robin with a cut-off node, `kestrel transfer` said "not final yet" of a final payment | Seen three times under load, and not when idle | Ask in a loop under load |
