@@ -10,7 +10,9 @@
 //!   disk cannot tell that, so the other validators do, through the [fence](kestrel_safety::Fence);
 //! - from before any vote for the last block of its set, until its tip has that height. The next set needs
 //!   none of its votes, and the old one may lose more disks than the fence allows for, so this has no
-//!   grace and is marked on disk.
+//!   grace and is marked on disk;
+//! - while another home may have taken its key over, since it has been cut off or paused and has lost its
+//!   [tenure](kestrel_safety::Tenure).
 //!
 //! Its attestations are then *provisional*, and make nobody current. They still let a validator that has
 //! restarted vote, for otherwise the block might never be decided.
@@ -39,6 +41,8 @@ pub(crate) struct Undecided {
     height: AtomicU64,
     /// Whether an earlier process may have signed a `finalize` above the tip.
     may_have_forgotten: AtomicBool,
+    /// From when another process with this key may be signing, unless this one has never had tenure.
+    has_key_until: Mutex<Option<Instant>>,
     /// When this process first signed a `finalize` at each height. Of those whose grace is over, only
     /// the highest is kept.
     finalized: Mutex<BTreeMap<u64, Instant>>,
@@ -63,6 +67,7 @@ impl Undecided {
             dir: Mutex::new(dir.into()),
             height: height.into(),
             may_have_forgotten: true.into(),
+            has_key_until: Mutex::default(),
             finalized: Mutex::default(),
         })
     }
@@ -75,6 +80,11 @@ impl Undecided {
     /// Records that another process may sign one at any time.
     pub(crate) fn another_process_votes(&self) {
         self.may_have_forgotten.store(true, SeqCst);
+    }
+
+    /// Records that another may do so from then on.
+    pub(crate) fn has_key_until(&self, until: Instant) {
+        *self.has_key_until.lock() = Some(until);
     }
 
     /// Records a `finalize` that is about to be sent.
@@ -98,7 +108,8 @@ impl Undecided {
     /// The lowest height at which this validator may attest that the chain ends. Read it before the
     /// tip, since the doubt about earlier processes ends only for the tip of that moment.
     pub(crate) fn decided_from(&self, now: Instant) -> u64 {
-        if self.may_have_forgotten.load(SeqCst) {
+        let may_be_replaced = self.has_key_until.lock().is_some_and(|until| now >= until);
+        if self.may_have_forgotten.load(SeqCst) || may_be_replaced {
             return u64::MAX;
         }
         highest_overdue(&self.finalized.lock(), now).max(self.height.load(SeqCst))
@@ -146,6 +157,16 @@ mod tests {
             assert_eq!(open(dir.path(), &[9, 18, 19]).decided_from(Instant::now()), 19);
             assert_eq!(open(dir.path(), &[21]).decided_from(Instant::now()), 0);
         }
+    }
+
+    #[test]
+    fn a_validator_is_undecided_while_another_home_may_have_its_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let (undecided, start) = (open(dir.path(), &[]), Instant::now());
+        undecided.has_key_until(start + VOTE_GRACE);
+        assert_eq!([start, start + VOTE_GRACE].map(|it| undecided.decided_from(it)), [0, u64::MAX]);
+        undecided.has_key_until(start + 2 * VOTE_GRACE);
+        assert_eq!(undecided.decided_from(start + VOTE_GRACE), 0);
     }
 
     #[test]

@@ -9,6 +9,7 @@
 //! A home that learns of a higher [term](kestrel_consensus::TermBook) of its key is a standby from then on.
 
 mod note;
+mod patience;
 mod twins;
 
 use std::convert::Infallible;
@@ -27,18 +28,14 @@ use tokio::{sync::watch, time::timeout};
 use tracing::{error, info, warn};
 
 use self::note::Stance;
+use self::patience::{HALTED_AFTER, Patience, STUCK_AFTER};
 use self::twins::{Twin, Twins};
 use crate::home::{FORCE_FILE, Home, HomeError, PROMOTE_FILE};
 use crate::monitor::participation::Participation;
 
 const TICK: Duration = Duration::from_millis(50);
-/// How long a process keeps its rank while it cannot sign, and the same if it has yet to begin.
-const STUCK_AFTER: Duration = Duration::from_secs(8);
-const STUCK_STARTING_AFTER: Duration = Duration::from_secs(20);
 /// A stuck process that has given way stays aside for so long, so that its twin hears of that.
 const REST: Duration = Duration::from_secs(3);
-/// With no block for so long, the chain counts as halted.
-const HALTED_AFTER: Duration = Duration::from_secs(4);
 const OFFER_EVERY: Duration = Duration::from_millis(500);
 const DEPOSED: &str = "another home has taken this validator's key over, so this node is a \
                        standby until `kestrel validator promote`";
@@ -153,9 +150,8 @@ impl Standby {
         consensus: &OnceLock<Handle>,
     ) -> Infallible {
         let (request, mut since) = (data.join(PROMOTE_FILE), Instant::now());
-        let (mut retreat, mut stuck_from) =
-            (self.stance().min(Stance::Aside), since + STUCK_STARTING_AFTER);
-        let (mut rests_until, mut tips, mut last_block) = (since, chain.tip(), since);
+        let (mut retreat, mut rests_until) = (self.stance().min(Stance::Aside), since);
+        let mut patience = Patience::new(chain, &self.participation);
         let (mut lacks_votes, mut is_marked, mut has_met_twin) = (self.is_standby(), false, false);
         let mut is_deposed = false;
         loop {
@@ -175,23 +171,7 @@ impl Standby {
             let voting = consensus.get().filter(|consensus| consensus.voting());
             let turn = voting.and_then(|consensus| *consensus.turn().borrow());
             let opened = turn.filter(|_| stance == Stance::Starting).map(|it| (it.epoch, it.view));
-            if tips.borrow_and_update().has_changed() {
-                last_block = Instant::now();
-            }
-            // Others still pass for signing in the first seconds of a halt.
-            let is_missed =
-                last_block.elapsed() >= STUCK_AFTER && self.participation.others_suffice();
-            // A twin would do no better in another halt, and would keep the key though nobody can call it.
-            let waits_for_others = last_block.elapsed() >= HALTED_AFTER
-                && !is_missed
-                && consensus.get().is_some_and(|it| it.connected() > 0);
-            if stance < Stance::Starting || waits_for_others {
-                stuck_from = Instant::now() + STUCK_STARTING_AFTER;
-            } else if voting.is_some() && (opened.is_some() || self.participation.is_signing(chain))
-            {
-                stuck_from = Instant::now() + STUCK_AFTER;
-            }
-            let is_stuck = Instant::now() >= stuck_from;
+            let is_stuck = patience.is_stuck(stance, consensus.get(), opened.is_some());
             self.is_stuck.store(is_stuck, Relaxed);
             let awaits_term = self.terms.is_being_promoted() && self.terms.shown().is_none();
             if is_stuck || (awaits_term && stance == Stance::Starting) {
@@ -232,6 +212,7 @@ impl Standby {
             consensus.get().inspect(|consensus| consensus.stand_aside(self.is_idle()));
             has_met_twin |= !twins.is_empty();
             consensus.get().filter(|_| has_met_twin).inspect(|it| it.expect_twin());
+            consensus.get().and_then(Handle::has_key_until).inspect(|it| chain.has_key_until(*it));
             if self.is_idle() {
                 chain.another_process_votes();
             }

@@ -13,7 +13,7 @@
 //!    with that height or a lower one, and f + 1 of the signers have not lost their disks.
 //!    A member signs only *provisionally* if a block above that height may be final on its vote: from
 //!    [`VOTE_GRACE`] after its `finalize`, from before any vote for its set's last block, and from its
-//!    start until [the tip is past all that it may have forgotten](Fence::is_past_earlier_votes).
+//!    start until [the tip is past all that it may have forgotten](Fence::is_past_earlier_votes), and while it has lost its [`Tenure`].
 //! 2. [`Freshness`]: the node is *current* for [`LEASE`] from drawing that nonce, once its tip is at
 //!    that height. Only then does it answer queries. No provisional signature counts for this.
 //! 3. [`Fence`]: once a tally has held for its tip, also with provisional signatures, the node knows

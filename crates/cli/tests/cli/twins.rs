@@ -148,26 +148,43 @@ fn a_standby_answers_and_is_promoted_only_once_its_primary_has_stopped() {
     scene.assert_no_conflict();
 }
 
+/// While the file `deaf` exists, the process reads nothing from the mesh.
+const DEAF_MESH: &str = r#"
+    #include <arpa/inet.h>
+    #include <errno.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+    static int is_mesh(int name(int, struct sockaddr *, socklen_t *), int socket) {
+        struct sockaddr_in6 address = {0};
+        socklen_t length = sizeof address;
+        name(socket, (struct sockaddr *)&address, &length);
+        int port = ntohs(address.sin6_port) - atoi(getenv("BASE_PORT"));
+        return port > 0 && port < 12 && port % 3 == 1;
+    }
+    ssize_t recv(int socket, void *buffer, size_t length, int flags) {
+        if (!access("deaf", F_OK) && (is_mesh(getsockname, socket) || is_mesh(getpeername, socket)))
+            return errno = ECONNRESET, -1;
+        return recvfrom(socket, buffer, length, flags, 0, 0);
+    }"#;
+
+/// For all that they know, other homes have taken their keys over and made blocks.
+#[test]
+fn validators_that_reach_each_other_only_by_their_state_ports_are_not_current() {
+    let mut shell = Shell::with_testnet("--copy-state");
+    shell.variables.push(("BASE_PORT", shell.base_port.to_string()));
+    crate::slow_disk::preload(&mut shell, DEAF_MESH);
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    let is_ready = |node| shell.get(node, "/v1/status").1["ready"] == true;
+    (0..4).for_each(|node| shell.await_status(&home(node), |it| it["height"].as_u64() > Some(2)));
+    shell.write("deaf", "");
+    eventually(|| !(0..4).any(is_ready));
+    fs::remove_file(shell.path("deaf")).unwrap();
+    eventually(|| (0..4).all(is_ready));
+}
+
 /// Its notes still reach the others, by the state port.
 #[test]
 fn a_process_that_has_lost_the_mesh_gives_way_to_its_twin() {
-    const DEAF_MESH: &str = r#"
-        #include <arpa/inet.h>
-        #include <errno.h>
-        #include <stdlib.h>
-        #include <unistd.h>
-        static int is_mesh(int name(int, struct sockaddr *, socklen_t *), int socket) {
-            struct sockaddr_in6 address = {0};
-            socklen_t length = sizeof address;
-            name(socket, (struct sockaddr *)&address, &length);
-            int port = ntohs(address.sin6_port) - atoi(getenv("BASE_PORT"));
-            return port > 0 && port < 12 && port % 3 == 1;
-        }
-        ssize_t recv(int socket, void *buffer, size_t length, int flags) {
-            if (!access("deaf", F_OK) && (is_mesh(getsockname, socket) || is_mesh(getpeername, socket)))
-                return errno = ECONNRESET, -1;
-            return recvfrom(socket, buffer, length, flags, 0, 0);
-        }"#;
     let mut scene = Scene::new();
     scene.stop(3, Signal::TERM);
     scene.shell.variables.push(("BASE_PORT", scene.shell.base_port.to_string()));

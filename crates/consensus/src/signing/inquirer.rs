@@ -16,7 +16,7 @@ use std::{
 use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
-use kestrel_safety::{Answer, Connection, Moment, Question, Sharing};
+use kestrel_safety::{Answer, Connection, Moment, PAUSE, Question, Sharing};
 use kestrel_work::clock;
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -244,6 +244,9 @@ impl Inquirer {
                 }));
                 let has_twin = self.takes_over || self.status.has_twin.load(Relaxed);
                 self.guard.review(open, has_twin, round, roster.voters());
+                if self.guard.read().has_tenure() {
+                    *self.status.has_key_until.lock() = Some(now + PAUSE);
+                }
             }
             sleep(TICK).await;
         }
