@@ -31,10 +31,11 @@ def killed(net: Net) -> list[str]:
         it = subprocess.Popen([KESTREL, *words], stdout=subprocess.PIPE, text=True)
         next(line for line in it.stdout if line.startswith("final at"))
         time.sleep(at % 4 * 0.0002), it.kill()
-        if it.wait() == -9:
-            kestrel(*words, quiet=True), blocks(node, 1)
-            kills, doubles = kills + 1, doubles + (balance(node, to) > 300)
-    say(f"{kills} commands were killed, and {doubles} of those payments were made twice")
+        # It has most often ended by then, which its caller cannot tell.
+        kills += it.wait() == -9
+        kestrel(*words, quiet=True), blocks(node, 1)
+        doubles += balance(node, to) > 300
+    say(f"{kills} of 12 commands were killed in time, and {doubles} payments were made twice")
     return ["a killed command pays again"] * bool(doubles)
 
 

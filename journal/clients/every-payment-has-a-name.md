@@ -43,10 +43,15 @@ We guessed wrongly twice. Our first version entered a file under its base name, 
 found that. It also refused any paid name whose file was missing. The test that kills two callers at every step found a command that was killed before it had written its
 file, whose payment another command had then seen through. It was refused for good. Now only a payment whose own command has seen it paid is refused so.
 
+A third slip was in that test. To save time we stopped killing before a folder's sync, and the rerun of a plain command then passed on `728ee5cb` too: that very moment was its
+trigger. Running each new test on the old build showed it, and the test kills there again.
+
 ## A million payments
 
 Files are spread over 256 folders by a hash of the name, and nothing lists them. Equal rows and ids are found through 256 lists, which forget a payment once it bars
-nothing, and an id after 30 days. A paid payment drops its validator set, which would be most of its file.
+nothing, and an id after 30 days. A paid payment drops its validator set, which would be most of its file, and keeps 0.7 KB.
+
+`send --no-wait` took 25 to 89 ms with an empty folder. Beside a million empty files and lists of a full day's 86,400 payments it took 50 to 104 ms (five runs each, on a busy machine).
 
 ## Older files
 

@@ -1,7 +1,7 @@
 # One state machine pays, and transcripts test it
 
 **The library and `kestrel send` now settle payments with one state machine that does no I/O. Its 38 cases are JSON transcripts, which replay in 0.01 s without a node.**
-A client also sends nothing again while a node says that it holds the payment: one request in a wait of 20 blocks, where `728ee5cb` made over 40.
+A client also sends nothing again while a node says that it holds the payment: one request in a wait of 20 blocks, where `728ee5cb` made 71.
 
 ## The problem
 
@@ -27,6 +27,8 @@ Only the chosen ones were built.
 | | **One queue, emptied when no row is open** | The bytes and their order are the same as before, so old copies of a file still agree with new ones |
 
 The transcripts were written by hand from the rules, and not recorded from the code. All passed at the first replay.
+
+A payroll of 100,000 rows took 12.7 s and 187 MB on four real nodes, against 12.4 s and 197 MB with `728ee5cb` (one run each, on a busy machine, the new one not a release build).
 
 ## Not sending again
 

@@ -32,6 +32,10 @@ the rows must be the same in all copies. A run against the old blocks, with the 
 
 A payment without a name that had lost its nonce stays lost, even if that block is gone. Its caller was told to make it again.
 
+On four real nodes, three payers were killed at random and a payroll of 600 rows was killed half way. All disks were then lost, and the backup was six blocks old. Everyone ran
+again at once, and so did a copy of the payroll. All 642 payments were made once, and two commands needed the old blocks (one run of
+[the script](../../checker/findings/payers_across_a_refounding.py)). If some rows are unpaid, the run against the old blocks fails after 30 s, but has saved what it found.
+
 ## The one check that is kept
 
 Nothing marks a chain on which an earlier release abandoned blocks. So a saved outcome is an error if the sender's nonce is unused, or if a node has another header at that

@@ -1,5 +1,6 @@
 // Kills the process at step $KILL_AT. A step is the moment before a file's sync, a request or a printed line,
 // or the moment after one of the last two. Each rename of a payer's file lies between two steps.
+// With $AT_FOLDERS, the moment before a folder's sync is a step too.
 #include <signal.h>
 #include <stdlib.h>
 #include <sys/stat.h>
@@ -16,7 +17,7 @@ static void step(void) {
 // No power is cut, so nothing need reach the disk.
 int fsync(int fd) {
     struct stat it;
-    if (fstat(fd, &it) == 0 && S_ISREG(it.st_mode)) step();
+    if (getenv("AT_FOLDERS") || (fstat(fd, &it) == 0 && S_ISREG(it.st_mode))) step();
     return 0;
 }
 

@@ -149,6 +149,7 @@ fn two_equal_payments_with_names_are_each_made_once() {
 #[test]
 fn a_plain_command_that_is_run_again_after_any_kill_pays_once() {
     let mut wallet = Wallet::new();
+    wallet.shell.variables.push(("AT_FOLDERS", String::new()));
     preload(&mut wallet.shell, include_str!("killed_payers.c"));
     for (step, to) in (1000..).map(|it| account_key(it).address()).enumerate() {
         let mut caller = Caller::new(Style::Plain, to, 3, "");

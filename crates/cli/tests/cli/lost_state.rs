@@ -184,7 +184,7 @@ fn with_an_account_lost_everywhere() -> (Shell, String) {
         fetch_all_but(&store, &first.head().unwrap(), 9, &[sender.key(), payee.key()]);
         fetch_all_but(&store, &last.head().unwrap(), 4, &[payee.key()]);
     }
-    (shell, pay(later))
+    (shell, pay(later) + " --name later")
 }
 
 /// It gets the validators' newest state and no older one, less the halves that have these keys.

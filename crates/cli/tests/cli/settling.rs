@@ -443,7 +443,7 @@ fn a_payment_whose_nonce_is_used_only_after_a_refusal_is_not_passed_over() {
         let replies = if is_sent.load(SeqCst) { &later } else { &earlier };
         replies.iter().find(|(start, _)| path.starts_with(*start)).map(|it| it.1.clone())
     });
-    scene.shell.fails(&other("--record record --no-wait"), "nothing new was sent");
+    scene.shell.fails(&other("--record record --no-wait"), "must be settled first");
     assert_eq!(last_payment(&scene.shell, "record")["transfer"], json!(scene.transfer));
 }
 
