@@ -75,7 +75,7 @@ pub enum Error {
     BadResume(#[from] BadResume),
     /// A saved run of payments cannot go on.
     #[error(transparent)]
-    Run(#[from] crate::RunError),
+    Run(#[from] RunError),
     /// The client was started from a checkpoint, and cannot verify what came before that.
     #[error(
         "block {0} is older than the checkpoint: start from an older one or from genesis, \
@@ -125,6 +125,54 @@ pub enum BadResume {
     OtherBlock(u64),
     #[error("block {0} is the last of the chain that this one continues: go on from height 1")]
     AtTheEnd(u64),
+}
+
+/// Why a saved run cannot go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum RunError {
+    #[error("{0}")]
+    Record(std::io::Error),
+    #[error("it is signed by another key, or for another chain")]
+    Foreign,
+    #[error("its nonce is {nonce}, and the key has yet to use nonce {next}")]
+    Gap { nonce: u64, next: u64 },
+    #[error(
+        "the nodes show a history without the validators under which it was signed: ask another node"
+    )]
+    OtherSet,
+    #[error(
+        "the nodes' chain contradicts block {0} as it was saved: check the genesis, and ask another node"
+    )]
+    Contradicted(u64),
+    #[error(
+        "only the blocks of the earlier chain {0} show what became of it: settle it at a node that keeps \
+         them, with that chain's genesis and stale answers allowed, and then come back"
+    )]
+    Undecided(ChainId),
+    #[error(
+        "block {height} holds an equal payment with nonce {nonce}, which an earlier release may have made \
+         from a copy of this one. Check what that paid for, and only if it was something else, pay under \
+         a new name"
+    )]
+    MaybePaid { height: u64, nonce: u64 },
+    #[error(
+        "its nonce is used, but the nodes have dropped the blocks of that time or do not give them. Ask a \
+         node that keeps the history"
+    )]
+    Dropped,
+}
+
+impl RunError {
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Record(_) | Self::Foreign | Self::Undecided(_) | Self::MaybePaid { .. } => {
+                ErrorKind::Mistake
+            }
+            Self::Gap { .. } | Self::Dropped => ErrorKind::Unavailable,
+            Self::OtherSet | Self::Contradicted(_) => ErrorKind::Lie,
+        }
+    }
 }
 
 /// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by a falsehood.

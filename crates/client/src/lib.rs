@@ -39,11 +39,11 @@ mod watch;
 
 pub use client::{Client, retry};
 pub use clock_reading::ClockReading;
-pub use error::{BadResume, Error, ErrorKind, InvalidPayment};
+pub use error::{BadResume, Error, ErrorKind, InvalidPayment, RunError};
 pub use events::Events;
 pub use kestrel_ledger::{AccountKey, Address, Checkpoint, Fees, Genesis};
 pub use nodes::{Nodes, insist};
-pub use payment::{Originals, Payment, Receipt, Record, Row, Run, RunError, Sent, Settlement};
+pub use payment::{Originals, Payment, Receipt, Record, Row, Run, Sent, Settlement};
 pub use types::*;
 pub use verify::{Verified, VerifyError, verify_account, verify_accounts, verify_block};
 pub use verifying::VerifyingClient;

@@ -7,6 +7,7 @@
 
 mod courier;
 mod pay;
+mod record;
 mod run;
 mod send;
 mod settler;
@@ -17,7 +18,7 @@ use kestrel_ledger::{AccountKey, Address, Rejection, Transfer, TransferId};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    pay::{Record, RunError},
+    record::Record,
     run::{Row, Run},
     settler::Originals,
 };

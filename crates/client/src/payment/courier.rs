@@ -10,11 +10,11 @@ use tokio::{
 };
 
 use super::{
-    Payment, Record, Row, Run, RunError, Settlement,
+    Payment, Record, Row, Run, Settlement,
     settler::{Nonces, Open, Settler, Sighting, Start, Succession, World},
 };
 use crate::{
-    Client, Error, ErrorCode, RejectCode, TransferFate, VerifyError, VerifyingClient,
+    Client, Error, ErrorCode, RejectCode, RunError, TransferFate, VerifyError, VerifyingClient,
     params::HOLDS_TIMEOUT,
 };
 

@@ -1,80 +1,13 @@
 //! Paying a saved [`Run`] once, however often that is tried, also on a chain that continues another.
 
-use std::io;
-
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_ledger::{AccountKey, Address, Ancestor, ChainId, Checkpoint, Digest};
+use kestrel_ledger::{AccountKey, Address, Ancestor, Checkpoint, Digest};
 
-use super::{Originals, Row, Run, Settlement, courier::Courier};
+use super::{Record, Row, Run, Settlement, courier::Courier};
 use crate::{
-    AccountQuery, Error, ErrorCode, ErrorKind, InvalidPayment, Verified, VerifyingClient,
+    AccountQuery, Error, ErrorCode, InvalidPayment, RunError, Verified, VerifyingClient,
     params::NEWEST_BLOCKS,
 };
-
-/// Where a [`Run`] is kept, such as a file or a row of a database.
-pub trait Record {
-    /// Saves the run durably. None of it is sent unless this succeeds.
-    fn before_sending(&mut self, run: &Run) -> io::Result<()>;
-
-    /// Saves what is proven of the run, so that no later try needs those blocks. Losing that costs only time.
-    fn afterwards(&mut self, _run: &Run) {}
-
-    /// The key's latest nonces that hold no successor, if the record has all of the key's runs.
-    fn originals(&self) -> Option<Originals> {
-        None
-    }
-
-    /// Is told how many rows are left, after each that is paid.
-    fn count_unpaid(&mut self, _rows: usize) {}
-}
-
-/// Why a saved run cannot go on.
-#[derive(Debug, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages say it")]
-pub enum RunError {
-    #[error("{0}")]
-    Record(io::Error),
-    #[error("it is signed by another key, or for another chain")]
-    Foreign,
-    #[error("its nonce is {nonce}, and the key has yet to use nonce {next}")]
-    Gap { nonce: u64, next: u64 },
-    #[error(
-        "the nodes show a history without the validators under which it was signed: ask another node"
-    )]
-    OtherSet,
-    #[error(
-        "the nodes' chain contradicts block {0} as it was saved: check the genesis, and ask another node"
-    )]
-    Contradicted(u64),
-    #[error(
-        "only the blocks of the earlier chain {0} show what became of it: settle it at a node that keeps \
-         them, with that chain's genesis and stale answers allowed, and then come back"
-    )]
-    Undecided(ChainId),
-    #[error(
-        "block {height} holds an equal payment with nonce {nonce}, which an earlier release may have made \
-         from a copy of this one. Check what that paid for, and only if it was something else, pay under \
-         a new name"
-    )]
-    MaybePaid { height: u64, nonce: u64 },
-    #[error(
-        "its nonce is used, but the nodes have dropped the blocks of that time or do not give them. Ask a \
-         node that keeps the history"
-    )]
-    Dropped,
-}
-
-impl RunError {
-    pub(crate) fn kind(&self) -> ErrorKind {
-        match self {
-            Self::Record(_) | Self::Foreign | Self::Undecided(_) | Self::MaybePaid { .. } => {
-                ErrorKind::Mistake
-            }
-            Self::Gap { .. } | Self::Dropped => ErrorKind::Unavailable,
-            Self::OtherSet | Self::Contradicted(_) => ErrorKind::Lie,
-        }
-    }
-}
 
 impl VerifyingClient {
     /// Signs a payment for each recipient and amount, as [`Self::prepare_all`] does. Nothing is sent.
