@@ -4,7 +4,7 @@
 - **Main figure.** Three primaries of four that returned after their standbys had signed replaced 14 final blocks, with no disk lost or copied. They now make no block. A promotion took 6.0 s, against 5.2 s in `728ee5cb`.
 - **Status.** Current. [A takeover that is not yet on record](#what-is-left) still counts as a lost disk.
 
-Code: `crates/safety/src/terms.rs` is the rule, `crates/consensus/src/signing/terms/` has its disk and messages, and `crates/safety/tests/terms/` is the model check.
+Code: `crates/safety/src/terms.rs` is the rule, `crates/consensus/src/terms/` has its disk, `signing/terms.rs` its messages, and `crates/safety/tests/terms/` is the model check.
 
 ## The problem
 

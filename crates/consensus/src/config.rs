@@ -9,7 +9,7 @@ use std::{
 use kestrel_ledger::{BLOCK_TIME, MAX_VALIDATORS};
 use kestrel_net::Sockets;
 
-use crate::{params::REST_SHARE, signing::terms::book::TermBook, vote_store::VoteCount};
+use crate::{params::REST_SHARE, terms::book::TermBook, vote_store::VoteCount};
 
 /// How to run consensus.
 #[derive(Clone, Debug)]

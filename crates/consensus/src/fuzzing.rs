@@ -17,11 +17,9 @@ use crate::{
     },
     signing::{
         inquiry::{Message, Reply, Request},
-        terms::{
-            exchange::{Asking, Telling},
-            signed::SignedTerm,
-        },
+        terms::{Asking, Telling},
     },
+    terms::signed::SignedTerm,
 };
 
 /// In a set so large, a short slice does not travel whole.

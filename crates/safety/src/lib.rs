@@ -36,7 +36,7 @@
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/inquirer.rs` | sent by that validator over the mesh, to this process |
 //! | A [`Connection`] | `consensus/transport/links.rs`, `consensus/signing/leases.rs` | that peer's only one with this key, and ended or overdue before the peer answers another process, unless it says that it [may owe a lease](Sharing::MayGoOn) |
-//! | A [`Term`] | `consensus/signing/terms/` | signed by that key, and synced where a [`Witness`] says so. An answer brings all that its sender knows |
+//! | A [`Term`] | `consensus/terms/`, `consensus/signing/terms.rs` | signed by that key, and synced where a [`Witness`] says so. An answer brings all that its sender knows |
 //! | This disk's highest round | `consensus/vote_store/marks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/vote_store/marks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
 //! | That a validator is a newcomer | `chain/blank.rs`, `consensus/signing/guard.rs` | so only if its disk is older than its set, or its key is new |

@@ -13,8 +13,8 @@ use kestrel_work::clock;
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
-use super::{evidence::Executed, terms::book::TermBook};
-use crate::{roster::Voters, vote_store::Marks};
+use super::evidence::Executed;
+use crate::{roster::Voters, terms::book::TermBook, vote_store::Marks};
 
 type Rule = kestrel_safety::Guard<PublicKey, Executed>;
 

@@ -25,7 +25,7 @@ use super::{
     guard::Guard,
     inquiry::{Message, Reply, Request},
     leases::{Grants, Nonce, draw_process, lease_time, renewal},
-    terms::exchange::{Asking, Exchange, Telling},
+    terms::{Asking, Exchange, Telling},
 };
 use crate::{
     error::Error,

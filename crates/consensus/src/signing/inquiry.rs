@@ -8,10 +8,8 @@ use commonware_runtime::IoBuf;
 use kestrel_ledger::{MAX_CHANGES, MAX_VALIDATORS};
 use kestrel_safety::Claim;
 
-use super::terms::{
-    exchange::{Asking, Telling},
-    signed::{SignedTerm, fields, read_term},
-};
+use super::terms::{Asking, Telling};
+use crate::terms::signed::{SignedTerm, fields, read_term};
 
 /// The [nonce](super::leases::Nonce) names the asking process and its question, so that no earlier answer is taken for
 /// fresh. Questions and answers carry the sender's age, so that of two validators each knows whether the other is new.

@@ -16,10 +16,10 @@ use kestrel_work::blocking;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{book::TermBook, signed::SignedTerm};
 use crate::{
     params::{RETRY, TICK},
     roster::Roster,
+    terms::{book::TermBook, signed::SignedTerm},
     transport::members::Members,
 };
 
@@ -178,3 +178,6 @@ impl Exchange {
 fn digest(terms: &[SignedTerm]) -> [u8; 32] {
     Sha256::hash(&[&terms.encode()]).0
 }
+
+#[cfg(test)]
+mod tests;

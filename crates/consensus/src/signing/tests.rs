@@ -24,8 +24,9 @@ use kestrel_ledger::{
 use kestrel_safety::{Answer, Claim, Moment, ROUNDS_KEPT, Sharing};
 use kestrel_trie::Hash;
 
-use super::{evidence::Executed, guard::Guard, scheme::Guarded, terms::book::TermBook};
+use super::{evidence::Executed, guard::Guard, scheme::Guarded};
 use crate::event::Voted;
+use crate::terms::book::TermBook;
 use crate::vote_store::{Marks, VoteStore};
 
 fn round(view: u64) -> Round {

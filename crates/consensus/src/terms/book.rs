@@ -54,7 +54,7 @@ struct Shared {
 }
 
 #[derive(Debug)]
-pub(super) struct State {
+pub(crate) struct State {
     pub rule: Terms<MeshKey>,
     /// The highest of each key, unless that is the first.
     pub highest: BTreeMap<MeshKey, SignedTerm>,
@@ -134,7 +134,7 @@ impl TermBook {
     }
 
     /// Takes a term if it is higher than its key's. False if it is a forgery.
-    pub(super) fn learn(&self, signed: SignedTerm) -> bool {
+    pub(crate) fn learn(&self, signed: SignedTerm) -> bool {
         if signed.term <= self.state().rule.highest(&signed.key) {
             return true;
         }
@@ -166,7 +166,7 @@ impl TermBook {
         Ok(())
     }
 
-    pub(super) fn is_saved(&self) -> bool {
+    pub(crate) fn is_saved(&self) -> bool {
         let State { rule, highest, saved, .. } = &*self.state();
         match saved {
             Some(saved) => (saved.0, &saved.1) == (rule.holding(), highest),
@@ -175,7 +175,7 @@ impl TermBook {
     }
 
     /// The highest term of `key` that is durable.
-    pub(super) fn synced(&self, key: &MeshKey) -> Term {
+    pub(crate) fn synced(&self, key: &MeshKey) -> Term {
         self.state().saved.as_ref().and_then(|it| it.1.get(key)).map_or(Term::FIRST, |it| it.term)
     }
 
@@ -189,7 +189,7 @@ impl TermBook {
     }
 
     /// See [`Terms::advance`].
-    pub(super) fn advance(&self, voters: &[MeshKey]) {
+    pub(crate) fn advance(&self, voters: &[MeshKey]) {
         let state = &mut *self.state();
         state.rule.advance(voters, draw());
         state.rule.shown().into_iter().for_each(|term| state.keep(self.sign(term)));
@@ -218,7 +218,7 @@ impl TermBook {
         Ok(())
     }
 
-    pub(super) fn state(&self) -> parking_lot::MutexGuard<'_, State> {
+    pub(crate) fn state(&self) -> parking_lot::MutexGuard<'_, State> {
         self.0.state.lock()
     }
 

@@ -11,12 +11,12 @@ use kestrel_safety::{Holding, Term};
 use kestrel_trie::Hash;
 use tempfile::{TempDir, tempdir};
 
-use super::{
-    book::{TermBook, forget_own_term},
-    exchange::{Exchange, Telling},
-    signed::SignedTerm,
-};
+use super::{Exchange, Telling};
 use crate::{
+    terms::{
+        book::{TermBook, forget_own_term},
+        signed::SignedTerm,
+    },
     transport::members::Members,
     vote_store::{MARKS_FOLDER, VoteStore},
 };
