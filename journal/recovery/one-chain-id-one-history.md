@@ -37,6 +37,17 @@ cannot pass a lost range that a later block has touched. Only headers are copied
 
 `genesis` could take the root from the header and read nothing. It reads all, so that damage shows before the file has gone to every user.
 
+One run each, in a test build on four cores, with the files in memory:
+
+| Accounts | `genesis --continue` | `db refound` |
+|---|---|---|
+| 10 million | 3.3 s, 538 MB | 3.9 s, 1,079 MB |
+| 40 million | 10.3 s, 734 MB | 10.4 s, 1,093 MB |
+| 80 million | 18.1 s, 769 MB | 19.8 s, 1,358 MB |
+| 10 million, with an account fee and 12 loaded blocks | 6.2 s, 580 MB | 7.1 s, 1,014 MB |
+
+At that pace 1.5 billion accounts would take about six minutes for each command, and more on a real disk. That was not run.
+
 **Fees.** No block says who paid the account fee. [A roll derives that](deriving-account-fees.md) from the recipients, and lets the root decide what is left. A salvage has no root. It sweeps until its answers
 stand, and takes a fee as paid only if that is certain. The first idea was to spare only the transfers to lost accounts. That overcharges: an account that held exactly the fee, and paid it for a lost one, looks new itself.
 So doubt is passed back along each line of payments. Without that, two of the simulation's tests fail.

@@ -39,7 +39,9 @@ pub fn roll(store: &Store, blocks: Blocks, pieces: Vec<Piece>) -> Result<()> {
         }
     })?;
     if let Some(missing) = missing.first() {
-        bail!("it has no sound copy of {missing}: use another backup");
+        bail!(
+            "it has no sound copy of {missing}: use another backup. If no node has that either, see \"Found a new chain\" in docs/disasters.md"
+        );
     }
     while store.maintain()? {}
     store.flush()?;
