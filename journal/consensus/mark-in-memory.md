@@ -43,7 +43,7 @@ All were found by reasoning while we built it, and tests in `vote_store/count.rs
 - **Any vote ends the doubt.** A blank validator may `nullify` a dead view and stay blank. The mark is set only when the rule ends the blankness.
 - **A disk that is ahead of its mark is sound.** After a rollback to `728ee5cb` the mark stands still, and any image from that time is ahead of it. The token is therefore named like a stamp, which that build deletes at its start. A used disk without one is in doubt.
 
-One more was found by a test: the token made `data/consensus` in a new home, and `db verify` took that folder for the sign of an earlier start.
+Existing tests found two more. The token made `data/consensus` in a new home, and `db verify` took that folder for the sign of an earlier start. And a restore that failed deleted the token, which put a new home in doubt.
 
 ## What we saw
 

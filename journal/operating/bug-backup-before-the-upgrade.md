@@ -6,7 +6,7 @@
 
 **Cause.** A backup copies sealed pieces, and only reads the node's files. That build made no seals, and this one makes them at its first start.
 
-**Fix.** A home in format 2 without a seal gets its own message, by the same test as [`db verify` uses](../../crates/node/src/home/visit.rs). It also names `db snapshot`, which works before the upgrade.
+**Fix.** A home in format 2 without a seal gets its own message, by [`predates_seals`](../../crates/node/src/home/data.rs). It also names `db snapshot`, which works before the upgrade.
 On that home we followed both pieces of advice, and the snapshot and the backup succeeded. `--follow` still waits, as for any folder that is behind.
 
 **Test.** `a_backup_of_a_home_from_before_there_were_seals_asks_for_the_upgrade` fails without the fix. Our first test used the store's old files, which have no blocks, and so met another error first.

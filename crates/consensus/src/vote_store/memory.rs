@@ -18,7 +18,7 @@ use kestrel_disk::{Disk, Folder, Volatile};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-use super::marks::highest_in;
+use super::log;
 
 const MARK: &str = "voted-";
 /// The start of the name of a token. A release that keeps no mark in memory deletes it as an old stamp.
@@ -114,7 +114,7 @@ impl VoteMemory {
         };
         let mark = self.marks.find(MARK).into_iter().filter_map(parse).max_by_key(|it| it.place);
         let was_used_unseen = || {
-            matches!(highest_in(&self.votes), Ok(Some(_)))
+            matches!(log::furthest(&self.votes), Ok(Some(_)))
                 && self.tokens().is_ok_and(|it| it.is_empty())
         };
         mark.filter(|it| self.has_token(it).unwrap_or(false) || it.place > 0 && !was_used_unseen())
