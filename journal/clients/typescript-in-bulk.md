@@ -5,7 +5,7 @@ The client follows only a sender's lowest open nonce, and each block settles all
 **The problem.** Of 1,000 calls of `send` at once, all timed out, and 219 were paid later without the caller knowing. Each answer's certificate was checked anew, at 35 ms, and
 each call fetched and hashed the same block for itself.
 
-**The design.** `send` is the case of one transfer in `sendAll` (`settle.ts`). The steps for one payment had been hardened against nodes that lie, hang or have dropped
+**The design.** `send` is the case of one transfer in `sendAll` (then `settle.ts`, since [replaced](typescript-paying-machine.md)). The steps for one payment had been hardened against nodes that lie, hang or have dropped
 blocks, so they were kept as they were, and run for the first open transfer. They now return the block that used its nonce, and no longer an outcome. That also removed
 the special cases by which a conflict was thrown through the code that picks nodes. Calls of `send` in the same tick are joined into one list.
 

@@ -8,9 +8,11 @@ import { type Fees, feesOf, type Genesis } from "./genesis.js";
 import { type Http, MAX_ADDRESSES, sleep } from "./http.js";
 import { Drawn, Liveness } from "./liveness.js";
 import { type Fault, Nodes, SeemsOld, TURN_MS } from "./nodes.js";
+import { Courier } from "./payment/courier.js";
+import type { Outcome, Receipt } from "./payment/outcome.js";
+import { bySender } from "./payment/senders.js";
 import { type Poll, pollHeight } from "./poll.js";
 import { Queue } from "./queue.js";
-import { bySender, type Outcome, type Receipt, Settlement } from "./settle.js";
 import { type AccountKey, checkAmount, flawsOf, type Payment, type Transfer } from "./transfer.js";
 import { type Checkpoint, Trust } from "./trust.js";
 import { isOfAboutNow, type Signed, Verifier } from "./verifier.js";
@@ -45,7 +47,7 @@ export interface ClientOptions {
   // It is off because an ended chain's last blocks may have been left out of the chain that continues
   // it. Turn it on to look into an outage, or for old blocks whose hashes you check. See
   // journal/clients/poll-rule.md.
-  /** Give blocks, receipts and accounts at a named height without a poll from the last minute. */
+  /** Give blocks, receipts and accounts without a poll from the last minute, also from a node that is out of touch. */
   acceptStale?: boolean;
   /**
    * How long a call keeps trying if it is given no signal. 30 s by default. That is from its turn, if
@@ -85,6 +87,7 @@ export class Client {
   readonly #paying = new Queue(() => this.#isCrowded());
   /** The calls of `send` that have just been made, by their signals. */
   readonly #together = new Map<AbortSignal | undefined, Sending[]>();
+  readonly #suspects = new Set<Http>();
 
   constructor(options: ClientOptions) {
     this.#trust = given(
@@ -95,7 +98,8 @@ export class Client {
     const send = options.fetch ?? fetch;
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);
-    this.#verifier = new Verifier(this.#trust, this.#nodes.all().length > 1 ? TURN_MS : Infinity);
+    const turnMs = this.#nodes.all().length > 1 ? TURN_MS : Infinity;
+    this.#verifier = new Verifier(this.#trust, turnMs, !!options.acceptStale);
     this.#liveness = new Liveness(this.#trust, this.#nodes, this.#verifier, !!options.acceptStale);
     this.#timeoutMs = Math.min(Math.ceil(options.timeoutMs ?? 30_000), LONGEST_TIMER_MS);
     if (!(this.#timeoutMs >= 0)) throw new InputError(`${options.timeoutMs} is not a timeout`);
@@ -211,8 +215,9 @@ export class Client {
     if (hexes.length === 0) return [];
     const all: (Account | undefined)[] = hexes.map(() => undefined);
     if (options.height !== undefined) {
-      await this.#fill(all, hexes, givenHeight(options.height), options);
-      await this.#liveness.ensurePolled(this.#signal(options));
+      const height = givenHeight(options.height);
+      const read = () => this.#fill(all.fill(undefined), hexes, height, options);
+      await this.#polled(read, () => this.#signal(options));
       return all as Account[];
     }
     all[0] = await this.account(hexes[0]!, options);
@@ -282,11 +287,18 @@ export class Client {
   async block(height: number, options: CallOptions = {}): Promise<Block> {
     const signal = this.#signal(options);
     this.#verifier.checkVerifiable(height);
-    const block = await this.#nodes.ask(signal, (node) =>
-      this.#verifier.block(node, height, signal),
-    );
-    await this.#liveness.ensurePolled(signal);
-    return structuredClone(block);
+    const read = () =>
+      this.#nodes.ask(signal, (node) => this.#verifier.block(node, height, signal));
+    return structuredClone(await this.#polled(read, () => signal));
+  }
+
+  /** What `read` gives, under the poll rule. It is read again if the poll shows that its signers have retired. */
+  async #polled<T>(read: () => Promise<T>, signal: () => AbortSignal): Promise<T> {
+    for (;;) {
+      const [answer, set] = [await read(), this.#trust.firstHeight];
+      await this.#liveness.ensurePolled(signal());
+      if (set === this.#trust.firstHeight) return answer;
+    }
   }
 
   /**
@@ -312,9 +324,8 @@ export class Client {
     const read = async (height: number) => {
       if (mayBeAbove) checkReached(await this.#liveness.poll(signal), first - 1);
       mayBeAbove = false;
-      const block = await this.#linkedBlock(height, signal);
-      await this.#liveness.ensurePolled(signal);
-      return block;
+      const block = () => this.#linkedBlock(height, signal);
+      return this.#polled(block, () => signal);
     };
     const watch = new Watch(this.#trust, first, read, parent);
     for (const address of addresses) watch.add(address);
@@ -396,7 +407,7 @@ export class Client {
 
   async #sendTogether(calls: Sending[], options: CallOptions): Promise<void> {
     const flaws = await flawsOf(
-      this.#trust.genesis.chain_id,
+      this.#trust.genesis,
       calls.map((it) => it.transfer),
     );
     flaws.forEach((flaw, at) => flaw && calls[at]!.reject(leavingOpen(flaw, NOT_SENT)));
@@ -418,7 +429,7 @@ export class Client {
    * are `open`, send the same ones again: each is paid at most once.
    */
   async sendAll(transfers: (Transfer | Payment)[], options: CallOptions = {}): Promise<Outcome[]> {
-    const flaws = await flawsOf(this.#trust.genesis.chain_id, transfers);
+    const flaws = await flawsOf(this.#trust.genesis, transfers);
     const bad = flaws.findIndex(Boolean);
     if (bad >= 0) throw leavingOpen(about(flaws[bad], bad, transfers.length), NOT_SENT);
     const outcomes = new Array<Outcome>(transfers.length);
@@ -432,19 +443,19 @@ export class Client {
     options: CallOptions,
     tell: (index: number, outcome: Outcome) => void,
   ): Promise<void> {
-    const signal = () => this.#signal(options);
-    const settle = async (places: number[]) => {
+    const parts = {
+      trust: this.#trust,
+      nodes: this.#nodes,
+      verifier: this.#verifier,
+      liveness: this.#liveness,
+      signal: () => this.#signal(options),
+      suspects: this.#suspects,
+    };
+    const settle = (places: number[]) => {
       const own = places.map((at) => transfers[at]!);
       let at = 0;
-      for await (const some of new Settlement(
-        this.#trust,
-        this.#nodes,
-        this.#verifier,
-        this.#liveness,
-        signal,
-        own,
-      ).run())
-        for (const outcome of some) tell(places[at++]!, outcome);
+      const courier = new Courier(parts, own, (outcome) => tell(places[at++]!, outcome));
+      return courier.deliver(options.signal ? Infinity : this.#timeoutMs);
     };
     await Promise.all(
       bySender(transfers).map((it) => this.#paying.run(options.signal, () => settle(it))),

@@ -15,7 +15,7 @@ export {
 } from "./errors.js";
 export type { Ancestor, Fees, Genesis } from "./genesis.js";
 export type { Header } from "./header.js";
-export type { Outcome, Receipt } from "./settle.js";
+export type { Outcome, Receipt } from "./payment/outcome.js";
 export { AccountKey, encodeTransfer, loadPayment, savePayment, transferId } from "./transfer.js";
 export type { Payment, Transfer } from "./transfer.js";
 export { type Checkpoint, type Handover, Trust } from "./trust.js";

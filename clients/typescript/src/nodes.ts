@@ -189,10 +189,9 @@ export class Nodes {
     return this.#nodes.map((node) => node.http);
   }
 
-  /** Moves on from a node that has done nothing provably wrong, and nothing of use either. */
-  passOver(): void {
-    const ranked = this.#ranked();
-    ranked[0]!.penalty = ranked.at(-1)!.penalty + 1;
+  /** The node that is asked first. */
+  best(): Http {
+    return this.#ranked()[0]!.http;
   }
 
   #ranked() {

@@ -7,6 +7,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressToHex, checkRecipient, formatAddress } from "./address.js";
 import { frame, fromHex, hash, type Hex, join, text, toHex, uint } from "./bytes.js";
 import { check, given, givenHeight, InputError } from "./errors.js";
+import type { Genesis } from "./genesis.js";
 
 export const PAYLOAD_BYTES = 80;
 export const TRANSFER_BYTES = 144;
@@ -90,7 +91,7 @@ export function checkAmount(amount: bigint): void {
 }
 
 /** For each transfer, an error unless every node of the chain must accept its form. */
-export async function flawsOf(chainId: Hex, transfers: Transfer[]): Promise<unknown[]> {
+export async function flawsOf(genesis: Genesis, transfers: Transfer[]): Promise<unknown[]> {
   const keys = new Map<Hex, Promise<CryptoKey>>();
   // It is ten times as quick, but stricter than the chain and not on every platform. So only its yes counts.
   const holdsNatively = async (transfer: Transfer) => {
@@ -100,13 +101,13 @@ export async function flawsOf(chainId: Hex, transfers: Transfer[]): Promise<unkn
         from,
         crypto.subtle.importKey("raw", fromHex(from, 32).slice(), "Ed25519", false, ["verify"]),
       );
-    const [key, message] = [await keys.get(from)!, signed(chainId, transfer).slice()];
+    const [key, message] = [await keys.get(from)!, signed(genesis.chain_id, transfer).slice()];
     return crypto.subtle.verify("Ed25519", key, fromHex(signature, 64).slice(), message);
   };
   const checkOne = async (transfer: Transfer) => {
     checkAmount(transfer?.amount);
     const holds = transfers.length >= MANY && (await holdsNatively(transfer).catch(() => false));
-    if (!holds) checkSignature(chainId, transfer);
+    if (!holds) checkSignature(genesis, transfer);
   };
   const flaws = [];
   for (let at = 0; at < transfers.length; at += CHECKS_AT_ONCE) {
@@ -116,9 +117,20 @@ export async function flawsOf(chainId: Hex, transfers: Transfer[]): Promise<unkn
   return flaws;
 }
 
-function checkSignature(chainId: Hex, transfer: Transfer): void {
-  const holds = given("a transfer", () => isSigned(chainId, transfer));
-  if (!holds) throw new InputError("the transfer is not signed for this chain", "bad_signature");
+function checkSignature({ chain_id, continues }: Genesis, transfer: Transfer): void {
+  const isFor = (chainId: Hex) => given("a transfer", () => isSigned(chainId, transfer));
+  if (isFor(chain_id)) return;
+  const ancestor = continues?.ancestors.find((it) => isFor(it.chain_id));
+  if (!ancestor) throw new InputError("the transfer is not signed for this chain", "bad_signature");
+  const { height } = ancestor;
+  throw new InputError(
+    `the transfer is signed for chain ${ancestor.chain_id}, which this one continues from height ${height}, and may be paid there. ` +
+      "Ask a node that has that chain's blocks, with its genesis and `acceptStale`. " +
+      `It is unpaid if \`account(from, { minHeight: ${height} })\` has a nonce of at most ${transfer.nonce}. Otherwise \`send\` it there: ` +
+      `it is paid if the receipt's height is at most ${height}, and unpaid after a higher one or a ConflictError. ` +
+      "Prepare it anew only if it is unpaid, and only once",
+    "earlier_chain",
+  );
 }
 
 /** Whether its sender has signed a transfer for this chain. */

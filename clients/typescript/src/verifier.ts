@@ -42,10 +42,13 @@ export class Verifier {
   #proven = { height: 0, set: 0 };
   #linked = new Ancestors(0);
   readonly #turnMs: number;
+  /** Has a node give an account though it is out of touch, as on a chain that has ended. */
+  readonly #stale: string;
 
   /** One node may lead a walk through handovers or headers for `turnMs` at a time. */
-  constructor(trust: Trust, turnMs: number) {
+  constructor(trust: Trust, turnMs: number, acceptsStale: boolean) {
     [this.#trust, this.#turnMs] = [trust, turnMs];
+    this.#stale = acceptsStale ? "&stale=true" : "";
   }
 
   /** Throws once the turn that `began` then is over. Each step may be true, and yet small and late. */
@@ -165,7 +168,7 @@ export class Verifier {
     skipsHandover = false,
   ): Promise<Signed> {
     const floor = Math.max(minHeight, this.#floor);
-    const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
+    const path = `/v1/accounts/${hex}?proof=true${this.#stale}&min_height=${floor}`;
     const answer = await node.json<AccountAnswer>(path, signal);
     const { account, set } = await this.#verify(node, signal, () => ({
       account: accountsByOwnSet(this.#trust, [hex], { ...answer, accounts: [answer] })[0]!,

@@ -7,7 +7,12 @@ import { fromHex, hash, join, list, text, toHex, uint } from "../src/bytes.js";
 import { ApiError } from "../src/errors.js";
 import { decodeHeader } from "../src/header.js";
 import { AccountKey, encodeTransfer, isAnyones, Trust } from "../src/index.js";
-import { type BlockAnswer, verifyAccount, verifyBlock } from "../src/index.js";
+import {
+  type BlockAnswer,
+  Client as PollingClient,
+  verifyAccount,
+  verifyBlock,
+} from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
 import { lookUp } from "../src/trie.js";
 import { encodeGovernance } from "../src/validators.js";
@@ -260,8 +265,9 @@ test("a height that retired keys made up holds back no answer once their handove
 test("a height that retired keys made up hides no payment in a lower block", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const chain = forgeChain(genesis, payment.from, [payment], { ...bySuccessors, height: 9 });
+  let asked = 0;
   const client: Client = unaware(async (url) => {
-    if (url.endsWith("min_height=0"))
+    if (url.includes("/accounts/") && asked++ === 0)
       return forge(genesis, payment.from, { ...byFounders, height: 90 });
     await client.sync();
     return chain(url) ?? { status: "final", height: 9 };
@@ -269,10 +275,9 @@ test("a height that retired keys made up hides no payment in a lower block", asy
   assert.equal((await client.send({ ...payment, unusedAt: 1 })).height, 9);
 });
 
-test("a receipt that came during a search is not used once its signers are known to have retired", async (t) => {
+test("a receipt that came during a search is not used once its signers are known to have retired", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const turn = () => new Promise(setImmediate);
-  t.mock.timers.enable({ apis: ["setTimeout"] });
   let [asked, searchBegins] = [0, () => {}];
   const searching = new Promise<void>((resolve) => (searchBegins = resolve));
   const client: Client = unaware(async (url) => {
@@ -280,19 +285,47 @@ test("a receipt that came during a search is not used once its signers are known
     if (url.includes("/accounts/")) return forge(genesis, payment.from, forged, 1);
     if (url.endsWith("/blocks/6")) return forgeBlock(genesis, payment, forged);
     if (url.includes("/blocks/")) {
-      // The forged receipt comes first, and then the handover.
       searchBegins();
       for (let step = 0; step < 50; step++) await turn();
       await client.sync();
       return Response.json({ code: "gone", retryable: false }, { status: 410 });
     }
     if (!url.includes("/transfers/") || asked++ === 0) return { status: "dropped" };
-    // The search has waited for its turn.
-    if (asked === 2) void turn().then(() => t.mock.timers.tick(3000));
     await searching;
     return { status: "final", height: 6 };
   });
   await assert.rejects(client.send({ ...payment, unusedAt: 4 }), { message: /retired set/ });
+});
+
+test("nothing that was read before a poll is given if that poll shows that its signers have retired", async () => {
+  const payment = AccountKey.generate().sign(genesis.chain_id, gift);
+  const forged = { ...byFounders, height: 6 };
+  const [block, sender] = [
+    forgeBlock(genesis, payment, forged),
+    forge(genesis, payment.from, forged, 1),
+  ];
+  const calls = [
+    (client: Client) => client.send({ ...payment, unusedAt: 4 }),
+    (client: Client) => client.block(6),
+    (client: Client) => client.watch([customer], 6)[Symbol.asyncIterator]().next(),
+    (client: Client) => client.accounts([payment.from], { height: 6 }),
+  ];
+  for (const call of calls) {
+    const fetch = async (to: unknown) => {
+      const [url, nonce] = [`${to}`, `${to}`.match(/nonce=(\w+)/)?.[1]];
+      if (url.includes("/handovers"))
+        return Response.json({ handovers: url.endsWith("=0") ? [handover] : [] });
+      if (url.includes("/raw")) return new Response(rawOf(block, payment).slice());
+      if (url.includes("/blocks/")) return Response.json(block);
+      if (url.includes("/accounts")) return Response.json({ ...sender, accounts: [sender] });
+      if (!nonce) return Response.json({ status: "final", height: 6 });
+      await client.sync();
+      const attestations = [0, 1, 2].map((node) => attest(genesis, node, nonce, 6));
+      return Response.json({ levels: [], attestations });
+    };
+    const client: Client = new PollingClient({ url: "http://a", genesis, fetch });
+    await assert.rejects(call(client), { message: /retired set/ });
+  }
 });
 
 test("a time that retired keys made up does not keep them trusted", (t) => {

@@ -1,4 +1,4 @@
-// The poll rule, and watches on a chain that continues another. No network runs.
+// The poll rule, and payments and watches on a chain that goes on or continues another. No network runs.
 
 import assert from "node:assert/strict";
 import { mock } from "node:test";
@@ -175,17 +175,76 @@ timed("a block is read though the request after each lookup goes to a node that 
 });
 
 timed("a payment reaches the one good node of a balancer that takes turns", async () => {
-  const [before, after] = [node(own, 9, 2), node(own, 3, 3)];
-  let [asked, isSent] = [0, false];
+  let [asked, paidAt] = [0, Infinity];
   const pool: Node = async (url) => {
     const [isGood, isPost] = [asked++ % 4 === 0, url.endsWith("/transfers")];
     if (!isGood)
       return isPost ? Response.json({}) : refusal(url.includes("/transfers/") ? [] : undefined);
-    isSent ||= isPost;
-    return (isSent ? after : before)(url);
+    const newest = 2 + Math.floor(performance.now() / 1000);
+    if (isPost) paidAt = Math.min(paidAt, newest + 1);
+    return node(own, paidAt, newest)(url);
   };
-  assert.equal((await clientOf([pool]).send({ ...own, unusedAt: 1 })).height, 3);
+  assert.equal((await clientOf([pool]).send({ ...own, unusedAt: 1 })).height, paidAt);
+  assert.ok(performance.now() < 30_000);
 });
+
+/** Its chain gains a block each second. It calls the payment pending, and block `paidAt()` has it. */
+function growing(paidAt: () => number, onPost: () => void): Node {
+  return async (url) => {
+    const newest = 2 + Math.floor(performance.now() / 1000);
+    if (url.endsWith("/transfers")) onPost();
+    if (url.includes("/transfers") && newest < paidAt())
+      return Response.json({ status: "pending" });
+    return node(own, paidAt(), newest)(url);
+  };
+}
+
+timed("a payment is sent once while a node holds it for twenty blocks", async () => {
+  let posts = 0;
+  const holder = growing(
+    () => 22,
+    () => posts++,
+  );
+  const others: Node = (url) => (url.includes("/transfers/") ? node(own, 9, 1) : holder)(url);
+  const { height } = await clientOf([holder, others, others]).send({ ...own, unusedAt: 1 });
+  assert.deepEqual([height, posts], [22, 1]);
+});
+
+timed("a node that swallows a payment does not get it first again", async () => {
+  let paidAt = Infinity;
+  const good = growing(
+    () => paidAt,
+    () => (paidAt = 4 + Math.floor(performance.now() / 1000)),
+  );
+  const liar: Node = async (url) =>
+    url.includes("/transfers") ? Response.json({ status: "pending" }) : good(url);
+  // The good node is so slow that nothing else would put it first.
+  const client = clientOf([liar, (url) => sleep(400).then(() => good(url))]);
+  const send = () => client.send({ ...own, unusedAt: 1 }, { signal: AbortSignal.timeout(8000) });
+  assert.equal((await send().catch(send)).height, paidAt);
+});
+
+timed(
+  "a payment of the chain that this one continues is refused, with the way to decide it",
+  async () => {
+    const client = clientOf([() => assert.fail("a node was asked")], { genesis: second });
+    const message = /continues from height 2, and may be paid there.*nonce of at most 0/;
+    const refusal = { name: "InputError", code: "earlier_chain", mayBePaid: true, message };
+    await assert.rejects(client.send({ ...own, unusedAt: 1 }), refusal);
+    await assert.rejects(client.sendAll(Array(16).fill(own)), refusal);
+    await assert.rejects(client.send({ ...own, amount: 9n }), { code: "bad_signature" });
+
+    // A node of a chain that has ended is out of touch, and gives an account only on request.
+    const old = ended(node(own, 2, 3));
+    const archive: Node = async (url) =>
+      url.includes("/accounts/") && !url.includes("stale=true")
+        ? new Response("", { status: 503 })
+        : old(url);
+    const judge = clientOf([archive], { acceptStale: true });
+    assert.equal((await judge.account(own.from, { minHeight: 2 })).nonce, 1n);
+    assert.equal((await judge.send({ ...own, unusedAt: 1 })).height, 2);
+  },
+);
 
 timed("each request has the client's time, in a form that needs no preflight", async () => {
   const [began, heard] = [Date.now(), [] as unknown[]];

@@ -267,7 +267,7 @@ impl<'a, W: World> Settler<'a, W> {
     /// Settles the first open payment, whose nonce is used, or gives it up.
     async fn settle_used(&mut self) -> Result<(), Error> {
         let first = self.task.open[0];
-        if !self.has_read(first.nonce)
+        if !(self.has_read(first.nonce) && self.block.0 > first.unused_at)
             && let Err((count, why)) = self.search(first).await
         {
             self.world.give_up(self.nonces(0, count), why);

@@ -92,9 +92,11 @@ impl<W: World> Settler<'_, W> {
     }
 }
 
-/// Keeps the first error, unless that would have the caller give up on a block that may yet come.
+/// Keeps the first error of the greatest weight. A block that may yet come counts for most, then a lie.
 fn widen(gap: &mut Option<Error>, error: Error) {
-    if gap.as_ref().is_none_or(|it| error.is_retryable() && it.kind() != ErrorKind::Mistake) {
+    let weight = |it: &Error| (it.is_retryable(), it.kind() == ErrorKind::Lie);
+    if gap.as_ref().is_none_or(|it| weight(&error) > weight(it) && it.kind() != ErrorKind::Mistake)
+    {
         *gap = Some(error);
     }
 }
