@@ -10,8 +10,10 @@
 //! | `recipe` | says which leaves there are |
 //! | `run` | keeps a run without its cells, and reads it as if it had them |
 //! | `disk` | shows such files as runs |
+//! | `meter` | tells the lab how much CPU time all that takes |
 
 mod disk;
+pub mod meter;
 mod recipe;
 mod run;
 

@@ -15,6 +15,7 @@ use kestrel_store::{File, layout};
 use kestrel_trie::{Key, Position};
 use prefetch_index::prefetch_index;
 
+use crate::meter;
 use crate::recipe::{self, Recipe};
 
 const HEADER_BYTES: u64 = 12;
@@ -119,7 +120,9 @@ impl File for ComputedRun {
         let cells = known.unwrap_or_else(|| self.header().map(|[cells, ..]| cells))?;
         let middle = cells.saturating_sub(offset).min(buffer.len() as u64);
         let (computed, outline) = buffer.split_at_mut(middle as usize);
-        if !computed.is_empty() && !self.compute(self.contents()?, offset, computed) {
+        if !computed.is_empty()
+            && !meter::timed(|| self.contents().map(|it| self.compute(it, offset, computed)))?
+        {
             return Ok(false);
         }
         if outline.is_empty() {
