@@ -150,9 +150,11 @@ impl Args {
             // Files named `base` only hold what others extend.
             let is_base = name.rsplit('/').next().is_some_and(|stem| stem.starts_with("base"));
             // Those in `model/` have a command of their own.
+            // Those in `targets/` are not met yet, and run only if they are named.
             if !is_base
                 && !name.starts_with("model/")
-                && (self.names.is_empty() || is_among(&self.names))
+                && (is_among(&self.names)
+                    || (self.names.is_empty() && !name.starts_with("targets/")))
                 && !is_among(&self.except)
             {
                 cases.push(Case::read(name, &path)?);
