@@ -2,6 +2,8 @@
 //! the same report. `docs/lab.md` has the definitions.
 
 mod additions;
+mod backlog;
+mod cost;
 mod duty;
 mod facts;
 mod gates;

@@ -184,16 +184,25 @@ pub enum Timing {
 }
 
 /// What a node's process has used.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// Since the process started.
     pub cpu_ms: u64,
+    /// The part of that which its filler took, if it has one that says so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filler_ms: Option<u64>,
     /// How long its present threads have been ready to run but without a core, added up.
     #[serde(default)]
     pub waited_ms: u64,
     pub heap_bytes: u64,
     pub state_bytes: u64,
     pub data_bytes: u64,
+    /// From a device, since the process started.
+    #[serde(default)]
+    pub read_bytes: u64,
+    /// The size of all runs that its store has written since the run began.
+    #[serde(default)]
+    pub merged_bytes: u64,
 }
 
 /// How the machine copes with a modelled run. The times are those of all nodes' virtual cores so far.

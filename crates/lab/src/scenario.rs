@@ -60,6 +60,11 @@ pub struct Network {
     pub cores: usize,
     /// Cores reserved for each joiner, in place of `cores`.
     pub joiner_cores: Option<usize>,
+    /// What the nodes run as. They take these in turn.
+    pub processors: Vec<Processor>,
+    /// The memory that each node believes its machine to have, in MiB. If the state does not fit
+    /// beside the node's own `memory_mb`, it is read directly from the disk. Nothing enforces it.
+    pub machine_mb: Option<u32>,
     // With it a join fits a machine whose disk is too small. The gain was not measured. It is off
     // because the joiner's disk is then not tested. Turn it on only if there is no room. See
     // journal/joining/kestrel-scale.md.
@@ -82,6 +87,8 @@ impl Default for Network {
             retain_blocks: 120,
             cores: 0,
             joiner_cores: None,
+            processors: Vec::new(),
+            machine_mb: None,
             blank_in_memory: false,
             full_features: Vec::new(),
             testnet_args: Vec::new(),
@@ -103,6 +110,10 @@ impl Network {
         self.joiner_cores.filter(|_| self.joiners().contains(&node)).unwrap_or(self.cores)
     }
 
+    pub fn processor_of(&self, node: Node) -> Processor {
+        self.processors.iter().cycle().nth(node).copied().unwrap_or(Processor::Host)
+    }
+
     /// How many more accounts the filler adds to the first state.
     pub fn computed_accounts(&self) -> u64 {
         let words = self.testnet_args.iter().flat_map(|it| it.split('='));
@@ -111,6 +122,28 @@ impl Network {
 
     pub fn starts_blank(&self, node: Node) -> bool {
         node >= self.validators - self.blank
+    }
+}
+
+/// The instructions that a node is shown. It gets none that this machine lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Processor {
+    /// All that this machine has.
+    Host,
+    /// AVX2 and those for SHA-256, but no AVX-512, as on Zen 2 and 3.
+    Avx2Sha,
+    /// AVX2 alone, as on Broadwell.
+    Avx2,
+}
+
+impl Processor {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Host => "host",
+            Self::Avx2Sha => "avx2_sha",
+            Self::Avx2 => "avx2",
+        }
     }
 }
 
@@ -347,6 +380,8 @@ pub struct Limits {
     /// How soon the backlog with which a window begins is gone, and the transfers a second until then.
     pub drain_s: Option<f64>,
     pub drain_per_s: Option<f64>,
+    /// What the blocks that left a backlog held, as a share of what they could have.
+    pub blocks_filled: Option<f64>,
     /// In a modelled run: copies forwarded for each final transfer, and the share that a busy host
     /// added to the nodes' work.
     pub copies: Option<f64>,
@@ -354,6 +389,11 @@ pub struct Limits {
     /// The share of queries that honest nodes refuse or leave unanswered.
     pub refused: Option<f64>,
     pub cpu_ms_per_block: Option<f64>,
+    /// Of each node, without the time of its filler.
+    pub cpu_us_per_transfer: Option<f64>,
+    /// The least that each node reads from its disk and merges. They show that a cost is the steady state's.
+    pub read_bytes_per_transfer: Option<f64>,
+    pub merged_bytes_per_transfer: Option<f64>,
     pub heap_mb: Option<f64>,
     pub state_growth: Option<f64>,
     pub slowdown: Option<f64>,

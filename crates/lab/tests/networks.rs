@@ -50,9 +50,13 @@ struct Passed {
 }
 
 fn run(scenario: &str) -> Passed {
+    run_with(scenario, &[])
+}
+
+fn run_with(scenario: &str, arguments: &[&str]) -> Passed {
     let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join(scenario);
     let _turn = wait_for_cores();
-    let output = lab(scenario, &out).output().unwrap();
+    let output = lab(scenario, &out).args(arguments).output().unwrap();
     let told = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     assert!(output.status.success(), "{told}\nThe record and the logs are in {}", out.display());
 
@@ -145,7 +149,25 @@ fn every_root_and_answer_follows_the_fees() {
 
 #[test]
 fn the_last_root_of_a_computed_state_is_that_of_the_replay() {
-    run("computed").assert_audited(1);
+    let run = run("computed");
+    run.assert_audited(1);
+    let usage = run.record().filter(|line| line["kind"] == "usage");
+    let metered = usage.filter(|line| line["usage"]["filler_ms"].as_u64() > Some(0));
+    let nodes: HashSet<_> = metered.filter_map(|line| line["node"].as_u64()).collect();
+    assert_eq!(
+        nodes,
+        [0, 1, 2].into(),
+        "those that began with the state report their filler's time"
+    );
+}
+
+#[test]
+fn nodes_that_are_shown_a_small_machine_read_their_state_from_the_disk() {
+    // The usual folder for temporary files may be in memory.
+    let run = run_with("small-machines", &["--scratch", env!("CARGO_TARGET_TMPDIR")]);
+    let nodes = run.report["windows"][0]["nodes"].as_array().unwrap();
+    let reads = |node: &Value| node["read_bytes_per_transfer"].as_f64() > Some(200.0);
+    assert!(nodes.len() == 4 && nodes.iter().all(reads), "{nodes:#?}");
 }
 
 #[test]

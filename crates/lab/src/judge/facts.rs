@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use kestrel_client::{Event, Stages, Step as Vote};
+use kestrel_client::{ErrorCode, Event, Stages, Step as Vote, Submitted};
 use kestrel_ledger::Digest;
 use kestrel_trie::Hash;
 use serde::Deserialize;
@@ -128,6 +128,9 @@ impl Facts {
                 if matches!(done.step.action, Action::Heal {}) {
                     self.nodes.iter_mut().for_each(|node| node.disk_full = false);
                 }
+                if matches!(done.step.action, Action::Kill { .. }) {
+                    self.replay.forget_offers(&done.nodes);
+                }
                 self.steps.push((t, *done));
             }
             Entry::Event { node, event } if self.nodes[node].honest => self.event(t, node, event),
@@ -146,13 +149,8 @@ impl Facts {
             }
             Entry::Usage { node, usage } => self.nodes[node].usage.push((t, usage)),
             Entry::Batch(batch) => self.replay.sent(t, batch),
-            Entry::Submission { node, serials, reply: Reply::Ok(reply), .. } => {
-                // A transfer that is sent again may be refused for the nonce that it used itself.
-                let Serials::Fresh { first, .. } = serials else { return };
-                let mut rejected = reply.rejected.iter().map(|entry| first + entry.index as u64);
-                if let Some(serial) = rejected.find(|serial| self.replay.is_valid(*serial)) {
-                    self.complain(format!("node {node} rejected valid transfer {serial}"));
-                }
+            Entry::Submission { node, serials, reply, .. } => {
+                self.submitted(t, node, serials, reply)
             }
             Entry::Block { node, block, transfers } => {
                 if let Err(why) = self.replay.apply(&block, &transfers) {
@@ -174,6 +172,29 @@ impl Facts {
             Entry::Host(host) => self.host.push((t, host)),
             Entry::Finish => self.finish = Some(t),
             _ => {}
+        }
+    }
+
+    fn submitted(&mut self, t: Time, node: Node, serials: Serials, reply: Reply<Submitted>) {
+        // A transfer that is sent again may be refused for the nonce that it used itself.
+        if let (Serials::Fresh { first, .. }, Reply::Ok(reply)) = (&serials, &reply) {
+            let mut rejected = reply.rejected.iter().map(|entry| first + entry.index as u64);
+            if let Some(serial) = rejected.find(|serial| self.replay.is_valid(*serial)) {
+                self.complain(format!("node {node} rejected valid transfer {serial}"));
+            }
+        }
+        let is_offer = match reply {
+            Reply::Ok(_) => true,
+            Reply::Error(error) => error.code == ErrorCode::MempoolFull,
+            Reply::Lost(_) => false,
+        };
+        if is_offer && self.nodes[node].honest {
+            let head = self.head_at(t);
+            let offer = |serial| self.replay.offered(serial, node, head);
+            match serials {
+                Serials::Fresh { first, count } => (first..first + count as u64).for_each(offer),
+                Serials::Again(serials) => serials.into_iter().for_each(offer),
+            }
         }
     }
 

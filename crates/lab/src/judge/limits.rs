@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::{
     additions::Addition,
+    cost::Cost,
     join::Join,
     window::{Slowdown, Upload, Window},
 };
@@ -53,6 +54,9 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
     };
     let windows =
         |figure: fn(&Window) -> Option<f64>| measured.windows.iter().map(figure).collect();
+    let each_node = |figure: fn(&Cost) -> Option<f64>| {
+        measured.windows.iter().flat_map(|window| &window.nodes).map(figure).collect()
+    };
     let voters = |figure: fn(&Join) -> Option<f64>| {
         joins().filter(|join| join.uptime.validator).map(figure).collect()
     };
@@ -105,10 +109,14 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         finalized AtLeast windows(|window| window.finalized);
         drain_s AtMost windows(|window| window.drain?.seconds);
         drain_per_s AtLeast windows(|window| Some(window.drain?.transfers_per_s));
+        blocks_filled AtLeast windows(|window| window.blocks_filled);
         copies AtMost windows(|window| window.copies);
         host_added AtMost windows(|window| Some(window.work?.host_added));
         refused AtMost windows(|window| window.refused);
         cpu_ms_per_block AtMost windows(|window| window.worst(|cost| cost.cpu_ms_per_block));
+        cpu_us_per_transfer AtMost each_node(|cost| cost.cpu_us_per_transfer);
+        read_bytes_per_transfer AtLeast each_node(|cost| cost.read_bytes_per_transfer);
+        merged_bytes_per_transfer AtLeast each_node(|cost| cost.merged_bytes_per_transfer);
         heap_mb AtMost windows(|window| window.worst(|cost| cost.peak_heap_mb));
         state_growth AtMost windows(|window| window.worst(|cost| cost.state_growth));
         slowdown AtMost vec![slowdown];

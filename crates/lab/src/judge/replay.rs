@@ -12,7 +12,7 @@ use kestrel_trie::{Fragment, Hash, Leaf, Position, stream};
 use rayon::prelude::*;
 
 use crate::record::{Batch, Block, Included, Number, Payment, Serial, Time};
-use crate::scenario::Scenario;
+use crate::scenario::{Node, Scenario};
 
 /// Up to this size the lab keeps the whole trie too, and checks every block's root.
 const MAX_ACCOUNTS_IN_TRIE: u64 = 200_000;
@@ -43,6 +43,8 @@ struct Sent {
     batch: Batch,
     /// The height that took each transfer.
     heights: Vec<Option<u64>>,
+    /// The first node to which each was offered since that node last started, and the height then.
+    offers: Vec<Option<(u16, u32)>>,
 }
 
 impl Sent {
@@ -117,7 +119,36 @@ impl Replay {
     /// Notes transfers that the lab made, which blocks may now hold.
     pub fn sent(&mut self, due: Time, batch: Batch) {
         let heights = vec![None; batch.transfers.len()];
-        self.batches.insert(batch.first, Sent { due, batch, heights });
+        let offers = vec![None; batch.transfers.len()];
+        self.batches.insert(batch.first, Sent { due, batch, heights, offers });
+    }
+
+    /// Notes that `node` has accepted a transfer or had no room for it, at the final height `head`.
+    pub fn offered(&mut self, serial: Serial, node: Node, head: u64) {
+        let sent = self.batches.range_mut(..=serial).next_back();
+        let offer = sent.and_then(|(first, sent)| sent.offers.get_mut((serial - first) as usize));
+        if let Some(offer) = offer {
+            offer.get_or_insert((node as u16, head as u32));
+        }
+    }
+
+    /// Nodes that are killed forget what is not final.
+    pub fn forget_offers(&mut self, nodes: &[Node]) {
+        for Sent { offers, heights, .. } in self.batches.values_mut() {
+            for (offer, height) in offers.iter_mut().zip(heights) {
+                offer.take_if(|(node, _)| height.is_none() && nodes.contains(&Node::from(*node)));
+            }
+        }
+    }
+
+    /// Each valid transfer's sender, and the heights at which it was offered and taken. A sender's come by nonce.
+    pub fn offers(&self) -> impl Iterator<Item = (Number, Option<u64>, Option<u64>)> {
+        self.batches.values().flat_map(|sent| {
+            (0..sent.offers.len()).filter(|index| !sent.is_flawed(*index)).map(|index| {
+                let offered = sent.offers[index].map(|(_, head)| head.into());
+                (sent.batch.transfers[index].0, offered, sent.heights[index])
+            })
+        })
     }
 
     /// Applies the next block as far as it can be, and returns the first thing wrong with it.

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::{
     Report,
+    cost::Cost,
     join::Join,
     modelled::Work,
     stats::Spread,
@@ -14,6 +15,8 @@ use super::{
 
 /// Of a herd, only the slowest are shown.
 const MAX_JOINS: usize = 5;
+/// Of more nodes, only those with the most CPU time are shown.
+const MAX_COSTS: usize = 8;
 const MAX_FAILURES: usize = 12;
 
 /// A figure to so many decimals, or a dash.
@@ -179,6 +182,16 @@ impl Display for Window {
             show(self.worst(|cost| cost.peak_state_mb), 0),
             show(self.worst(|cost| Some(cost.sent_mb)), 0),
         )?;
+        let mut costs =
+            Vec::from_iter(self.nodes.iter().filter(|it| it.cpu_ms_per_block.is_some()));
+        if costs.len() > MAX_COSTS {
+            let time = |cost: &Cost| cost.cpu_ms_per_block.unwrap_or(0.0);
+            costs.sort_by(|a, b| time(b).total_cmp(&time(a)));
+        }
+        costs.iter().take(MAX_COSTS).try_for_each(|cost| cost.fmt(f))?;
+        if let Some(share) = self.blocks_filled {
+            writeln!(f, "    blocks that left a backlog were {} full", percent(Some(share)))?;
+        }
         if let Some(Drain { backlog, seconds, transfers_per_s }) = self.drain {
             let end = seconds.map_or("not gone".to_owned(), |it| format!("gone after {it:.1} s"));
             writeln!(f, "    a backlog of {backlog}: {transfers_per_s:.0} a second, {end}")?;
@@ -193,6 +206,22 @@ impl Display for Window {
             )?;
         }
         self.votes.iter().try_for_each(|votes| votes.fmt(f))
+    }
+}
+
+impl Display for Cost {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let filler = self.filler_us_per_transfer.map(|us| format!(" without the filler's {us:.1}"));
+        writeln!(
+            f,
+            "    node {} ({}), a transfer: {} µs of CPU{}, {} bytes read from the disk, {} merged",
+            self.node,
+            self.processor.name(),
+            show(self.cpu_us_per_transfer, 1),
+            filler.unwrap_or_default(),
+            show(self.read_bytes_per_transfer, 0),
+            show(self.merged_bytes_per_transfer, 0),
+        )
     }
 }
 

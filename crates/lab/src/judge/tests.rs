@@ -1,5 +1,8 @@
 //! The judge on made-up records: a flawless join, then the same with one thing planted.
 
+mod backlog;
+mod cost;
+
 use kestrel_client::{AccountAnswer, ApiError, Event, Stage, Stages, Status, Step as Vote};
 use kestrel_ledger::{Account, Digest, Population};
 use kestrel_trie::Hash;
@@ -38,9 +41,12 @@ fn vote(step: Vote, height: u64) -> Event {
 }
 
 /// Block H is proposed at H s and final at H + 0.5 s, and in it account 0 pays account 1 a unit.
+#[derive(Default)]
 struct Story {
     limits: Limits,
     watch: Watch,
+    network: Network,
+    genesis: serde_json::Value,
     lines: Vec<Line>,
 }
 
@@ -48,7 +54,8 @@ impl Story {
     /// The joiner answers from 51.5 s, votes from 52.3 s, and fills 10 MB a second until 100 s.
     fn flawless() -> Self {
         let limits = Limits { gates: true, ..Limits::default() };
-        let mut story = Self { limits, watch: Watch::default(), lines: vec![] };
+        let network = Network { blank: 1, ..Network::default() };
+        let mut story = Self { limits, network, ..Self::default() };
         story.step(0.0, Action::Start(Launch::default()), &[0, 1, 2]);
         story.step(JOINS_AT, Action::Start(Launch::default()), &[JOINER]);
         (1..=ENDS_AT).for_each(|height| story.block(height));
@@ -156,7 +163,6 @@ impl Story {
     }
 
     fn judge(mut self) -> Report {
-        let network = Network { blank: 1, ..Network::default() };
         let mut facts = Facts::new(Run {
             format: FORMAT,
             name: "story".into(),
@@ -164,12 +170,12 @@ impl Story {
             seed: "seed".into(),
             attached: false,
             scenario: Scenario {
-                network,
+                network: self.network,
                 limits: self.limits,
                 watch: self.watch,
                 ..Scenario::default()
             },
-            genesis: serde_json::Value::Null,
+            genesis: self.genesis,
             accounts: Population::new("seed", 1_000_000),
             nodes: vec![NodeInfo::default(); 4],
         });

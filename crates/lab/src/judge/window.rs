@@ -6,15 +6,16 @@ use serde::Serialize;
 
 use super::{
     Facts,
+    backlog::blocks_filled,
+    cost::{Cost, Rates},
     duty::{ballot, judge_query},
-    facts::NodeFacts,
     modelled::Work,
-    stats::{NEVER_MS, Spread, between, growth, max, mean, ratio},
+    stats::{NEVER_MS, Spread, between, max, mean, ratio},
     views::forwarded,
     votes::Votes,
 };
 use crate::{
-    record::{Purpose, Reply, Time, Usage},
+    record::{Purpose, Reply, Time},
     scenario::{Action, Node},
 };
 
@@ -47,6 +48,8 @@ pub struct Window {
     pub busiest_server: Option<f64>,
     /// If it begins with a backlog.
     pub drain: Option<Drain>,
+    /// What the blocks that left a backlog held, as a share of what they could have.
+    pub blocks_filled: Option<f64>,
     /// In a modelled run, the copies that were sent to leaders for each final transfer.
     pub copies: Option<f64>,
     pub work: Option<Work>,
@@ -63,21 +66,6 @@ pub struct Drain {
     pub seconds: Option<f64>,
     /// In the blocks that left a backlog, after the first.
     pub transfers_per_s: f64,
-}
-
-/// What one node used. CPU, heap and disk are known only for processes that the lab started.
-#[derive(Debug, Serialize)]
-pub struct Cost {
-    pub node: Node,
-    pub sent_mb: f64,
-    /// The same for each second from its first status in the window to its last.
-    pub upload_mb_s: Option<f64>,
-    pub received_mb: f64,
-    pub cpu_ms_per_block: Option<f64>,
-    pub peak_heap_mb: Option<f64>,
-    pub peak_state_mb: Option<f64>,
-    /// The state's mean size on disk in the window's last third over its middle third, less 1.
-    pub state_growth: Option<f64>,
 }
 
 /// How much worse one window is than another, as a share.
@@ -122,8 +110,9 @@ impl Window {
             .filter(|(_, query)| query.purpose.is_probe() && (from..until).contains(&query.asked))
             .map(|(back, query)| judge_query(facts, *back, query));
 
-        let cost = |(node, facts)| Cost::of(node, facts, from, until, blocks_per_s);
-        let nodes: Vec<Cost> = facts.nodes.iter().enumerate().filter_map(cost).collect();
+        let rates = Rates { blocks: blocks_per_s, transfers: transfers / (until - from) };
+        let cost = |node| Cost::of(facts, node, from, until, rates);
+        let nodes: Vec<Cost> = (0..facts.nodes.len()).filter_map(cost).collect();
         let joiners = facts.run.scenario.network.joiners();
         let served =
             || nodes.iter().filter(|cost| !joiners.contains(&cost.node)).map(|c| c.sent_mb);
@@ -133,7 +122,7 @@ impl Window {
             until,
             blocks_per_s,
             largest_gap_s: max(edges.windows(2).map(|pair| pair[1] - pair[0]))?,
-            transfers_per_s: transfers / (until - from),
+            transfers_per_s: rates.transfers,
             finalized: ratio(transfers, waits.len() as f64),
             finality_ms: Spread::of(waits.iter().map(|(_, wait)| *wait)),
             overtaken_ms: overtaken(&waits),
@@ -142,6 +131,7 @@ impl Window {
             untouched_answers_good: mean(answers.map(|answer| answer.good.into())),
             busiest_server: max(served()).zip(mean(served())).and_then(|(a, b)| ratio(a, b)),
             drain: Drain::of(facts, from, until),
+            blocks_filled: blocks_filled(facts, heights),
             copies: facts
                 .run
                 .scenario
@@ -200,35 +190,6 @@ impl Drain {
             backlog: waiting(&first),
             seconds: heads.get(behind).map(|(time, _)| time - from),
             transfers_per_s: ratio(transfers, last.0 - first.0)?,
-        })
-    }
-}
-
-impl Cost {
-    fn of(node: Node, facts: &NodeFacts, from: Time, until: Time, rate: f64) -> Option<Self> {
-        let (statuses, usage) =
-            (between(&facts.statuses, from, until), between(&facts.usage, from, until));
-        let heard_s = statuses.last()?.0 - statuses.first()?.0;
-        let sent_mb = growth(statuses, |said| said.sent) / 1e6;
-        let sampled_s =
-            usage.first().zip(usage.last()).map_or(0.0, |(first, last)| last.0 - first.0);
-        let peak_mb =
-            |bytes: fn(&Usage) -> u64| max(usage.iter().map(|(_, u)| bytes(u) as f64 / 1e6));
-        let third = |index: usize| {
-            let samples = &usage[usage.len() * index / 3..usage.len() * (index + 1) / 3];
-            mean(samples.iter().map(|(_, usage)| usage.state_bytes as f64))
-        };
-        Some(Self {
-            node,
-            sent_mb,
-            upload_mb_s: ratio(sent_mb, heard_s),
-            received_mb: growth(statuses, |said| said.received) / 1e6,
-            cpu_ms_per_block: ratio(growth(usage, |usage| usage.cpu_ms), sampled_s * rate),
-            peak_heap_mb: peak_mb(|usage| usage.heap_bytes),
-            peak_state_mb: peak_mb(|usage| usage.state_bytes),
-            state_growth: third(2)
-                .zip(third(1))
-                .and_then(|(last, middle)| ratio(last - middle, middle)),
         })
     }
 }

@@ -2,7 +2,6 @@
 
 use std::{
     os::unix::process::ExitStatusExt,
-    path::{Path, PathBuf},
     process::{Child, Command},
     sync::Arc,
     time::{Duration, Instant},
@@ -17,12 +16,8 @@ use parking_lot::Mutex;
 use procfs::process::{ProcState, Process};
 use tokio::{task::spawn_blocking, time::interval};
 
-use super::disk;
-use crate::{
-    lab::Lab,
-    record::{Entry, Usage},
-    scenario::Node,
-};
+use super::usage::Sampler;
+use crate::{lab::Lab, record::Entry, scenario::Node};
 
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -95,17 +90,20 @@ impl Processes {
     }
 
     /// Once a second, records each process's usage, and any that has ended by itself.
-    pub async fn observe(self: Arc<Self>, lab: Arc<Lab>, data: Vec<PathBuf>) {
+    pub async fn observe(self: Arc<Self>, lab: Arc<Lab>, samplers: Vec<Sampler>) {
+        let samplers = Vec::from_iter(samplers.into_iter().map(|it| Arc::new(Mutex::new(it))));
         let mut seconds = interval(Duration::from_secs(1));
         loop {
             seconds.tick().await;
-            for (node, data) in data.iter().enumerate() {
+            for (node, sampler) in samplers.iter().enumerate() {
                 if let Some(how) = self.reap(node) {
                     lab.recorder.note(Entry::Exit { node, how });
                 }
                 // Not `block_in_place`: the task would then outlive the runtime's timers, and panic.
-                let (process, data) = (self.process(node), data.clone());
-                if let Ok(Some(usage)) = spawn_blocking(move || usage(&process?, &data)).await {
+                let (process, sampler) = (self.process(node), sampler.clone());
+                if let Ok(Some(usage)) =
+                    spawn_blocking(move || sampler.lock().sample(&process?)).await
+                {
                     lab.recorder.note(Entry::Usage { node, usage });
                 }
             }
@@ -129,20 +127,4 @@ fn is_still(process: &Process) -> bool {
     let threads = process.tasks().into_iter().flatten().flatten();
     let mut states = threads.filter_map(|thread| thread.stat().ok()?.state().ok());
     states.all(|state| matches!(state, ProcState::Stopped | ProcState::Zombie))
-}
-
-fn usage(process: &Process, data: &Path) -> Option<Usage> {
-    let (state_bytes, data_bytes) = (disk::size(&data.join("state")), disk::size(data));
-    let stat = process.stat().ok()?;
-    let cpu_ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
-    let threads = process.tasks().ok()?.flatten();
-    let waited_ns: u64 =
-        threads.filter_map(|thread| Some(thread.schedstat().ok()?.run_delay)).sum();
-    Some(Usage {
-        cpu_ms,
-        waited_ms: waited_ns / 1_000_000,
-        heap_bytes: process.status().ok()?.rssanon? * 1024,
-        state_bytes,
-        data_bytes,
-    })
 }

@@ -28,8 +28,17 @@ pub fn compile(folder: &Path, name: &str, code: &str) -> Result<PathBuf> {
     fs::write(&source, code)?;
     let mut cc = Command::new("cc");
     cc.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).args(["-ldl", "-lm"]);
-    operator::output(&mut cc).context("faults and models of disks and clocks need a C compiler")?;
+    operator::output(&mut cc)
+        .context("faults and models of disks, clocks and processors need a C compiler")?;
     Ok(library)
+}
+
+/// Puts `library` on top of those that `command` has, such as the one that slows a model's time.
+pub fn preload(library: &Path, command: &mut Command) {
+    const VARIABLE: &str = "LD_PRELOAD";
+    let given = command.get_envs().find(|(name, _)| *name == VARIABLE).and_then(|(_, it)| it);
+    let below = given.map(Into::into).or_else(|| std::env::var_os(VARIABLE)).unwrap_or_default();
+    command.env(VARIABLE, [library.as_os_str(), &below].join(":".as_ref()));
 }
 
 pub struct Shim {
@@ -54,10 +63,8 @@ impl Shim {
     }
 
     pub fn preload(&self, node: Node, command: &mut Command) {
-        // In a modelled run it lies on top of the library that slows time.
-        let mut libraries = self.library.clone().into_os_string();
-        libraries.extend([":".into(), std::env::var_os("LD_PRELOAD").unwrap_or_default()]);
-        command.env("LD_PRELOAD", libraries).env("KESTREL_LAB_FAULTS", &self.faults[node].0);
+        preload(&self.library, command);
+        command.env("KESTREL_LAB_FAULTS", &self.faults[node].0);
         command.envs(self.synced(node).map(|synced| ("KESTREL_LAB_SYNCED", synced.0)));
     }
 

@@ -46,6 +46,13 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
             sleep(POLL).await;
         }
     }
+    for node in nodes.iter().filter(|_| wait.merging) {
+        while !has_merged(&lab.facts.read(), *node) {
+            ensure!(lab.facts.read().failures.is_empty(), "given up");
+            ensure!(lab.now() < deadline, "node {node} has not merged by height {}", head());
+            sleep(POLL).await;
+        }
+    }
     let is_for_nodes = wait.until.is_some() || wait.fill.is_some() || wait.repaired;
     let mut behind = if is_for_nodes { nodes.to_vec() } else { vec![] };
     loop {
@@ -104,6 +111,10 @@ async fn history(lab: &Lab, node: Node, deadline: Time) -> Result<()> {
         ensure!(block.digest() == digest, "node {node} serves another block {height}");
     }
     Ok(())
+}
+
+fn has_merged(facts: &Facts, node: Node) -> bool {
+    facts.nodes[node].usage.last().is_some_and(|(_, usage)| usage.merged_bytes > 0)
 }
 
 fn has_reached(facts: &Facts, uptimes: &[Uptime], node: Node, wait: &Wait) -> bool {
