@@ -49,6 +49,8 @@ lost while a blank home of it is on the mesh, and after a takeover until that is
 | The real rule: 3, 4, 5 and 7 validators, a liar among 5 and 7, forced promotions, wipes, a change of the set | None, in nine searches of a million states together, which take about 10 s |
 | The real rule, with three promotions among four in any overlap, and no bound on faults | None |
 
+Eight larger searches, which are run by hand, visited 10.7 million states in 220 s and found nothing. The largest has three promotions among seven, beside a liar. The model has two homes for each key, one liar and no time, and leaves tenure to its own model.
+
 **It found a hole in our first version,** where a term was one number. A blank home takes its term without waiting, so for a moment nobody knows it. If it then died, a promotion could take a lower term, have it synced by all,
 and depose nobody. A clock that runs forward hides that, but safety may not rest on clocks. A term now begins with a count that only a promotion without `--force` raises.
 One such case is left: a promotion that is forced after it has taken its term, and before anybody has synced it. That takeover is not on record, and counts as such.
@@ -56,7 +58,7 @@ One such case is left: a promotion that is forced after it has taken its term, a
 ### A third set
 
 The [older model](model-check.md) had two validator sets, and so could not show whether [a fork through two former sets](model-check.md#what-it-does-not-show) was really gone. It now has an optional third. With the old rule put back, under
-which blank claims counted in any set after the one in which a node had caught up, it finds that second vote with three sets and none with two. The real rule has none in 466,077 states.
+which blank claims counted in any set after the one in which a node had caught up, it finds that second vote with three sets and none with two. The real rule has none in 466,077 states. Three more searches ran once and found none: with a liar, with old disks too (991,705 states), and with a view in the third set (12.4 million). We stopped one that began before the first handover.
 
 ## On real processes
 
@@ -69,6 +71,19 @@ Each ran once, in a debug build, on four cores of a busy machine.
 
 Nearly all of a promotion is the wait for the primary's leases. The rest is one more question, repeated after 0.4 s since the first answer comes before the sync. The second run is
 `checker/findings/failovers_beside_the_release_without_terms.py`, which also wipes a node and rolls one back.
+
+We did not time a blank join. By reading, it has no more round trips, and the syncs that end blankness take the terms along. The exception is a first vote in a view that the joiner had to mark before, as when it times out a halted
+chain's view. That syncs the folder once more, since the removal of the mark `blank` must not reach the disk before the terms.
+
+### Replaced primaries answered from the past
+
+Terms travel on the mesh, and polls on the state ports. We cut three primaries off one after another, left them running, and promoted their standbys. When they met again on their state ports alone, their attestations made them current at
+height 42, while the chain was at 60. A restarted primary could not do that, since it needs the fence first. Now a validator that has lost its tenure attests only provisionally, from the moment at which another process could sign.
+`checker/findings/replaced_primaries_answer_from_the_past.py` showed the fault with terms alone, and passes with this. The cost is that a quorum whose mesh is down refuses queries, where it used to answer from the halted chain.
+
+### Tests that terms made wrong
+
+Two tests had a home sign again by itself after its twin had, or expected a warning where there is now a standby. One had a failover end a halt unforced. They keep their triggers, and now take the key over anew, expect the standby, or force the promotion.
 
 ## What it replaced
 

@@ -161,3 +161,20 @@ fn terms_keep_their_promises() {
         setup.check();
     }
 }
+
+#[test]
+#[ignore = "takes minutes, so it is run by hand when the rule changes"]
+fn terms_keep_their_promises_in_larger_runs() {
+    for setup in [
+        Setup { doubled: 0b1111, promotions: 4, ..FIVE },
+        Setup { sets: [0b01111, 0b11111], liars: 0b10000, victims: 0b0100, wipes: 1, ..FOUR },
+        Setup { doubled: 0b1111, promotions: 5, ..FOUR },
+        Setup { doubled: 0b11, promotions: 2, victims: 0b1100, wipes: 2, ..FIVE },
+        Setup { doubled: 0b11, promotions: 2, may_force: true, victims: 0b0101, wipes: 1, ..FOUR },
+        Setup { doubled: 0b1, promotions: 1, victims: 0b110, wipes: 2, ..SEVEN },
+        Setup { doubled: 0b11, promotions: 2, victims: 0b100, wipes: 1, ..SEVEN },
+        SEVEN,
+    ] {
+        setup.check();
+    }
+}
