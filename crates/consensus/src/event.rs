@@ -71,4 +71,7 @@ pub enum Event {
     Abstain { epoch: u64, view: u64, reason: Abstention },
     /// No earlier process with this key can have signed a `finalize` above the tip.
     PastEarlierVotes,
+    /// No other process with this key can sign until then, by the [clock](kestrel_work::clock) that counts a
+    /// suspension. It comes many times a second.
+    HasKeyUntil(std::time::Instant),
 }

@@ -212,7 +212,6 @@ impl Standby {
             consensus.get().inspect(|consensus| consensus.stand_aside(self.is_idle()));
             has_met_twin |= !twins.is_empty();
             consensus.get().filter(|_| has_met_twin).inspect(|it| it.expect_twin());
-            consensus.get().and_then(Handle::has_key_until).inspect(|it| chain.has_key_until(*it));
             if self.is_idle() {
                 chain.another_process_votes();
             }

@@ -65,7 +65,8 @@ fn keeps_votes(variable: &'static str, harm: impl Fn(&Path) -> String) {
 }
 
 fn mark_beside(log: &Path) -> PathBuf {
-    fs::read_dir(log.with_file_name("marks")).unwrap().next().unwrap().unwrap().path()
+    let mut names = fs::read_dir(log.with_file_name("marks")).unwrap().map(Result::unwrap);
+    names.find(|it| !it.file_name().as_encoded_bytes().starts_with(b"term-")).unwrap().path()
 }
 
 fn last_sector(file: &Path) -> String {

@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     error::Error,
+    event::Event,
     params::{CLOCK_RATE_MARGIN, RETRY, TICK},
     progress::Progress,
     status::Status,
@@ -90,6 +91,7 @@ pub(crate) struct Inquirer {
     pub links: Arc<Links>,
     pub ping: Arc<Ping>,
     pub status: Arc<Status>,
+    pub observe: Box<dyn Fn(Event) + Send + Sync>,
     pub terms: Arc<Exchange>,
     /// The peers whose last question or answer spoke of terms. Any other is asked in both ways.
     pub knows_terms: Mutex<HashSet<PublicKey>>,
@@ -245,7 +247,7 @@ impl Inquirer {
                 let has_twin = self.takes_over || self.status.has_twin.load(Relaxed);
                 self.guard.review(open, has_twin, round, roster.voters());
                 if self.guard.read().has_tenure() {
-                    *self.status.has_key_until.lock() = Some(now + PAUSE);
+                    (self.observe)(Event::HasKeyUntil(now + PAUSE));
                 }
             }
             sleep(TICK).await;
