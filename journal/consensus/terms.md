@@ -58,7 +58,7 @@ One such case is left: a promotion that is forced after it has taken its term, a
 ### A third set
 
 The [older model](model-check.md) had two validator sets, and so could not show whether [a fork through two former sets](model-check.md#what-it-does-not-show) was really gone. It now has an optional third. With the old rule put back, under
-which blank claims counted in any set after the one in which a node had caught up, it finds that second vote with three sets and none with two. The real rule has none in 466,077 states. Three more searches ran once and found none: with a liar, with old disks too (991,705 states), and with a view in the third set (12.4 million). We stopped one that began before the first handover.
+which blank claims counted in any set after the one in which a node had caught up, it finds that second vote with three sets and none with two. The real rule has none in 466,077 states. Four more searches ran once and found none: with a liar, with old disks too (991,705 states), with a view in the third set (12.4 million), and from before the first handover (6.3 million).
 
 ## On real processes
 
