@@ -17,4 +17,6 @@ And a generation can vanish too, since the default filter of some container engi
 
 Another kernel means a reboot, so the disk [is in doubt](mark-in-memory.md) at that start anyway. But an operator can vouch for a disk in doubt, and cannot for a copy.
 
-**Test.** `birth_times_that_appear_or_vanish_are_no_copy`. With the fix, the reviewer's script counted none of four disks as lost.
+**What the fix broke.** Each start now asks for a file's handle where it has no generation. The simulator lacked that call, so every seed failed until it learnt to refuse it.
+
+**Test.** `birth_times_that_appear_or_vanish_are_no_copy` fails on `728ee5cb`. With the fix, the reviewer's script counted none of four disks as lost.

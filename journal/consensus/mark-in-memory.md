@@ -47,17 +47,19 @@ Existing tests found two more. The token made `data/consensus` in a new home, an
 
 ## What we saw
 
-Four validators on one busy machine, in debug builds, with one run each. `checker/findings/rebooted_machines_wait_for_their_operators.py` has the last five rows, and wipes the tmpfs in place of a reboot.
+Four validators on one busy machine, in debug builds, with one to three runs each. `checker/findings/rebooted_machines_wait_for_their_operators.py` has the last five rows, and wipes the tmpfs in place of a reboot.
 
 | Case | `728ee5cb`, in the reviewer's runs | Now |
 |---|---|---|
 | Three images, no reboot, `trust_disk` on | 6 heights replaced | no block in 40 s |
 | Three copies of new homes, the same | 11 replaced | no block in 40 s |
 | Three images or copies, with a reboot | | no vote in 25 s |
-| All four killed under 1,000 transfers a second, with their memory | | no vote in 25 s. After `vouch` on two, three blocks in 8.4 s. All 17 earlier blocks, with 16,500 transfers, were on every node |
+| All four killed under 1,000 transfers a second, with their memory | | no vote in 25 s. After `vouch` on two, three blocks in 8.4 s, and in 3.4 s in a second run. All 17 earlier blocks, with 16,500 transfers, were on every node |
 | The same, and their memory stays | | three blocks in 8.1 s, with no operator |
 | An upgrade from `728ee5cb`, one node at a time, so each is in doubt | | each votes 0.7 to 1.0 s after its start |
 | The rollback in between, which has no doubt | | 0.7 to 1.1 s |
+
+On a chain that `init` had founded, the marks moved to `/run/kestrel` at the first start, and emptying `/dev/shm` then cost nothing. Marks that belonged to another user were not believed. With no inode left on either tmpfs, the nodes voted on and warned.
 
 The first two rows are the mark's gain by itself, and the third is the wait's. We did not time the renaming, and no systemd, container engine or cluster has run the files in `deploy/`.
 
