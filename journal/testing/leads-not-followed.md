@@ -11,11 +11,9 @@ so times are rough. [The testers' libraries](../../checker/reproductions/README.
 | Lead | Basis | To try |
 |---|---|---|
 | The model check of the fence has only f = 1 | Read | Enlarge the model |
-| Two followers of `441817a2` at different abandoned heights may pass for a history that goes on, so that `send` reopens a payment | Read | Put both behind one balancer |
-| TypeScript's `client.block` never asks whether a block was abandoned | Read | Ask a follower that missed `--abandon-above` |
-| Behind round robin with a cut-off node, `kestrel transfer` said "not final yet" of a final payment | Seen three times under load, and not when idle | Ask in a loop under load |
-| One liar's word may lift a watch's refusal of an abandoned block while the honest node fails halfway | Read | Pause the honest node between its head and its headers |
-| The victim in `one-liar-stale.toml` is starved from its start, so it may never be in a state to be fooled | Read | See whether it ever answers |
+
+An independent review (a model) followed five more. Three concerned abandoned blocks, and ended with [the recipe that made those](../recovery/one-chain-id-one-history.md). "Not final yet" of a final payment was
+a bug, and [is fixed](../clients/poll-rule.md). The victim in `one-liar-stale.toml` is not starved from its start: it answered 201 queries before its cut, and refused all 1,070 after the first 5.5 s.
 
 ## Seen, and not explained
 
@@ -63,11 +61,9 @@ These are older. A later pass explains none of them.
 - **Failovers** in sets of over four, or from a primary on `441817a2` to a standby of this build.
 - **Operation:** real systemd, Docker and Kubernetes, and the alert rules in Prometheus.
 - **The last check of a record against the promises** found 42 of 187 held, 61 held as far as they were checked, and 13 broken. It left out 71, among them the real size, power cuts, switches of protocol, bounds on memory and `validator move`.
-- **The check of a tip by polls** has met no tester in a set of over 14, or on delayed links.
 
 ## Causes that a review expects to breed more bugs
 
-- **The rules of a block are derived in several places:** its protocol from the lineage, the roster or a checkpoint, and the account fee in the ledger, the mempool and the roll. A `Switch` remembers one step, so a third protocol will make some of those wrong.
 - **Work done ahead shares one slot with the real work:** `Relay::coming` and the mempool's round. Each was safe while "ahead" meant the next view of the same epoch.
 - **Constants hide whole paths from small runs:** `SPARSE_CELL_DEPTH`, `MANY_TRANSFERS` and `RECENT_BLOCKS`.
 - **Tests check overflow and `debug_assert`, and a release does neither.**

@@ -226,26 +226,6 @@ def back_up(node):
     return int(next(Path("backup").glob("height-*")).name[7:])
 
 
-def abandon(net, top):
-    """docs/disasters.md, "When every validator has lost its data"."""
-    [it.wipe() for it in net.nodes]
-    for it in net.nodes[:4]:
-        assert (
-            kestrel(
-                "db", "restore", "--home", it.home, "backup", "--abandon-above", top, quiet=True
-            ).returncode
-            == 0
-        )
-    [it.start() for it in net.nodes[:4]]
-    assert wait(
-        lambda: (
-            height(net.nodes[0]) > top + 1
-            and net.nodes[0].call(f"/v1/accounts/{fresh()}")[0] == 200
-        ),
-        90,
-    )
-
-
 def change_set(node):
     assert kestrel("validator", "block-limit", 5000, *GOVERNORS, "--force").returncode == 0
     blocks(node, 14)
