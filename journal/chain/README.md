@@ -12,6 +12,7 @@
 - [Replacing every first validator](growth.md). A chain can outlive every validator of its genesis.
 - [Every header is kept, and old blocks are believed only by hashes](header-file.md). Every node keeps every header, and believes a retired set's block only if headers link it to the newest set or to a pin.
 - [Headers, and changes of the validator set](headers-and-set-changes.md). Every block header repeats all changes of the validator set that its epoch has accepted so far.
+- [One value holds a block's rules, and an old block's may be unknown](one-rules-value.md). One function derives a block's protocol, fees and limit from a validator set, where nine lines in five crates derived the protocol.
 - [Polls without seats](polls-without-seats.md). Each validator decides by a private lottery whether it checks the newest block on behalf of other nodes.
 - [New chains begin with protocol 2, and their chain id does not say so](protocol-2.md). A genesis names its first protocol in a field that the chain id and the set's digest leave out.
 - [Upgrading a chain without halting it](protocol-switch.md). Each release also speaks the protocol of the one before.
@@ -33,7 +34,6 @@
 - [A damaged `undecided` was read as no mark](bug-damaged-mark-of-an-undecided-block.md). A validator whose file `chain/undecided` had rotted forgot that it had voted for its set's last block.
 - [One failed write left a follower with a hole that it did not report](bug-failed-write-of-a-block.md). A block whose write had failed counted as held while it was in memory, and then left the memory unnoticed.
 - [A file of another fork overruled the headers](bug-file-of-a-fork-overruled-the-headers.md). A node whose newest file of blocks came from an abandoned fork served those blocks until a peer exposed them.
-- [A follower was current on abandoned blocks](bug-follower-current-on-abandoned-blocks.md). A follower that missed `--abandon-above` said `ready`, and answered from the abandoned history.
 - [On a full disk, `history_blocks` no longer freed room](bug-full-disk-kept-old-blocks.md). The fix for missed blocks moved the deletion of old blocks behind the store's first write, which ends a start on a full disk.
 - [A hidden final block made old answers pass for current ones](bug-hidden-finality.md). A validator vouches for its tip only if no block above it can be final on its own vote, whether this process cast that vote or an earlier one.
 - [A stranger served history without its certificates](bug-history-without-certificates.md). A peer could pass on the true old blocks and leave out their certificates.
@@ -44,15 +44,12 @@
 - [Anyone could sign for the address of all zeros](bug-keys-of-small-order.md). One fixed signature holds for each of 14 addresses, so a stranger could spend from them, or govern as one.
 - [Five strangers stopped a follower's download of old blocks](bug-liars-in-turn.md). Five followers that sent junk in turn kept a follower from ever asking a validator for old blocks.
 - [A lost folder took the mark of a safety violation with it](bug-lost-folder-took-the-mark.md). A node that set aside a `data/` or `data/chain` that it could not list started again, although it had stopped over a violation.
-- [A validator or standby was current on abandoned blocks](bug-member-current-on-abandoned-blocks.md). The check that stops a follower left out nodes whose key is in the set, and tips that had just moved.
 - [A missing folder of blocks cleared the mark of a safety violation](bug-missing-folder-took-the-mark.md). A node that had stopped over a violation started again if `data/chain` was gone or empty, as when its disk is not mounted.
 - [A node from a checkpoint said that there were no earlier handovers](bug-no-earlier-handovers.md). It answered with an empty list, so a client with an older checkpoint could verify none of its answers and called it a liar.
-- [A node answers from an old height after a pause that no clock shows](bug-old-answer-after-a-hidden-pause.md). Open.
 - [A node answered as current after a suspension](bug-old-answer-after-suspension.md). Its lease was counted on a clock that stops with the machine.
 - [A retired set's blocks were refused after each start](bug-old-blocks-refused-after-a-start.md). They were a 503 until the walk through the headers reached them, which takes 5 to 7 minutes for a year.
 - [Two seconds of read errors hid every block of the newest file](bug-outage-emptied-the-archive.md). A write that met a read error copied the file's readable blocks to a new file, and in an outage there were none.
 - [A slow fetch of the past handovers started again from nothing](bug-past-handovers-start-again.md). A node that starts from a checkpoint threw away the earlier handovers that it had verified, every 30 s and whenever a call failed.
-- [A follower that was paused was current on an abandoned block](bug-paused-follower-current-on-an-abandoned-block.md). A follower that was paused or cut off during `--abandon-above`, and came back as the new chain stood at its own height, answered from its abandoned block.
 - [`history_blocks` deleted blocks that a power cut made the state need again](bug-pruned-before-the-state-was-synced.md). A node kept the blocks above its state as written, and not as synced.
 - [Read errors at a start gave a tip below the checkpoint](bug-read-errors-gave-a-tip-below-the-checkpoint.md). Once its disk worked again, a node took its newest block for the tip, although only a retired set had signed it.
 - [A change that was final was reported as refused](bug-refused-change-was-final.md). The command took `invalid_change` as proof that no node had the change.
@@ -73,11 +70,15 @@
 ## Replaced
 
 - [One lost block cut off all older history](bug-below-a-lost-block.md). Replaced by header-file.
+- [A follower was current on abandoned blocks](bug-follower-current-on-abandoned-blocks.md). A follower that missed `--abandon-above` said `ready`, and answered from the abandoned history.
 - [A node with the fill off kept forged handovers](bug-forged-handovers-with-the-fill-off.md). Every node now compares its handovers with those of its peers, whether or not its state is complete.
 - [Three ways round the checks of a forged history](bug-forgery-past-the-checks.md). Replaced by header-file.
 - [A node that had stopped over a forgery served it again at each start](bug-forgery-served-at-each-start.md). A node that finds a safety violation now marks its disk, and exits with 3 at every start until the operator deletes the mark.
 - [The history took the room that the state needed](bug-history-took-the-room-of-the-state.md). While its state is incomplete, a node now fetches old blocks only until half of the free room is gone.
+- [A validator or standby was current on abandoned blocks](bug-member-current-on-abandoned-blocks.md). The check that stops a follower left out nodes whose key is in the set, and tips that had just moved.
 - [A complete validator waited for blocks that had been dropped](bug-missed-blocks-dropped.md). A validator whose replay fails now jumps once others are further on, and it fetches the blocks that its state needs whatever `history_blocks` says.
 - [A node fetched no old blocks while nobody supplied the state](bug-no-history-while-the-state-is-lost.md). A node whose fill has gained nothing for 20 s now fetches and checks its history, and stops as soon as the fill moves again.
+- [A node answers from an old height after a pause that no clock shows](bug-old-answer-after-a-hidden-pause.md). Open.
+- [A follower that was paused was current on an abandoned block](bug-paused-follower-current-on-an-abandoned-block.md). A follower that was paused or cut off during `--abandon-above`, and came back as the new chain stood at its own height, answered from its abandoned block.
 - [Rot in an empty slot passed for a block](bug-rot-in-an-empty-slot.md). A slot of the archive in which only one byte is set now counts as empty.
 - [Three things that retired keys can still do](bug-what-retired-keys-can-still-do.md). Replaced by header-file.

@@ -13,6 +13,7 @@
 - [Never signing twice after an empty or an old disk](double-signing.md). Every start of a validator assumes that an earlier process cast votes of which the disk knows nothing.
 - [Epochs, and following the tip](epochs.md). Consensus watches one input, the node's tip, which is the newest final block that it has verified.
 - [What a leader sends, and is sent, on a thin link](leaders-window.md). A leader's window begins at twice the others' blocks.
+- [A mark in memory, and a chain that waits after a reboot](mark-in-memory.md). A validator also notes its votes on a tmpfs, which no image of a disk has.
 - [A model check of the signing rule](model-check.md). The rules for when a restarted node may sign and answer are one crate without I/O, `crates/safety`.
 - [Telling a newcomer from a wiped validator](newcomers.md). A validator that knows that it has lost no vote is not blank.
 - [One key in two processes, and failover](one-key-twice.md). A process signs only while it holds so many of its key's connections that no other can have a quorum.
@@ -22,6 +23,7 @@
 - [One guard for every signature](signing-guard.md). The rule for signing sits where the key is.
 - [A slower validator still votes](slow-votes.md). A validator that is slower than the quorum still casts its vote.
 - [Streaming the block](streaming.md). The leader sends its transfers in signed slices while it builds, and validators read and execute beside it.
+- [Terms: a home that was replaced does not sign again](terms.md). Each home signs under a term.
 - [What each of 300 validators does for a block of 15,000 transfers](three-hundred-at-full-load.md). We worked out what each of 300 validators sends and computes for a block of 15,000 transfers.
 - [Timestamps, and a review that always ends](timestamps.md). A validator's clock may delay its first vote on a block, but nothing after that.
 - [Our own runtime for the engine, and votes in one mirrored log](vote-log.md). The node implements commonware's runtime traits itself.
@@ -30,6 +32,7 @@
 ## Bugs
 
 - [A backup of hard links passed for the data itself](bug-backup-of-hard-links.md). `cp -al` keeps the very files whose birth times show a copy.
+- [A kernel that began to show birth times made every disk count as lost](bug-birth-times-that-appear.md). After a clean restart on such a kernel, four of four disks passed for copies, and the chain was still halted after 60 s.
 - [A crash at the first block made every validator count as blank](bug-blank-after-a-crash-at-the-first-block.md). No disk was lost, and the chain halted for good.
 - [Validators that had lost only their handovers counted as blank](bug-blank-after-lost-handovers.md). They had all their blocks and votes, and the chain halted for good.
 - [Newcomers that crashed just after their first vote were blank again](bug-blank-after-the-first-vote.md). If they had made their set's first block, that set never voted again.
@@ -37,7 +40,6 @@
 - [A checkpoint above all blocks that were left kept a chain halted](bug-checkpoint-above-all-blocks.md). Validators whose checkpoint named a set of which no node had a block stayed blank, though their disks were sound.
 - [A new checkpoint made a sound disk count as blank](bug-checkpoint-made-a-disk-blank.md). A validator whose blocks all lay below the set of its checkpoint marked its disk as blank.
 - [A key that was copied into a new home passed for a newcomer](bug-copied-key-passed-for-a-newcomer.md). The mark of a newcomer vouched for whichever key the home had at its first start.
-- [Copies of whole homes that never ran can begin the chain again](bug-copies-of-new-homes.md). Open, and no rule in the nodes can close it.
 - [A running validator's copy, put back in place, forked the chain](bug-copy-of-a-running-node.md). A backup of a running node had the same stamp as its data, so copying it back changed nothing that a start looks at.
 - [One validator's disk vouched for another's votes](bug-disk-of-another-key.md). Nothing in `data/` said whose votes it had, so a retired validator's home passed for a good disk of any key.
 - [A home of an earlier release vouched for any key](bug-earlier-home-took-any-key.md). Such data names no key, and was believed at its first start.
@@ -73,7 +75,6 @@
 - [A file of old blocks that could not be deleted ended every start](bug-old-file-that-cannot-be-deleted.md). With `history_blocks`, the failure to delete an old file was reported as the failure to write a new block.
 - [A cut in one direction let two processes sign with one key](bug-one-way-cut-between-twins.md). A process kept tenure while bytes arrived, though its peers no longer heard it and had gone to its twin.
 - [A snapshot that lacked one vote passed after a power cut](bug-power-cut-undid-the-note.md). A vote left before its note was synced.
-- [A primary that was away while its twin signed passes for a good disk](bug-primary-that-was-away.md). Open, and no rule in the nodes can close it.
 - [A founder that restarted before the first block gave a second lease](bug-restarted-founder-forgot-its-lease.md). Every process that found a chain without a block took itself to owe no lease.
 - [A peer that restarted gave a second lease](bug-restarted-peer-forgot-its-lease.md). A validator forgot its leases at a restart, and at once helped another process with that key to tenure.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
@@ -83,13 +84,11 @@
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.
 - [With a third of the validators down, the slowest lowers the load](bug-slowest-sets-the-size.md). Blocks then shrink to what the slowest validator votes for in a block time, even if smaller blocks make it no quicker.
 - [Old votes passed beside a current home](bug-snapshot-beside-a-current-home.md). The note in `trust/` had only the number of a start, and was held only against the blocks.
-- [A snapshot from the time of a rollback goes unnoticed](bug-snapshot-during-a-rollback.md). Open, and no rule in this build can close it.
 - [A snapshot from just before a crash passed for the current disk](bug-snapshot-of-the-last-view.md). The home's note followed the votes by a block or two, named only a round, and was never synced.
 - [On NFS, `chown` passed for a copy, and a copy for the original](bug-stamps-on-nfs.md). NFS may show neither birth times nor generations.
 - [Without birth times, `chown` passed for a copy, and a copy for the original](bug-stamps-without-birth-times.md). The time of an inode's last change stood in for its birth, and the stamp of each vote did nothing.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.
-- [The evidence for a vote did not name its fees](bug-transition-without-its-tariff.md). An execution under one protocol's fees could pass for one under another's.
 - [A second process passed for a restart](bug-twin-passed-for-a-restart.md). A young process was answered at once if the last connection with its key had been reset.
 - [Newcomers that were upgraded before their first vote counted as lost](bug-upgraded-newcomer-counted-as-lost.md). If most of a set was new, an upgrade in the second after its handover left the chain halted.
 - [A log of votes that had lost its end passed for whole](bug-vote-log-lost-its-end.md). Zeros at the end of the log look like a write that a power cut prevented, so sent votes were forgotten in silence.
@@ -108,6 +107,7 @@
 - [One bad inode among the files of consensus ended every start](bug-bad-inode-in-the-votes.md). Replaced by vote-log.
 - [A crash, a rollback and an upgrade made a sound validator count as blank](bug-blank-after-a-rollback.md). The two files of a view's votes then disagreed, which a start took for damage.
 - [Blocks grew to 22 times the load behind a backlog](bug-blocks-grow-behind-a-backlog.md). A backlog's size has no say in that of a block.
+- [Copies of whole homes that never ran can begin the chain again](bug-copies-of-new-homes.md). Open, and no rule in the nodes can close it.
 - [Damaged blocks cost a validator its votes, and two forked the chain](bug-damaged-blocks-cost-the-votes.md). Replaced by vote-log.
 - [Validators with damaged votes skipped a new set's first block](bug-damaged-votes-in-a-new-set.md). A validator that had lost both copies of some votes marked its disk as blank.
 - [The consensus engine panics on a damaged file](bug-engine-panics-on-damage.md). Replaced by vote-log.
@@ -117,10 +117,13 @@
 - [An old disk error made a start take damage for a failing disk](bug-old-disk-error-hid-damage.md). Replaced by vote-log.
 - [A start during a disk's outage marked the disk as blank, and three halted the chain](bug-outage-marked-disks-blank.md). A node that could read none of its blocks took its disk for wiped, and kept that mark.
 - [One refused `open` cost a validator its votes, and two forked the chain](bug-passing-error-cost-the-votes.md). Replaced by vote-log.
+- [A primary that was away while its twin signed passes for a good disk](bug-primary-that-was-away.md). Open, and no rule in the nodes can close it.
 - [On an old chain, a joiner that restarted early hung for minutes](bug-restart-after-a-leap.md). At its start, consensus cuts the range of epochs that its store of recent blocks must search to the newest 17, and deletes the files of older ones.
 - [A set that had shrunk still began again from its handover](bug-shrunk-set-began-again.md). The fix for wiped sets allowed as many blank old members as the old set could lose.
 - [Slow syncs keep a validator off duty](bug-slow-syncs-keep-off-duty.md). The promises say that a complete node with a slow disk stays on duty.
+- [A snapshot from the time of a rollback goes unnoticed](bug-snapshot-during-a-rollback.md). Open, and no rule in this build can close it.
 - [A rollback before the first block hid the loss of all blocks](bug-stale-no-block-yet.md). A founder notes that it has no block yet, and an earlier build never removes that note.
+- [The evidence for a vote did not name its fees](bug-transition-without-its-tariff.md). An execution under one protocol's fees could pass for one under another's.
 - [Votes that could not be read for a while were given up](bug-unreadable-votes-given-up.md). Replaced by vote-log.
 - [Votes that had been taken back made up for a later loss](bug-votes-taken-back-twice.md). Replaced by vote-log.
 - [A wiped set began again from its handover](bug-wiped-set-began-again.md). A new set may still be mostly blank, but no longer if n - 2f members of the old set are blank in it.

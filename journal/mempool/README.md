@@ -8,7 +8,9 @@
 - [Credit, lanes and a queue for each client](credit-and-lanes.md). A node feeds one leader at a time, against that leader's credit, from one queue for each client's address.
 - [Fees](fees.md). Genesis fixes two fees: one for every transfer, and one more for a transfer that creates an account.
 - [A leader is sent one block, also behind a backlog](halves.md). Behind a backlog, the leader after next is sent one block's worth from one half of all senders, and the halves alternate by height.
+- [A node keeps no payment that it cannot pass on](handing-on.md). A node that is not current and reaches no validator refuses payments.
 - [Transfers that never apply](mempool-junk.md). Junk is transfers that will never apply.
+- [One order in the outbox](one-order.md). A node serves first the transfers that have no gap before them, by age, and a transfer that fills a gap takes the place of the one that waits for it.
 - [Overlapping calls to the next leader](overlapping-calls.md). A node sends the next leader what is new as often as that leader asks, without waiting for its last answer.
 - [Checking transfers](signatures.md). Signatures of transfers are checked in batches, under the rules of ZIP 215.
 

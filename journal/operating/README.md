@@ -6,19 +6,20 @@
 
 - [Backups of a running node](backups.md). A backup is a second process that copies sealed pieces and final blocks, and a restore rolls those into a new store and compares the root.
 - [Every change and fix from 0.1.0 to `07caa5fc`](changes-until-07caa5fc.md). The long form of the changelog, with the steps that only users of the unreleased builds before `385e602` needed.
+- [Fixes until `728ee5cb`](changes-until-728ee5cb.md). This is the changelog's list of fixes as it stood at `728ee5cb`, which it no longer carries.
 - [Warnings about the host](host-warnings.md). A node reports seven kinds of problem with its machine in its status, and logs each once.
 - [Refusing mistakes that cannot be undone](irreversible-mistakes.md). Input that a person types is refused unless it is clearly what was meant.
 - [Running it as an operator would](operating.md). We ran the systemd unit, the alerts and the runbook for real, and fixed what they told the operator.
+- [Builds before `728ee5cb` are refused by name](refusing-older-builds.md). Nodes and commands no longer work beside `441817a2` or `385e602`, and say so.
 - [A restore sweeps once, and checks the root afterwards](restoring-in-one-sweep.md). `db restore` streams the rolled accounts into the store's bulk load.
 - [Upgrading, and opening slowly](upgrading.md). A node that finds a state in the first store's layout tells the operator to run one command, `kestrel db reset`.
 - [Knowing who is signing](who-is-signing.md). Each validator tells the others whether it has voted lately, in one more byte of its keep-alive messages.
 
 ## Bugs
 
-- [The recipe for a declared fork stranded followers](bug-abandoned-checkpoint-stranded-followers.md). A follower that had lost its data kept the checkpoint of an abandoned set, and took every validator for a liar.
 - [A node aborted while it ended](bug-abort-at-exit.md). A node that ended while it dialled over QUIC could die of `SIGABRT` in place of giving its exit code.
 - [A start that ran out of threads aborted](bug-abort-for-lack-of-threads.md). It ended with tokio's panic "Cannot drop a runtime", or with no message.
-- [An addition passes while under f + 1 validators are complete](bug-addition-beside-few-copies.md). P34 has `kestrel validator` refuse any change that leaves so few, but it refuses only a removal, or an addition that raises f.
+- [An addition passed while under f + 1 validators were complete](bug-addition-beside-few-copies.md). P34 has `kestrel validator` refuse any change that leaves so few, but it refused only a removal, or an addition that raises f.
 - [An addition counted on a newcomer that the validators could not talk to](bug-addition-counted-an-unreachable-newcomer.md). With one of four down, `validator add` passed and the chain halted at the handover, since a firewall or a wrong clock kept the newcomer from signing.
 - [An addition left too few complete validators](bug-addition-left-too-few-copies.md). `kestrel validator add` counted the complete validators only if one was leaving.
 - [A backup of an earlier build's home gave advice that could not help](bug-backup-before-the-upgrade.md). `db backup` on a home of `385e602` said to wait for `durable`, and not that the node must be upgraded first.
@@ -36,9 +37,8 @@
 - [One bad sector in the node's state ended a backup](bug-bad-sector-ended-a-backup.md). A read error in a piece ended `db backup`, although the folder's own pieces would have done.
 - [A log that nobody read froze a validator](bug-blocked-log.md). One thread writes the log from a queue of 4 MiB, which drops and counts what does not fit.
 - [Calling off a switch printed a false height](bug-called-off-switch-had-a-height.md). `kestrel validator switch` said "in effect from epoch 5000" of a change that called a switch off.
-- [A change that only an earlier release has signed is checked as that release did](bug-change-without-a-notice.md). Its file has no notice, so no validator dials its newcomer or shuts its gate, and it can halt the chain.
+- [A change that only `441817a2` had signed could halt the chain](bug-change-without-a-notice.md). Its file has no notice, so no validator dialled its newcomer or shut its gate.
 - [A check failed with "0 cells and 0 files are damaged"](bug-check-counted-no-damage.md). `db verify` said that if a log of the state was gone.
-- [A check left a seal in a home of `385e602`](bug-check-left-a-seal.md). That build later deleted the seal's run, and this one then reported a damaged file on a sound disk.
 - [A chain that halted at a change of the set could not be restarted with a checkpoint](bug-checkpoint-at-a-handover.md). A checkpoint could name a set that had signed nothing, and a node that was given it never voted.
 - [`validator remove` counted validators that were cut off](bug-cut-off-validators-counted.md). A removal passed its check and halted the chain.
 - [One damaged record hid all later blocks without slots](bug-damaged-record-hid-later-blocks.md). If the newest slots were zeros and one of those records was damaged, `db backup` ended below it, and succeeded.
@@ -74,7 +74,7 @@
 - [One lost height cost a copy every block below it](bug-lost-height-cost-all-below.md). If a block and its header were both damaged, `db restore --force` and `db backup` left out all lower blocks.
 - [`quorum_margin` could be wrong in three ways](bug-margin-could-be-wrong.md). It was slow to miss a closed port among 300, believed two liars on a follower, and could leave out a sound validator in a halt.
 - [The margin counted validators that could sign only timeouts](bug-margin-counted-timeouts.md). While no block was proposed, a validator passed for signing however many views went by.
-- [The margin counts a liar, so a stop can halt the chain](bug-margin-counts-a-liar.md). Open, and no gate can close it.
+- [A validator rehearses its absence before it may stop](bug-margin-counts-a-liar.md). `safe-to-stop` now passes only once five blocks have become final without that validator, which withholds its `finalize` votes to show it.
 - [A node with declared losses was never durable](bug-never-durable-with-lost-blocks.md). With `lost_blocks`, `kestrel wait --for durable` never passed, so "Replace a disk" could not end.
 - [A whole state from long ago counted as a copy](bug-old-state-counted-as-a-copy.md). `validator remove` and `replace` counted every validator that said `complete`, at whatever height.
 - [`validator list --ask` called an old state complete](bug-old-state-listed-as-complete.md). If the node that it asks is out of touch, the command now compares each state with the highest that any validator reports, and says that no data should be deleted on its word.
@@ -131,4 +131,6 @@
 
 ## Replaced
 
+- [The recipe for a declared fork stranded followers](bug-abandoned-checkpoint-stranded-followers.md). A follower that had lost its data kept the checkpoint of an abandoned set, and took every validator for a liar.
+- [A check left a seal in a home of `385e602`](bug-check-left-a-seal.md). That build later deleted the seal's run, and this one then reported a damaged file on a sound disk.
 - [A node with a snapshot said `complete`, and refused every query](bug-snapshot-complete-but-refusing.md). A node that has a state above height 0 and no block at all no longer says `complete` in its status.

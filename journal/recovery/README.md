@@ -8,6 +8,7 @@
 - [Checking the new recovery from outside](checking-the-new-recovery.md). The changed fault tests were read apart from their writing, and a release build was run under faults.
 - [Who paid the fee for a new account is derived, and not stored](deriving-account-fees.md). A roll works out from the recipients' accounts which transfers made them.
 - [Mending after a short outage](mending.md). A node that was away jumps: it takes the newest root without executing the missed blocks.
+- [One chain id, one history](one-chain-id-one-history.md). To go back to a backup founds a new chain, with a new id, and `--abandon-above` is gone.
 - [One way to recover: dated pieces, rolled forward](one-way-to-recover.md). A hole that no peer can fill is rebuilt from the newest dated pieces on any disk, plus the later blocks.
 - [A gate passes only on positive evidence](positive-evidence.md). `/health/ready` and `kestrel wait` count a copy only if its holder has said so itself, lately, of data that it has verified, synced and is set to keep.
 - [Recovery in the node: no restart, no census, no mark](recovery-in-the-node.md). The node leaves holes, jumps and the keeping of blocks to one repair.
@@ -30,7 +31,6 @@
 - [A doubt about a piece deleted the blocks that it needed](bug-doubt-deleted-blocks.md). With the fill off, one flipped byte in a seal made a node delete the blocks above its only whole piece.
 - [A drip of state ended a roll, and the next came late](bug-drip-ended-a-roll.md). Beside a complete liar that dripped its state, nodes rolled a part of their backups and then waited for minutes.
 - [A node that had met damage said `durable` on a rotten piece](bug-durable-on-a-rotten-piece.md). After a refill, a node called itself durable while only a quarter of its state had a sound copy.
-- [Peers on `441817a2` counted by their word](bug-earlier-peers-counted-by-their-word.md). During an upgrade, `safe-to-wipe` let the only keeper of the history go.
 - [The headers of a peer on `441817a2` were guessed](bug-earlier-peers-headers-were-guessed.md). `safe-to-wipe` took such a peer to have every header if it gave the first.
 - [A failed sync was forgotten at the next start](bug-failed-sync-forgotten.md). After a failed sync, Linux keeps the pages readable and never writes them.
 - [A failed sync of a copy was only a warning](bug-failed-sync-of-a-copy.md). If the disk had failed to write a copied state, the node warned and then called it held.
@@ -42,7 +42,7 @@
 - [A file of another chain counted as the history](bug-foreign-file-counted-as-history.md). A wrong file of blocks made a node call itself durable, and deny final transfers.
 - [A follower counted copies of the state by hearsay](bug-hearsay-of-the-state.md). Two of seven validators could tell a follower that all seven held the state, and its only copy was wiped.
 - [A hung folder in `backups` stalled every client](bug-hung-backup-stalled-clients.md). One request for an old block, while a file server was away, silenced all streams of payments on that node.
-- [Liars can delete the blocks that they have shown](bug-liars-delete-what-they-showed.md). If at most f validators keep a block, `safe-to-wipe` goes by two nodes that send it, and both may be liars.
+- [Liars can delete the blocks that they have shown](bug-liars-delete-what-they-showed.md). If at most f validators kept a block, `safe-to-wipe` went by two nodes that sent it, and both could be liars.
 - [Declaring blocks lost gave up their headers too](bug-lost-blocks-gave-up-their-headers.md). With `lost_blocks`, a node was ready without headers that few others had.
 - [One lost cell kept all other accounts from being rebuilt](bug-lost-cell-blocked-all-others.md). If every state was lost and the only backup lacked a few accounts, a roll stored nothing at all.
 - [A lost run hid a machine's sound pieces from its peers](bug-lost-run-hid-sound-pieces.md). A node whose newest piece had lost its cells was too slow to say that it had others, so the state was not rebuilt.
@@ -85,6 +85,7 @@
 - [A deleted segment of the log was not replaced](bug-deleted-segment.md). A segment of the state's log that is deleted under a running node now counts as damaged, so the node begins a new one and writes its state anew.
 - [Pooling failed on holes in which many leaves differ](bug-digest-hid-a-leaf.md). Replaced by one-way-to-recover.
 - [Each `db verify` wrote one more copy of the state](bug-each-verify-wrote-a-copy.md). `kestrel db verify` now writes the state anew only once for a damaged segment of the log.
+- [Peers on `441817a2` counted by their word](bug-earlier-peers-counted-by-their-word.md). During an upgrade, `safe-to-wipe` let the only keeper of the history go.
 - [A passing error was taken for a rotten anchor](bug-error-taken-for-a-rotten-anchor.md). Replaced by one-way-to-recover.
 - [The first state of a later anchor was deleted](bug-first-state-of-a-later-anchor.md). Replaced by one-way-to-recover.
 - [Four bugs that came with the fixes for rot under the page cache](bug-four-after-the-cached-copy.md). Replaced by seals.
