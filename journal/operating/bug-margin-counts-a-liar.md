@@ -18,7 +18,7 @@ The evidence is what other validators send to the one that is to stop, since the
 - five verified certificates of finality that lack its own signature,
 - and a `notarize` and a `finalize` from each of a quorum, leaving out those that are missing or are to go before it. A leader's vote for its own block does not count.
 
-Its own engine cannot tell it that, since every certificate that it assembles has its own vote. And a fast validator is in all the others' certificates too. So it withholds its `finalize` votes, and the certificates that hold them,
+Its own engine cannot tell it that, since every certificate that it assembles has its own vote. And a fast validator is in most of the others' certificates too. So it withholds its `finalize` votes, and the certificates that hold them,
 until it has seen five blocks. If the oldest vote has waited 2 s, it sends them all. If no block came at all, the gate refuses for a minute, and leaves the line, so that the validator at fault can itself be stopped.
 
 For a removal or a replacement, the command asks each validator for its newest certificate, for up to 25 s. It counts each signer but the one that it asked, which may have sent that vote to nobody.
@@ -45,12 +45,15 @@ We called the route of three of four validators 20 times a second each, for 150 
 
 The votes are the last 120 of each node.
 
+With the slowest third 80 ms away, the gate took 10.6 s among 4, 5 and 7 validators, and a removal under 5 s among 5 and 7. Among 22, where votes go to collectors, they took 11.1 and 3.0 s with no delay.
+A run of 22 with that delay had not made 12 blocks on all nodes after two minutes on four cores, before any gate was asked. Beside validators of `728ee5cb` the gate took 10.2 to 10.6 s, and removing one of them 2.2 s.
+
 ## The options
 
 | Option | Why not |
 |---|---|
 | Withhold every vote, as the review proposed | Not built. A stranger could then make any validator's votes late, and beside a liar stop the making of blocks. Others' `notarize` votes can be counted without it |
-| Withhold nothing, and wait for certificates that lack the leaver | It is kept as the first step, and often ends a rehearsal early. Alone it cannot do: beside a slow validator the leaver is in every certificate |
+| Withhold nothing, and wait for certificates that lack the leaver | Such certificates count too. We had expected that alone never to pass beside a validator 80 ms away, but in one run on a busy machine it took 13.6 s, against 10.6 s with withholding. It rests on chance, though, and cannot tell a slow validator from a liar, so its refusal would name no cause |
 | Count only the votes that arrive | Not built. Above 20 validators those go to collectors, and a liar could send them to the leaver alone |
 | Allow for f liars | It would never pass in a set of 3f + 1 |
 | Rehearse only for an operator with a secret | The API has no secrets, and the commands of `728ee5cb` would never be granted leave |

@@ -1,7 +1,7 @@
 //! Finds out whether the chain would go on without this validator. No I/O: time is an argument.
 //!
 //! The evidence is what others send: certificates of finality that lack this validator's signature, and their
-//! votes. A fast validator is in every certificate, so it *rehearses*: it withholds its `finalize` votes for a few
+//! votes. A fast validator is in most certificates, so it *rehearses*: it withholds its `finalize` votes for a few
 //! blocks. Anyone may ask for that, so it must be harmless:
 //!
 //! - A `notarize` is never withheld. So that vote is never late, and blocks keep their pace.

@@ -387,7 +387,7 @@ fn commands_refuse_a_node_that_like_441817a2_names_no_key() {
             json!({ "status": status, "held": [], "votes": [], "peers": [], "missing": [] });
         Some(if path == "/v1/overview" { overview } else { status }.to_string().into())
     });
-    for command in ["wait --for safe-to-stop", "status"] {
+    for command in ["wait --for safe-to-stop --timeout 0s", "status"] {
         crate::shell::Shell::new().fails(&format!("{command} --api {}", node.url), "441817a2");
     }
 }
