@@ -1,5 +1,7 @@
 # A later transfer replaces an earlier one that lacks funds
 
+> **Replaced.** P24 now allows this while the earlier transfer cannot apply, and [no longer](one-order.md#a-passed-rival-returns).
+
 **At one node, a transfer that lacks funds loses its nonce to a later one that has them, against P24.** This stays open, since
 P23 demands it. Only one of the two is ever paid.
 

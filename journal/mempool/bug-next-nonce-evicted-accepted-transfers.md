@@ -1,5 +1,7 @@
 # A sender's next nonce evicted transfers that had been accepted
 
+> **Replaced** for the pool's bound. See [One order in the outbox](one-order.md).
+
 **In a full pool, or past twice a sender's bound, queued transfers gave way to their sender's next nonce, against P98.** Nothing that is queued is evicted now.
 
 **Who found it.** It was the recorded cost of [the fix that lets the next nonce in](bug-later-nonces-shut-out-the-next.md), and had an expected failure.

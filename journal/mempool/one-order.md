@@ -28,7 +28,7 @@ Admission, rechecks and two ways of waking each corrected it by moving transfers
 | Only due transfers count as a backlog for which the API holds clients back | Counting all |
 
 A node cannot see that the nonces in a gap wait at another node. So a sender may *leap* by up to three times what became final of it in about four blocks.
-That factor is the node's own. It loses a quarter in each block in which failed leaps are over an eighth of what the node gets into a block, and else grows by a sixteenth.
+That factor is the node's own. It loses a quarter in each block in which failed leaps are over a sixteenth of what the node gets into a block, and else grows by a sixteenth.
 
 A sender whose next nonce is unknown is served by arrival. If its transfers have a gap, its account is read three blocks later. A full pool now refuses a batch before it checks the signatures.
 
@@ -51,10 +51,22 @@ Each is what the worst 30 blocks in a row held behind the backlog, in percent. *
 | Refused, 60,000 senders | **0** | | | | 100 |
 | Sent once, with room | 96 | | | | 99 |
 
-Those columns were measured before the three corrections for the liars' test below.
+Those columns were measured before the three corrections for the liars' test below, and while leaps shrank only at an eighth.
+With that eighth, nonces that clients send backwards gave 93, so it became a sixteenth, and the least factor an eighth. The final code gives:
 
-On real processes, one run each with the build for tests: both of the tester's scripts ended with 500 of 500. The tester's scenario for the lab carried 499 a second, where it had carried 263.
+| | Four, resent | 13, resent | 13, resent and refused |
+|---|--:|--:|--:|
+| In order (still with the eighth) | 99 | 99 | 97 |
+| Shuffled, 20 s at a time | 95 | 96 | 96 |
+| Backwards, 20 s at a time | 96 | 95 | 94, **which misses the target of 95** |
+
+At the default limit of 32,000 and with default pools, four validators hold 99 after a surge of 50 s, with and without resending (still with the eighth). That was not run on real processes.
+
+On real processes, one run each with the build for tests and the eighth: both of the tester's scripts ended with 500 of 500. The tester's scenario for the lab carried 499 a second, where it had carried 263.
 `scenarios/surge.toml` gives 500, and 417 with `728ee5cb`. That scenario of the tester's ends with more than the lab's last minute can drain, so it counts as failed at any speed.
+
+`tests/cost.rs` shows no difference beyond its noise on a busy machine. For blocks of 30,000 with 200,000 waiting, the medians of two alternate runs were, in ms:
+admitting 433 and 492 before, 510 and 421 now; taking 67 and 65, 77 and 55; settling 71 and 77, 89 and 80. Settling was slower in five of six pairs, by up to 0.6 µs a transfer.
 
 ## What failed
 
@@ -75,7 +87,7 @@ On real processes, one run each with the build for tests: both of the tester's s
 
 ## What it costs
 
-- **A `pending` transfer can be evicted** if it is behind a gap. No run above lost one.
+- **A `pending` transfer can be evicted** if it is behind a gap. With the design, every run ended with all paid.
 - **Senders that a node has never seen cost one wasted turn** if their nonces come out of order. With all nonces of the first 20 s sent backwards, the worst 30 blocks held 87%. Reading all accounts ahead of their turn was not built.
 - **A sender can keep an old place** with a later nonce that it leaves waiting. That passes only clients behind its own address, and only with transfers that apply.
 - Junk behind gaps from a funded sender can have mixed batches from its own address refused, for up to 600 blocks.
