@@ -16,6 +16,9 @@ and a node that is away makes none.
 
 **The cost.** A node that has lost its lease, and finds the chain at its own height, takes one more round trip if it polls through a relay.
 A later tester (a model) showed that this can last: at a round trip of 1.4 s on a halted chain, two round trips leave too little of the lease. After a pause of 4 s the follower was unready in 46 and 60 of 60 checks, and in none before the fix.
-On a live chain it was 22 against 13, in one run each. The fix stays, since a false balance is worse. Comparing the heads while the poll is under way should end that, and was not tried. [Only a script](../../checker/reproductions/distant_follower_stays_unready.py) shows it.
+On a live chain it was 22 against 13, in one run each. The fix stays, since a false balance is worse. Comparing the heads while the poll is under way should end that, and was not tried. Only a script showed it (`checker/reproductions/distant_follower_stays_unready.py` at `728ee5cb`).
+
+The second round trip went with [abandoned blocks](../recovery/one-chain-id-one-history.md), but the script cannot confirm that. It halts the chain by cutting the mesh, and since [terms](../consensus/terms.md#replaced-primaries-answered-from-the-past)
+validators without a mesh make nobody current. So it now fails in 60 of 60 checks, with and without its pause.
 
 **The test** is `a_follower_that_was_cut_off_is_not_current_on_another_block_at_its_height`.
