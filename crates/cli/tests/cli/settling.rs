@@ -387,7 +387,7 @@ fn a_recent_rival_is_found_though_the_first_block_of_the_checkpoints_set_is_drop
     scene.show(&forged);
     scene.reply(HANDOVERS, json!({"handovers": []}));
     let _liar = scene.serve();
-    is_refused(&scene.shell, "--once invoice --record other", "keeps the history");
+    is_refused(&scene.shell, "--once invoice --record other", "does not verify");
 
     scene.replies = honest;
     let _honest = scene.serve();
