@@ -24,7 +24,8 @@ fn checked(
     control: Control,
 ) -> Result<Vec<(u64, u64)>, String> {
     let (file, mut rows) = (file(text, encode), Vec::new());
-    let read = amounts(file.path(), "amount", control, |line, _, amount| {
+    let read = amounts(file.path(), "amount", control, |line, to, amount| {
+        assert!(to == A || text.contains(&to.to_hex()), "{text}");
         rows.push((line, amount));
         Ok(())
     });

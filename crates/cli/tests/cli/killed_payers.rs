@@ -88,13 +88,18 @@ fn check(first: Style, second: Style, amounts: [u64; 2]) {
         }
         let mut paid = wallet.chain().paid_to(to);
         paid.sort_unstable();
-        let are_done = callers.iter().all(|it| it.is_paid || it.is_refused);
         let receipts = callers.iter().filter(|it| it.is_paid).count();
         let is_named = |it: &&Caller| matches!(it.style, Style::Once | Style::Named);
+        let are_done = callers.iter().all(|it| it.is_paid || it.is_refused && !is_named(&it));
+        let is_plain_killed =
+            callers.iter().zip(were_killed).any(|(it, was)| was && !is_named(&it));
         let is_right = match callers.iter().filter(is_named).count() {
             // Without names, the two are one payment and a second try at it.
             0 if amounts[0] == amounts[1] => paid.len() == 1 && receipts <= 1,
-            1 if receipts == 1 && amounts[0] == amounts[1] => matches!(paid.len(), 1 | 2),
+            // The one without a name is refused, perhaps for its own first try.
+            1 if receipts == 1 && amounts[0] == amounts[1] => {
+                paid.len() == 1 || paid.len() == 2 && is_plain_killed
+            }
             _ => paid == amounts,
         };
         assert!(
@@ -139,6 +144,12 @@ fn a_payment_with_a_file_and_then_an_equal_one_without_are_each_made_once_or_ref
 #[test]
 fn a_payment_that_is_not_waited_for_and_then_another_with_a_file_are_each_made_once() {
     check(Style::NoWait, Style::Once, [3, 4]);
+}
+
+#[test]
+fn a_payment_that_is_not_waited_for_and_then_an_equal_one_with_a_file_are_each_made_once_or_refused()
+ {
+    check(Style::NoWait, Style::Once, [3, 3]);
 }
 
 #[test]

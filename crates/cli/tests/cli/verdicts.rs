@@ -172,7 +172,14 @@ fn whichever_sync_fails_a_payment_is_either_given_its_ticket_or_sent_by_no_comma
             }
             Some(ticket) => {
                 assert!(said.contains("--resume"), "{said}");
-                wallet.shell.ok(&format!("send --key my.key --resume {ticket}"));
+                // Nor may a later command send it unsynced, since a power cut could leave no trace of it.
+                let resume = format!("send --key my.key --resume {ticket}");
+                let again = wallet.shell.command(&resume).env("FAIL_AT", "0").output().unwrap();
+                assert!(
+                    !again.status.success() && wallet.chain().paid_to(to).is_empty(),
+                    "{again:?}"
+                );
+                wallet.shell.ok(&resume);
             }
             None => {
                 assert!(said.starts_with("error: nothing new was sent"), "{said}");
