@@ -317,15 +317,22 @@ impl VerifyingClient {
         if height > 0 {
             self.check_verifiable(height)?;
         }
-        let block = self.download(height, height).await?;
-        self.ensure_polled().await.map(|()| block)
+        self.polled_block(height, height).await
     }
 
     /// The same for a block of any age. If its own set is older than the checkpoint or has expired, the
     /// headers alone prove it.
     pub async fn linked_block(&mut self, height: u64) -> Result<Block, Error> {
-        let block = self.unpolled_block(height).await?;
-        self.ensure_polled().await.map(|()| block)
+        self.polled_block(height, NEWEST).await
+    }
+
+    async fn polled_block(&mut self, height: u64, trusted: u64) -> Result<Block, Error> {
+        loop {
+            let block = self.download(height, trusted).await?;
+            if self.stands_after_poll().await? {
+                return Ok(block);
+            }
+        }
     }
 
     /// The same for a caller that keeps [the poll rule](Self::ensure_polled) itself.

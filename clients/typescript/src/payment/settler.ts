@@ -12,7 +12,7 @@ import { type Nonces, type Open, placeOf, type Sighting, type World } from "./wo
 const IN_FLIGHT = 16_384;
 /** A node has so many blocks to get a payment into one. Then one URL gets it so many times in a row. */
 const [OFFER_BLOCKS, OFFERS_IN_A_ROW] = [4, 8];
-/** A node's word that it holds a payment is believed for so many blocks, and then for twice as many in all. */
+/** The only URL's word that it holds a payment is believed for so many blocks, and then for twice as many in all. */
 const TRUSTED_BLOCKS = 32;
 /** Below all nonces. */
 const NONE = -1n;
@@ -132,7 +132,7 @@ export class Settler {
 
   /**
    * After a block without the first payment. Nothing is sent while a node says that it holds that one.
-   * But a node can lie, so before the wait ends each other node has had it for a few blocks.
+   * But a node can lie, so the next gets it after 4, 8, 16 blocks and so on, and each before the wait ends.
    */
   async #sendAgain(first: bigint): Promise<void> {
     const [{ nodes }, wait] = [this.#task, this.#wait];
@@ -140,7 +140,8 @@ export class Settler {
     if (isLate && (nodes === 1 || wait.tries >= nodes - 1 + OFFER_BLOCKS))
       throw new ApiError("timeout", "gave up: the payment is not final yet", true);
     const isHeld = await this.#world.holds(first);
-    const isDoubted = ++wait.blocks >= TRUSTED_BLOCKS * 2 ** wait.doubts;
+    const trusted = nodes === 1 || isLate ? TRUSTED_BLOCKS : OFFER_BLOCKS;
+    const isDoubted = ++wait.blocks >= trusted * 2 ** wait.doubts;
     if (isHeld && !isLate && !isDoubted) return;
     wait.doubts += Number(isDoubted);
     wait.tries++;

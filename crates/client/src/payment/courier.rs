@@ -25,6 +25,8 @@ pub(super) struct Courier<'a, R> {
     record: Option<&'a mut R>,
     /// Without it, nothing is signed anew.
     key: Option<&'a AccountKey>,
+    /// Whether its outcomes go to the payments' own caller, and so need a poll.
+    reports: bool,
     /// The place of each row that is not paid, by its nonce.
     places: BTreeMap<u64, usize>,
     began: Instant,
@@ -50,6 +52,7 @@ impl<'a, R: Record> Courier<'a, R> {
         let unpaid = run.rows().enumerate().filter(|(_, row)| !row.is_paid());
         Self {
             places: unpaid.map(|(at, row)| (row.transfer.nonce, at)).collect(),
+            reports: key.is_some() || record.is_none(),
             client,
             run,
             record,
@@ -174,14 +177,17 @@ impl<R: Record> World for Courier<'_, R> {
     }
 
     async fn read(&mut self, height: u64, is_hasty: bool) -> Result<Option<Nonces>, Error> {
-        let block = match is_hasty {
-            true => {
-                let mut hasty = self.client.clone().with_retry_timeout(Duration::ZERO);
-                hasty.unpolled_block(height).await?
+        let sender = self.sender();
+        let mut hasty = is_hasty.then(|| self.client.clone().with_retry_timeout(Duration::ZERO));
+        let client = hasty.as_mut().unwrap_or(self.client);
+        let block = loop {
+            let block = client.unpolled_block(height).await?;
+            let is_relied_on = self.reports && block.transfers().iter().any(|it| it.from == sender);
+            if !is_relied_on || client.stands_after_poll().await? {
+                break block;
             }
-            false => self.client.unpolled_block(height).await?,
         };
-        let own = block.transfers().iter().filter(|it| it.from == self.sender());
+        let own = block.transfers().iter().filter(|it| it.from == sender);
         self.found = own.map(|it| (it.nonce, *it)).collect();
         self.block = (height, block.digest());
         let ends = self.found.first_key_value().zip(self.found.last_key_value());

@@ -235,7 +235,7 @@ impl<'a, W: World> Settler<'a, W> {
     }
 
     /// After a block without the first payment. Nothing is sent while a node says that it holds that one.
-    /// But a node can lie, so before the wait ends each other node has had it for a few blocks.
+    /// But a node can lie, so the next gets it after 4, 8, 16 blocks and so on, and each before the wait ends.
     async fn send_again(&mut self, first: u64) -> Result<(), Error> {
         let (nodes, is_late) = (self.task.nodes, self.world.now() > self.wait.deadline);
         if is_late && (nodes == 1 || self.wait.tries >= nodes - 1 + OFFER_BLOCKS) {
@@ -243,7 +243,8 @@ impl<'a, W: World> Settler<'a, W> {
         }
         let (is_held, wait) = (self.world.holds(first).await, &mut self.wait);
         wait.blocks += 1;
-        let is_doubted = wait.blocks >= TRUSTED_BLOCKS << wait.doubts;
+        let trusted = if nodes == 1 || is_late { TRUSTED_BLOCKS } else { OFFER_BLOCKS };
+        let is_doubted = wait.blocks >= trusted << wait.doubts;
         if is_held && !is_late && !is_doubted {
             return Ok(());
         }

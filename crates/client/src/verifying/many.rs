@@ -57,10 +57,13 @@ impl VerifyingClient {
         addresses: &[Address],
         height: u64,
     ) -> Result<Vec<Verified>, Error> {
-        let mut all = vec![None; addresses.len()];
-        self.fill(&mut all, addresses, height, false).await?;
-        self.ensure_polled().await?;
-        Ok(all.into_iter().flatten().collect())
+        loop {
+            let mut all = vec![None; addresses.len()];
+            self.fill(&mut all, addresses, height, false).await?;
+            if self.stands_after_poll().await? {
+                return Ok(all.into_iter().flatten().collect());
+            }
+        }
     }
 
     /// Reads the accounts that are missing from `all`. If the caller `can_move` to a later height, one

@@ -84,6 +84,14 @@ impl VerifyingClient {
         Ok(())
     }
 
+    /// Applies the poll rule to what was verified just now. False if that must be read again, since the poll
+    /// has shown a newer validator set, and its signers may have retired.
+    pub(crate) async fn stands_after_poll(&mut self) -> Result<bool, Error> {
+        let set = self.set_begins();
+        self.ensure_polled().await?;
+        Ok(set == self.set_begins())
+    }
+
     /// Takes note of a transfer that was signed just now with a [unique](kestrel_ledger::AccountKey::unique_transfer)
     /// signature. A block that holds it was certified since, and so counts as a poll.
     pub fn just_signed(&self, transfer: &Transfer) {
