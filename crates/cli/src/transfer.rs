@@ -46,7 +46,8 @@ pub struct Unknown;
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let mut client = self.remote.verifying_client()?.with_retry_timeout(LOOKUP_TIMEOUT);
+        let mut client =
+            self.remote.verifying_client().context(Unknown)?.with_retry_timeout(LOOKUP_TIMEOUT);
         if self.stale {
             client = client.accept_stale();
         }
@@ -58,6 +59,10 @@ impl Args {
             }
             None => search(&mut client, self.id).await?,
         };
+        self.print(height, found).context(Unknown)
+    }
+
+    fn print(&self, height: u64, found: Transfer) -> Result<()> {
         if self.json {
             say!("{}", json!({ "height": height, "transfer": found }));
         } else {

@@ -47,8 +47,9 @@ pub struct Label {
     pub file: Option<PathBuf>,
     /// When it was first seen to be paid, by this machine's clock.
     pub paid_ms: Option<u64>,
-    /// Whether its own command has seen it paid.
-    pub is_done: bool,
+    /// Whether that file may have yet to be made. Until this is saved as false, its command sends and prints nothing.
+    #[serde(default)]
+    pub is_unfiled: bool,
     /// Whether its command did not wait, and nobody has heard its outcome since.
     pub is_unheard: bool,
     #[serde(skip)]

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use kestrel_client::{Originals, Record, Run};
 use kestrel_ledger::{Genesis, unix_ms};
 
@@ -18,7 +18,8 @@ pub struct Keeper<'a> {
     pub folder: &'a Folder,
     pub genesis: &'a Genesis,
     pub label: &'a mut Label,
-    pub is_own: bool,
+    /// Why it must not be sent.
+    pub obstacle: Option<anyhow::Error>,
     /// Whether this command has just signed and saved it.
     pub is_new: bool,
     /// That of `--nonce`.
@@ -28,6 +29,9 @@ pub struct Keeper<'a> {
 
 impl Keeper<'_> {
     fn save_to_send(&mut self, run: &Run) -> Result<()> {
+        if let Some(obstacle) = &self.obstacle {
+            bail!("{obstacle:#}");
+        }
         if !std::mem::take(&mut self.is_new) {
             let successors = run.rows().filter(|it| it.origin.is_some() && !it.is_paid());
             let next = successors.map(|it| it.transfer.nonce).min();
@@ -57,7 +61,6 @@ impl Record for Keeper<'_> {
 
     fn afterwards(&mut self, run: &Run) {
         self.label.paid_ms = is_paid(run).then(|| self.label.paid_ms.unwrap_or_else(unix_ms));
-        self.label.is_done |= self.is_own && is_paid(run);
         warn(self.tell_file(run).and(self.folder.save(self.label, run)));
     }
 

@@ -10,7 +10,7 @@ use super::{
     files,
     folder::{Entry, Label, is_paid, ticket},
     payer::Payer,
-    verdict::{Repeat, Verdict},
+    verdict::{OtherRows, Repeat, Verdict},
 };
 
 type Rows<'a> = &'a [(Address, u64)];
@@ -48,10 +48,7 @@ impl Payer {
             if !is_path
                 && let Some(Entry { payment: named, .. }) = self.folder.find(&label.name, rows)?
             {
-                ensure!(
-                    ticket(&named) == ticket(&payment),
-                    Verdict::other_rows(&label.name, &named)
-                );
+                ensure!(ticket(&named) == ticket(&payment), OtherRows::of(&label.name, &named));
             }
             return self.with_its_copy(label.clone(), file, payment, rows).map(Some);
         }
@@ -62,9 +59,9 @@ impl Payer {
         };
         let Some(mut entry) = found else { return Ok(None) };
         self.folder.ensure_own(&entry.payment, &self.key.address())?;
-        ensure!(entry.payment.pays(rows), Verdict::other_rows(&label.name, &entry.payment));
-        // Once it has succeeded, a script may remove its file and use that path for the next payment.
-        let is_second_try = entry.label.file == label.file && !entry.label.is_done;
+        ensure!(entry.payment.pays(rows), OtherRows::of(&label.name, &entry.payment));
+        // A script may have removed the file to use its path for the next payment.
+        let is_second_try = entry.label.file == label.file && entry.label.is_unfiled;
         ensure!(!is_path || is_second_try, Repeat::of_name(&entry));
         if let Some(file) = &label.file {
             if !files::create(file, &entry.payment)? {
@@ -84,10 +81,7 @@ impl Payer {
         rows: Rows,
     ) -> Result<Entry> {
         let is_own = self.folder.ensure_own(&payment, &self.key.address()).is_ok();
-        ensure!(
-            is_own && payment.pays(rows),
-            Verdict::other_rows(&file.to_string_lossy(), &payment)
-        );
+        ensure!(is_own && payment.pays(rows), OtherRows::of(&file.to_string_lossy(), &payment));
         files::sync_name(file)?;
         label.paid_ms = files::written_ms(file).filter(|_| is_paid(&payment));
         if let Some(held) = self.folder.place(&mut label, &payment)? {
@@ -110,13 +104,16 @@ impl Payer {
     ) -> Result<()> {
         if label.is_payroll {
             let Some(earlier) = self.folder.equal(rows, true)?.pop() else { return Ok(()) };
-            let is_named =
-                |it: &str| Path::new(&earlier.label.name).ends_with(it) && !it.is_empty();
+            let Label { name, file, .. } = &earlier.label;
+            let is_named = |it: &str| {
+                Path::new(name).ends_with(it) && !it.is_empty()
+                    || files::resolve(it.into()).is_ok_and(|it| Some(it) == *file)
+            };
             ensure!(repeats.is_some_and(is_named), Repeat::of_payroll(&earlier));
         } else if !label.is_named {
             for mut earlier in self.folder.equal(rows, false)? {
                 self.see_through(&mut earlier).await?;
-                if earlier.bars_an_equal_one() {
+                if self.folder.bars_an_equal_one(&earlier) {
                     let is_confirmed = self.client.confirm(&mut earlier.payment).await.is_ok();
                     bail!(Repeat::of_payment(&earlier, is_confirmed));
                 }

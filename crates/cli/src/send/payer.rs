@@ -24,6 +24,8 @@ pub struct Payer {
     /// Whether standard output is for the results of `--csv`.
     pub is_quiet: bool,
     pub originals: Option<Originals>,
+    /// Why the payment before is not settled. This one is then only looked for, and not sent.
+    pub obstacle: Option<anyhow::Error>,
 }
 
 impl Payer {
@@ -69,7 +71,7 @@ impl Payer {
             folder,
             genesis,
             label,
-            is_own: false,
+            obstacle: None,
             is_new: false,
             nonce: None,
             originals: None,
@@ -94,6 +96,7 @@ impl Payer {
         if !label.is_named {
             (label.name, payment.stays_lost) = (ticket(&payment).to_string(), true);
         }
+        label.is_unfiled = label.file.is_some();
         self.folder.place(&mut label, &payment)?;
         self.folder.save(&label, &payment).inspect_err(|_| self.folder.remove(&label))?;
         Ok(Entry { label, payment })
@@ -101,8 +104,8 @@ impl Payer {
 
     /// Gives a new payment to its caller, in its file of `--once` and on standard output. If that fails, it is
     /// taken back. False if that file exists, and is left as it is.
-    pub fn publish(&self, new: &Entry) -> Result<bool> {
-        let Entry { label, payment } = new;
+    pub fn publish(&self, new: &mut Entry) -> Result<bool> {
+        let Entry { label, payment } = &*new;
         let Some(file) = &label.file else {
             return self.show(new).inspect_err(|_| self.folder.remove(label)).map(|()| true);
         };
@@ -110,7 +113,20 @@ impl Payer {
         if is_made.as_ref().map_or(!file.exists(), |is_made| !is_made) {
             self.folder.remove(label);
         }
-        if is_made? { self.show(new).map(|()| true) } else { Ok(false) }
+        if !is_made? {
+            return Ok(false);
+        }
+        self.note_file(new)?;
+        self.show(new).map(|()| true)
+    }
+
+    /// From now on the caller may learn that the payment is made, remove its file, and use that path again.
+    pub fn note_file(&self, Entry { label, payment }: &mut Entry) -> Result<()> {
+        if std::mem::take(&mut label.is_unfiled) {
+            self.folder.save(label, payment)
+        } else {
+            Ok(())
+        }
     }
 
     /// Gives a new payment to a node, and does not wait for a block.
@@ -131,8 +147,15 @@ impl Payer {
             eprintln!("{} payments, of {total} in all, are saved.", payment.rows().count());
         }
         let (shown, originals) = (payment.first.transfer, self.originals.clone());
-        let mut keeper =
-            Keeper { folder, genesis, label, is_own: true, is_new, nonce: self.nonce, originals };
+        let mut keeper = Keeper {
+            folder,
+            genesis,
+            label,
+            obstacle: self.obstacle.take(),
+            is_new,
+            nonce: self.nonce,
+            originals,
+        };
         let paid = self.client.pay(&self.key, payment, &mut keeper).await;
         if matches!(paid, Err(Error::Conflict { .. })) && std::mem::take(&mut label.is_unheard) {
             warn(folder.save(label, payment));

@@ -58,8 +58,15 @@ impl Verdict {
             folder.display()
         ))
     }
+}
 
-    pub fn other_rows(name: &str, payment: &Run) -> Self {
+/// The refusal of a name that another payment has. No try of these arguments can succeed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OtherRows(String);
+
+impl OtherRows {
+    pub fn of(name: &str, payment: &Run) -> Self {
         Self(format!(
             "{NOTHING_NEW}: {name} holds another payment, or other rows: {}. That cannot be called off, so \
              see it through with its own command, and use another name only for what it does not pay",

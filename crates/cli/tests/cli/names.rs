@@ -29,7 +29,7 @@ fn a_name_pays_once_from_any_folder_and_never_for_other_rows() {
             assert_eq!(run_in(&wallet, folder, &send(&format!("--name {name}"))), 0);
         }
     }
-    wallet.shell.fails(&send("--name invoice").replace(" 10 ", " 11 "), "holds another payment");
+    wallet.shell.rejects(&send("--name invoice").replace(" 10 ", " 11 "), "holds another payment");
     assert_eq!(wallet.chain().paid_to(FRIEND), [10; 3]);
 }
 
@@ -63,7 +63,7 @@ fn one_base_name_serves_payments_that_differ_in_their_rows_or_in_the_folders_tha
     assert_eq!(run_in(&wallet, "d", &send("--once c/rent")), 4);
     assert_eq!(run_in(&wallet, "d", &send("--once rent")), 4);
     assert!(wallet.shell.ok(&send("--name b/rent")).ends_with("final at 5"));
-    wallet.shell.fails(&send("--once a/rent --name b/rent"), "holds another payment");
+    wallet.shell.rejects(&send("--once a/rent --name b/rent"), "holds another payment");
     assert_eq!(wallet.chain().paid_to(FRIEND), [1, 10, 2, 10, 3, 10]);
 }
 
@@ -141,6 +141,50 @@ fn a_payment_whose_file_is_gone_is_kept_in_the_folder() {
     wallet.refuse(None);
     fs::remove_file(wallet.shell.path("invoice")).unwrap();
     wallet.shell.ok(&send("--name next").replace(" 10 ", " 11 "));
-    assert!(wallet.shell.ok(&send("--once invoice")).ends_with("final at 2"));
+    assert!(wallet.refusal(&send("--once invoice")).contains("add --name invoice"));
+    assert!(wallet.shell.ok(&send("--once invoice --name invoice")).ends_with("final at 2"));
     assert_eq!(wallet.chain().paid_to(FRIEND), [10, 11]);
+}
+
+/// As on a full disk, or when another release or machine has finished the payment.
+#[test]
+fn a_path_that_is_used_again_gets_no_old_receipt_though_the_folder_has_missed_the_success() {
+    let wallet = Wallet::new();
+    wallet.refuse(Some("/v1/transfers"));
+    wallet.failure(&send("--once invoice"));
+    wallet.refuse(None);
+    wallet.shell.ok(&send("--once invoice --record elsewhere"));
+    fs::remove_file(wallet.shell.path("invoice")).unwrap();
+    wallet.refusal(&send("--once invoice"));
+}
+
+#[test]
+fn a_payroll_is_always_waited_for_and_may_name_the_earlier_run_by_any_path() {
+    let wallet = Wallet::new();
+    let pay = |flags: &str| format!("send --key my.key --csv pay.csv {flags}");
+    wallet.shell.write("pay.csv", format!("address,amount\n{FRIEND},1\n{FRIEND},2\ntotal,3\n"));
+    wallet.shell.rejects(&pay("--name may --no-wait"), "cannot be used with");
+    wallet.shell.ok(&pay("--once ./may"));
+    wallet.shell.ok(&pay("--once june --repeats ./may"));
+    wallet
+        .shell
+        .ok(&pay(&format!("--once july --repeats {}", wallet.shell.path("june").display())));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2, 1, 2, 1, 2]);
+}
+
+/// A known issue (`docs/known-issues.md`): the 24 hours are counted by this machine's clock.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "paid [10, 10]")]
+fn an_equal_payment_without_a_name_is_refused_though_the_clock_has_jumped_by_two_days() {
+    const AHEAD: &str = "#include <sys/syscall.h>\n#include <time.h>\n#include <unistd.h>\n
+        int clock_gettime(clockid_t clock, struct timespec *now) {
+            int failed = syscall(SYS_clock_gettime, clock, now);
+            now->tv_sec += 2 * 86400 * (clock == CLOCK_REALTIME); return failed; }";
+    let mut wallet = Wallet::new();
+    wallet.shell.ok(&send(""));
+    crate::slow_disk::preload(&mut wallet.shell, AHEAD);
+    wallet.shell.output(&send(""));
+    let paid = wallet.chain().paid_to(FRIEND);
+    assert!(paid == [10], "paid {paid:?}");
 }

@@ -2,7 +2,7 @@
 
 use kestrel_ledger::{Address, Transfer};
 
-use crate::payers_chain::Wallet;
+use crate::payers_chain::{Wallet, last_entry};
 
 const FRIEND: Address = Address([7; 32]);
 const PAYROLL: &str = "send --key my.key --csv pay.csv --once run";
@@ -158,4 +158,45 @@ fn a_copy_that_has_missed_a_whole_chain_pays_nothing_that_this_may_have_paid() {
     wallet.shell.ok(&format!("{copy} --genesis old.json --api {} --stale", archive.url));
     assert_eq!(wallet.shell.ok(&copy), wallet.shell.ok(&send(1, "--once invoice")));
     assert!(wallet.chain().paid_to(FRIEND).is_empty());
+}
+
+#[test]
+fn the_old_blocks_settle_a_payment_though_its_key_has_made_a_later_one_that_is_void() {
+    for is_made_anew in [false, true] {
+        let (mut wallet, line) = (Wallet::new(), send(1, "--once invoice"));
+        leave_open(&wallet, &format!("{line} --record lost"));
+        wallet.chain().include(&[first_transfer(&wallet, "invoice")]);
+        leave_open(&wallet, &send(2, "--name later"));
+        let archive = wallet.refound(2);
+        is_made_anew.then(|| wallet.shell.ok(&send(2, "--name later")));
+        wallet.shell.ok(&format!("{line} --genesis old.json --api {} --stale", archive.url));
+        wallet.shell.ok(&line);
+        wallet.shell.ok(&send(2, "--name later"));
+        assert_eq!(wallet.chain().paid_to(FRIEND), [2]);
+    }
+}
+
+#[test]
+fn a_saved_payment_never_passes_the_keys_open_one_though_stale_answers_are_allowed() {
+    let wallet = Wallet::new();
+    leave_open(&wallet, &send(1, "--once invoice --record other"));
+    wallet.shell.ok(&send(2, "--no-wait"));
+    wallet.chain().forget_pending();
+    let mut is_first = true;
+    wallet.chain().refuses =
+        Box::new(move |path| path == "/v1/transfers" && std::mem::take(&mut is_first));
+    wallet.shell.fails(&send(1, "--once invoice --stale"), "must be settled first");
+    assert!(wallet.chain().paid_to(FRIEND).is_empty());
+}
+
+#[test]
+fn a_void_payment_bars_an_equal_one_however_long_ago_it_seemed_paid() {
+    let (mut wallet, line) = (Wallet::new(), send(1, "--record record"));
+    wallet.shell.ok(&line);
+    let entry = last_entry(&wallet.shell, "record").unwrap();
+    let mut saved = wallet.shell.json(&entry);
+    saved["paid_ms"] = 1.into();
+    wallet.shell.write(&entry, saved.to_string());
+    wallet.refound(1);
+    assert!(wallet.refusal(&line).contains("may or may not be paid"));
 }

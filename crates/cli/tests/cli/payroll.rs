@@ -112,7 +112,7 @@ fn a_payroll_that_is_killed_twenty_times_pays_each_row_once() {
     assert_eq!(office.shell.ok(&pay(KEY, "run")), results);
 
     office.shell.write("pay.csv", table(&rows().replace(",7\n", ",70\n")));
-    office.shell.fails(&pay(KEY, "run"), "other rows");
+    office.shell.rejects(&pay(KEY, "run"), "other rows");
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn a_payroll_that_is_killed_and_then_corrected_says_that_the_old_rows_stand() {
     running.stop(Signal::KILL);
 
     shell.write("pay.csv", table(&rows().replace(",7\n", ",70\n")));
-    shell.fails(&line, "a run of 30 payments. That cannot be called off");
+    shell.rejects(&line, "a run of 30 payments. That cannot be called off");
     shell.ok(&format!(
         "send --key {KEY} --record record --to {} --amount 1 --nonce {ROWS}",
         payee(0)

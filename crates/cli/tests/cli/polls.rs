@@ -6,14 +6,17 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
-use kestrel_client::{AccountAnswer, AccountsAnswer, ApiError, ErrorCode, Status};
-use kestrel_ledger::{
-    Address, Block, Digest, FinalProof, ProvenBlock, Tip, TransferId, Wire,
-    testing::{Committee, account_key},
+use kestrel_client::{
+    AccountAnswer, AccountsAnswer, ApiError, Client, ErrorCode, Payment, Status, VerifyingClient,
 };
-use kestrel_trie::Hash;
+use kestrel_ledger::{
+    Account, Action, Address, Block, Digest, FinalProof, Poll, ProvenBlock, Tip, TransferId, Wire,
+    testing::{Committee, account_key, attestation, candidate},
+};
+use kestrel_trie::{Hash, Leaf};
 use serde_json::{Value, json};
 
 use crate::{
@@ -180,5 +183,75 @@ fn a_transfer_is_called_not_final_only_by_a_node_that_has_searched_up_to_the_pol
         let said = String::from_utf8(output.stderr).unwrap();
         assert!(output.status.code() == Some(code) && said.contains(words), "{said}");
         assert_eq!(said.contains("not final"), code == 1, "{said}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_fault_of_the_askers_machine_is_not_the_exit_code_for_not_final() {
+    let Scene { shell, paid, .. } = &Scene::new(first_chain(), is_final);
+    let unread = shell.output(&format!("transfer {paid} --genesis missing.json")).status;
+    let full = File::create("/dev/full").unwrap();
+    let unprinted =
+        shell.command(&format!("transfer {paid}")).stdout(full).output().unwrap().status;
+    assert_eq!([unread.code(), unprinted.code()], [Some(75); 2]);
+}
+
+/// The founders retire with block 1. One history has them go on, and pay the customer in block 2.
+#[test]
+fn nothing_is_believed_whose_signers_the_poll_after_it_shows_to_have_retired() {
+    let mut chain = Committee::new(4, 2, Hash::EMPTY);
+    let (id, mut retired) = (*chain.genesis().chain_id(), chain.clone());
+    let transfer = account_key(0).transfer(&id, CUSTOMER, 10, 0);
+    let account = Account { balance: 1, nonce: 1 };
+    let leaf = Leaf { key: transfer.from.key(), value: account.to_value() };
+    retired.step();
+    let Tip { block, certificate, .. } =
+        retired.extend(Hash::of_leaf(&leaf), vec![transfer], vec![]);
+    let proof = FinalProof { headers: vec![block.header().clone()], certificate };
+    let mut answer = json!(AccountAnswer::new(2, Hash::of_leaf(&leaf), Some(account)));
+    let (key, value) = (hex::encode(leaf.key.0), leaf.value.as_bytes());
+    let path = format!("40{key}{:02x}{}", value.len(), hex::encode(value));
+    answer["proof"] =
+        json!({"path": path, "headers": proof.headers, "certificate": proof.certificate});
+    let mut list =
+        json!(AccountsAnswer::from(AccountAnswer::new(2, Hash::of_leaf(&leaf), Some(account))));
+    list["proof"] = answer["proof"].clone();
+    let block = ProvenBlock { proof, block: Block::clone(&block) }.to_bytes();
+    let changes = chain.changes([4, 5, 6].map(|it| Action::Add(candidate(it))));
+    let handover = chain.extend(Hash::EMPTY, vec![], changes).handover();
+
+    for has_retired in [false, true] {
+        let (answer, list, block, handover) =
+            (answer.clone(), list.clone(), block.clone(), handover.clone());
+        let node = Proxy::inventing(move |path| {
+            let reply = match Vec::from_iter(path.split(['/', '?', '=']).skip(2))[..] {
+                ["poll", _, nonce] => {
+                    let signers = if has_retired { 2..7 } else { 0..3 };
+                    let attest = |it| attestation(it, &id, nonce.parse().unwrap(), 2, false);
+                    json!(Poll { levels: Vec::new(), attestations: signers.map(attest).collect() })
+                }
+                ["handovers", _, "0"] if has_retired => json!({"handovers": [handover]}),
+                ["handovers", ..] => json!({"handovers": []}),
+                ["blocks", "2", ..] => return Some(block.clone()),
+                ["accounts"] => list.clone(),
+                ["accounts", ..] => answer.clone(),
+                _ => return None,
+            };
+            Some(reply.to_string().into())
+        });
+        let client = || {
+            VerifyingClient::new(Client::new(&node.url).unwrap(), chain.genesis())
+                .with_retry_timeout(Duration::ZERO)
+        };
+        let are_believed = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            [
+                client().block(2).await.is_ok(),
+                client().watch([CUSTOMER], 2).next().await.is_ok(),
+                client().accounts_at(&[transfer.from], 2).await.is_ok(),
+                client().send(&Payment { transfer, unused_at: 1 }).await.is_ok(),
+            ]
+        });
+        assert_eq!(are_believed, [!has_retired; 4]);
     }
 }

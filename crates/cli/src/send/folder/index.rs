@@ -29,26 +29,26 @@ struct Listing {
     listed_ms: u64,
 }
 
-impl Entry {
+impl Folder {
     /// Whether an equal payment without a name may be a second try at this one.
-    pub fn bars_an_equal_one(&self) -> bool {
-        match self.payment.outcome() {
+    pub fn bars_an_equal_one(&self, Entry { label, payment }: &Entry) -> bool {
+        match payment.outcome() {
             Some(outcome) if outcome.paid => {
-                self.label.paid_ms.is_none_or(|it| unix_ms() < it.saturating_add(EQUAL_PAYMENT_MS))
+                let ancestor = || self.genesis.ancestor(&payment.chain(&self.genesis)?);
+                label.paid_ms.is_none_or(|it| unix_ms() < it.saturating_add(EQUAL_PAYMENT_MS))
+                    || ancestor().is_some_and(|it| outcome.height > it.height)
             }
-            Some(_) => !self.payment.stays_lost,
+            Some(_) => !payment.stays_lost,
             None => true,
         }
     }
-}
 
-impl Folder {
     /// The single payments with these rows that bar an equal one, or else the newest such payroll.
     pub fn equal(&self, rows: &[(Address, u64)], is_payroll: bool) -> Result<Vec<Entry>> {
         let (kind, key) = (if is_payroll { Kind::Payroll } else { Kind::Payment }, hash_of(rows));
         let mut found = self.listed(kind, &key)?;
         found.retain(|it| hash_of(&rows_of(&it.payment)) == key);
-        found.retain(|it| is_payroll || it.bars_an_equal_one());
+        found.retain(|it| is_payroll || self.bars_an_equal_one(it));
         Ok(found)
     }
 
@@ -101,7 +101,7 @@ impl Folder {
             Kind::Payment if age > EQUAL_PAYMENT_MS => {
                 // One that cannot be read must not hold up other payments.
                 self.read(&listing.place)
-                    .map_or(true, |it| it.is_some_and(|it| it.bars_an_equal_one()))
+                    .map_or(true, |it| it.is_some_and(|it| self.bars_an_equal_one(&it)))
             }
             Kind::Id => age <= LISTED_ID_MS,
             _ => true,

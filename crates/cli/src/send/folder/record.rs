@@ -108,7 +108,6 @@ fn convert(Stored { payment, stage, once, notes, .. }: Stored, sent: Option<u64>
         is_named: once.is_some(),
         is_payroll: run.rows().count() > 1,
         file: once.and_then(|it| std::path::absolute(it).ok()),
-        is_done: is_paid(&run),
         is_unheard: stage == Stage::Accepted,
         ..Label::default()
     };
