@@ -42,6 +42,8 @@ A first URL that drops a payment and says `pending` cost 31.9 s, against 1.9 s w
 | Offer only the first payment to others | A payroll would then advance by one row for each wait |
 | **With several URLs, offer the batch to the next after 4, 8, 16 blocks and so on** | A wait of 20 blocks has 4 submissions, where `728ee5cb` had 71 requests. With one URL it still has 1 |
 
+The liar now costs 5.0 s (one run). What the added submissions cost an overloaded chain was not measured.
+
 ## Smaller faults
 
 - `--csv --name --no-wait` exited with 0 after handing over only the first row. `--once` had always excluded `--no-wait`, and the new `--name` did not. The two flags now conflict.

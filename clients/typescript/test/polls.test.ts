@@ -199,16 +199,25 @@ function growing(paidAt: () => number, onPost: () => void): Node {
   };
 }
 
-timed("a payment is sent once while a node holds it for twenty blocks", async () => {
-  let posts = 0;
-  const holder = growing(
-    () => 22,
-    () => posts++,
+// With several URLs, the next gets it after 4, 8 and 16 blocks, since the node may be lying.
+for (const [urls, expected] of [
+  [1, 1],
+  [3, 4],
+] as const)
+  timed(
+    `a payment that is held for twenty blocks has ${expected} posts to ${urls} URLs`,
+    async () => {
+      let posts = 0;
+      const holder = growing(
+        () => 22,
+        () => posts++,
+      );
+      const other: Node = (url) => (url.includes("/transfers/") ? node(own, 9, 1) : holder)(url);
+      const client = clientOf([holder, other, other].slice(0, urls));
+      const { height } = await client.send({ ...own, unusedAt: 1 });
+      assert.deepEqual([height, posts], [22, expected]);
+    },
   );
-  const others: Node = (url) => (url.includes("/transfers/") ? node(own, 9, 1) : holder)(url);
-  const { height } = await clientOf([holder, others, others]).send({ ...own, unusedAt: 1 });
-  assert.deepEqual([height, posts], [22, 1]);
-});
 
 timed("a node that swallows a payment does not get it first again", async () => {
   let paidAt = Infinity;
