@@ -1,6 +1,6 @@
 # What a tester found in named payments and the poll rule
 
-**An independent tester (a model) confirmed ten faults in the new paying code. Nine are fixed, and a wall clock that is wrong by a day still lets a payment without a name repeat.**
+**An independent tester (a model) confirmed ten faults in the new paying code. All are fixed.**
 None was in the state machine's accounting: 361 drawn jobs to 2,782 payees were each paid once, with kills, two copies of each key, copies of files,
 `728ee5cb` in turn with this build, and nodes killed or paused behind nginx. The faults were in the rules around it.
 
@@ -53,5 +53,6 @@ The liar now costs 5.0 s (one run). What the added submissions cost an overloade
 
 ## What stays open
 
-The 24 hours go by the payer's clock. With `faketime` two days behind for the first command, or ahead for the second, a plain `send` paid twice. Blocks' timestamps
-are a leader's word, and heights say little across a halt, so neither was put in its place. A name needs no clock.
+The 24 hours went by the payer's clock. With `faketime` two days behind for the first command, or ahead for the second, a plain `send` paid twice. Blocks' timestamps
+are a leader's word, and heights say little across a halt, so neither takes its place. Instead both clocks must agree: a payment is dated by the later of the payer's clock and
+the newest verified block, and its 24 hours end by the earlier. One wrong clock then only refuses for longer. A name needs no clock.

@@ -46,6 +46,8 @@ pub struct VerifyingClient {
     /// The first height of the newest set under which anything was verified, and the highest height
     /// verified under it, also by a clone, such as that of a watch.
     height: Arc<Mutex<(u64, u64)>>,
+    /// The latest timestamp that was verified, also by a clone.
+    timestamp: Arc<Mutex<u64>>,
     ancestors: Arc<Mutex<Ancestors>>,
     /// The height and the digest of [the caller's own handover](Self::with_own_handover).
     own_handover: Option<(u64, Digest)>,
@@ -77,6 +79,7 @@ impl VerifyingClient {
             shared,
             retry_timeout: Duration::from_secs(15),
             height,
+            timestamp: Arc::default(),
             ancestors: Arc::default(),
             own_handover: None,
             liveness: Arc::default(),
@@ -101,6 +104,12 @@ impl VerifyingClient {
         self.trust.accept_expired(unix_ms());
         self.shared = Arc::new(Mutex::new(self.trust.clone()));
         self
+    }
+
+    /// The latest timestamp of the blocks that it has verified, or 0. That is a leader's word, but
+    /// owes nothing to this machine's clock.
+    pub fn latest_timestamp(&self) -> u64 {
+        *self.timestamp.lock()
     }
 
     /// The nodes, for questions whose answers cannot be verified.
@@ -301,6 +310,8 @@ impl VerifyingClient {
         {
             let mut highest = self.height.lock();
             *highest = (set, height).max(*highest);
+            let mut latest = self.timestamp.lock();
+            *latest = timestamp.max(*latest);
         }
         self.trust.renew(height, timestamp);
         self.share_trust();

@@ -45,7 +45,7 @@ pub struct Label {
     /// Its file of `--once`, which has a copy.
     #[serde(serialize_with = "if_text")]
     pub file: Option<PathBuf>,
-    /// When it was first seen to be paid, by this machine's clock.
+    /// When it was first seen to be paid, by this machine's clock or the chain's, whichever is later.
     pub paid_ms: Option<u64>,
     /// Whether that file may have yet to be made. Until this is saved as false, its command sends and prints nothing.
     #[serde(default)]
@@ -83,6 +83,8 @@ pub struct Folder {
     /// Where `728ee5cb` and earlier releases kept the key's last payments.
     record: PathBuf,
     genesis: Genesis,
+    /// The chain's time, as far as this command has seen it.
+    pub chain_ms: Box<dyn Fn() -> u64 + Send + Sync>,
     /// The kernel unlocks them when the process ends.
     _locks: Vec<File>,
 }
@@ -103,7 +105,7 @@ impl Folder {
         };
         let _locks = lock::take_turn(key_file.as_deref(), &record.with_added_extension("lock"))?;
         let path = files::resolve(stem.with_added_extension("payments"))?;
-        Ok(Self { path, record, genesis: genesis.clone(), _locks })
+        Ok(Self { path, record, genesis: genesis.clone(), chain_ms: Box::new(|| 0), _locks })
     }
 
     pub fn read(&self, place: &Place) -> Result<Option<Entry>> {

@@ -60,7 +60,8 @@ impl Record for Keeper<'_> {
     }
 
     fn afterwards(&mut self, run: &Run) {
-        self.label.paid_ms = is_paid(run).then(|| self.label.paid_ms.unwrap_or_else(unix_ms));
+        let now = unix_ms().max((self.folder.chain_ms)());
+        self.label.paid_ms = is_paid(run).then(|| self.label.paid_ms.unwrap_or(now));
         warn(self.tell_file(run).and(self.folder.save(self.label, run)));
     }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::Run;
-use kestrel_ledger::{Address, TransferId};
+use kestrel_ledger::{Address, TransferId, unix_ms};
 
 use super::{
     files,
@@ -12,6 +12,7 @@ use super::{
     payer::Payer,
     verdict::{OtherRows, Repeat, Verdict},
 };
+use crate::params::EQUAL_PAYMENT_MS;
 
 type Rows<'a> = &'a [(Address, u64)];
 
@@ -113,6 +114,14 @@ impl Payer {
         } else if !label.is_named {
             for mut earlier in self.folder.equal(rows, false)? {
                 self.see_through(&mut earlier).await?;
+                if earlier
+                    .label
+                    .paid_ms
+                    .is_some_and(|it| unix_ms().saturating_sub(it) >= EQUAL_PAYMENT_MS)
+                {
+                    // It shows the chain's time.
+                    self.client.recent_account(&self.key.address(), 0).await?;
+                }
                 if self.folder.bars_an_equal_one(&earlier) {
                     let is_confirmed = self.client.confirm(&mut earlier.payment).await.is_ok();
                     bail!(Repeat::of_payment(&earlier, is_confirmed));

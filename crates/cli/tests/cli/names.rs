@@ -71,6 +71,7 @@ fn one_base_name_serves_payments_that_differ_in_their_rows_or_in_the_folders_tha
 fn an_equal_payment_without_a_name_is_refused_while_the_earlier_is_open_and_for_a_day() {
     for first in ["", "--no-wait", "--name first", "--once first"] {
         let wallet = Wallet::new();
+        wallet.chain().shows_the_time = true;
         wallet.shell.ok(&send(&format!("--record record {first}")));
         let (entry, again) =
             (last_entry(&wallet.shell, "record").unwrap(), send("--record record"));
@@ -172,19 +173,25 @@ fn a_payroll_is_always_waited_for_and_may_name_the_earlier_run_by_any_path() {
     assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2, 1, 2, 1, 2]);
 }
 
-/// A known issue (`docs/known-issues.md`): the 24 hours are counted by this machine's clock.
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "paid [10, 10]")]
 fn an_equal_payment_without_a_name_is_refused_though_the_clock_has_jumped_by_two_days() {
     const AHEAD: &str = "#include <sys/syscall.h>\n#include <time.h>\n#include <unistd.h>\n
         int clock_gettime(clockid_t clock, struct timespec *now) {
             int failed = syscall(SYS_clock_gettime, clock, now);
             now->tv_sec += 2 * 86400 * (clock == CLOCK_REALTIME); return failed; }";
     let mut wallet = Wallet::new();
+    wallet.chain().shows_the_time = true;
     wallet.shell.ok(&send(""));
     crate::slow_disk::preload(&mut wallet.shell, AHEAD);
     wallet.shell.output(&send(""));
     let paid = wallet.chain().paid_to(FRIEND);
     assert!(paid == [10], "paid {paid:?}");
+
+    let mut wallet = Wallet::new();
+    wallet.chain().shows_the_time = true;
+    crate::slow_disk::preload(&mut wallet.shell, &AHEAD.replace("+=", "-="));
+    wallet.shell.ok(&send(""));
+    wallet.shell.variables.retain(|it| it.0 != "LD_PRELOAD");
+    assert_eq!(wallet.shell.output(&send("")).status.code(), Some(4));
 }

@@ -35,6 +35,8 @@ pub struct Chain {
     pub full_until: u64,
     /// The node has dropped the blocks below this height.
     pub oldest: u64,
+    /// Whether its answers about the account are [fresh](Self::fresh_answer).
+    pub shows_the_time: bool,
     /// The node refuses each path of which this says so.
     pub refuses: Box<dyn FnMut(&str) -> bool + Send>,
 }
@@ -51,6 +53,7 @@ impl Chain {
             limit: usize::MAX,
             full_until: 0,
             oldest: 0,
+            shows_the_time: false,
             refuses: Box::new(|_| false),
         };
         chain.step();
@@ -161,7 +164,7 @@ impl Chain {
                 if value("min_height=")?.parse() == Ok(self.height() + 1) {
                     self.step();
                 }
-                self.account()?
+                if self.shows_the_time { self.fresh_answer() } else { self.account()? }
             }
             ["poll", _] => {
                 let (chain, nonce) =

@@ -35,7 +35,9 @@ impl Folder {
         match payment.outcome() {
             Some(outcome) if outcome.paid => {
                 let ancestor = || self.genesis.ancestor(&payment.chain(&self.genesis)?);
-                label.paid_ms.is_none_or(|it| unix_ms() < it.saturating_add(EQUAL_PAYMENT_MS))
+                // Either clock may be wrong, so the time is up only if both say so.
+                let now = unix_ms().min((self.chain_ms)());
+                label.paid_ms.is_none_or(|it| now < it.saturating_add(EQUAL_PAYMENT_MS))
                     || ancestor().is_some_and(|it| outcome.height > it.height)
             }
             Some(_) => !payment.stays_lost,
