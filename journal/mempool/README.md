@@ -18,7 +18,6 @@
 
 - [A stranger could have every validator forward its junk](bug-adopting-junk.md). A node adopts a peer's transfer only if it would apply after its sender's others, with all fees.
 - [Bug: backlogs that were only claimed held a leader's credit](bug-claimed-backlogs-held-the-credit.md). While a draft runs dry, a peer also gets credit for the part of the block that it has really supplied.
-- [A later transfer replaces an earlier one that lacks funds](bug-correction-replaces-an-overdraft.md). At one node, a transfer that lacks funds loses its nonce to a later one that has them, against P24.
 - [Bug: a block that came early ended the turn before its own](bug-early-block-ended-the-turn-before.md). The pool ignores a valid block for a later round than the first whose proposal is still to come.
 - [Paying an empty account under protocol 1 needed the fee in hand](bug-empty-account-needed-the-fee.md). A valid payment was parked if its sender did not hold an account fee that it would not be charged, against P23.
 - [A peer could have its signatures checked without end](bug-forged-batches-checked-for-free.md). Signatures that a peer makes a node check in vain now count against the allowance for junk, and beyond that the peer is refused until the next final block.
@@ -40,6 +39,7 @@
 ## Replaced
 
 - [Catching up with a backlog](backlog.md). A leader accepts only a few blocks' worth of forwarded transfers, builds its block early, and sizes a burst by how fast the quorum votes.
+- [A later transfer replaces an earlier one that lacks funds](bug-correction-replaces-an-overdraft.md). At one node, a transfer that lacks funds loses its nonce to a later one that has them, against P24.
 - [One client's junk delayed the others for as long as it was sent](bug-junk-delays-other-clients.md). For an hour after a node has parked much junk, it forwards only a window of each client's transfers.
 - [A transfer keeps its place](keeping-a-place.md). When a leader receives a second copy of a transfer, it keeps that transfer for longer, but leaves it at the same place in its queue.
 - [A mempool for 30,000 transfers a second, and a fair backlog](mempool-backlog.md). A leader shares its block among the nodes that forward transfers to it, in proportion to their backlogs.

@@ -17,6 +17,7 @@
 - [Planted bugs](planted-bugs.md). For every promise we keep at least one planted bug, a small edit that breaks it.
 - [Reading whole crates for code to delete](reading-for-deletions.md). Reading eleven crates from end to end saved 106 lines and left 72,048, so we stopped short of the 71,746 of `385e602`: the rest would cost a feature.
 - [Simulating the kernel, so that the node needs no seams](simulator.md). The simulator runs the unchanged `kestrel` program and answers its system calls, in place of replacing clocks, threads, sockets and files in the source.
+- [Measuring the steady state, and full blocks](steady-state.md). The lab reports CPU time for each transfer and node, and has a scenario whose nodes read a stored state from the disk and merge it.
 - [Tests that nobody had seen fail](tests-that-nobody-saw-fail.md). The three tests that `4290305c` added or changed all fail without their fixes.
 - [What was left to delete, and what the ambiguous words now mean](what-was-left-to-delete.md). A search of the chain, the command, the client, the ledger and the repair for code to delete saved only 25 lines, so the size of the code is now set by its features.
 
