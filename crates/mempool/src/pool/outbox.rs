@@ -78,6 +78,8 @@ struct Queue {
     merit: usize,
     /// By the pool's clock, until when it counts as moving because of that.
     moves_until: u64,
+    /// How far those that are due have been searched for senders whose next nonce is unknown.
+    searched_to: Rank,
 }
 
 impl Queue {
@@ -94,6 +96,8 @@ struct Sender {
     in_line: usize,
     /// The highest nonce in line that does not follow another.
     leap: u64,
+    /// The first nonce that its funds did not cover at the last recheck. None follows that in line.
+    overdraft: Option<u64>,
     parked: usize,
     /// The nonce that the chain takes next, after the blocks in flight.
     next: Option<u64>,
@@ -109,9 +113,14 @@ impl Sender {
         self.by_nonce.partition_point(|(held, _)| *held < nonce)
     }
 
-    /// Has its account read soon, unless its next nonce is known by then.
+    /// Whether its account has anything to tell: its next nonce, or how far the funds go that have ended an overdraft.
+    fn needs_reading(&self) -> bool {
+        !self.is_read || self.overdraft.is_some() && self.overdraft < self.next
+    }
+
+    /// Has its account read soon, unless that is needless by then.
     fn doubt(&mut self, address: Address, clock: u64, doubted: &mut VecDeque<(u64, Address)>) {
-        if !self.is_read && !std::mem::replace(&mut self.is_doubted, true) {
+        if self.needs_reading() && !std::mem::replace(&mut self.is_doubted, true) {
             doubted.push_back((clock + BLOCKS_IN_FLIGHT as u64, address));
         }
     }
@@ -295,7 +304,11 @@ impl Outbox {
     /// Removes a sender's entries with nonces below `next`. `winner` took the last of those, if we saw it.
     pub fn use_nonces(&mut self, address: &Address, next: u64, winner: Option<&TransferId>) {
         let Some(sender) = self.senders.get_mut(address) else { return };
+        let is_first_read = winner.is_none() && sender.next.is_none();
         sender.next = sender.next.max(Some(next));
+        if sender.overdraft.is_some() {
+            sender.doubt(*address, self.clock, &mut self.doubted);
+        }
         while let Some(sender) = self.senders.get(address)
             && let Some(&(nonce, id)) = sender.by_nonce.front().filter(|(nonce, _)| *nonce < next)
         {
@@ -312,6 +325,11 @@ impl Outbox {
             }
         }
         self.line_up(address);
+        if let Some(sender) =
+            self.senders.get(address).filter(|it| is_first_read && it.in_line == 0)
+        {
+            self.read_ahead(self.entries[&sender.by_nonce[0].1].client);
+        }
     }
 
     fn discard(&mut self, id: TransferId, why: Dropped) {

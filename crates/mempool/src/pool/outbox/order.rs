@@ -2,8 +2,9 @@
 //!
 //! A transfer is *due* if its sender's nonces lead up to it: from the one that the chain takes next,
 //! through those that wait in the same queue. Any other is *early*. Those that are due go first, in the
-//! order of arrival, and one that fills a gap takes the place of the nonce that waits for it. Early ones
-//! get only the credit that is left. So whatever the order of arrival, gaps cannot crowd out a block.
+//! order of arrival, and one that fills a short gap takes the place of the nonce that waits for it. Early ones
+//! get only the credit that is left, so gaps cannot crowd out a block. Once a sender is known to lack the funds for
+//! a nonce, that counts as a gap for the later ones.
 //!
 //! The nonces in a gap may be waiting at other nodes. So a sender whose transfers keep becoming final may
 //! *leap*: further nonces are due, in proportion to that pace, and fewer while such guesses fail. And all of a
@@ -16,7 +17,7 @@ use kestrel_ledger::{Address, Transfer, TransferId};
 
 use super::{Client, Entry, Identified, Outbox, Sender};
 use crate::{
-    params::{DARING, FAILED_LEAPS, LEAP_BLOCKS, MERIT_BLOCKS, STUCK_BLOCKS},
+    params::{DARING, FAILED_LEAPS, LEAP_BLOCKS, LONGEST_GAP, MERIT_BLOCKS, STUCK_BLOCKS},
     pool::{
         Spent,
         shares::{Clock, in_turn},
@@ -128,6 +129,11 @@ impl Cursor {
 }
 
 impl Sender {
+    /// Whether this nonce is due if the one before it is.
+    pub(super) fn is_within_funds(&self, nonce: u64) -> bool {
+        self.overdraft.is_none_or(|first| nonce <= first)
+    }
+
     /// The highest nonce that is due although the one before it is not here.
     pub(super) fn reach(&self, clock: u64, daring: u64) -> Option<u64> {
         Some(self.next?.saturating_add(self.pace.at(clock) * daring / 256))
@@ -245,7 +251,9 @@ impl Outbox {
             let entry = &self.entries[&id];
             let since = last
                 .filter(|last| {
-                    last.client == entry.client && nonce - last.transfer.nonce == 1
+                    last.client == entry.client
+                        && nonce - last.transfer.nonce == 1
+                        && sender.is_within_funds(nonce)
                         || entry.is_behind_a_rival
                 })
                 .map(|last| last.rank.since);
@@ -296,8 +304,9 @@ impl Outbox {
         self.unlist(id);
         let Transfer { from, nonce, .. } = self.entries[id].transfer;
         let (arrival, sender) = (self.next_arrival(&from), &self.senders[&from]);
-        let later = sender.by_nonce.get(sender.end_of(nonce)).map(|(_, id)| &self.entries[id]);
-        let since = later.filter(|it| it.client == client).map_or(arrival, |it| it.rank.since);
+        let later = sender.by_nonce.get(sender.end_of(nonce)).map(|(_, id)| &*self.entries[id]);
+        let waits = |it: &&Entry| it.client == client && it.transfer.nonce - nonce <= LONGEST_GAP;
+        let since = later.filter(waits).map_or(arrival, |it| it.rank.since);
         let entry = self.entry(id);
         (entry.client, entry.rank) = (client, Rank { since, nonce, arrival });
         entry.is_stray = since < arrival;

@@ -3,8 +3,8 @@
 //! A valid transfer is final a few blocks after its first turn, and its account is seldom read. For one
 //! that is not, the pool asks for the sender's account, and then drops it (its nonce is used), keeps
 //! forwarding it (it would apply), or parks it (a nonce is missing, or funds are). What has had no turn
-//! is not stuck, so a backlog costs one read at most, of each sender that seems to have a gap. And none is parked
-//! for a missing nonce while its sender's earlier ones are becoming final, since those most likely wait at other nodes.
+//! is not stuck, so a backlog costs one read at most, of each sender that seems to have a gap, or that stands
+//! behind one whose gap only a read has shown. And none is parked for a missing nonce while its sender's earlier ones are becoming final, since those most likely wait at other nodes.
 //!
 //! A parked transfer costs only memory, which it gives up to any newcomer. One that lacks a nonce goes on
 //! when it is [due](super::order). One that lacks funds wakes when a final block changes its sender's account. Only
@@ -15,10 +15,10 @@ use std::collections::BTreeMap;
 use foldhash::HashSet;
 use kestrel_ledger::{Account, Address, Fees, Transfer, TransferId};
 
-use super::{Entry, Identified, Lack, Outbox, Stage};
+use super::{Client, Entry, Identified, Lack, Outbox, Rank, Stage};
 use crate::{
     Dropped,
-    params::{STUCK_BLOCKS, WOKEN_A_TRANSFER},
+    params::{READ_AHEAD, STUCK_BLOCKS, WOKEN_A_TRANSFER},
 };
 
 impl Outbox {
@@ -47,14 +47,30 @@ impl Outbox {
             let Some(sender) = self.senders.get_mut(&from).filter(|it| it.is_doubted) else {
                 continue;
             };
-            sender.is_doubted = !sender.is_read
-                && (sender.next.is_none() || sender.in_line < sender.by_nonce.len());
+            sender.is_doubted = sender.needs_reading()
+                && (sender.next.is_none()
+                    || sender.overdraft.is_some()
+                    || sender.in_line < sender.by_nonce.len());
             if sender.is_doubted {
                 self.doubted.push_back((self.clock + STUCK_BLOCKS, from));
                 wanted.extend(senders.insert(from).then_some(from));
             }
         }
         (senders.into_iter().collect(), wanted)
+    }
+
+    /// Has the next few unknown senders in a queue read before their turn, since one like them had a gap.
+    /// Each that has one too takes that further, so the search runs as far as such gaps do.
+    pub(super) fn read_ahead(&mut self, client: Client) {
+        let Some(queue) = self.queues.get_mut(&client) else { return };
+        for (rank, id) in queue.due.range(queue.searched_to..).take(READ_AHEAD) {
+            queue.searched_to = Rank { arrival: rank.arrival + 1, ..*rank };
+            let from = self.entries[id].transfer.from;
+            let sender = self.senders.entry(from).or_default();
+            if sender.next.is_none() && !std::mem::replace(&mut sender.is_doubted, true) {
+                self.doubted.push_front((self.clock, from));
+            }
+        }
     }
 
     /// Judges a sender's transfers by its account as it is now, of which no nonce is used. `exists`
@@ -72,7 +88,7 @@ impl Outbox {
         self.on_funds(address, |_| account.balance);
         let Some(sender) = self.senders.get_mut(address) else { return };
         (sender.next, sender.is_read) = (Some(account.nonce), true);
-        let (is_moving, mut lacks_funds) = (sender.pace.at(self.clock) > 0, false);
+        let (is_moving, mut overdraft) = (sender.pace.at(self.clock) > 0, None);
         let list = Vec::from_iter(sender.by_nonce.iter().copied());
         self.line_up_anew(address);
         let Account { mut balance, nonce: mut next } = account;
@@ -89,7 +105,8 @@ impl Outbox {
 
             let mut payable = held.iter().enumerate().filter(|_| nonce == next);
             let first = payable.find_map(|(at, it)| Some((at, it, least(&it.1, balance)?)));
-            lacks_funds |= nonce == next && first.is_none();
+            overdraft = overdraft.or((nonce == next && first.is_none()).then_some(nonce));
+            let lacks_funds = overdraft.is_some();
             if nonce > next && is_moving && !lacks_funds {
                 break;
             }
@@ -120,6 +137,11 @@ impl Outbox {
                     false => {}
                 }
             }
+        }
+        if let Some(sender) = self.senders.get_mut(address)
+            && std::mem::replace(&mut sender.overdraft, overdraft) != overdraft
+        {
+            self.line_up_anew(address);
         }
     }
 

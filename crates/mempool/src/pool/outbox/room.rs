@@ -106,16 +106,18 @@ impl Outbox {
         for own in transfers.chunk_by(|a, b| a.from == b.from) {
             let sender = self.senders.get(&own[0].from);
             let known = sender.and_then(|it| it.reach(self.clock, self.daring));
+            let overdraft = sender.and_then(|it| it.overdraft).unwrap_or(u64::MAX);
+            let after = |nonce: u64| nonce.saturating_add(1).min(overdraft);
             let lowest = sender.map_or(own[0].nonce, |it| it.by_nonce[0].0);
             let mut reach = known.max(history.outlook(&own[0].from).0).unwrap_or(lowest);
             if let Some(last) = sender.and_then(|it| it.by_nonce.get(it.in_line.checked_sub(1)?))
                 && self.entries[&last.1].client == client
             {
-                reach = reach.max(last.0.saturating_add(1));
+                reach = reach.max(after(last.0));
             }
             for transfer in own {
                 if transfer.nonce <= reach {
-                    (due, reach) = (due + 1, reach.max(transfer.nonce.saturating_add(1)));
+                    (due, reach) = (due + 1, reach.max(after(transfer.nonce)));
                 }
             }
         }

@@ -126,3 +126,12 @@ fn what_is_adopted_does_not_stand_ahead_of_a_client() {
     pool.submit(&[honest]).unwrap();
     assert!(pool.first(2).contains(&honest.1) && pool.forwarded(2).contains(&honest.1));
 }
+
+/// A known issue: a node that stops forgets what no peer adopts.
+#[test]
+#[should_panic(expected = "some are forgotten")]
+fn a_peer_takes_on_a_whole_backlog_and_nonces_whose_earlier_ones_wait_elsewhere() {
+    let backlog = (1..=5000).map(|from| pay(from, 9, 1, 0)).chain([pay(9000, 9, 1, 1)]);
+    let taken = Pool::new(Config::default()).hand(peer(0), &Vec::from_iter(backlog));
+    assert_eq!(taken, 5001, "some are forgotten");
+}

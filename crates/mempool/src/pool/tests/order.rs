@@ -1,6 +1,7 @@
 //! Which transfers get a leader's credit first.
 
 use super::*;
+use crate::params::READ_AHEAD;
 
 /// A pool that knows the next nonce of senders 1 to 9 to be 0.
 fn pool() -> Pool {
@@ -98,4 +99,79 @@ fn transfers_behind_gaps_are_no_backlog_that_would_keep_the_missing_ones_out() {
     assert!(!pool.is_backlogged(Client::Api(peer(0)), 3000));
     pool.submit(&batch(&[(1, 0), (2, 0)])).unwrap();
     assert!(pool.is_backlogged(Client::Api(peer(0)), 3000));
+}
+
+/// Sender 1 has 5 and a first payment of 100, with a thousand of 1 behind it. The first ten have had their turn.
+fn overdrawn() -> (Pool, Vec<Identified>) {
+    let row = |nonce| pay(1, 99, if nonce == 0 { 100 } else { 1 }, nonce);
+    let (mut pool, payroll) = (pool(), Vec::from_iter((0..1000).map(row)));
+    pool.submit(&payroll).unwrap();
+    pool.submit(&batch(&[(2, 0)])).unwrap();
+    pool.forwarded(10);
+    (0..STUCK_BLOCKS).for_each(|_| pool.finalize(&[]));
+    pool.review_all(5, 0);
+    (pool, payroll)
+}
+
+#[test]
+fn what_follows_an_overdraft_holds_nobody_up_however_often_it_is_sent() {
+    let (mut pool, payroll) = overdrawn();
+    assert_eq!(pool.order()[..1], [(2, 0)]);
+    pool.submit(&payroll).unwrap();
+    assert_eq!(pool.order()[..2], [(1, 0), (2, 0)]);
+}
+
+#[test]
+fn what_follows_an_overdraft_is_due_again_as_far_as_new_funds_go() {
+    let (mut pool, payroll) = overdrawn();
+    pool.submit(&payroll).unwrap();
+    pool.finalize(&payroll[..1]);
+    (0..STUCK_BLOCKS).for_each(|_| pool.finalize(&[]));
+    assert_eq!(pool.review_all(500, 1), 1);
+    assert_eq!(pool.order()[500..502], [(1, 501), (2, 0)]);
+}
+
+#[test]
+fn a_far_nonce_keeps_no_place_at_the_front_for_all_before_it() {
+    let mut pool = pool();
+    pool.submit(&batch(&[(1, 1 << 40), (2, 0)])).unwrap();
+    pool.submit(&batch(&[(1, 0)])).unwrap();
+    assert_eq!(pool.order()[..2], [(2, 0), (1, 0)]);
+}
+
+/// So many senders, of which the node knows nothing, have sent it only their second nonces. Returns the
+/// blocks until a leader with credit for ten gets the valid transfer behind those.
+fn blocks_lost_to_unseen_gaps(senders: u64) -> usize {
+    let (mut pool, valid) = (pool(), pay(1, 99, 1, 0));
+    let later = (100..100 + senders).map(|from| pay(from, 99, 1, 1));
+    pool.submit(&Vec::from_iter(later.chain([valid]))).unwrap();
+    let is_lost = |_: &u64| {
+        let load = pool.forwarded(10);
+        pool.finalize(&[]);
+        // The node reads accounts four times a block.
+        (0..4).for_each(|_| _ = pool.review_all(100, 0));
+        !load.contains(&valid.1)
+    };
+    (0..).take_while(is_lost).count()
+}
+
+#[test]
+fn gaps_of_unknown_senders_cost_the_same_few_blocks_however_many_they_are() {
+    assert_eq!([100, 2000].map(blocks_lost_to_unseen_gaps), [STUCK_BLOCKS as usize; 2]);
+}
+
+#[test]
+fn one_such_gap_has_only_a_few_others_read() {
+    let mut pool = Pool::new(Config::default());
+    pool.submit(&Vec::from_iter((0..1000).map(|it| pay(it, 9, 1, u64::from(it == 0))))).unwrap();
+    pool.forwarded(1);
+    (0..STUCK_BLOCKS).for_each(|_| pool.finalize(&[]));
+    assert_eq!([(); 3].map(|()| pool.review_all(1, 0)), [1, READ_AHEAD, 0]);
+}
+
+/// A known issue: accounts are read ahead only once a turn has failed.
+#[test]
+#[should_panic(expected = "blocks are lost")]
+fn gaps_of_unknown_senders_cost_no_block() {
+    assert_eq!(blocks_lost_to_unseen_gaps(100), 0, "blocks are lost");
 }

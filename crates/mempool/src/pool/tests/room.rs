@@ -92,3 +92,29 @@ fn a_stranger_evicts_nothing_with_the_old_transfers_of_a_sender() {
     assert_eq!(pool.submit(&[pay(1, 9, 1, 49)]), Err(Full::Sender(address(1))));
     assert_eq!(pool.fates(&valid), [Fate::Pending; 10]);
 }
+
+/// A known issue: a batch is taken whole or not at all, and to make room would lose what was accepted.
+#[test]
+#[should_panic(expected = "blocks hold only")]
+fn blocks_stay_full_although_clients_shuffle_more_than_the_pool_holds() {
+    use rand::{SeedableRng, seq::SliceRandom};
+
+    let mut pool = Pool::new(Config { capacity: 400, ..Config::default() });
+    let mut unpaid = Vec::from_iter((0..1600).map(|it| pay(it % 2, 9, 1, it / 2)));
+    unpaid.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    (0..2).for_each(|sender| pool.history.learn(&address(sender), 0));
+    for _ in 0..60 {
+        unpaid.chunks(40).for_each(|batch| _ = pool.submit(batch));
+        let mut next = [0, 1].map(|it| pool.history.next_nonce(&address(it)).unwrap());
+        let applies = |it: &Transfer| {
+            let next = &mut next[usize::from(it.from == address(1))];
+            (it.nonce == *next).then(|| *next += 1).is_some()
+        };
+        let block = pool.first(400).into_iter().filter(applies).take(20);
+        let block = Vec::from_iter(block.map(|it| (it.id(), it)));
+        pool.finalize(&block);
+        unpaid.retain(|it| !block.contains(it));
+    }
+    let paid = 1600 - unpaid.len();
+    assert!(paid >= 60 * 19, "blocks hold only {paid} of 1,200");
+}
