@@ -43,6 +43,8 @@ With 6,000 such senders 12 blocks were empty, and with 15,000 there were 39.
 To read every account ahead of its turn would cost time in each overload, when there is least. So each gap that a first read shows has the next 16 places searched for unknown senders.
 The search spreads as far as such gaps do. Both cases now lose six blocks, until the first turn has failed. A node reads about 8,000 accounts a second, so at the default limit this should gain little. That was not measured.
 
+With all three changes, the simulation's worst 30 blocks for nonces that arrive backwards hold 95%, where they held 94%. That is the bound, with nothing to spare.
+
 The test that a backlog is read only as far as it has had its turn used such gaps. It now uses transfers without funds, with the same figures.
 
 ## What stays open

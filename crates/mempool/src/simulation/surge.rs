@@ -158,10 +158,8 @@ fn blocks_stay_full_if_nonces_arrive_in_order() {
     assert_full_blocks_in(Order::Kept);
 }
 
-/// A known issue: among 13 with full pools, the worst blocks hold 94%.
 #[test]
 #[ignore = "takes minutes"]
-#[should_panic(expected = "worst_fill: 94")]
 fn blocks_stay_full_if_nonces_arrive_backwards() {
     assert_full_blocks_in(Order::Backwards);
 }
