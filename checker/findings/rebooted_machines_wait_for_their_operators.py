@@ -3,6 +3,7 @@
 By default it is a power cut: the chain must wait, name its command, go on after it, and lose
 nothing. With `images`, three come back from images of their disks (needs loop devices), and with
 `new` from copies made before their first start. Nobody vouches for those, and they must not go on.
+With `warm` besides, they keep their memory, and their disks are trusted as on a test network.
 With `upgrade` there is no reboot: homes of the build in $OTHER get this one in turn, and no
 operator may be needed. control: only the processes are killed, and no operator may be needed.
 
@@ -16,7 +17,7 @@ import sys
 from kit.operators import BINARY, height, main, need, on, run
 from kit.rig import WORK, Net, Node, say, sh, wait
 
-IMAGES, NEW, UPGRADE = (it in sys.argv[2:] for it in ("images", "new", "upgrade"))
+IMAGES, NEW, WARM, UPGRADE = (it in sys.argv[2:] for it in ("images", "new", "warm", "upgrade"))
 CONTROL = "control" in sys.argv[2:] or "--control" in sys.argv[2:]
 MEMORY = WORK / "memory"
 
@@ -65,7 +66,7 @@ def prepare() -> Net:
     os.environ["KESTREL_RUNTIME_DIR"] = str(MEMORY)
     net = Net(os.environ["OTHER"] if UPGRADE else BINARY, rate=20 if IMAGES else 1000)
     for node in net.nodes:
-        node.set("trust_disk", "false")
+        node.set("trust_disk", "true" if WARM else "false")
     for node in net.nodes[:3]:
         if NEW:
             sh(f"cp -a {node.home} {WORK}/copy{node}")
@@ -92,7 +93,7 @@ def test() -> str | None:
     before = hashes(last, top)
     for node in net.nodes:
         node.unplug(), node.plug()
-    if not CONTROL:
+    if not (CONTROL or WARM):
         sh(f"rm -rf {MEMORY}/*")
     is_restored = (IMAGES or NEW) and not CONTROL
     for node in three if is_restored else []:
@@ -103,8 +104,10 @@ def test() -> str | None:
     for node in running:
         node.start()
     if not CONTROL:
-        if wait(lambda: any(it.status().get("voting") for it in running), 25):
+        if wait(lambda: any(it.status().get("voting") for it in running), 40):
             return "they vote unasked"
+        if WARM:
+            return None
         commands = [advice(it) for it in running]
         say("they wait, and name", commands)
         if not all(commands):

@@ -81,9 +81,9 @@ impl Doubt {
     }
 
     fn warning(&self) -> Option<HostWarning> {
-        self.chain.validators().index_of(&self.own).filter(|_| !self.trusts_disk)?;
+        self.chain.validators().index_of(&self.own)?;
         if !self.memory.is_doubted() {
-            return self.memory.has_failed().then(no_memory_mark);
+            return (self.memory.has_failed() && !self.trusts_disk).then(no_memory_mark);
         }
         let is_lost = home::chain_dir(&self.home).join(BLANK_FILE).exists();
         if is_lost || self.standby.is_idle() || self.started.elapsed() < WARN_AFTER {

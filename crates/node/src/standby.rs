@@ -66,6 +66,9 @@ impl Standby {
         let (votes, chain) = (home.consensus_dir(), *home.genesis.chain_id());
         let terms = TermBook::open(&votes, home.key.clone(), chain, is_standby)
             .map_err(HomeError::io(&votes))?;
+        if home.memory.votes.is_doubted() {
+            terms.doubt();
+        }
         let is_standby = is_standby || terms.is_deposed();
         Ok(Self {
             has_been_idle: AtomicBool::new(is_standby),

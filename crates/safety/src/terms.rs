@@ -8,6 +8,9 @@
 //! A blank home shows no term, and takes the next with its first vote. A standby's *promotion* takes the next, and
 //! ends once n - f others that are not blank have synced it. No quorum then answers the old home. The promoted home
 //! does not count among them, since it could be deposed in turn without the old one's knowledge.
+//!
+//! A home takes the next term after each reboot too. An image of it from before then has not been replaced by another
+//! home. While its disk is in doubt, it is therefore a blank home, and is not deposed.
 
 use std::collections::BTreeMap;
 
@@ -21,14 +24,21 @@ pub struct Term {
     pub promotions: u32,
     /// Higher than that of the highest term which its home knew of.
     pub number: u64,
-    /// Drawn by that home.
+    /// Drawn by that home. The high half stays the same in its later terms, until it is promoted.
     pub draw: u32,
 }
 
 impl Term {
     /// That of a key's first home, which nobody need record.
     pub const FIRST: Self = Self { promotions: 0, number: 0, draw: 0 };
+
+    fn is_of_the_same_home(self, other: Self) -> bool {
+        (self.promotions, self.draw & HOME) == (other.promotions, other.draw & HOME)
+    }
 }
+
+/// The bits of a draw that name its home.
+const HOME: u32 = 0xffff_0000;
 
 /// What a home's disk says of its own term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +73,7 @@ struct Promotion {
 pub struct Terms<K> {
     me: K,
     holding: Holding,
+    is_doubted: bool,
     promotion: Option<Promotion>,
     highest: BTreeMap<K, Term>,
     witnesses: BTreeMap<K, Witness>,
@@ -72,7 +83,7 @@ impl<K: Ord + Clone> Terms<K> {
     /// Those of a home that knows of no other's.
     pub fn new(me: K, holding: Holding) -> Self {
         let (promotion, highest, witnesses) = Default::default();
-        let mut terms = Self { me, holding, promotion, highest, witnesses };
+        let mut terms = Self { me, holding, is_doubted: false, promotion, highest, witnesses };
         if let Holding::Term(term) = holding {
             terms.take(term);
         }
@@ -82,6 +93,11 @@ impl<K: Ord + Clone> Terms<K> {
     /// What its disk must say.
     pub fn holding(&self) -> Holding {
         self.holding
+    }
+
+    /// Sets whether its disk may be an old image. It must count as blank meanwhile. Taking a term ends that.
+    pub fn set_doubted(&mut self, is_doubted: bool) {
+        self.is_doubted = is_doubted;
     }
 
     /// The highest term that `key` is known to have signed.
@@ -105,7 +121,12 @@ impl<K: Ord + Clone> Terms<K> {
     pub fn shown(&self) -> Option<Term> {
         match (self.promotion, self.holding) {
             (Some(promotion), _) => promotion.term,
-            (None, Holding::Term(term)) => Some(term),
+            (None, Holding::Term(term)) => {
+                let highest = self.highest(&self.me);
+                let is_image =
+                    self.is_doubted && term < highest && term.is_of_the_same_home(highest);
+                (!is_image).then_some(term)
+            }
             (None, _) => None,
         }
     }
@@ -124,12 +145,16 @@ impl<K: Ord + Clone> Terms<K> {
     /// homes that know nothing of each other.
     pub fn next(&self, drawn: Term) -> Term {
         let Term { promotions, number, .. } = self.highest(&self.me);
-        Term { promotions, number: drawn.number.max(number.saturating_add(1)), draw: drawn.draw }
+        let draw = match (self.promotion, self.holding) {
+            (None, Holding::Term(own)) => own.draw & HOME | drawn.draw & !HOME,
+            _ => drawn.draw,
+        };
+        Term { promotions, number: drawn.number.max(number.saturating_add(1)), draw }
     }
 
     /// Records that this home signs under `term` from now on.
     pub fn take(&mut self, term: Term) {
-        (self.holding, self.promotion) = (Holding::Term(term), None);
+        (self.holding, self.promotion, self.is_doubted) = (Holding::Term(term), None, false);
         self.learn(self.me.clone(), term);
     }
 
@@ -280,6 +305,24 @@ mod tests {
         let unheard = Terms::new(0, Holding::Nothing).next(Term { number: u64::MAX, ..DRAWN });
         let terms = &mut promoted();
         assert!(exchange(terms, 4, &[SOUND; 3]) && terms.shown() > Some(unheard));
+    }
+
+    #[test]
+    fn only_a_disk_in_doubt_outlives_a_higher_term_and_only_one_of_its_own_home() {
+        let image = Terms::new(0, Holding::Term(Term { number: 1, draw: 5 << 16, ..Term::FIRST }));
+        let drawn = Term { number: 2, draw: u32::MAX, ..Term::FIRST };
+        let (own, other) = (image.next(drawn), Terms::new(0, Holding::Nothing).next(drawn));
+        for (is_doubted, higher, is_deposed) in [
+            (true, own, false),
+            (false, own, true),
+            (true, other, true),
+            (true, Term { promotions: 1, ..own }, true),
+        ] {
+            let mut terms = image.clone();
+            terms.set_doubted(is_doubted);
+            terms.learn(0, higher);
+            assert_eq!([terms.is_deposed(), terms.shown().is_some()], [is_deposed; 2]);
+        }
     }
 
     #[test]

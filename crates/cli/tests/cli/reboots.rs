@@ -114,6 +114,24 @@ fn an_image_of_a_whole_home_counts_as_lost_although_its_operator_vouches_for_it(
     assert!(shell.path("net/node3/data/consensus/marks/626c616e6b").exists());
 }
 
+/// The vote after a reboot takes a new term. A disk that lacks it is what an earlier image would be.
+#[test]
+fn an_image_from_before_an_earlier_reboot_votes_again_and_is_no_standby() {
+    let shell = with_the_real_default();
+    let _others = [0, 1, 2].map(|node| start(&shell, node));
+    let put_back = "rm data/consensus/marks/term-* && cp image/term-own-* data/consensus/marks";
+    for script in ["true", "cp -r data/consensus/marks image", put_back] {
+        in_homes(&shell, [3], script);
+        let _node = start(&shell, 3);
+        shell.await_status(&home(3), |it| {
+            assert!(it["standby"] != true, "it is a standby");
+            it["voting"] == true
+        });
+        await_blocks(&shell, 3, 3);
+        shell.wipe_memory();
+    }
+}
+
 #[test]
 fn whole_homes_from_before_the_first_start_do_not_begin_the_chain_again() {
     let shell = Shell::with_testnet("--copy-state");

@@ -1,4 +1,4 @@
-//! Data that was copied, with no recipe followed. The nodes have no marks in memory, so that only their disks can tell.
+//! Data that was copied, with no recipe followed. Most nodes have no marks in memory, so that only their disks can tell.
 
 use std::process::Command;
 
@@ -329,7 +329,7 @@ fn a_start_on_an_empty_disk_keeps_what_would_show_an_old_snapshot() {
 
 #[test]
 fn a_start_with_a_wrong_key_costs_a_sound_disk_nothing_and_leaves_a_blank_one_blank() {
-    let shell = without_memory("--copy-state");
+    let shell = Shell::with_testnet("--copy-state");
     run_for_a_while(&shell);
     shell.ok("keygen wrong.key");
     in_homes(&shell, [3], "touch data/restored");
@@ -440,7 +440,7 @@ fn a_start_with_a_wrong_key_costs_nothing_wherever_it_is_killed() {
         "touch ../chain/blank",
         "mv votes.*.a $key.votes",
     ];
-    let shell = without_memory("--copy-state");
+    let shell = Shell::with_testnet("--copy-state");
     run_for_a_while(&shell);
     let earlier = format!("rm -r data/*/key-* && touch data/consensus/key-{}", "0".repeat(64));
     for origin in ["true", &earlier] {

@@ -389,6 +389,20 @@ fn no_founder_begins_to_sign_on_the_word_of_one_that_has_just_restarted() {
     assert!(restarted.elapsed().as_secs() >= 5);
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "it waits for its operator")]
+fn a_home_takes_its_key_back_from_a_successor_that_has_died() {
+    let mut scene = Scene::new();
+    scene.stop(3, Signal::TERM);
+    scene.start(4, "");
+    (0..2).for_each(|_| scene.await_vote(4));
+    scene.stop(4, Signal::KILL);
+    scene.start(3, "");
+    eventually(|| scene.says(3, "voting") || scene.says(3, "standby"));
+    assert!(scene.says(3, "voting"), "it waits for its operator");
+}
+
 #[test]
 fn the_disk_of_a_twin_that_has_stood_aside_counts_as_lost() {
     let mut scene = Scene::new();

@@ -93,6 +93,11 @@ impl TermBook {
         Ok(Self(Shared { key, chain, folder, state: state.into(), names: names.into() }.into()))
     }
 
+    /// See [`Terms::set_doubted`]. The doubt ends once the engine starts on a disk that is not blank.
+    pub fn doubt(&self) {
+        self.state().rule.set_doubted(true);
+    }
+
     /// See [`Terms::is_deposed`].
     pub fn is_deposed(&self) -> bool {
         self.state().rule.is_deposed()
@@ -183,8 +188,11 @@ impl TermBook {
     pub(crate) fn begin(&self, is_blank: bool) {
         let rule = &mut self.state().rule;
         rule.forget_witnesses();
-        if !is_blank && rule.holding() == Holding::Nothing {
-            rule.take(Term::FIRST);
+        if !is_blank {
+            rule.set_doubted(false);
+            if rule.holding() == Holding::Nothing {
+                rule.take(Term::FIRST);
+            }
         }
     }
 

@@ -221,11 +221,18 @@ mod tests {
     struct Home {
         folder: TempDir,
         memory: Option<TempDir>,
+        key: &'static str,
+        trusts_disk: bool,
     }
 
     impl Home {
         fn new(memory: Option<TempDir>) -> Self {
-            Self { folder: TempDir::new().unwrap(), memory }
+            Self {
+                folder: TempDir::new().unwrap(),
+                key: "own",
+                trusts_disk: memory.is_none(),
+                memory,
+            }
         }
 
         fn run(&self, script: &str) {
@@ -238,8 +245,8 @@ mod tests {
         fn count(&self) -> VoteCount {
             let [votes, notes] = ["votes", "trust"].map(|it| self.folder.path().join(it));
             let places = self.memory.iter().map(|it| it.path().into()).collect();
-            let marks = Volatile::open(places, "key", self.folder.path()).into();
-            let memory = VoteMemory::open(marks, votes.clone(), self.memory.is_none());
+            let marks = Volatile::open(places, self.key, self.folder.path()).into();
+            let memory = VoteMemory::open(marks, votes.clone(), self.key, self.trusts_disk);
             VoteCount::new(votes, notes, Default::default(), memory.into())
         }
 
@@ -300,6 +307,42 @@ mod tests {
 
     #[cfg(target_os = "linux")]
     #[tokio::test]
+    async fn a_disk_that_has_voted_out_of_its_marks_reach_is_in_doubt_and_not_short() {
+        let home = Home::new(TempDir::new_in("/dev/shm").ok());
+        home.start(3).await;
+        home.run(r#"cd "${MEMORY:?}" && mkdir hidden && mv kestrel-* hidden"#);
+        assert_eq!(home.start(3).await, Found::Doubted);
+        home.run(r#"cd "${MEMORY:?}" && rm -r kestrel-* && mv hidden/* ."#);
+        assert_eq!(home.start(0).await, Found::Doubted);
+        home.count().memory.vouch().unwrap();
+        assert_eq!(home.start(0).await, Found::Sound);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_trusted_disk_without_a_token_is_in_doubt_until_a_reboot() {
+        let home = Home { trusts_disk: true, ..Home::new(TempDir::new_in("/dev/shm").ok()) };
+        home.start(3).await;
+        // As an image from before the upgrade is.
+        home.run("rm -r votes trust && mv snapshot votes && rm votes/origin-*");
+        assert_eq!(home.start(0).await, Found::Doubted);
+        home.run(r#"rm -r "${MEMORY:?}"/*"#);
+        assert_eq!(home.start(0).await, Found::Sound);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn the_mark_of_a_wrong_key_costs_the_right_one_nothing() {
+        let mut home = Home::new(TempDir::new_in("/dev/shm").ok());
+        home.start(3).await;
+        home.key = "wrong";
+        home.count().memory.end_doubt().unwrap();
+        home.key = "own";
+        assert_eq!(home.start(0).await, Found::Sound);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
     async fn the_operators_word_counts_for_one_disk_and_undoes_no_evidence() {
         let home = Home::new(TempDir::new_in("/dev/shm").ok());
         home.start(3).await;
@@ -312,6 +355,21 @@ mod tests {
         home.run("rm -r votes trust && mv snapshot votes");
         home.count().memory.vouch().unwrap();
         assert_eq!(home.start(0).await, Found::Short);
+    }
+
+    /// Expected to fail: see `docs/known-issues.md`.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    #[should_panic(expected = "it passes for sound")]
+    async fn an_image_from_the_stop_before_a_rollback_is_noticed() {
+        let mut home = Home::new(TempDir::new_in("/dev/shm").ok());
+        home.start(3).await;
+        home.run("mkdir image && cp -a votes trust image");
+        let memory = home.memory.take();
+        home.start(3).await;
+        home.memory = memory;
+        home.run("rm -r votes trust && mv image/* .");
+        assert_ne!(home.start(0).await, Found::Sound, "it passes for sound");
     }
 
     #[tokio::test]

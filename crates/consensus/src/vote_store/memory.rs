@@ -5,13 +5,15 @@
 //! That leaves no trace on the disk, so that the operator's word can undo it.
 //!
 //! The count of an image may be higher than that of the disk which has taken its place. So each boot draws
-//! a *token*, which the mark names, and which an empty file beside the votes names too.
+//! a *token*, which the mark names, and which an empty file beside the votes names too. It is the time, so that a disk
+//! with a later one is in doubt, and not lost. A wrong clock only exchanges those two.
 
 use std::{
     fs::{self, File},
     io,
     path::PathBuf,
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use kestrel_disk::{Disk, Folder, Volatile};
@@ -29,6 +31,8 @@ pub const TOKEN: &str = "origin-boot-";
 pub struct VoteMemory {
     marks: Arc<Volatile>,
     votes: PathBuf,
+    /// How the names of this key's tokens begin. A start with a wrong key must leave them alone.
+    prefix: String,
     state: Mutex<State>,
     vouched: SetOnce<()>,
 }
@@ -52,12 +56,15 @@ pub(super) struct Remembered {
 }
 
 impl VoteMemory {
-    /// If it `trusts_disk`, a disk without a mark is not in doubt.
-    pub fn open(marks: Arc<Volatile>, votes: PathBuf, trusts_disk: bool) -> Self {
-        let this = Self { marks, votes, state: Mutex::default(), vouched: SetOnce::new() };
-        let mark = this.find();
+    /// If it `trusts_disk`, a disk is not in doubt in a home that has not voted since the boot.
+    pub fn open(marks: Arc<Volatile>, votes: PathBuf, key: &str, trusts_disk: bool) -> Self {
+        let prefix = format!("{TOKEN}{key}");
+        let this = Self { marks, votes, prefix, state: Mutex::default(), vouched: SetOnce::new() };
+        let found = this.find();
+        let is_trusted = trusts_disk && found.is_none_or(|it| it.place == 0);
+        let mark = found.filter(|it| this.applies(it));
         *this.state.lock() =
-            State { is_doubted: !trusts_disk && mark.is_none(), mark, ..State::default() };
+            State { is_doubted: !is_trusted && mark.is_none(), mark, ..State::default() };
         this
     }
 
@@ -105,23 +112,28 @@ impl VoteMemory {
         self.state.lock().mark
     }
 
-    /// One from before any vote says nothing of another disk. Nor does any of a disk that has been used without
-    /// a token, as after a rollback: the mark has stood still meanwhile.
     fn find(&self) -> Option<Remembered> {
         let parse = |(_, name): (_, String)| {
             let (token, place) = name.split_once('-')?;
             Some(Remembered { token: token.parse().ok()?, place: place.parse().ok()? })
         };
-        let mark = self.marks.find(MARK).into_iter().filter_map(parse).max_by_key(|it| it.place);
+        self.marks.find(MARK).into_iter().filter_map(parse).max_by_key(|it| it.place)
+    }
+
+    /// A mark from before any vote says nothing of another disk. Nor does one that may have stood still while the disk
+    /// was used: by a release that gives no token, or under a later token, as on another machine.
+    fn applies(&self, mark: &Remembered) -> bool {
+        let is_later =
+            |name: &String| name[self.prefix.len()..].parse().is_ok_and(|it: u64| mark.token < it);
         let was_used_unseen = || {
             matches!(log::furthest(&self.votes), Ok(Some(_)))
-                && self.tokens().is_ok_and(|it| it.is_empty())
+                && self.tokens().is_ok_and(|it| it.iter().all(is_later))
         };
-        mark.filter(|it| self.has_token(it).unwrap_or(false) || it.place > 0 && !was_used_unseen())
+        self.has_token(mark).unwrap_or(false) || mark.place > 0 && !was_used_unseen()
     }
 
     pub(super) fn has_token(&self, mark: &Remembered) -> io::Result<bool> {
-        self.votes.join(format!("{TOKEN}{}", mark.token)).try_exists()
+        self.votes.join(format!("{}{}", self.prefix, mark.token)).try_exists()
     }
 
     /// Gives the disk the mark's token, and moves the mark to the best place. A disk that was behind it must
@@ -159,7 +171,8 @@ impl VoteMemory {
     /// Returns the mark for `place`, whose token the disk then has. That is not synced, since a power cut takes
     /// the mark too.
     fn give_token(&self, state: &mut State, place: u128) -> io::Result<Remembered> {
-        let token = state.mark.map_or_else(rand::random, |it| it.token);
+        let now = || UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let token = state.mark.map_or_else(now, |it| it.token);
         if !state.has_token {
             self.name(token)?;
             state.has_token = true;
@@ -169,12 +182,12 @@ impl VoteMemory {
 
     fn tokens(&self) -> io::Result<Vec<String>> {
         let mut names = Folder::unlocked(&self.votes)?.list()?;
-        names.retain(|it| it.starts_with(TOKEN));
+        names.retain(|it| it.starts_with(&self.prefix));
         Ok(names)
     }
 
     fn name(&self, token: u64) -> io::Result<()> {
-        let name = format!("{TOKEN}{token}");
+        let name = format!("{}{token}", self.prefix);
         fs::create_dir_all(&self.votes)?;
         let tokens = self.tokens()?;
         if !tokens.contains(&name) {

@@ -42,9 +42,10 @@ impl Memory {
     pub(super) fn open(home: &Path, chain_id: &ChainId, key: &MeshKey, trusts_disk: bool) -> Self {
         let chosen = env::var_os(RUNTIME_DIR).filter(|it| !it.is_empty());
         let places = chosen.map_or_else(|| PLACES.map(PathBuf::from).into(), |it| vec![it.into()]);
-        let subject = format!("{}-{}", hex::encode(&chain_id.0[..8]), hex::encode(&key.0[..8]));
+        let key = hex::encode(&key.0[..8]);
+        let subject = format!("{}-{key}", hex::encode(&chain_id.0[..8]));
         let marks = Arc::new(Volatile::open(places, &subject, home));
-        let votes = VoteMemory::open(marks.clone(), consensus_dir(home), trusts_disk).into();
+        let votes = VoteMemory::open(marks.clone(), consensus_dir(home), &key, trusts_disk).into();
         Self { marks, votes }
     }
 }

@@ -47,6 +47,8 @@ struct Setup {
     /// The keys whose homes may be wiped, and how often in all. A wiped standby is a blank home that takes over.
     victims: Group,
     wipes: u8,
+    /// Whether a founder may get an old image in place of a wipe.
+    has_images: bool,
     /// Whether the search goes on where n - 2f validators lie or count as lost.
     has_no_bound: bool,
 }
@@ -60,6 +62,7 @@ const FOUR: Setup = Setup {
     may_force: false,
     victims: 0,
     wipes: 0,
+    has_images: false,
     has_no_bound: false,
 };
 /// The smallest set that bears a liar and a failover at once.
@@ -154,6 +157,7 @@ fn terms_keep_their_promises() {
         Setup { doubled: 0b11, promotions: 2, may_force: true, ..FOUR },
         Setup { doubled: 0b11, promotions: 1, victims: 0b0101, wipes: 2, ..FOUR },
         Setup { sets: [0b01111, 0b10111], promotions: 2, victims: 0b00100, wipes: 1, ..FOUR },
+        Setup { doubled: 0b1, promotions: 2, victims: 0b0011, wipes: 2, has_images: true, ..FOUR },
         FIVE,
         Setup { doubled: 0b1, promotions: 1, may_force: true, victims: 0b0011, wipes: 2, ..FIVE },
         Setup { doubled: 0b11, promotions: 2, ..SEVEN },

@@ -32,7 +32,7 @@ fn quorum(set: Group) -> u32 {
 }
 
 fn drawn(home: usize) -> Term {
-    Term { draw: home as u32, ..Term::FIRST }
+    Term { draw: (home as u32) << 16, ..Term::FIRST }
 }
 
 /// How many others must sync a term.
@@ -58,6 +58,10 @@ pub enum Action {
         home: usize,
     },
     Wipe {
+        home: usize,
+    },
+    /// A founder comes back from an image of its first disk, in doubt, and learns of the last term of its home.
+    Restore {
         home: usize,
     },
     /// A blank home asks these, and votes. One that was promoted has asked already.
@@ -152,9 +156,13 @@ impl World {
             }
             if setup.victims >> key & 1 == 1 && self.wipes < setup.wipes {
                 actions.push(Action::Wipe { home });
+                let is_founder = home < KEYS && setup.sets[0] >> key & 1 == 1;
+                actions
+                    .extend((setup.has_images && is_founder).then_some(Action::Restore { home }));
             }
             if this.is_blank && this.terms.may_sign() {
-                let size = if this.terms.shown().is_some() { 0 } else { quorum(self.set) - 1 };
+                let was_promoted = this.terms.shown() > Some(Term::FIRST);
+                let size = if was_promoted { 0 } else { quorum(self.set) - 1 };
                 actions.extend(groups(size).map(|peers| Action::Vote { home, peers }));
             }
         }
@@ -179,6 +187,14 @@ impl World {
             }
             Action::Wipe { home } => {
                 *self.home(home) = Home::new(home % KEYS, Holding::Nothing);
+                self.wipes += 1;
+            }
+            Action::Restore { home } => {
+                let last = self.homes[home].terms.shown().unwrap_or(Term::FIRST);
+                let image = self.home(home);
+                *image = Home { is_blank: true, ..Home::new(home, Holding::Term(Term::FIRST)) };
+                image.terms.set_doubted(true);
+                image.terms.learn(home, last);
                 self.wipes += 1;
             }
             Action::Vote { home, peers } => self.vote(setup, home, &peers)?,
