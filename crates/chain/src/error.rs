@@ -57,6 +57,11 @@ pub enum OpenError {
     #[error("the pinned checkpoint belongs to another chain")]
     ForeignCheckpoint,
     #[error(
+        "{} has the blocks of another chain: mount the right disk, or `kestrel db set-aside other`",
+        dir.display()
+    )]
+    ForeignBlocks { dir: PathBuf },
+    #[error(
         "the stored blocks contradict the checkpoint, so one of them is of a false history: compare \
          it with that of another node that you trust, and keep the data, which may be the last copy"
     )]

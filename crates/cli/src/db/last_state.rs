@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kestrel_chain::{Anchors, BlockFolder, CopyError, Pins, own_checkpoint, saved_handovers};
-use kestrel_ledger::{Genesis, Handover, Header, Trust};
+use kestrel_ledger::{Genesis, Handover, Header, Trust, ValidatorSet};
 use kestrel_node::home::{BACKED_UP_BLOCKS, BACKED_UP_PIECES, GENESIS_FILE, read_json};
 use kestrel_repair::{Losses, SparedFee, salvage};
 use kestrel_store::{Backup, Limit, Piece, Store};
@@ -69,6 +69,11 @@ impl LastState {
             );
         }
         let mut pieces = Backup::open(&folder.path.join(BACKED_UP_PIECES))?.pieces();
+        let reached = pieces.iter().map(Piece::height).max().unwrap_or(0);
+        ensure!(
+            height.is_some() || bodies.ensure_end_at(newest, reached).is_ok(),
+            "it has lost its blocks above {newest}: use another copy, or make the genesis with --height {top}"
+        );
         pieces.retain(|piece| piece.height() <= top);
         ensure!(!pieces.is_empty(), "it has no state from height {top} or below");
 
@@ -100,6 +105,18 @@ impl LastState {
     /// The validator sets up to its height.
     pub fn trust(&self) -> &Trust {
         &self.blocks.trust
+    }
+
+    /// The newest set that the folder knows, which may be from above its height.
+    pub fn newest_set(&self) -> ValidatorSet {
+        let (mut trust, path) = (self.trust().clone(), &self.folder.path);
+        for handover in saved_handovers(&path.join(BACKED_UP_BLOCKS)) {
+            // Those that it has already are refused.
+            let _ = trust.advance(&handover);
+        }
+        let checkpoint = own_checkpoint(std::slice::from_ref(path), trust.genesis());
+        let later = checkpoint.map(|it| it.set).filter(|it| it.serial() > trust.latest().serial());
+        later.unwrap_or_else(|| trust.latest().clone())
     }
 
     /// Those of the folder, and those that its blocks stand in for. Not all are verified.

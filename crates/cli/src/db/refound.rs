@@ -45,7 +45,7 @@ impl Args {
         if let Err(error) = fs::remove_dir_all(state_dir.join(SCRATCH)) {
             ensure!(error.kind() == std::io::ErrorKind::NotFound, error);
         }
-        if !home.awaits_refounding(&new)? {
+        if !home.awaits_refounding(&new, self.backup.is_some())? {
             say!("the home is on the chain {} already, and was left as it is", new.chain_id());
             return Ok(());
         }

@@ -85,6 +85,7 @@ impl Args {
         if last.header.set == set.digest() {
             set = set.apply(&last.header.changes, old.epochs().of(last.header.height) + 1)?;
         }
+        set = std::cmp::max_by_key(last.newest_set(), set, ValidatorSet::serial);
         for file in &self.checkpoints {
             let checkpoint: Checkpoint = read_json(file)?;
             let name = file.display();

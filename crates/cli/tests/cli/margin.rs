@@ -303,8 +303,21 @@ fn an_addition_is_refused_if_it_leaves_under_f_plus_1_complete_validators() {
 #[test]
 #[cfg(feature = "adversary")]
 fn a_stop_that_the_gate_allows_beside_a_liar_does_not_halt_the_chain() {
+    stop_if_allowed_beside("stall_finality");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[cfg(feature = "adversary")]
+#[should_panic(expected = "the gate has halted the chain")]
+fn a_stop_that_the_gate_allows_beside_a_liar_that_shuns_a_third_does_not_halt_the_chain() {
+    stop_if_allowed_beside("starve");
+}
+
+#[cfg(feature = "adversary")]
+fn stop_if_allowed_beside(lie: &str) {
     let shell = Shell::with_testnet("--copy-state");
-    let _liar = shell.start_node(&home(3), "--misbehave stall_finality");
+    let _liar = shell.start_node(&home(3), &format!("--misbehave {lie}"));
     let [_one, _two, leaving] = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
     let mut wait = shell.start("wait --for safe-to-stop --timeout 2m --home net/node2", "wait.log");
     eventually(|| !wait.is_running() || shell.read("wait.log").contains("withheld its votes"));

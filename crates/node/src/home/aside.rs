@@ -13,7 +13,7 @@ use std::{
 use kestrel_chain::durable::sync_folder;
 
 use super::{
-    Home, HomeError, RESTORED_FILE, data_folders,
+    Home, HomeError, RESTORED_FILE, data, data_folders,
     folders::{ASIDE, present},
     names::{list, own_entries},
 };
@@ -47,6 +47,8 @@ impl Home {
                 let path = self.data.join(format!("*/{ASIDE}{name}"));
                 return Err(HomeError::Io { path, error: ErrorKind::NotFound.into() });
             }
+            let state = self.state_dir().join(format!("{ASIDE}{name}"));
+            data::is_named(&state, self.genesis.chain_id())?;
             self.ensure_no_data(|_| false)?;
             self.clear_data().map_err(HomeError::io(&self.data))?;
         }

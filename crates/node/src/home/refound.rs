@@ -41,8 +41,8 @@ impl Home {
         self.path.join(format!("ended-{chain}"))
     }
 
-    fn founded_mark(&self) -> PathBuf {
-        self.path.join(TRUST_DIR).join(format!("founded-{}", self.genesis.chain_id()))
+    fn founded_mark(&self, chain: &ChainId) -> PathBuf {
+        self.path.join(TRUST_DIR).join(format!("founded-{chain}"))
     }
 
     fn unfinished_mark(&self) -> PathBuf {
@@ -50,22 +50,29 @@ impl Home {
     }
 
     /// Whether [`Self::refound`] has anything left to do. A node that may have voted on the `new` chain
-    /// must not begin it once more.
-    pub fn awaits_refounding(&self, new: &Genesis) -> Result<bool, HomeError> {
-        let mark = self.unfinished_mark();
-        if mark.try_exists().map_err(HomeError::io(&mark))? {
-            return Ok(true);
+    /// must not be given its first state once more, whichever genesis the home has now.
+    pub fn awaits_refounding(&self, new: &Genesis, with_state: bool) -> Result<bool, HomeError> {
+        let (chain, exists) = (*new.chain_id(), |it: PathBuf| it.try_exists());
+        let is_resumed = exists(self.unfinished_mark()).map_err(HomeError::io(&self.data))?;
+        if !is_resumed {
+            self.ensure_no_move()?;
         }
-        self.ensure_no_move()?;
-        if self.genesis.chain_id() != new.chain_id() {
-            return Ok(true);
+        let was_founded = exists(self.founded_mark(&chain)).map_err(HomeError::io(&self.path))?;
+        let has_begun = has_had_a_block(&self.path, &chain) || was_founded && !is_resumed;
+        if is_resumed || *self.genesis.chain_id() != chain {
+            return if has_begun && with_state {
+                Err(HomeError::HasBegun { chain })
+            } else {
+                Ok(true)
+            };
         }
-        let has_data = match self.ensure_no_data(|_| false) {
-            Err(HomeError::HasData { .. }) => true,
-            outcome => outcome.map(|()| false)?,
-        };
-        let was_founded = self.founded_mark().try_exists().map_err(HomeError::io(&self.path))?;
-        Ok(!has_data && !was_founded && !has_had_a_block(&self.path, new.chain_id()))
+        if has_begun {
+            return Ok(false);
+        }
+        match self.ensure_no_data(|_| false) {
+            Err(HomeError::HasData { .. }) if !with_state => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// Makes this a home of the `new` chain: a founder's with its first `state`, and else one with an empty disk.
@@ -152,7 +159,7 @@ impl Home {
         self.outdate_other_stamps();
         let mark = || {
             fs::create_dir_all(&trust)?;
-            File::create(self.founded_mark())?;
+            File::create(self.founded_mark(self.genesis.chain_id()))?;
             [trust.clone(), self.chain_dir()].iter().try_for_each(|it| sync_folder(it))
         };
         mark().map_err(HomeError::io(&trust))?;

@@ -73,6 +73,14 @@ fn certified_ancestors_of_a_block_from_a_fork_are_not_taken() {
 }
 
 #[test]
+fn a_folder_with_another_history_takes_nothing() {
+    let to = disk_with(&history(6).1[..8]);
+    let taken = take(&to, &disk_with(&history(13).1), &Pins::new());
+    assert!(matches!(taken, Err(CopyError::OtherHistory(8))));
+    assert_eq!(open(&to).height(), 8);
+}
+
+#[test]
 fn blocks_that_end_one_below_the_state_are_not_all() {
     let folder = open(&disk_with(&history(13).1));
     assert!(folder.ensure_end_at(12, 12).is_ok());

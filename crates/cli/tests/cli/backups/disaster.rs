@@ -198,10 +198,11 @@ impl World<'_> {
             assert!((1..=top).map(|height| block(shell, NODES, height)).eq(blocks.iter().cloned()));
         }
         self.nodes = start_all(shell);
-        for node in (0..NODES).filter(|_| keeps_blocks) {
-            await_height(shell, node, top + 1);
+        let kept = if keeps_blocks { &blocks[..] } else { &[] };
+        for node in 0..NODES {
+            await_height(shell, node, kept.len() as u64 + 1);
             await_history(shell, node);
-            assert!((1..=top).map(|height| block(shell, node, height)).eq(blocks.iter().cloned()));
+            assert!((1..).zip(kept).all(|(height, it)| block(shell, node, height) == *it));
         }
     }
 }

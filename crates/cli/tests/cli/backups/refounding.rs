@@ -80,6 +80,9 @@ fn nodes_that_miss_a_refounding_harm_nobody_and_move_over_later() {
     fs::remove_dir_all(shell.path("net/node0/data")).unwrap();
     fs::copy(shell.path("net/genesis.json"), shell.path("net/node0/genesis.json")).unwrap();
     fails(&shell, "run --home net/node0", "for good");
+    fails(&shell, &format!("{REFOUND} net/node0 kept"), "must not begin it again");
+    shell.ok(&format!("{REFOUND} net/node0"));
+    assert!(!shell.path("net/node0/data/chain/newcomer").exists());
     machines[1].process().stop(Signal::KILL);
     shell.write("new-genesis.json", shell.ok("genesis --continue kept"));
     fails(&shell, &format!("{REFOUND} net/node1 kept"), "check that it is the newest");
@@ -269,4 +272,47 @@ fn in_protocol_1_a_fee_in_doubt_is_found_by_trying_before_it_is_spared() {
     assert_eq!(shell.json("new-genesis.json")["protocol"], 1);
     shell.ok(&format!("{REFOUND} net/node0 kept"));
     assert!(shell.ok("db verify --home net/node0").contains(&root));
+}
+
+#[test]
+fn a_genesis_of_a_lower_height_keeps_the_later_changes_that_the_backup_knows() {
+    let shell = Shell::with_testnet("--epoch-blocks 4 --copy-state");
+    let nodes = super::start_validators(&shell);
+    await_height(&shell, 0, 1);
+    await_history(&shell, 0);
+    shell.ok(BACK_UP);
+    let (before, keys) = (height(&shell), "--key net/governance/0.key --key net/governance/1.key");
+    shell.ok(&format!("validator block-limit 5000 --home net/node0 {keys} --force"));
+    await_height(&shell, 0, height(&shell) + 5);
+    drop(nodes);
+    shell.ok(BACK_UP);
+    let genesis = shell.ok(&format!("genesis --continue kept --height {before}"));
+    shell.write("new-genesis.json", genesis);
+    assert_eq!(shell.json("new-genesis.json")["block_limit"], 5000);
+}
+
+#[test]
+fn blocks_are_not_taken_back_unasked_nor_mixed_into_the_new_chain() {
+    let (shell, kept, _) = halted_chain();
+    shell.write("new-genesis.json", shell.ok("genesis --continue kept"));
+    let old = &shell.json("net/genesis.json")["chain_id"].as_str().unwrap()[..16].to_owned();
+    shell.ok(&format!("{REFOUND} net/node0"));
+    let put_back = format!("db put-back {old} --home net/node0");
+    fails(&shell, &put_back, "another chain");
+    fs::remove_dir_all(shell.path(&format!("net/node0/data/state/aside-{old}"))).unwrap();
+    shell.ok(&put_back);
+    let mut node = shell.start_node(&home(0), "");
+    eventually(|| !node.is_running() || shell.read("net/node0.log").contains("started"));
+    assert!(shell.read("net/node0.log").contains("has the blocks of another chain"));
+
+    // A founder that has run without its state is not told that all is well.
+    fails(&shell, &format!("{REFOUND} net/node0 kept"), "first `kestrel db set-aside old`");
+    shell.ok("db set-aside old --home net/node0");
+    assert!(shell.ok(&format!("{REFOUND} net/node0 kept")).contains("continues"));
+
+    // The backup of a node that lacked some accounts has no such height either.
+    for file in [&*format!("height-{kept}"), "blocks/0000000000.blocks-v1"] {
+        fs::remove_file(shell.path("kept").join(file)).unwrap();
+    }
+    fails(&shell, "genesis --continue kept", "make the genesis with --height 0");
 }
