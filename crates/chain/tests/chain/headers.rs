@@ -59,6 +59,7 @@ async fn serves_a_retired_sets_block_at_once(key_after_the_start: usize) {
 #[tokio::test]
 async fn waymarks_prove_every_file_and_only_for_their_own_key_and_history() {
     let mut worlds = [World::new(), World::new()];
+    worlds[1].committee = worlds[0].committee.clone();
     let mut dirs = Vec::new();
     for (root, world) in (0..).zip(&mut worlds) {
         world.tips.push(world.committee.extend(Hash([root; 32]), Vec::new(), Vec::new()));
