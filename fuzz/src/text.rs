@@ -71,7 +71,11 @@ fn notes() -> Target {
     Target::new("json_twins", vec![real.clone(), [b"[", &real[..], b"]"].concat()], move |bytes| {
         let one = serde_json::from_slice::<Signed>(bytes).map(|it| vec![it]);
         let Ok(notes) = one.or_else(|_| serde_json::from_slice(bytes)) else { return false };
-        assert!(notes.iter().all(|it| it.holds(chain) == (json(&Signed { term: None, ..it.clone() }) == real)));
+        assert!(
+            notes
+                .iter()
+                .all(|it| it.holds(chain) == (json(&Signed { term: None, ..it.clone() }) == real))
+        );
         true
     })
 }

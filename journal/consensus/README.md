@@ -85,6 +85,7 @@
 - [With a third of the validators down, the slowest lowers the load](bug-slowest-sets-the-size.md). Blocks then shrink to what the slowest validator votes for in a block time, even if smaller blocks make it no quicker.
 - [Old votes passed beside a current home](bug-snapshot-beside-a-current-home.md). The note in `trust/` had only the number of a start, and was held only against the blocks.
 - [A snapshot from just before a crash passed for the current disk](bug-snapshot-of-the-last-view.md). The home's note followed the votes by a block or two, named only a round, and was never synced.
+- [Marks that stood still, and an image that its own term deposed](bug-stale-marks-and-images.md). A mark that may have stood still puts the disk in doubt, even with `trust_disk`.
 - [On NFS, `chown` passed for a copy, and a copy for the original](bug-stamps-on-nfs.md). NFS may show neither birth times nor generations.
 - [Without birth times, `chown` passed for a copy, and a copy for the original](bug-stamps-without-birth-times.md). The time of an inode's last change stood in for its birth, and the stamp of each vote did nothing.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.

@@ -5,6 +5,7 @@
 ## Entries
 
 - [Attacking changes of the set, upgrades and recovery](attacking-upgrades-and-recovery.md). A hostile review broke a promise in four ways, and found three smaller defects.
+- [What a tester found in refounding and in the gates](bugs-a-tester-found-in-refounding.md). A home now refuses to begin a chain on which it has been, whichever genesis file it holds, and a node refuses the blocks of another chain.
 - [Checking the new recovery from outside](checking-the-new-recovery.md). The changed fault tests were read apart from their writing, and a release build was run under faults.
 - [Who paid the fee for a new account is derived, and not stored](deriving-account-fees.md). A roll works out from the recipients' accounts which transfers made them.
 - [Mending after a short outage](mending.md). A node that was away jumps: it takes the newest root without executing the missed blocks.
