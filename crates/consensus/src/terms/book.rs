@@ -28,10 +28,10 @@ const OWN: &str = "term-own-";
 const WANTED: &str = "term-wanted";
 
 /// Says that this [`Config::directory`](crate::Config::directory) is a copy or a backup. It is then a new home of
-/// its key, which takes a term as a blank one does. Durable on return.
-pub fn forget_own_term(directory: &Path) -> io::Result<()> {
+/// `key`, which takes a term as a blank one does. Durable on return.
+pub fn forget_own_term(directory: &Path, key: &MeshKey) -> io::Result<()> {
     let folder = directory.join(MARKS_FOLDER);
-    for name in names_in(&folder)?.iter().filter(|it| it.starts_with(OWN)) {
+    for name in names_in(&folder)?.iter().filter(|it| owner(it) == Some(*key)) {
         let disk = Folder::unlocked(&folder)?;
         disk.rename(name, &name.replace(OWN, TERM)).and_then(|()| disk.sync())?;
     }
@@ -75,7 +75,7 @@ impl TermBook {
         is_standby: bool,
     ) -> io::Result<Self> {
         let (folder, me) = (directory.join(MARKS_FOLDER), key.mesh_key());
-        let names = names_in(&folder)?;
+        let mut names = names_in(&folder)?;
         let read = |prefix| {
             let terms = names.iter().filter_map(move |it| it.strip_prefix(prefix)?.parse().ok());
             terms.filter(|it: &SignedTerm| it.holds(&chain))
@@ -90,6 +90,8 @@ impl TermBook {
         if holding == Holding::Standby && !is_standby {
             state.rule.promote();
         }
+        // This may be a start with a wrong key, so the right one's term stays.
+        names.retain(|it| owner(it).is_none_or(|key| key == me));
         Ok(Self(Shared { key, chain, folder, state: state.into(), names: names.into() }.into()))
     }
 
@@ -279,6 +281,11 @@ impl State {
 fn draw() -> Term {
     let number = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     Term { promotions: 0, number, draw: rand::random() }
+}
+
+/// The key whose own term has this name.
+fn owner(name: &str) -> Option<MeshKey> {
+    Some(name.strip_prefix(OWN)?.parse::<SignedTerm>().ok()?.key)
 }
 
 fn names_in(folder: &Path) -> io::Result<BTreeSet<String>> {

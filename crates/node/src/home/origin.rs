@@ -54,7 +54,8 @@ impl Home {
                  having lost its disk until it has voted again"
             );
             kestrel_consensus::mark_restored(&votes).map_err(HomeError::io(&votes))?;
-            kestrel_consensus::forget_own_term(&votes).map_err(HomeError::io(&votes))?;
+            kestrel_consensus::forget_own_term(&votes, &self.key.mesh_key())
+                .map_err(HomeError::io(&votes))?;
             kestrel_chain::mark_restored(&chain).map_err(HomeError::io(&chain))?;
             durable::sync_folder(&self.data).map_err(HomeError::io(&self.data))?;
             let _ = fs::remove_file(self.data.join(RESTORED_FILE));

@@ -132,9 +132,22 @@ fn the_first_vote_puts_the_next_term_and_all_others_on_the_disk_and_a_copy_is_a_
     book.save().unwrap();
     let names = fs::read_dir(folder.join(MARKS_FOLDER)).unwrap().count();
     assert_eq!(names, 3, "a round and two terms");
-    forget_own_term(folder).unwrap();
+    forget_own_term(folder, &node_key(0).mesh_key()).unwrap();
     let copy = open(folder, 0, false);
     assert!(copy.shown().is_none() && copy.state().rule.next(Term::FIRST) > taken.term);
+}
+
+#[test]
+fn a_start_with_a_wrong_key_leaves_the_right_one_its_term() {
+    let this = home(0, true);
+    let (folder, book) = (this.folder.path(), &this.terms.book);
+    let marks = VoteStore::open(folder).unwrap().marks;
+    book.end_blankness_at(&marks, Round::new(Epoch::zero(), View::new(7))).unwrap();
+    forget_own_term(folder, &node_key(4).mesh_key()).unwrap();
+    open(folder, 4, false).save().unwrap();
+    let back = open(folder, 0, false);
+    back.begin(false);
+    assert!(!back.is_deposed() && back.shown() == book.shown());
 }
 
 #[test]
