@@ -55,4 +55,4 @@ The liar now costs 5.0 s (one run). What the added submissions cost an overloade
 
 The 24 hours went by the payer's clock. With `faketime` two days behind for the first command, or ahead for the second, a plain `send` paid twice. Blocks' timestamps
 are a leader's word, and heights say little across a halt, so neither takes its place. Instead both clocks must agree: a payment is dated by the later of the payer's clock and
-the newest verified block, and its 24 hours end by the earlier. One wrong clock then only refuses for longer. A name needs no clock.
+the newest verified block, and its 24 hours end by the earlier. One wrong clock then only refuses for longer: a payment made 400 days ahead bars equal ones without a name until then. A name needs no clock.

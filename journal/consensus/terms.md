@@ -72,7 +72,7 @@ Each ran once, in a debug build, on four cores of a busy machine.
 Nearly all of a promotion is the wait for the primary's leases. The rest is one more question, repeated after 0.4 s since the first answer comes before the sync. The second run is
 `checker/findings/failovers_beside_the_release_without_terms.py`, which also wipes a node and rolls one back.
 
-We did not time a blank join. By reading, it has no more round trips, and the syncs that end blankness take the terms along. The exception is a first vote in a view that the joiner had to mark before, as when it times out a halted
+[A blank join takes as long as before](../runs/joins-with-terms.md). By reading, it has no more round trips, and the syncs that end blankness take the terms along. The exception is a first vote in a view that the joiner had to mark before, as when it times out a halted
 chain's view. That syncs the folder once more, since the removal of the mark `blank` must not reach the disk before the terms.
 
 ### Replaced primaries answered from the past

@@ -16,11 +16,13 @@
 - [Checking the streamed blocks from outside](checking-the-streamed-blocks.md). At `40f65fb0` no run from outside had a wrong answer, a fork, a double payment or lost data, but one clean stop ended in an abort.
 - [The long checks before the release](checks-before-the-release.md). An hour's run was level and the upgrade was right.
 - [Earlier checks of the promises](checks-earlier.md). promises.md lists the promises, and has the results of the last check.
+- [Checks after the known losses were ended](ending-the-known-losses.md). The scripts of all known losses and wrong answers pass, and independent testers (models) found 29 more faults in the new code and around it.
 - [Fault runs, planted bugs and power cuts up to `385e602`](fault-runs.md). The last large batch of fault runs, at `2335ff0`, passed 108 of 114, and none had a wrong answer, a fork or a lost block.
 - [Fuzzing campaigns up to `015288e`](fuzzing.md). Four campaigns found one reply that took too much memory, two overflows and one panic.
 - [Joins after the fixes, against `441817a2`](joins-after-the-fixes.md). Ten joins of `b58fc4c0` at the real size were all on duty within 2.1 s, where one of three of `441817a2` took 9.7 s.
 - [The joins at their full length](joins-at-full-length.md). At `c194c90c` five scenarios of joining passed as written, in one run each, also with 1% of packets lost on a stock host.
 - [The joins of the faster node, and `385e602` beside it](joins-of-the-faster-node.md). At `11ea8831` a joiner was complete in 112 s on 10 Gbit/s, and the peak carried 42,000 transfers a second.
+- [Blank joins with terms and the mark in memory](joins-with-terms.md). A blank validator votes as soon as it did at `728ee5cb`: after 1.66 s on average, and within 2.2 s, in 60 joins with each build.
 - [The model of 300 validators, after streaming](model-of-300-after-streaming.md). Streamed blocks, the mempool's credit and the skipping of absent leaders had never run among more than 31 validators.
 - [The model of 300 validators, with halves](model-of-300-with-halves.md). All of the model's scenarios now run with 300 validators, in 108 GB.
 - [Where a whole node's CPU time goes](profile-of-a-node.md). Two thirds of a full node's CPU time are in the state layer, and the rest has no large part but the signatures, which are near their library's floor.

@@ -36,6 +36,9 @@ These are older. A later pass explains none of them.
 
 ## May cost time
 
+- With a delay on its links, one network of 22 had not reached block 13 on all nodes after two minutes, on an overloaded machine. Without the delay it ran.
+- `validator begin` says that a copied home may begin, although the node then counts its disk as lost. Probably the original's mark is still in memory.
+- After an answer whose height retired keys made up, Rust's payer may wait for the next height until its timeout. This was read, and not run.
 - `last-holder-rots` can break `keeps-state` if its unharmed node stops one block early and [jumps while it is incomplete](../recovery/bug-whole-node-jumped-over-one-block.md). One of four forced runs did.
 - After a restart behind a backlog, the recalled load may be that of full blocks, so that none is held back for a joiner. Two tries were inconclusive.
 - A roll counts the fill's gains as its own, so a fast fill may fail to end a useless roll. This was read, and not run.

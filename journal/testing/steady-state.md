@@ -3,7 +3,8 @@
 - **Decision.** The lab reports CPU time for each transfer and node, and has a scenario whose nodes read a stored state from the disk and merge it.
   Any node can run as an older processor. Both checkers compare a block's size with the backlog.
 - **Main figure.** Short runs showed 68 µs a transfer at `728ee5cb`. The steady state costs about 96, and 115 without AVX-512.
-  Those are an independent reviewer's (a model's) sums of parts. `steady-state.toml` has not yet run at its full size.
+  Those are an independent reviewer's (a model's) sums of parts. One run of `steady-state.toml` at `58a85668` gave 108 and 109 µs, and 136 without AVX-512,
+  on an otherwise idle machine of 32 virtual cores. Each node read 9.5 KB and merged 1.5 KB a transfer. Its load is 8,000 a second, and not 15,000, so a block's fixed costs should weigh more. We did not run `728ee5cb` on it.
 
 ## Why short runs flatter
 
