@@ -85,6 +85,10 @@ height 42, while the chain was at 60. A restarted primary could not do that, sin
 
 Two tests had a home sign again by itself after its twin had, or expected a warning where there is now a standby. One had a failover end a halt unforced. They keep their triggers, and now take the key over anew, expect the standby, or force the promotion.
 
+A fourth, `a_wiped_validator_or_one_with_an_old_disk_votes_again`, passed by a race, and failed in the second full run. It puts an old disk back after a wipe, and used to kill the wiped validator before the others had recorded its term.
+With 15 blocks in between, the old disk had not voted after 75 s in two of two runs, since it is deposed. The test now waits for those blocks, and marks that disk as restored, as the node does when it notices one. Its first restore is still undeclared.
+An old disk that the node cannot notice, as after a reboot, stays a standby in that case (KI69).
+
 ## What it replaced
 
 Very little code. We had hoped to delete the rule that [the disk of a home which stands aside counts as lost](bug-former-primary-passed-for-a-good-disk.md), but it still covers a twin of `728ee5cb`, which takes no term, and it is what makes
