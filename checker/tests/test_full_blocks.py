@@ -130,12 +130,12 @@ def test_transfers_behind_a_gap_or_over_a_senders_share_are_no_backlog(
 
 
 @pytest.mark.parametrize(
-    ("held", "timed", "broken"), [(65, True, False), (85, True, True), (85, False, False)]
+    ("held", "timed", "broken"), [(20, True, False), (25, True, True), (25, False, False)]
 )
-def test_blocks_may_be_held_at_the_floor_but_not_for_good(
+def test_blocks_may_not_stay_at_the_floor_where_times_count(
     held: int, timed: bool, broken: bool
 ) -> None:
-    story = Backlog(waiting=800)
+    story = Backlog(waiting=300)
     story.offer()
     story.run(held, size=FLOOR)
     assert bool(story.complaints(timed)) == broken

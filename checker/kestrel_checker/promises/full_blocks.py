@@ -7,10 +7,12 @@ from ..backlog import left_out
 from ..evidence import Evidence
 from ..verdict import Verdict
 
-#: No block is held back below this size (docs/consensus.md). It is also the least backlog.
+#: Any machine and link carry a block of this size. It is also the least backlog.
 FLOOR = 500
 #: A block is small if it holds less than this share of what it had room and transfers for.
 SMALL = 3 / 4
+#: Of so many blocks in a row, at most the second number may be small.
+IN_A_ROW, ALLOWED = 30, 15
 #: So many transfers for each Mbit/s take under 3% of a link.
 TRANSFERS_A_MBIT = 25
 #: A quorum that makes a block final so soon after its first sight has time for a larger one.
@@ -24,39 +26,40 @@ SETTLING_S = 10.0
 
 
 def blocks_reach_the_floor(evidence: Evidence, verdict: Verdict) -> None:
-    """Of 30 blocks in a row, at most 15 are small against the size to which any may be held."""
-    _judge(evidence, verdict, room=FLOOR, in_a_row=30, allowed=15)
+    """Most blocks reach a size that even a slow machine carries."""
+    _judge(evidence, verdict, room=FLOOR)
 
 
 def blocks_reach_the_limit(evidence: Evidence, verdict: Verdict) -> None:
-    """Of 100 in a row, at most 75 are small against the chain's limit. 60 may be held back."""
+    """Most blocks reach the chain's limit, also beside a joiner."""
     limits = (evidence.chain.set_after(it).block_limit for it in range(evidence.replay.height))
     is_lossy = (evidence.record.run["scenario"].get("links") or {}).get("loss")
     if max(limits, default=0) > FLOOR and not is_lossy:
-        _judge(evidence, verdict, room=inf, in_a_row=100, allowed=75)
+        _judge(evidence, verdict, room=inf)
 
 
-def _judge(evidence: Evidence, verdict: Verdict, room: float, in_a_row: int, allowed: int) -> None:
+def _judge(evidence: Evidence, verdict: Verdict, room: float) -> None:
+    against = "the floor" if room == FLOOR else "the limit"
     room, left = min(room, _carried(evidence)), left_out(evidence)
     sizes = list(map(len, evidence.replay.blocks))
     small = [False] * len(left)
     for height in range(2, len(left)):
         limit = evidence.chain.set_after(height - 1).block_limit
         if left[height] >= min(FLOOR, limit) and _had_no_excuse(evidence, height):
-            verdict.count(f"blocks beside a backlog, in runs of {in_a_row}")
+            verdict.count(f"blocks beside a backlog, against {against}")
             small[height] = sizes[height] < SMALL * min(room, limit, sizes[height] + left[height])
 
     before = [0, *accumulate(small)]
     count, last = max(
-        (before[h + 1] - before[max(h + 1 - in_a_row, 0)], h) for h in range(len(left))
+        (before[h + 1] - before[max(h + 1 - IN_A_ROW, 0)], h) for h in range(len(left))
     )
     if count:
-        heights = [h for h in range(max(last + 1 - in_a_row, 0), last + 1) if small[h]]
+        heights = [h for h in range(max(last + 1 - IN_A_ROW, 0), last + 1) if small[h]]
         held, waiting = (sum(each[h] for h in heights) // count for each in (sizes, left))
-        words = f"{count} of the {in_a_row} blocks up to {last} held {held} transfers on average"
+        words = f"{count} of the {IN_A_ROW} blocks up to {last} held {held} transfers on average"
         words += f", and left out {waiting}"
-        verdict.measure(f"most small blocks in {in_a_row}", count, words)
-        if count > allowed:
+        verdict.measure(f"most small blocks against {against}", count, words)
+        if count > ALLOWED:
             verdict.breaks("full-blocks", words)
 
 

@@ -6,7 +6,7 @@
 //! draws the few validators that do a job for all, and passes over the `newcomers`.
 //! `flows` shows long messages as they come off the `sockets`, so that `fetching` asks for none twice.
 //! `bundles` packs many requests for certificates into one message.
-//! `greetings` refuses copies of a handshake. `wishes` asks leaders for smaller blocks.
+//! `greetings` refuses copies of a handshake.
 
 mod backlog;
 pub(crate) mod bundles;
@@ -26,7 +26,6 @@ pub(crate) mod mesh;
 mod newcomers;
 pub(crate) mod routes;
 mod sockets;
-pub(crate) mod wishes;
 
 use std::sync::Arc;
 

@@ -119,18 +119,6 @@ fn a_wrong_root_gets_no_honest_vote() {
     assert!(voters.iter().filter(alone).count() >= 2, "{voters:?}");
 }
 
-#[test]
-fn the_blocks_of_a_burst_grow_by_steps_while_a_validator_is_incomplete() {
-    let run = run("burst-beside-a-joiner");
-    let blocks = run.record().filter(|line| line["kind"] == "block");
-    let sizes = Vec::from_iter(blocks.map(|line| line["transfers"].as_array().unwrap().len()));
-    let mut largest = 2000;
-    for size in &sizes {
-        assert!(*size <= largest * 3 / 2, "{sizes:?}");
-        largest = largest.max(*size);
-    }
-}
-
 /// A known issue.
 #[test]
 #[should_panic(expected = "payments wait")]

@@ -9,7 +9,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::{BoxFuture, Either::Left, Shared, select};
 use futures::{FutureExt, StreamExt, stream};
@@ -46,8 +46,6 @@ struct Choosing<'a> {
     parent: Shared<BoxFuture<'a, Result<Version, Failure>>>,
     /// The slot's limit, less the candidates that are chosen or may yet be.
     room: AtomicUsize,
-    /// Whether the last batch left some in the mempool.
-    has_more: AtomicBool,
 }
 
 /// A leader has more to do than a voter, and only part of a block time for it. So it reads what it has
@@ -67,8 +65,6 @@ pub struct Chosen {
     /// The state after its parent.
     pub parent: Version,
     pub transfers: Vec<Transfer>,
-    /// Whether more were waiting.
-    pub is_cut_short: bool,
 }
 
 /// Chooses the transfers of a child of `parent`.
@@ -79,8 +75,7 @@ pub async fn choose(
     parent: impl Future<Output = Result<Version, Failure>> + Send,
 ) -> Result<Chosen, Failure> {
     let (draft, parent) = (Arc::new(Mutex::new(draft)), parent.boxed().shared());
-    let choosing =
-        Choosing { state, slot, draft, parent, room: slot.limit.into(), has_more: true.into() };
+    let choosing = Choosing { state, slot, draft, parent, room: slot.limit.into() };
     let (taken, mut batches) = unbounded_channel::<Batch>();
     let sift = async {
         let mut chosen = choosing.select(slot.sent.clone()).await?;
@@ -108,12 +103,7 @@ pub async fn choose(
             let (tried, applied) = (candidates.len(), choosing.select(candidates).await?);
             choosing.room.fetch_add(tried - applied.len(), Relaxed);
             let next = if send(applied) { read.next().await } else { None };
-            let Some(next) = next else {
-                // Those of a batch that was not read in time still take up room.
-                let taken = limit - choosing.room.load(Relaxed);
-                let is_cut_short = choosing.has_more.load(Relaxed) || chosen.len() < taken;
-                return Ok(Chosen { parent, transfers: chosen, is_cut_short });
-            };
+            let Some(next) = next else { return Ok(Chosen { parent, transfers: chosen }) };
             candidates = next;
         }
     };
@@ -148,10 +138,6 @@ impl Choosing<'_> {
                 (keys(&candidates), candidates)
             })
             .await;
-            // A link that allows none shows nothing of the mempool.
-            if most > 0 {
-                self.has_more.store(candidates.len() == most, Relaxed);
-            }
             let has_more = room > 0 && candidates.len() == most;
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {

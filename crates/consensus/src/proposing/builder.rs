@@ -24,7 +24,6 @@ use super::outgoing::Outgoing;
 use crate::{
     application::{Built, Slot},
     coding::Coded,
-    pacing::holding::Ending,
     roster::Roster,
     voting::review::{Review, Reviews},
 };
@@ -54,7 +53,6 @@ pub(crate) struct Draft {
     pub transition: Transition,
     pub due: Instant,
     pub coded_in: Duration,
-    ending: Ending,
 }
 
 impl Builder {
@@ -91,11 +89,9 @@ impl Builder {
 
     /// The block for a turn that has opened. It is ready, and all of it is sent, by about the time that it is due.
     pub async fn finish(&self, roster: &Roster, context: Context, parent: Coded) -> Option<Draft> {
-        let (round, turn) = (context.round, self.turn(context.round));
+        let turn = self.turn(context.round);
         let draft = self.draft(roster, context, parent).await?;
         let outgoing = turn.lock().await.take()?;
-        let transfers = draft.block.inner().records().len();
-        self.reviews.wishes.built(roster, round, transfers, draft.ending);
         outgoing.close(draft.block.inner()).await;
         Some(draft)
     }
@@ -124,7 +120,7 @@ impl Builder {
     }
 
     async fn build(self, roster: Roster, context: Context, parent: Coded) -> Option<Draft> {
-        let Reviews { host, blocks, schedule, timing, wishes, genesis, .. } = &*self.reviews;
+        let Reviews { host, blocks, schedule, timing, genesis, .. } = &*self.reviews;
         tracing::debug!(target: "turn", "began");
         let turn = self.turn(context.round);
         let mut outgoing = turn.lock().await;
@@ -135,7 +131,7 @@ impl Builder {
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = schedule.lock().due(parent.height(), asked);
         let cut = due.checked_sub(schedule.lock().head_start()).map_or(asked, |cut| cut.max(asked));
-        let (limit, wished) = (self.reviews.block_limit(&roster), wishes.clone());
+        let limit = self.reviews.block_limit(&roster);
         let (relay, round, sent) = (blocks.relay.clone(), context.round, outgoing.sent.len());
         let ((slices, chosen), named) = (unbounded_channel(), context.parent);
         let slot = Slot {
@@ -148,16 +144,15 @@ impl Builder {
             cut,
             deadline: cut.max(timing.deadline(asked, due)),
             slices,
-            allowed: Box::new(move || relay.allows(round).min(wished.limit()).saturating_sub(sent)),
+            allowed: Box::new(move || relay.allows(round).saturating_sub(sent)),
         };
         let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
         let send = outgoing.send_all(chosen, named, timing.slices()).map(Ok);
-        let (Built { block, transition, is_cut_short }, ()) =
+        let (Built { block, transition }, ()) =
             tokio::try_join!(propose.map(|it| it.ok_or(())), send).ok()?;
-        let ending = Ending::of(block.records().len(), is_cut_short, wishes.limit());
-        tracing::debug!(target: "turn", ?ending, "built");
+        tracing::debug!(target: "turn", "built");
         let built = Instant::now();
         let block = blocks.encode(block, &roster.set).await;
-        Some(Draft { block, transition, due, coded_in: built.elapsed(), ending })
+        Some(Draft { block, transition, due, coded_in: built.elapsed() })
     }
 }

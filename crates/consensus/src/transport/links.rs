@@ -25,7 +25,6 @@ use super::{
     channel::{Inlet, Outlet},
     flows::Flows,
     keepalive::{Action, Keepalive, Signers, Standing, settling_time},
-    wishes::Wishes,
 };
 use crate::{
     error::Error,
@@ -107,15 +106,10 @@ impl Links {
         returned.contains_key(peer) || self.calling.borrow().contains_key(peer)
     }
 
-    /// Asks after quiet peers, answers theirs, and hangs up on the silent. Other messages are for the `wishes`.
-    pub async fn run(
-        &self,
-        (outlet, inlet): (Outlet, Inlet),
-        wishes: &Wishes,
-        status: &Status,
-    ) -> Error {
+    /// Asks after quiet peers, answers theirs, and hangs up on the silent.
+    pub async fn run(&self, (outlet, inlet): (Outlet, Inlet), status: &Status) -> Error {
         tokio::select! {
-            failed = self.answer(outlet.clone(), inlet, wishes, status) => failed,
+            failed = self.answer(outlet.clone(), inlet, status) => failed,
             never = self.ask(outlet, status) => match never {},
         }
     }
@@ -167,17 +161,14 @@ impl Links {
         }
     }
 
-    async fn answer(
-        &self,
-        mut outlet: Outlet,
-        inlet: Inlet,
-        wishes: &Wishes,
-        status: &Status,
-    ) -> Error {
+    async fn answer(&self, mut outlet: Outlet, inlet: Inlet, status: &Status) -> Error {
         let take = |peer: PublicKey, message: IoBuf| {
             let link = self.open.borrow().get(&peer).cloned();
-            let (Some(link), &[kind, signing, filling, outdated]) = (link, message.as_ref()) else {
-                return wishes.hear(peer, message);
+            // Validators of `728ee5cb` also send wishes for a block's size here, some of them as long.
+            let (Some(link), &[kind @ (QUESTION | ANSWER), signing, filling, outdated]) =
+                (link, message.as_ref())
+            else {
+                return;
             };
             let (mut keepalive, own) = (link.keepalive.lock(), standing(status));
             let [signing, filling, outdated] = [signing, filling, outdated].map(|it| it == 1);

@@ -1,57 +1,23 @@
-//! Behind a backlog that never ends, blocks leave time for a slow validator, but not for ever.
+//! Behind a backlog that never ends, blocks fit the quorum, and nobody else.
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use kestrel_ledger::MAX_TRANSFERS;
-
-use crate::{network::Network, record::Log};
+use crate::network::Network;
 
 /// Three quick leaders fill every block. The fourth validator finishes only small ones.
-fn overloaded() -> Network {
+#[tokio::test]
+async fn blocks_do_not_shrink_for_a_slow_joiner_whose_vote_is_not_needed() {
+    const FULL: usize = 4000;
     let mut network = Network::new(4, 0, 1000);
-    (0..3).for_each(|node| network.behaviour(node).transfers.store(MAX_TRANSFERS, SeqCst));
-    network.behaviour(3).passes.store(true, SeqCst);
-    network.behaviour(3).executes_at_most.store(1000, SeqCst);
-    network.start(0..4);
-    network
-}
-
-#[tokio::test]
-async fn blocks_shrink_until_a_slow_validator_votes_and_grow_again_though_it_still_asks() {
-    let network = overloaded();
-    network.handle(3).set_filling(true);
-    let votes = |log: &Log| (1..=log.height()).filter(|height| log.voted_at(3, *height)).count();
-    network.until("its votes", |log| votes(log) >= 30).await;
-    let from = network.height();
-    let has_grown =
-        |log: &Log| log.finals.range(from..).any(|(_, (block, _))| block.records().len() > 1500);
-    network.until("a larger block", has_grown).await;
-}
-
-#[tokio::test]
-async fn a_complete_validator_that_is_late_gets_smaller_blocks_too() {
-    overloaded().all_vote([3]).await;
-}
-
-#[tokio::test]
-async fn leaders_that_restart_behind_a_backlog_still_know_the_usual_load() {
-    const USUAL: usize = 3000;
-    let mut network = Network::new(4, 0, 1000);
-    let offer = |network: &Network, load| {
-        (0..3).for_each(|node| network.behaviour(node).transfers.store(load, SeqCst));
-    };
-    offer(&network, USUAL);
-    network.start(0..3);
-    let usual = |log: &Log| log.finals.values().filter(|it| it.0.records().len() == USUAL).count();
-    network.until("a usual load", |log| usual(log) >= 16).await;
-    network.kill(0..3).await;
-
-    offer(&network, MAX_TRANSFERS);
+    network.block_time = crate::UNHURRIED;
+    (0..3).for_each(|node| network.behaviour(node).transfers.store(FULL, SeqCst));
     network.behaviour(3).passes.store(true, SeqCst);
     network.behaviour(3).executes_at_most.store(1000, SeqCst);
     network.start(0..4);
     network.handle(3).set_filling(true);
-    network.until("a block at the floor", |log| log.limits.contains(&(USUAL * 5 / 4))).await;
+    network.blocks(12).await;
+    let limits = network.record.lock().limits.clone();
+    assert!(limits[limits.len() - 6..].iter().all(|it| *it >= FULL), "held back: {limits:?}");
 }
 
 /// A known issue. With exactly a quorum up, every block waits for the slowest. This one takes as long
