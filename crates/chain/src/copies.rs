@@ -3,20 +3,20 @@
 mod reading;
 pub(crate) mod reliance;
 
+use kestrel_gates::{
+    CLAIM_LASTS, ExpectedChange, Turn,
+    copies::{Offers, Set},
+};
 use kestrel_net::Peer;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::{reading::Readings, reliance::Reliance};
-use crate::{
-    offers::{Offers, Set},
-    params::{CLAIM_LASTS, WORD_LASTS},
-    turn::Turn,
-};
+use crate::params::WORD_LASTS;
 
 #[derive(Default)]
 pub(crate) struct Copies {
-    pub(crate) offers: Mutex<Offers>,
+    pub(crate) offers: Mutex<Offers<Peer>>,
     /// Whether this node holds the whole state, and when it last said so.
     pub(crate) state: Mutex<Option<(bool, Instant)>>,
     pub(crate) state_readings: Readings,
@@ -28,7 +28,7 @@ pub(crate) struct Copies {
     /// When somebody last asked whether this node may go.
     pub(crate) gate_asked: Mutex<Option<Instant>>,
     pub(crate) turn: Mutex<Turn>,
-    pub(crate) expected_change: Mutex<crate::expected_change::ExpectedChange>,
+    pub(crate) expected_change: Mutex<ExpectedChange>,
     pub(crate) wipe: Mutex<Option<Wipe>>,
     pub(crate) reliance: Mutex<Reliance>,
 }

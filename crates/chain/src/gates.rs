@@ -1,18 +1,18 @@
-//! What a node knows of the copies on other disks. Every gate takes its facts from here.
-//!
-//! Only positive evidence counts. Each node says what it has synced and is set to keep (`history/claim`),
-//! `history/survey` gathers that at first hand, and `offers` counts it. Before a wipe the claimants must
-//! also read their disks, and be more validators than may lie, or two that the operator has named.
-//! `journal/recovery/positive-evidence.md` has the reasons.
+//! Gathers what `kestrel-gates` judges by. Each node says what it keeps (`history/claim`), and
+//! `history/survey` asks for that at first hand.
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use kestrel_ledger::{Change, MeshKey, unix_ms};
+use kestrel_gates::{
+    CheckedCopies, Expectation, HistoryCopies, Leaver,
+    copies::{Lacking, Rule},
+};
+use kestrel_ledger::{Change, unix_ms};
 use kestrel_net::Peer;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Chain, Expectation,
+    Chain,
     archive::set_of,
     copies::{
         Wipe,
@@ -20,48 +20,10 @@ use crate::{
     },
     history::{
         kept, lacking,
-        own::{own_blocks, own_headers, rule, wanted_blocks, wanted_headers},
+        own::{self, own_blocks, rule, wanted_blocks},
     },
-    offers::{Claim, Lacking, Rule, size, without},
-    params::TURN_NOTED_EVERY,
+    params::{SHORT_GAP, TURN_NOTED_EVERY},
 };
-
-/// What a node lacks of the history that it is set to keep, and cannot count on others for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Shortfall {
-    /// Blocks that a peer offers.
-    pub offered_blocks: u64,
-    /// Blocks that none does, of those asked so far.
-    pub unfound_blocks: u64,
-    /// The first and the last height of the lowest range of those.
-    pub first_unfound: Option<[u64; 2]>,
-    /// Headers. Those below a handover that is lacking count too.
-    pub headers: u64,
-}
-
-/// What would be left after a wipe of this node, on disks that have been read back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AfterWipe {
-    /// How many other validators have a sealed copy of the whole state.
-    pub state_copies: usize,
-    /// This node's blocks that too few others are known to keep.
-    pub scarce_blocks: u64,
-    /// The same of its headers and handovers.
-    pub scarce_headers: u64,
-}
-
-/// Another node that is to be stopped before this one, or has leave to be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Leaver {
-    /// Its name.
-    pub key: MeshKey,
-    /// Its index in the set, if it is a validator.
-    pub index: Option<usize>,
-    /// It holds the whole state.
-    pub has_state: bool,
-    /// Its disk is to go too.
-    pub wipes: bool,
-}
 
 impl Chain {
     /// Takes the operator's word that the nodes at these addresses keep the blocks that they claim.
@@ -78,7 +40,9 @@ impl Chain {
     pub fn state_copies_in_a_halt(&self) -> Option<usize> {
         let (tip, rule) = (self.shared.height(), rule(&self.shared));
         let offers = self.shared.copies.offers.lock();
-        Some(offers.count(rule)).filter(|it| it.stand_at(tip)).map(|it| it.state_copies())
+        Some(offers.count(rule))
+            .filter(|it| it.stand_at(tip.saturating_sub(SHORT_GAP)..=tip))
+            .map(|it| it.state_copies())
     }
 
     /// Keeps this node in the line of those that are to go, for as long as it is called every few seconds.
@@ -94,16 +58,7 @@ impl Chain {
         let (copies, rule, set) = (&self.shared.copies, rule(&self.shared), self.validators());
         let ticket = copies.turn.lock().queue(wipes, notice, rule.now, unix_ms());
         let own = (ticket, self.shared.key.mesh_key());
-        let leaver = |&(_, claim): &(&Peer, &Claim)| {
-            let Claim { key, has_state, .. } = *claim;
-            let wipes = claim.intent.filter(|it| it.is_ahead(key, own))?.wipes;
-            let index = set.index_of(&key).filter(|_| claim.is_validator);
-            Some(Leaver { key, index, has_state, wipes })
-        };
-        let mut ahead =
-            Vec::from_iter(copies.offers.lock().count(rule).claims.iter().filter_map(leaver));
-        ahead.sort_by_key(|it| (it.key, it.index));
-        ahead.dedup();
+        let ahead = copies.offers.lock().count(rule).ahead_of(own, &set);
         let verdict = judge(&ahead);
         let lasted = copies.turn.lock().advance(verdict.is_ok(), rule.now);
         let may_go = lasted.is_some_and(|it| has_rehearsed(&ahead, it) && it >= notice);
@@ -219,41 +174,22 @@ impl Chain {
 
     /// The blocks that this node holds, proven or not, and that fewer than two peers say they keep.
     pub fn scarce_history(&self) -> Option<Vec<Lacking>> {
-        let (mut held, rule) = (own_blocks(&self.shared)?, rule(&self.shared));
-        let offers = self.shared.copies.offers.lock();
-        held.remove(offers.known_to? + 1..=u64::MAX);
-        let mut ranges = offers.of(&held, rule)?;
-        ranges.retain(|range| range.copies < 2);
-        Some(ranges)
+        let (held, rule) = (own_blocks(&self.shared)?, rule(&self.shared));
+        self.shared.copies.offers.lock().scarce(held, rule)
     }
 
-    /// `None` until this node has counted its blocks and asked its peers. A node that never `fetches`
-    /// old blocks cannot wait until it has them, so it takes the word of followers too.
-    pub fn shortfall(&self, fetches: bool) -> Option<Shortfall> {
-        let (shared, rule) = (&self.shared, rule(&self.shared));
-        let (blocks, headers) = (wanted_blocks(shared)?, wanted_headers(shared));
-        let offers = shared.copies.offers.lock();
-        offers.known_to?;
-        let (count, offered) = (offers.count(rule), offers.all());
-        let mut blocks = without(blocks, &count.plenty(|it| &it.blocks));
-        if !fetches {
-            blocks = without(blocks, &count.claimed_by_three());
-        }
-        offers.knows_of(&blocks).then_some(())?;
-        let unfound = without(blocks.clone(), &offered);
-        Some(Shortfall {
-            offered_blocks: size(&(&blocks & &offered)),
-            unfound_blocks: size(&unfound),
-            first_unfound: unfound.first().map(|it| [*it.start(), *it.end()]),
-            headers: size(&without(headers, &count.plenty(|it| &it.headers))),
-        })
+    /// `None` until this node has counted its blocks and asked its peers, and while it is out of touch.
+    pub fn history_copies(&self, fetches: bool) -> Option<HistoryCopies> {
+        let (own, rule) = (own::holdings(&self.shared), rule(&self.shared));
+        let copies = self.shared.copies.offers.lock().history(&own, fetches, rule);
+        copies.filter(|_| self.is_current())
     }
 
     /// Whether this node lacks anything that fewer than f + 2 other validators have read from their disks
     /// since the first call. They are asked to do so for as long as this is called.
     pub fn relies_on_unread_copies(&self, has_state: bool) -> bool {
         let (shared, rule) = (&self.shared, rule(&self.shared));
-        let (blocks, headers) = (wanted_blocks(shared), wanted_headers(shared));
+        let own = own::holdings(shared);
         let mut reliance = shared.copies.reliance.lock();
         let since = match *reliance {
             Reliance::Unasked => rule.now,
@@ -261,13 +197,9 @@ impl Chain {
             Reliance::Over => return false,
         };
         let offers = shared.copies.offers.lock();
-        let count = offers.count(Rule { read_since: Some(since), ..rule });
-        let parts = Request {
-            state: !has_state && count.state_copies() < rule.faults + 2,
-            archive: blocks
-                .is_none_or(|it| !without(it, &count.plenty(|it| &it.blocks)).is_empty())
-                || !without(headers, &count.plenty(|it| &it.headers)).is_empty(),
-        };
+        let needs = offers.count(Rule { read_since: Some(since), ..rule }).needs(&own, !has_state);
+        let archive = own.wanted_blocks.is_none() || needs.lacks_history();
+        let parts = Request { state: needs.state, archive };
         let relies = parts.state || parts.archive;
         *reliance = if relies {
             Reliance::Awaited { since, asked: rule.now, parts }
@@ -280,23 +212,16 @@ impl Chain {
     /// Counts only disks that were read back within the time that the operator has `waited`. The peers
     /// are asked to do that for as long as this is called every few seconds. `None` until this node has
     /// counted its own blocks. Those `ahead` that are to be wiped do not count.
-    pub fn after_wipe(&self, waited: Duration, ahead: &[Leaver]) -> Option<AfterWipe> {
+    pub fn after_wipe(&self, waited: Duration, ahead: &[Leaver]) -> Option<CheckedCopies> {
         let (shared, asked, rule) = (&self.shared, Instant::now(), rule(&self.shared));
         let since = asked.checked_sub(waited)?;
         let latest = shared.copies.wipe_since().map_or(since, |other| other.max(since));
         *shared.copies.wipe.lock() = Some(Wipe { since: latest, asked });
-        let (blocks, headers) = (own_blocks(shared)?, own_headers(shared));
+        let (blocks, headers) = (own_blocks(shared)?, own::own_headers(shared));
         let is_listed =
             shared.archive.headers.inventory().unlisted(1..=shared.height()).next().is_none();
         let offers = shared.copies.offers.lock();
-        let mut count = offers.count(Rule { read_since: Some(since), ..rule });
-        // Anyone can claim another's key, so only a claim that has an intent of its own is left out.
-        let goes = |claim: &Claim| ahead.iter().any(|it| it.wipes && it.key == claim.key);
-        count.claims.retain(|(_, claim)| claim.intent.is_none() || !goes(claim));
-        is_listed.then(|| AfterWipe {
-            state_copies: count.state_copies(),
-            scarce_blocks: size(&without(blocks, &count.spare_blocks())),
-            scarce_headers: size(&without(headers, &count.beyond_liars(|it| &it.headers))),
-        })
+        let count = offers.count(Rule { read_since: Some(since), ..rule });
+        is_listed.then(|| count.after_wipe(blocks, headers, ahead))
     }
 }

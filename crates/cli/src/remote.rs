@@ -10,9 +10,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::select_ok;
-use kestrel_client::{Client, Error, Nodes, Status, Validators, VerifyingClient, retry};
+use kestrel_client::{Client, Error, Nodes, Phase, Status, Validators, VerifyingClient, retry};
 use kestrel_ledger::{Genesis, Trust, unix_ms};
 use kestrel_node::{config::Listen, home};
 use parking_lot::Mutex;
@@ -233,8 +233,10 @@ async fn first_status(client: &Client) -> Result<Status, Error> {
 
 /// Fails if the node that has given this `status` runs a build that is too old.
 pub fn ensure_supported(client: &Client, status: &Status) -> Result<()> {
-    kestrel_node::health::is_supported(status)
-        .map_err(|why| anyhow!("refusing {}: {why}", client.url()))
+    // Only older builds name no key once they have started.
+    let is_supported = status.mesh_key.is_some() || status.phase == Phase::Starting;
+    ensure!(is_supported, "refusing {}: {}", client.url(), kestrel_net::CallError::OldBuild);
+    Ok(())
 }
 
 /// Fails if `trust` has expired, unless that `is_accepted`.

@@ -7,7 +7,6 @@ use std::{
 
 use anyhow::Result;
 use kestrel_client::{DiskSpace, FirstVote, Outcome, Overview, Phase, Role, Status, VoteRecord};
-use kestrel_node::health;
 
 use crate::{
     params::STALLED_SECONDS,
@@ -58,7 +57,8 @@ impl Args {
     }
 }
 
-fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
+fn render(overview: &Overview) -> String {
+    let Overview { status, held, votes, missing, .. } = overview;
     let phase = match status.phase {
         Phase::Starting => "starting",
         Phase::CatchingUp => "catching up",
@@ -73,7 +73,7 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     let [received, sent] = [status.bytes_received, status.bytes_sent].map(|b| b as f64 / 1e6);
     let mut rows = vec![
         ("phase", phase.into()),
-        ("role", role(status, votes)),
+        ("role", role(status, overview.has_voted())),
         ("height", height(status)),
         ("queries", queries.into()),
         ("state", fill(status)),
@@ -125,7 +125,7 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
         .into()
 }
 
-fn role(status: &Status, votes: &[VoteRecord]) -> String {
+fn role(status: &Status, has_voted: bool) -> String {
     let is_waiting = status.first_vote == Some(FirstVote::WaitsForCopies);
     match (status.role, status.height) {
         (Role::Validator, _) if status.voting => match &status.do_not_replace_next {
@@ -135,11 +135,11 @@ fn role(status: &Status, votes: &[VoteRecord]) -> String {
             None => "validator, voting".into(),
         },
         (Role::Validator, _) if status.standby => "validator, on standby".into(),
-        (Role::Validator, _) => match health::voting(status) {
+        (Role::Validator, _) => match status.report().voting() {
             Err(reason) if is_waiting => format!("validator, and {reason}"),
             _ => "validator, NOT voting".into(),
         },
-        (Role::Follower, _) if health::follower(status, votes).is_ok() => "follower".into(),
+        (Role::Follower, _) if status.report().follower(has_voted).is_ok() => "follower".into(),
         (Role::Follower, None) => "not known yet".into(),
         (Role::Follower, Some(height)) => {
             format!("not known yet: no validator at height {height}, which may be old")
@@ -241,7 +241,10 @@ mod tests {
     #[test]
     fn a_node_that_may_not_know_the_present_set_is_not_called_a_follower() {
         let shown = |height, ready, votes: &[VoteRecord]| {
-            role(&Status { height, ready, quorum_margin: Some(-1), ..Status::default() }, votes)
+            role(
+                &Status { height, ready, quorum_margin: Some(-1), ..Status::default() },
+                !votes.is_empty(),
+            )
         };
         assert_eq!(shown(None, false, &[]), "not known yet");
         // It was restored from an old backup, as were all that it reaches.

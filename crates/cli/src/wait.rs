@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use kestrel_client::{Client, Overview, Status};
-use kestrel_node::health::{self, Verdict};
+use kestrel_gates::Verdict;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -104,7 +104,7 @@ impl Args {
             Err(why) => return Ok(Err(why)),
         };
         Ok(if self.is_a_gate() {
-            let notice = health::notice(&status);
+            let notice = status.report().notice();
             match self.ask_leave(client, began).await {
                 Ok(false) if held > 3 * notice => {
                     Err("it has yet to see a quorum of the others vote without it".into())
@@ -130,17 +130,18 @@ impl Args {
         leave.map(|it| it.granted).map_err(|error| format!("{:#}", explain(client, error)))
     }
 
-    fn judge(&self, Overview { status, votes, .. }: &Overview) -> Verdict {
+    fn judge(&self, overview: &Overview) -> Verdict {
+        let (status, report) = (&overview.status, overview.status.report());
         match self.condition {
             _ if status.height < self.height => {
                 Err(format!("its state is at height {}", status.height.unwrap_or(0)))
             }
             None | Some(Condition::SafeToStop | Condition::SafeToWipe) => Ok(()),
-            Some(Condition::Voting) => health::voting(status),
-            Some(Condition::Follower) => health::follower(status, votes),
-            Some(Condition::Complete) => health::complete(status),
-            Some(Condition::Durable) => health::durable(status),
-            Some(Condition::History) => health::keeps_the_history(status),
+            Some(Condition::Voting) => report.voting(),
+            Some(Condition::Follower) => report.follower(overview.has_voted()),
+            Some(Condition::Complete) => report.complete(),
+            Some(Condition::Durable) => report.durable(),
+            Some(Condition::History) => report.keeps_the_history(),
         }
     }
 }

@@ -19,11 +19,12 @@ pub use account::{
 pub use block::{BlockAnswer, BlockCertificate, Headers};
 pub use error::{ApiError, ErrorCode};
 pub use event::{Event, Step};
+pub use kestrel_gates::{CheckedCopies, FirstVote, HistoryCopies};
 pub use payments::{BlockPayments, FinalTransfer, MAX_WATCHED};
 pub use stage::{Stage, Stages};
 pub use status::{
-    CheckedCopies, DiskSpace, FirstVote, HistoryCopies, HostWarning, Leave, MissingValidator,
-    Outcome, Overview, Peer, Phase, Role, Status, Traffic, VoteRecord,
+    DiskSpace, HostWarning, Leave, MissingValidator, Outcome, Overview, Peer, Phase, Role, Status,
+    Traffic, VoteRecord,
 };
 pub use transfer::{DropReason, Heights, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate};
 pub use validators::{ChangeAccepted, Handovers, Validators};

@@ -12,7 +12,6 @@
 //! | `state`, `http` | execute blocks and read accounts; serve the API, the page and the metrics |
 //! | `state_link`, `upstream`, [`census`] | what the node asks and answers on its state port |
 //! | `monitor`, `governance` | tell the operator of the machine, the chain and the other validators; follow changes of the protocol |
-//! | [`health`] | says what a status allows an operator to do |
 //! | [`home`], [`config`], `options`, `memory`, `params`, `pools`, `error` | its files, settings, memory, constants, threads and failures |
 
 #[cfg(feature = "adversary")]
@@ -28,7 +27,6 @@ mod error;
 mod first_vote;
 mod founding;
 mod governance;
-pub mod health;
 #[cfg(feature = "hollow")]
 pub mod hollow;
 pub mod home;

@@ -3,6 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
+use kestrel_gates::{
+    Intent,
+    copies::{Claim, ReadBack, Set, without},
+};
 use kestrel_ledger::MeshKey;
 use kestrel_net::{Lane, Peer, ServiceId};
 use tokio::time::Instant;
@@ -12,10 +16,8 @@ use crate::{
     archive::{Heights, Shelf},
     copies::reliance::Request,
     framing::{Malformed, Reader, Writer},
-    offers::{Claim, ReadBack, Set, without},
     params::{RECENT, SHORT_GAP, SURVEY_PERIOD},
     shared::{Shared, address},
-    turn::Intent,
     wire::Span,
 };
 

@@ -16,7 +16,6 @@ use super::{
 use crate::{
     archive::{Heights, set_of},
     error::Absent,
-    offers::Offers,
     params::{HEDGE, LATE_BLOCKS, MAX_BARE, MAX_LIES, MAX_REQUESTS, MAX_REST, SHORT_FETCH_BYTES},
     record::Record,
     shared::Shared,
@@ -32,7 +31,7 @@ pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> 
         tracing::warn!(%error, "cannot write damaged blocks again");
     }
     fill_from_backups(shared, bottom..=top, mode).await;
-    let (mut wanted, mut offers) = (set_of(bottom..=top), None::<Offers>);
+    let (mut wanted, mut offers) = (set_of(bottom..=top), None::<kestrel_gates::copies::Offers<_>>);
     while let Some(range) = wanted.last().cloned() {
         let Some(gap) = shared.newest_gap(range.clone()).await else {
             wanted.remove(range);

@@ -1,13 +1,13 @@
 //! Calls the service `held`.
 
 use bytes::Bytes;
+use kestrel_gates::copies::Set;
 use kestrel_net::{Lane, Peer};
 use tokio::time::timeout;
 
 use crate::{
     archive::Heights,
     framing::decode_list,
-    offers::Set,
     params::{MOST_RANGES, SURVEY_PERIOD},
     shared::Shared,
     wire::{HELD, MAX_RANGES, Span},

@@ -1,13 +1,10 @@
 //! What this node has and wants of the history, as the count of copies needs it.
 
+use kestrel_gates::copies::{Holdings, Rule, Set, without};
 use tokio::time::Instant;
 
 use super::{kept, lacking};
-use crate::{
-    archive::set_of,
-    offers::{Rule, Set, without},
-    shared::Shared,
-};
+use crate::{archive::set_of, shared::Shared};
 
 pub(crate) fn rule(shared: &Shared) -> Rule {
     Rule {
@@ -16,6 +13,11 @@ pub(crate) fn rule(shared: &Shared) -> Rule {
         now: Instant::now(),
         read_since: None,
     }
+}
+
+pub(crate) fn holdings(shared: &Shared) -> Holdings {
+    let (blocks, wanted_blocks) = (own_blocks(shared), wanted_blocks(shared));
+    Holdings { blocks, wanted_blocks, wanted_headers: wanted_headers(shared) }
 }
 
 /// The blocks that this node is set to keep and has, proven or not. `None` until they are counted.
@@ -44,7 +46,7 @@ pub(crate) fn wanted_blocks(shared: &Shared) -> Option<Set> {
 }
 
 /// The same of the headers. They outlive their blocks, so none is given up that a validator claims.
-pub(crate) fn wanted_headers(shared: &Shared) -> Set {
+fn wanted_headers(shared: &Shared) -> Set {
     let lacking = without(set_of(1..=*kept(shared).end()), &own_headers(shared));
     let (declared, rule) = (shared.copies.declared_lost.lock().clone(), rule(shared));
     let offers = shared.copies.offers.lock();

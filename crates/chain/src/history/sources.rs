@@ -7,12 +7,12 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_gates::copies::Offer;
 use kestrel_net::{Lane, Peer, ServiceId};
 use tokio::time::Instant;
 
 use crate::{
     framing::decode_list,
-    offers::Offer,
     params::{CALL_TIMEOUT, HEDGE, MAX_REQUESTS, POOR_SOURCE, RECENT},
     shared::Shared,
     wire::{BLOCKS, MAX_HEADERS, Span},

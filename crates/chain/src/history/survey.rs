@@ -9,6 +9,7 @@ use std::{
 };
 
 use futures::future::join_all;
+use kestrel_gates::copies::{Count, Needs, Offers, without};
 use kestrel_net::Peer;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,7 +17,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{claim, held::held, kept, lacking, own};
 use crate::{
     copies::reliance::Request,
-    offers::{Count, Offer, Offers, Set, without},
     params::{
         BACKFILL_RETRY, FAR_FOLLOWERS, SEARCH_AGAIN, SEARCHED_AT_ONCE, SURVEY_PERIOD, SURVEY_TRIES,
     },
@@ -70,7 +70,7 @@ async fn search(shared: &Shared) {
         sleep(SURVEY_PERIOD).await;
         shared.caught_up().await;
         let offers = shared.copies.offers.lock().clone();
-        if Needs::beside(shared, &offers.count(own::rule(shared))).is_empty() {
+        if needs(shared, &offers.count(own::rule(shared))).is_empty() {
             continue;
         }
         let mut peers = shared.network.addresses();
@@ -89,40 +89,8 @@ async fn search(shared: &Shared) {
     }
 }
 
-/// What this node wants to know of more copies of.
-struct Needs {
-    state: bool,
-    lacking_blocks: Set,
-    held_blocks: Set,
-    headers: Set,
-}
-
-impl Needs {
-    fn beside(shared: &Shared, count: &Count) -> Self {
-        let plenty = shared.lineage().latest().faults() + 2;
-        let (lacking, held) = (own::wanted_blocks(shared), own::own_blocks(shared));
-        Self {
-            state: shared.copies.has_state() == Some(false) && count.state_copies() < plenty,
-            lacking_blocks: without(lacking.unwrap_or_default(), &count.plenty(|it| &it.blocks)),
-            held_blocks: without(held.unwrap_or_default(), &count.claimed_twice()),
-            headers: without(own::wanted_headers(shared), &count.plenty(|it| &it.headers)),
-        }
-    }
-
-    fn is_empty(&self) -> bool {
-        let heights = [&self.lacking_blocks, &self.held_blocks, &self.headers];
-        !self.state && heights.iter().all(|it| it.is_empty())
-    }
-
-    fn is_helped_by(&self, offer: &Offer) -> bool {
-        let meet = |one: &Set, other: &Set| one.intersection(other).next().is_some();
-        meet(&offer.served, &self.lacking_blocks)
-            || offer.claim.as_ref().is_some_and(|it| {
-                (self.state && it.has_state && it.is_validator)
-                    || meet(&it.blocks, &self.held_blocks)
-                    || meet(&it.headers, &self.headers)
-            })
-    }
+fn needs(shared: &Shared, count: &Count<Peer>) -> Needs {
+    count.needs(&own::holdings(shared), shared.copies.has_state() == Some(false))
 }
 
 /// The working set and those beyond it that help, or at a gate all validators. Forgets the others.
@@ -138,7 +106,7 @@ fn whom_to_ask(shared: &Shared) -> HashSet<Peer> {
     let offers = shared.copies.offers.lock().clone();
     let mut count = offers.count(own::rule(shared));
     count.claims.retain(|(peer, _)| peers.contains(*peer));
-    let needs = Needs::beside(shared, &count);
+    let needs = needs(shared, &count);
     let far = offers.by_peer.iter().filter(|(peer, offer)| {
         !peers.contains(*peer) && !shared.is_distrusted(peer) && needs.is_helped_by(offer)
     });
@@ -155,7 +123,7 @@ fn whom_to_ask(shared: &Shared) -> HashSet<Peer> {
 }
 
 /// Asks at once which blocks the peers serve.
-pub(super) async fn ask_all(shared: &Shared) -> Offers {
+pub(super) async fn ask_all(shared: &Shared) -> Offers<Peer> {
     join_all(whom_to_ask(shared).iter().map(|peer| ask_what_is_served(shared, peer))).await;
     shared.copies.offers.lock().clone()
 }

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_chain::{Misbehave, Shortfall};
+use kestrel_chain::Misbehave;
+use kestrel_gates::HistoryCopies;
 use kestrel_ledger::{Action, testing};
 
 use crate::{
@@ -20,6 +21,11 @@ async fn validators_without(
         nodes.push(validator_without(world, index, &lacks).await);
     }
     nodes
+}
+
+/// What it lacks, whatever it holds.
+fn shortfall(node: &Node) -> Option<HistoryCopies> {
+    node.chain.history_copies(true).map(|it| HistoryCopies { scarce_blocks_held: 0, ..it })
 }
 
 /// Has each say that it holds the state, and find that sound.
@@ -48,15 +54,15 @@ async fn a_joiner_finds_the_only_keeper_among_more_followers_than_its_working_se
     let _others = validators_without(&mut world, FOLLOWER + 2..FOLLOWER + 22, |it| it < 40).await;
     let joiner = world.start(FOLLOWER, Options::default());
     joiner.chain.allow_backfill(true);
-    let shortfall = || joiner.chain.shortfall(true);
+    let shortfall = || shortfall(&joiner);
     let followers =
         || joiner.network.peers().into_iter().filter(|it| it.connected && !it.validator);
     eventually(async || followers().count() == 8).await;
-    let unfound = Shortfall {
-        offered_blocks: 0,
-        unfound_blocks: 10,
-        first_unfound: Some([1, 10]),
-        headers: 10,
+    let unfound = HistoryCopies {
+        lost_blocks: 10,
+        first_lost_range: Some([1, 10]),
+        scarce_headers_left: 10,
+        ..HistoryCopies::default()
     };
     eventually(async || shortfall() == Some(unfound)).await;
 
@@ -64,7 +70,7 @@ async fn a_joiner_finds_the_only_keeper_among_more_followers_than_its_working_se
     eventually(async || {
         // So it never gets a place in the working set.
         joiner.network.shun(keeper.network.address());
-        shortfall() == Some(Shortfall::default())
+        shortfall() == Some(HistoryCopies::default())
     })
     .await;
     assert!(joiner.chain.block(1).await.is_ok());
@@ -132,8 +138,8 @@ async fn the_headers_of_blocks_that_are_declared_lost_are_still_needed_while_a_v
     let _others = validators_without(&mut world, 1..4, |it| it <= 10).await;
     let joiner = world.start(FOLLOWER, Options::default());
     joiner.chain.declare_lost(1..=10);
-    eventually(async || joiner.chain.shortfall(true) == Some(Shortfall::default())).await;
+    eventually(async || shortfall(&joiner) == Some(HistoryCopies::default())).await;
     let _holder = world.start_full(0).await;
-    let headers = Shortfall { headers: 10, ..Shortfall::default() };
-    eventually(async || joiner.chain.shortfall(true) == Some(headers)).await;
+    let headers = HistoryCopies { scarce_headers_left: 10, ..HistoryCopies::default() };
+    eventually(async || shortfall(&joiner) == Some(headers)).await;
 }

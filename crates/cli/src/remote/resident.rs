@@ -4,11 +4,9 @@ use std::path::Path;
 
 use anyhow::Result;
 use kestrel_client::Status;
+use kestrel_gates::Verdict;
 use kestrel_ledger::{ChainId, Genesis, MeshKey};
-use kestrel_node::{
-    health::Verdict,
-    home::{GENESIS_FILE, KEY_FILE, Secret, read_json},
-};
+use kestrel_node::home::{GENESIS_FILE, KEY_FILE, Secret, read_json};
 
 pub struct Resident {
     chain_id: ChainId,

@@ -1,7 +1,8 @@
 //! What a node says about itself.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
+use kestrel_gates::{FirstVote, HistoryCopies, Report};
 use kestrel_ledger::{ChainId, Fees, MeshKey, Switch};
 use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
@@ -152,42 +153,40 @@ pub struct Status {
     pub leader: Option<u32>,
 }
 
-/// What a validator's first vote waits for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum FirstVote {
-    /// It comes as soon as the node has caught up.
-    Due,
-    /// The node has a new disk and is filling it, at most f validators hold the whole state, and the chain
-    /// goes on without this vote.
-    WaitsForCopies,
+impl Status {
+    /// What the gates judge by.
+    pub fn report(&self) -> Report<'_> {
+        Report {
+            is_validator: self.role == Role::Validator,
+            standby: self.standby,
+            ready: self.ready,
+            behind: self.behind_ms.map(|ms| (Duration::from_millis(ms), self.lag)),
+            state_unavailable: self.state_unavailable,
+            voting: self.voting,
+            first_vote: self.first_vote,
+            complete: self.complete,
+            fill: (!self.opening).then_some(self.fill),
+            fill_off: self.fill_off,
+            durable: self.durable,
+            keeps_all_blocks: self.keeps_all_blocks,
+            history_blocks_left: self.history_blocks_left,
+            history_copies: self.history_copies,
+            other_copies: self.other_copies,
+            max_faulty: self.max_faulty,
+            quorum_margin: self.quorum_margin,
+            missing_validators: &self.missing_validators,
+            poorly_linked_validators: self.poorly_linked_validators,
+            votes_from_height: self.votes_from_height,
+            members_change_at_height: self.members_change_at_height,
+        }
+    }
 }
 
-/// Counts of blocks, by what the peers in reach say that they hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct HistoryCopies {
-    /// This node holds them, and at most one peer keeps them for as long.
-    pub scarce_blocks_held: u64,
-    /// This node lacks them, a peer offers them, and fewer than f + 2 validators keep them for as long.
-    pub scarce_blocks_left: u64,
-    /// This node lacks them, has found no peer that offers them, and they are not declared lost.
-    pub lost_blocks: u64,
-    /// The first and the last height of the lowest range of those.
-    pub first_lost_range: Option<[u64; 2]>,
-    /// Headers that this node lacks, and that fewer than f + 2 validators have.
-    #[serde(default)]
-    pub scarce_headers_left: u64,
-}
-
-/// What would be left if a node were wiped. Only disks that have just been read back count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct CheckedCopies {
-    /// How many other validators have a sealed copy of the whole state.
-    pub state_copies: u64,
-    /// The node's blocks that neither f + 1 other validators keep, nor two of the `keepers` in its settings.
-    pub scarce_blocks: u64,
-    /// Its headers that fewer than f + 1 other validators have, with the handovers among them.
-    pub scarce_headers: u64,
+impl Overview {
+    /// Whether the node has voted for any of the latest proposals.
+    pub fn has_voted(&self) -> bool {
+        self.votes.iter().any(|it| matches!(it.outcome, Outcome::OnTime | Outcome::Late))
+    }
 }
 
 /// The answer of a node that can be spared so far.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use axum::{Json, extract::State};
-use kestrel_chain::{Chain, Leaver};
-use kestrel_client::{ApiError, CheckedCopies, Leave, Status, schema};
+use kestrel_chain::Chain;
+use kestrel_client::{ApiError, CheckedCopies, Leave, schema};
 use kestrel_consensus::{Handle, Rehearsed};
+use kestrel_gates::{Leaver, Report, Verdict};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -13,7 +14,6 @@ use super::{
     Api,
     reply::{Query, Refusal, Reply},
 };
-use crate::health::{self, Verdict};
 
 /// By then the other validators have heard of a turn, so no more rehearse together than may go together.
 const REHEARSAL_BEGINS: Duration = Duration::from_secs(3);
@@ -44,12 +44,7 @@ pub(super) async fn copies(
 
 fn check_copies(chain: &Chain, waited_ms: u64, ahead: &[Leaver]) -> Result<CheckedCopies, String> {
     let left = chain.after_wipe(Duration::from_millis(waited_ms), ahead);
-    let left = left.ok_or("the node has not counted its blocks yet")?;
-    Ok(CheckedCopies {
-        state_copies: left.state_copies as u64,
-        scarce_blocks: left.scarce_blocks,
-        scarce_headers: left.scarce_headers,
-    })
+    Ok(left.ok_or("the node has not counted its blocks yet")?)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -75,29 +70,29 @@ pub(super) async fn leave(
     Query(Purpose { wipe_waited_ms }): Query<Purpose>,
 ) -> Reply<Json<Leave>> {
     let (node, status) = (api.node()?, api.status());
-    let (chain, consensus) = (&node.chain, node.backend.consensus());
+    let (chain, consensus, report) = (&node.chain, node.backend.consensus(), status.report());
     chain.approach_gate();
-    let rehearsal = consensus.map_or(Ok(()), |it| watch_the_others(it, chain, &status));
+    let rehearsal = consensus.map_or(Ok(()), |it| watch_the_others(it, chain, &report));
     let judge = |ahead: &[Leaver]| {
         if let Some(waited_ms) = wipe_waited_ms {
-            health::seems_safe_to_wipe(&status)?;
-            health::safe_to_wipe(&status, &check_copies(chain, waited_ms, ahead)?)?;
-        } else if !health::may_stop_in_a_halt(&status, chain.state_copies_in_a_halt()) {
-            health::safe_to_stop(&status)?;
+            report.seems_safe_to_wipe()?;
+            report.safe_to_wipe(&check_copies(chain, waited_ms, ahead)?)?;
+        } else if !report.may_stop_in_a_halt(chain.state_copies_in_a_halt()) {
+            report.safe_to_stop()?;
         }
-        health::may_stop_beside(&status, ahead)
+        report.may_stop_beside(ahead)
     };
     let in_turn = |ahead: &[Leaver]| {
         judge(ahead).map_err(|why| format!("another node is about to go, and then {why}"))
     };
     let has_rehearsed = |ahead: &[Leaver], lasted| {
-        !health::has_a_seat(&status)
+        !report.has_a_seat()
             || consensus.is_some_and(|it| {
                 it.rehearse(lasted >= REHEARSAL_BEGINS);
-                rehearsed(it, chain, &status, ahead) == Rehearsed::Passed
+                rehearsed(it, chain, &report, ahead) == Rehearsed::Passed
             })
     };
-    let (wipes, notice) = (wipe_waited_ms.is_some(), health::notice(&status));
+    let (wipes, notice) = (wipe_waited_ms.is_some(), report.notice());
     let granted = judge(&[]).and(rehearsal).and_then(|()| {
         if chain.expects_a_change() {
             return Err("a change of the validators is on its way, and counts on it".into());
@@ -109,13 +104,13 @@ pub(super) async fn leave(
 
 /// Gathers evidence for the margin while that holds. A validator whose rehearsal has failed leaves the line, so
 /// that the one at fault can be stopped.
-fn watch_the_others(consensus: &Handle, chain: &Chain, status: &Status) -> Verdict {
-    if !health::has_a_seat(status) || status.quorum_margin < Some(1) {
+fn watch_the_others(consensus: &Handle, chain: &Chain, report: &Report) -> Verdict {
+    if !report.has_a_seat() || report.quorum_margin < Some(1) {
         consensus.forget_rehearsal();
         return Ok(());
     }
     consensus.rehearse(false);
-    match rehearsed(consensus, chain, status, &[]) {
+    match rehearsed(consensus, chain, report, &[]) {
         Rehearsed::Passed | Rehearsed::Pending => Ok(()),
         Rehearsed::Failed => Err("no block became final while it withheld its votes, so another \
             validator that says that it signs does not, or is 2 s late. It tries again in a minute"
@@ -124,8 +119,8 @@ fn watch_the_others(consensus: &Handle, chain: &Chain, status: &Status) -> Verdi
 }
 
 /// The votes of those `ahead` are no evidence, nor those of a validator that has gone missing since it cast them.
-fn rehearsed(consensus: &Handle, chain: &Chain, status: &Status, ahead: &[Leaver]) -> Rehearsed {
-    let (set, missing) = (chain.validators(), status.missing_validators.iter());
+fn rehearsed(consensus: &Handle, chain: &Chain, report: &Report, ahead: &[Leaver]) -> Rehearsed {
+    let (set, missing) = (chain.validators(), report.missing_validators.iter());
     let gone = ahead.iter().filter_map(|it| it.index).chain(missing.map(|it| *it as usize));
     consensus.rehearsed(&set, &Vec::from_iter(gone.filter_map(|it| Some(set.get(it)?.mesh_key))))
 }

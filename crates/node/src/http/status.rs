@@ -3,8 +3,7 @@
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::{Json, extract::State};
-use kestrel_chain::{Chain, Lacking};
-use kestrel_client::{ApiError, HistoryCopies, Overview, Peer, Status};
+use kestrel_client::{ApiError, Overview, Peer, Status};
 use kestrel_net::Build;
 use kestrel_work::blocking;
 use tracing::info;
@@ -14,7 +13,7 @@ use super::{
     reply::{Refusal, Reply},
     sender::Sender,
 };
-use crate::{governance, health, params::BLOCK_TIME};
+use crate::{governance, params::BLOCK_TIME};
 
 impl Api {
     /// How long this node has been without a new final block.
@@ -61,7 +60,7 @@ impl Api {
             status.history_blocks_left = missing.map(|(blocks, _)| blocks);
             status.history_bytes_left = missing.map_or(0, |(_, bytes)| bytes);
             status.keeps_all_blocks = node.chain.keeps_all_blocks();
-            status.history_copies = history_copies(&node.chain, !status.fill_off);
+            status.history_copies = node.chain.history_copies(!status.fill_off);
             let is_declared = |left| left == 0 || node.chain.lacks_only_lost_blocks();
             status.durable &= status.history_blocks_left.is_some_and(is_declared);
             let estimate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
@@ -69,7 +68,7 @@ impl Api {
             status.fill_rate = estimate.as_ref().map_or(0.0, |it| it.rate);
             status.fill_seconds_left = estimate.map(|it| it.seconds_left);
             status.do_not_replace_next =
-                health::lacks_nothing_scarce(&status).err().filter(|_| status.voting);
+                status.report().lacks_nothing_scarce().err().filter(|_| status.voting);
         }
         let (held, build) = (self.0.mempool.counts(), Build::this());
         let started = self.0.started.duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -84,19 +83,6 @@ impl Api {
             ..status
         }
     }
-}
-
-/// A node that is out of touch does not ask its peers, and so does not know.
-fn history_copies(chain: &Chain, fetches: bool) -> Option<HistoryCopies> {
-    let (shortfall, scarce) = (chain.shortfall(fetches)?, chain.scarce_history()?);
-    let length = |range: &Lacking| range.heights.end() - range.heights.start() + 1;
-    chain.is_current().then(|| HistoryCopies {
-        scarce_blocks_held: scarce.iter().map(length).sum(),
-        scarce_blocks_left: shortfall.offered_blocks,
-        lost_blocks: shortfall.unfound_blocks,
-        first_lost_range: shortfall.first_unfound,
-        scarce_headers_left: shortfall.headers,
-    })
 }
 
 /// The node's height, its part in the chain, and how far its join has come.
@@ -146,8 +132,8 @@ pub(super) async fn live() -> &'static str {
 pub(super) async fn ready(State(api): State<Api>) -> Reply<&'static str> {
     let (chain, status) = (&api.node()?.chain, api.status());
     let is_read =
-        |()| health::copies_are_read(&status, || chain.relies_on_unread_copies(status.complete));
-    health::ready(&status).and_then(is_read).map(|()| "ready\n").map_err(Refusal::not_yet)
+        |()| status.report().copies_are_read(|| chain.relies_on_unread_copies(status.complete));
+    status.report().ready().and_then(is_read).map(|()| "ready\n").map_err(Refusal::not_yet)
 }
 
 /// Whether the node holds a sealed copy of the whole state, the blocks above it, and its history.
@@ -157,5 +143,5 @@ pub(super) async fn ready(State(api): State<Api>) -> Reply<&'static str> {
 ))]
 pub(super) async fn durable(State(api): State<Api>) -> Reply<&'static str> {
     api.node()?;
-    health::durable(&api.status()).map(|()| "durable\n").map_err(Refusal::not_yet)
+    api.status().report().durable().map(|()| "durable\n").map_err(Refusal::not_yet)
 }

@@ -7,10 +7,10 @@
 use std::{io, sync::Arc, time::Duration};
 
 use kestrel_disk::{Disk, Volatile};
+use kestrel_gates::Turn;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use super::Turn;
 use crate::params::TURN_NOTED_EVERY;
 
 const PREFIX: &str = "turn-to-";
@@ -38,7 +38,7 @@ impl Note {
         let names = files.iter().cloned().chain(marks.map(|(_, rest)| format!("{PREFIX}{rest}")));
         let turn = names.filter_map(|it| parse(&it)).max().and_then(|(at, wipes)| {
             let granted = now.checked_sub(Duration::from_millis(clock.saturating_sub(at)))?;
-            Some(Turn { ticket: at, wipes, granted: Some(granted), ..Turn::default() })
+            Some(Turn::resumed(at, wipes, granted))
         });
         let memory = Mutex::new(memory.map(|it| (it, 0)));
         let note = Self { disk, files: Mutex::new(Some(files)), memory, outdated: Notify::new() };
@@ -103,9 +103,9 @@ fn parse(file: &str) -> Option<(u64, bool)> {
 #[cfg(test)]
 mod tests {
     use kestrel_disk::MemoryDisk;
+    use kestrel_gates::LEAVE_LASTS;
 
     use super::*;
-    use crate::params::LEAVE_LASTS;
 
     const AT: u64 = 1_000_000;
 

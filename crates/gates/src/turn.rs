@@ -1,26 +1,38 @@
-//! This node's place among those that operators wait to stop or wipe. Only the [`note`] does I/O.
+//! This node's place among those that operators wait to stop or wipe.
 //!
 //! A node says that it is leaving, and may go only after all peers have had time to hear that. So of two
 //! that try at once, one at least counts without the other. Tickets settle who goes first, and no more than
 //! that rests on the clocks. `journal/recovery/bug-two-operators-passed-a-gate.md` has the reasons.
 
-pub(crate) mod note;
-
 use std::time::Duration;
 
-use kestrel_ledger::MeshKey;
+use kestrel_ledger::{BLOCK_TIME, MeshKey};
 use tokio::time::Instant;
 
-use crate::params::{CLAIM_LASTS, LEAVE_LASTS};
+/// A peer's word on what it keeps counts for so long. `kestrel wait` outlasts that.
+pub const CLAIM_LASTS: Duration = BLOCK_TIME.saturating_mul(8);
+/// Other nodes' gates count without a node for so long after its own has passed.
+pub const LEAVE_LASTS: Duration = BLOCK_TIME.saturating_mul(30);
+
+/// Another node that is to be stopped before this one, or has leave to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leaver {
+    pub(crate) key: MeshKey,
+    /// Its index in the set, if it is a validator.
+    pub index: Option<usize>,
+    pub(crate) has_state: bool,
+    pub(crate) wipes: bool,
+}
 
 /// What the peers are told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Intent {
+pub struct Intent {
     /// When it joined the line, by its own clock.
-    pub(crate) ticket: u64,
+    pub ticket: u64,
     /// It waits for no other node any more.
-    pub(crate) is_leaving: bool,
-    pub(crate) wipes: bool,
+    pub is_leaving: bool,
+    /// Its disk is to go too.
+    pub wipes: bool,
 }
 
 impl Intent {
@@ -30,8 +42,9 @@ impl Intent {
     }
 }
 
+/// A node's place in the line.
 #[derive(Default)]
-pub(crate) struct Turn {
+pub struct Turn {
     ticket: u64,
     wipes: bool,
     /// When the gate last held, but for the others in the line.
@@ -41,7 +54,13 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
-    pub(crate) fn intent(&self, now: Instant) -> Option<Intent> {
+    /// The turn of an earlier process, which had leave until after `granted`.
+    pub fn resumed(ticket: u64, wipes: bool, granted: Instant) -> Self {
+        Self { ticket, wipes, granted: Some(granted), ..Self::default() }
+    }
+
+    /// `None` unless it is in the line.
+    pub fn intent(&self, now: Instant) -> Option<Intent> {
         let has_leave = self.granted.is_some_and(|at| now - at < LEAVE_LASTS);
         let is_leaving = has_leave || self.leaving_since.is_some();
         let intent = Intent { ticket: self.ticket, is_leaving, wipes: self.wipes };
@@ -50,13 +69,13 @@ impl Turn {
 
     /// From when a process that takes over after a crash is to count the turn, and whether it wipes. The
     /// notice counts too, so that the note is on the disk long before the grant.
-    pub(crate) fn prolonged(&self) -> Option<(Instant, bool)> {
+    pub fn prolonged(&self) -> Option<(Instant, bool)> {
         self.leaving_since.and(self.held).or(self.granted).map(|at| (at, self.wipes))
     }
 
     /// Joins the line or stays in it, and returns the ticket. Anyone can ask, so a node that has not
     /// used its turn goes to the back.
-    pub(crate) fn queue(&mut self, wipes: bool, notice: Duration, now: Instant, clock: u64) -> u64 {
+    pub fn queue(&mut self, wipes: bool, notice: Duration, now: Instant, clock: u64) -> u64 {
         if self.intent(now).is_none() {
             *self = Self { ticket: clock, ..Self::default() };
         } else if self.leaving_since.is_some_and(|since| now - since > notice + LEAVE_LASTS) {
@@ -70,13 +89,13 @@ impl Turn {
     }
 
     /// Says whether the node is `clear` of those ahead of it, and returns for how long it has been.
-    pub(crate) fn advance(&mut self, is_clear: bool, now: Instant) -> Option<Duration> {
+    pub fn advance(&mut self, is_clear: bool, now: Instant) -> Option<Duration> {
         self.leaving_since = is_clear.then(|| self.leaving_since.unwrap_or(now));
         self.leaving_since.map(|since| now - since)
     }
 
     /// Returns whether anyone has asked to wipe it in this turn.
-    pub(crate) fn grant(&mut self, now: Instant) -> bool {
+    pub fn grant(&mut self, now: Instant) -> bool {
         self.granted = Some(now);
         self.wipes
     }

@@ -1,14 +1,20 @@
-//! A change of the set that is on its way, and for which this node grants no leave to stop. No I/O.
+//! A change of the set that is on its way, and for which this node grants no leave to stop.
 
 use std::time::Duration;
 
-use kestrel_ledger::Validator;
+use kestrel_ledger::{BLOCK_TIME, Validator};
 use tokio::time::Instant;
 
-use crate::params::{CHANGE_EXPECTED, GATE_SHUT_AT_MOST, GATE_THEN_OPEN};
+/// A node grants no leave for so long after it was shown a change. That outlasts a census that waits for dead validators.
+const CHANGE_EXPECTED: Duration = BLOCK_TIME.saturating_mul(15);
+/// Anyone who has seen a notice can show it again, so it shuts a gate for only so long in a row.
+const GATE_SHUT_AT_MOST: Duration = BLOCK_TIME.saturating_mul(120);
+/// The gate is then open for so long. A notice after as long a silence begins anew.
+const GATE_THEN_OPEN: Duration = BLOCK_TIME.saturating_mul(60);
 
+/// The latest change that a node was shown.
 #[derive(Default)]
-pub(crate) struct ExpectedChange(Option<Shown>);
+pub struct ExpectedChange(Option<Shown>);
 
 #[derive(Clone, Copy)]
 struct Shown {
@@ -38,19 +44,20 @@ pub struct Expectation {
 }
 
 impl ExpectedChange {
-    pub(crate) fn show(&mut self, serial: u64, now: Instant) {
+    /// Notes that the change with this `serial` is on its way.
+    pub fn show(&mut self, serial: u64, now: Instant) {
         let same = self.0.filter(|it| now - it.last < GATE_THEN_OPEN && it.serial >= serial);
         self.0 =
             Some(Shown { last: now, ..same.unwrap_or(Shown { serial, first: now, last: now }) });
     }
 
     /// Whether the gate would open before a change that is sent `now` is likely to be final, though it is shown on.
-    pub(crate) fn is_wearing_off(&self, now: Instant) -> bool {
+    pub fn is_wearing_off(&self, now: Instant) -> bool {
         self.0.is_some_and(|it| it.phase(now) + 2 * CHANGE_EXPECTED >= GATE_SHUT_AT_MOST)
     }
 
     /// `serial` is that of the set in office, which has passed the change's once that has taken effect.
-    pub(crate) fn shuts_the_gate(&self, serial: u64, now: Instant) -> bool {
+    pub fn shuts_the_gate(&self, serial: u64, now: Instant) -> bool {
         self.0.is_some_and(|it| {
             it.serial >= serial
                 && now - it.last < CHANGE_EXPECTED

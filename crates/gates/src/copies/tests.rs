@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use super::*;
-use crate::archive::{Heights, set_of};
+
+type Heights = RangeInclusive<u64>;
+type Offers = super::Offers<u16>;
 
 /// A follower's, beside seven validators.
 fn rule() -> Rule {
@@ -29,7 +31,7 @@ fn claim(key: u8, blocks: impl IntoIterator<Item = Heights>) -> Claim {
 fn offers(claims: impl IntoIterator<Item = Claim>) -> Offers {
     let offer = |(port, claim): (u16, Claim)| {
         let offer = Offer { served: claim.blocks.clone(), claim: Some(claim) };
-        (format!("a:{port}").parse().unwrap(), offer)
+        (port, offer)
     };
     let by_peer = (1..).zip(claims).map(offer).collect();
     Offers { by_peer, known_to: Some(42) }
@@ -50,20 +52,20 @@ fn spare(offers: Offers, rule: Rule) -> Set {
 #[test]
 fn offers_are_counted_for_each_height_that_the_peers_were_asked_about() {
     let (rule, offers) = (rule(), offers([claim(0, [1..=4, 8..=40]), claim(1, [3..=40])]));
-    let counts = offers.of(&set_of(2..=42), rule).unwrap().into_iter();
+    let counts = offers.of(&Set::from([2..=42]), rule).unwrap().into_iter();
     let expected = [(2..=2, 1), (3..=4, 2), (5..=7, 1), (8..=40, 2), (41..=42, 0)];
     assert_eq!(Vec::from_iter(counts.map(|it| (it.heights, it.offers))), expected);
-    assert_eq!(offers.of(&set_of(2..=43), rule), None);
+    assert_eq!(offers.of(&Set::from([2..=43]), rule), None);
 }
 
 #[test]
 fn a_node_is_one_copy_under_any_number_of_addresses() {
     let (rule, aliases) = (rule(), named_keepers(&[9, 9, 9]));
     let counted = Lacking { heights: 1..=40, offers: 3, copies: 1 };
-    assert_eq!(aliases.of(&set_of(1..=40), rule), Some(vec![counted]));
+    assert_eq!(aliases.of(&Set::from([1..=40]), rule), Some(vec![counted]));
     assert!(aliases.count(rule).claimed_by_three().is_empty());
     assert!(spare(aliases, rule).is_empty());
-    assert_eq!(spare(named_keepers(&[9, 9, 8]), rule), set_of(1..=40));
+    assert_eq!(spare(named_keepers(&[9, 9, 8]), rule), Set::from([1..=40]));
 }
 
 #[test]
@@ -100,7 +102,7 @@ fn a_wipe_counts_only_recent_claims_of_disks_that_were_read_during_the_wait() {
 
 #[test]
 fn a_halt_takes_the_word_of_more_validators_than_may_lie_at_the_nodes_own_height() {
-    let stand = |keys: &[u8], tip| keepers(keys).count(rule()).stand_at(tip);
+    let stand = |keys: &[u8], tip: u64| keepers(keys).count(rule()).stand_at(tip - 4..=tip);
     assert_eq!([39, 40, 99].map(|tip| stand(&[0, 1, 2], tip)), [false, true, false]);
     assert!(!stand(&[0, 1, 8, 9], 40));
 }
@@ -110,7 +112,7 @@ fn named_keepers_count_only_in_twos_and_only_once_they_have_read_their_disks() {
     let named = |key| Claim { is_named: key > 7, ..claim(key, [1..=40]) };
     let rule = Rule { is_validator: true, ..rule() };
     assert!(spare(offers([0, 1, 7, 8].map(named)), rule).is_empty());
-    assert_eq!(spare(named_keepers(&[8, 9]), rule), set_of(1..=40));
+    assert_eq!(spare(named_keepers(&[8, 9]), rule), Set::from([1..=40]));
     let unread = Rule { read_since: Some(rule.now), ..rule };
     assert!(spare(named_keepers(&[8, 9]), unread).is_empty());
 }

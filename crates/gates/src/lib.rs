@@ -1,0 +1,17 @@
+//! Whether a node is ready, and may be stopped or wiped. No I/O: time is an argument.
+//!
+//! A *gate* is a function of one [`Report`] that gives the reason why not. The routes under `/health` and
+//! `kestrel wait` judge by the same ones, so they never disagree. Only positive evidence counts: each node says
+//! what it has synced and is set to keep, and [`copies`] counts that. Nodes that cannot all be spared take
+//! [`Turn`]s. `journal/recovery/positive-evidence.md` has the reasons.
+
+pub mod copies;
+mod expected_change;
+mod report;
+mod turn;
+mod verdicts;
+
+pub use expected_change::{Expectation, ExpectedChange};
+pub use report::{CheckedCopies, FirstVote, HistoryCopies, Report};
+pub use turn::{CLAIM_LASTS, Intent, LEAVE_LASTS, Leaver, Turn};
+pub use verdicts::Verdict;
