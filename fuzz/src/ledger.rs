@@ -49,11 +49,11 @@ fn transfers(bytes: &[u8]) -> bool {
     let fees = Fees { transfer: 1, account: 2 };
     let rules = fees.in_block(kestrel_ledger::PROTOCOL, 1);
     let Ok(update) = execute(witness, &transfers, rules) else { return false };
-    let [before, after] = [update.before(), update.after()].map(|fragment| {
-        let accounts = fragment.leaves().iter().map(|leaf| Account::from_value(&leaf.value));
+    let [before, after] = [update.before(), update.after()].map(|paths| {
+        let accounts = paths.leaves().map(|leaf| Account::from_value(&leaf.value));
         accounts.map(|account| account.unwrap().balance).sum::<u64>()
     });
-    let made = update.after().leaves().len() - update.before().leaves().len();
+    let made = update.after().leaves().count() - update.before().leaves().count();
     assert_eq!(before, after + fees.transfer * transfers.len() as u64 + fees.account * made as u64);
     true
 }

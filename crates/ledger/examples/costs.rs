@@ -1,7 +1,7 @@
 //! What the ledger's checks cost, on the cores that `taskset` leaves it:
 //! `cargo run --release -p kestrel-ledger --example costs [trust|signatures|execution|vote]`.
 
-use std::{env, error::Error, hint::black_box, sync::Arc, time::Instant};
+use std::{env, error::Error, hint::black_box, time::Instant};
 
 use kestrel_ledger::{
     Action, Block, Genesis, Handover, Population, Transfer, Trust, ValidatorSet, Wire, all_signed,
@@ -9,7 +9,10 @@ use kestrel_ledger::{
     testing::FREE,
     testing::{Committee, candidate},
 };
-use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
+use kestrel_trie::{
+    Fragment, Fringe, Hash, Hole, Key, Leaf, MAX_NODES, NodeId, Paths, PathsVerifier, Position,
+    Side,
+};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -121,15 +124,16 @@ fn execution() -> Result {
     for count in [3000, 20_000] {
         let transfers = payments(&people, &chain, count);
         let touched = keys(&transfers);
-        let witness = state.prove(Position::ROOT, &touched).ok_or("no root")?;
-        let changes: Vec<_> = execute(witness.clone(), &transfers, FREE)?.after().leaves().to_vec();
+        let witness = Paths::from(state.prove(Position::ROOT, &touched).ok_or("no root")?);
+        let changes =
+            Vec::from_iter(execute(&witness, &transfers, FREE)?.after().leaves().copied());
         let block = chain.propose(Hash::EMPTY, transfers.clone(), Vec::new()).to_bytes();
         time(&format!("{count} transfers: decode the block"), || Block::from_bytes(&block));
         time("  list its keys", || keys(&transfers));
         time("  execute it among 2 million accounts", || {
             execute(witness.clone(), &transfers, FREE)
         });
-        time("  the trie's update alone", || witness.clone().update(&changes));
+        time("  the trie's update alone", || witness.update(&changes));
         time("  look up in one walk", || witness.get_many(&touched));
         let each = || transfers.iter().flat_map(|t| [t.from, t.to]).map(|a| witness.get(&a.key()));
         time("  look up from the root for each", || each().collect::<Vec<_>>());
@@ -148,42 +152,48 @@ fn vote() -> Result {
     let state = among_billions(indexes.map(|index| people.leaf(index)).collect())?;
     let (earlier, block) = transfers.split_at(3 * TRANSFERS);
 
-    let batch = |batch| state.prove(Position::ROOT, &keys(batch)).map(Arc::new);
+    let batch = |batch| state.prove(Position::ROOT, &keys(batch)).map(Paths::from);
     let mut pieces: Vec<_> = block.chunks(TRANSFERS / 5).filter_map(batch).collect();
-    let mut root = state.id();
-    pieces.push(Arc::new(state));
+    let mut root = state.hash();
+    pieces.push(state.into());
     for transfers in earlier.chunks(TRANSFERS) {
-        let update = execute(Fragment::gather(root, &keys(transfers), &pieces), transfers, FREE)?;
-        root = update.after().id();
-        pieces.push(update.shared().1);
+        let update = execute(Paths::gather(root, &keys(transfers), &pieces).0, transfers, FREE)?;
+        root = update.after().hash();
+        pieces.insert(0, update.after().clone());
     }
-    pieces.remove(5);
+    pieces.pop();
 
     let touched = keys(block);
-    let witness = Arc::new(Fragment::gather(root, &touched, &pieces));
-    let changes = execute(witness.clone(), block, FREE)?.after().leaves().to_vec();
-    println!("{witness:?}, {} bytes on the wire", witness.encode().len());
+    let witness = Paths::gather(root, &touched, &pieces).0;
+    let changes = Vec::from_iter(execute(&witness, block, FREE)?.after().leaves().copied());
+    println!("{witness:?}, {} bytes in memory", witness.heap_bytes());
     time("list the block's keys", || keys(block));
-    time("gather their paths from 8 fragments", || Fragment::gather(root, &touched, &pieces));
-    time("  the same by a merge and a cut", || {
-        Fragment::stub(root).merge(&pieces).prove(Position::ROOT, &touched)
+    time("gather their paths from 3 blocks and 5 batches", || {
+        Paths::gather(root, &touched, &pieces)
     });
-    time("find that there is no hole", || witness.holes(&touched));
-    time("execute", || execute(witness.clone(), block, FREE));
+    time("find their holes below 3 blocks", || {
+        Paths::gather(root, &touched, &pieces[..3]).0.holes(&touched)
+    });
+    time("execute", || execute(&witness, block, FREE));
     time("  look up", || witness.get_many(&touched));
-    time("  the trie's update", || kestrel_trie::Update::new(witness.clone(), &changes));
-    time("encode the witness", || witness.encode());
-    let holes = witness.top(20).holes(&touched);
-    time("serve the paths below depth 20, in requests of 1,024 holes", || {
-        let mut reply = Vec::new();
-        for holes in holes.chunks(1024) {
-            let keys: Vec<_> = holes.iter().flat_map(|hole| hole.keys.clone()).collect();
-            let proof = Fragment::gather(root, &keys, &pieces);
-            let paths = holes.iter().filter_map(|hole| proof.prove(hole.id.position, &hole.keys));
-            paths.for_each(|paths| paths.encode_into(&mut reply));
-        }
+    time("  the trie's update", || witness.update(&changes));
+    time("make a fragment of the witness", || witness.to_fragment());
+    let holes = witness.cut(17, |_| false).holes(&touched);
+    let serve = |holes: &[Hole]| {
+        let keys: Vec<_> = holes.iter().flat_map(|hole| hole.keys.clone()).collect();
+        let (paths, mut reply) = (Paths::gather(root, &keys, &pieces).0, Vec::new());
+        holes.iter().for_each(|it| _ = paths.encode_below(it.id.position, &it.keys, &mut reply));
         reply
-    });
+    };
+    let replies = || Vec::from_iter(holes.chunks(1024).map(serve));
+    time("serve the paths below depth 17, in requests of 1,024 holes", replies);
+    let replies = replies();
+    let verify = |(holes, reply): (&[Hole], &Vec<u8>)| {
+        let (mut verifier, mut bytes) = (PathsVerifier::default(), &reply[..]);
+        holes.iter().try_for_each(|hole| verifier.read(&mut bytes, hole.id, MAX_NODES))?;
+        verifier.finish()
+    };
+    time("verify those", || Vec::from_iter(holes.chunks(1024).zip(&replies).map(verify)));
     time("ask how many cores there are", std::thread::available_parallelism);
     Ok(())
 }

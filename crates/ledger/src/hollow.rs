@@ -11,12 +11,12 @@ use std::{
     io,
     os::unix::fs::FileExt,
     sync::{
-        Arc, OnceLock,
+        OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
-use kestrel_trie::{Fragment, Update, side_by_side, threads_for};
+use kestrel_trie::{Paths, Update, side_by_side, threads_for};
 use serde::{Deserialize, Serialize};
 
 /// Of the filter of spent nonces. After 1.5 million transfers it errs about once in 3,000.
@@ -104,7 +104,7 @@ impl Hollow {
     }
 
     /// In place of changing so many `keys`.
-    pub(crate) fn execute(&self, before: Arc<Fragment>, keys: usize) -> Update {
+    pub(crate) fn execute(&self, before: Paths, keys: usize) -> Update {
         self.charge_shared(self.costs.hash_us, keys);
         Update::new(before, &[]).expect("no change meets a hole")
     }

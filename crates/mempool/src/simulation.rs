@@ -235,7 +235,7 @@ fn run(case: Case) -> Figures {
                     let chosen = draft.2;
                     parent.clone_from(&chosen);
                     after(250, Happening::Seen(height, round, chosen.clone()));
-                    accounts = execute(accounts, &chosen, FREE).unwrap().after().clone();
+                    accounts = execute(accounts, &chosen, FREE).unwrap().after().to_fragment();
                     let chosen = chosen.iter().map(|it| (it.id(), *it)).collect();
                     let mut header = chain.step().block.header().clone();
                     header.context.round = kestrel_ledger::engine::round(round.epoch, round.view);

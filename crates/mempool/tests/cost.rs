@@ -62,8 +62,8 @@ async fn cost_of_a_block() {
             note("all_signed, all held", began);
             state = kestrel_ledger::execute(state, &chosen, kestrel_ledger::testing::FREE)
                 .unwrap()
-                .into_parts()
-                .1;
+                .after()
+                .to_fragment();
             let block = Block::seal(chain.step().block.header().clone(), chosen);
             let (stranger, began) = (Mempool::new(&id, Config::default()), Instant::now());
             assert!(stranger.all_signed(block.records()));

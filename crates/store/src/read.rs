@@ -10,4 +10,5 @@ pub(crate) mod export;
 pub(crate) mod extract;
 pub(crate) mod held;
 pub(crate) mod missing;
+pub(crate) mod paths;
 pub(crate) mod region;

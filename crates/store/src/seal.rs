@@ -48,7 +48,7 @@ pub(crate) struct Summary {
 /// The nodes from the root down to some cells, in pre-order.
 #[derive(Default)]
 pub(crate) struct Table {
-    pub steps: Vec<Step<'static>>,
+    pub steps: Vec<Step>,
     pub cell_refs: Vec<CellRef>,
 }
 
@@ -168,7 +168,6 @@ impl Table {
         let (mut cell_refs, mut next) = (self.cell_refs.iter(), (0, 0));
         for step in &self.steps {
             match step {
-                Step::Turn(..) => unreachable!("only the path of a key has turns"),
                 Step::Branch => out.put_u8(BRANCH),
                 Step::Hash(hash) => {
                     out.put_u8(HASH);

@@ -1,6 +1,6 @@
 //! How much of a subtree a read is to reveal. The rest comes out as stubs.
 
-use kestrel_trie::{Key, Position};
+use kestrel_trie::Position;
 
 use crate::params::{SPARSE_CELL_DEPTH, SPARSE_CELL_SHARE};
 use crate::share::Share;
@@ -35,25 +35,6 @@ impl Reads {
                 cell.depth() >= SPARSE_CELL_DEPTH && missing.held() < SPARSE_CELL_SHARE
             }
             Self::None => true,
-        }
-    }
-}
-
-/// What to reveal below a node.
-#[derive(Clone, Copy)]
-pub(crate) enum Selection<'k> {
-    /// The paths of these sorted keys, which all pass through it.
-    Keys(&'k [Key]),
-    Limit(Limit),
-}
-
-impl Selection<'_> {
-    /// What that means for the two children of the branch at `position`.
-    pub fn below(self, position: Position) -> [Self; 2] {
-        match self {
-            Self::Keys(keys) => <[_; 2]>::from(position.split(keys)).map(Self::Keys),
-            Self::Limit(Limit::Levels(levels)) => [Self::Limit(Limit::Levels(levels - 1)); 2],
-            Self::Limit(Limit::Leaves(_)) => [self; 2],
         }
     }
 }

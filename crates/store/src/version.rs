@@ -6,14 +6,14 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, NodeId, Position, Update};
+use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, NodeId, Paths, Position, Update};
 use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::params::WITNESSES_A_VERSION;
 use crate::read::cells::Cells;
 use crate::read::region::Region;
-use crate::read::{export, extract, held};
+use crate::read::{export, extract, held, paths};
 use crate::selection::{Limit, Reads};
 use crate::share::Share;
 use crate::tree::Snapshot;
@@ -31,7 +31,7 @@ struct Inner {
     cells: Arc<Cells>,
     backing: Mutex<Backing>,
     /// What its children were computed from, which is just what joiners ask of it.
-    witnesses: Mutex<Vec<Arc<Fragment>>>,
+    witnesses: Mutex<Vec<Paths>>,
 }
 
 /// Where a version is read from. A staged one becomes stored when it is finalized.
@@ -47,8 +47,7 @@ enum Backing {
 #[derive(Clone)]
 pub(crate) struct Staged {
     pub parent: Version,
-    pub before: Arc<Fragment>,
-    pub after: Arc<Fragment>,
+    pub update: Update,
 }
 
 impl Version {
@@ -64,7 +63,12 @@ impl Version {
 
     /// The memory that it holds until it is finalized: its paths before and after the update.
     pub fn staged_bytes(&self) -> usize {
-        self.staged().map_or(0, |staged| staged.before.used_bytes() + staged.after.used_bytes())
+        self.update().map_or(0, |update| update.heap_bytes())
+    }
+
+    /// What made it from its parent, until it is finalized.
+    pub fn update(&self) -> Option<Update> {
+        self.staged().map(|staged| staged.update)
     }
 
     /// The least proof of `keys` from the root, with stubs where their paths are not held.
@@ -74,24 +78,23 @@ impl Version {
 
     /// The same, with stubs for the cells that are not to be read.
     pub fn prove_with(&self, keys: &[Key], reads: Reads) -> Fragment {
-        let keys = sorted(keys);
-        let witnesses = self.0.witnesses.lock().clone();
-        let settles = |witness: &&Arc<Fragment>| {
-            keys.first().is_some_and(|first| witness.get(first) != Lookup::Missing)
-                && !witness.get_many(&keys).contains(&Lookup::Missing)
-        };
-        let known = witnesses.iter().find(settles);
-        if let Some(proof) = known.and_then(|witness| witness.prove(Position::ROOT, &keys)) {
-            return proof;
+        self.paths(&sorted(keys), reads).to_fragment()
+    }
+
+    /// The same for the sorted `keys` of a block, in the form in which it is executed.
+    pub fn paths(&self, keys: &[Key], reads: Reads) -> Paths {
+        let Some(first) = keys.first() else { return Paths::stub(self.root()) };
+        let mut witnesses = self.0.witnesses.lock().clone();
+        witnesses.retain(|witness| witness.get(first) != Lookup::Missing);
+        let known = (!witnesses.is_empty()).then(|| Paths::gather(self.root(), keys, &witnesses));
+        if let Some((paths, _)) = known.filter(|(_, missed)| missed.is_empty()) {
+            return paths;
         }
-        let (stored, layers) = self.layers();
-        let stored = stored.map(|stored| extract::prove(&self.0.cells, &stored, &keys, reads));
-        match stored {
-            Some(proof) if layers.is_empty() && proof.hash() == self.root() => proof,
-            _ => {
-                let pieces = Vec::from_iter(layers.iter().map(Arc::as_ref).chain(&stored));
-                Fragment::gather(NodeId::root(self.root()), &keys, &pieces)
-            }
+        let (stored, mut layers) = self.layers();
+        layers.extend(stored.iter().flat_map(|it| paths::read(&self.0.cells, it, keys, reads)));
+        match &layers[..] {
+            [only] if stored.is_some() && only.hash() == self.root() => only.clone(),
+            _ => Paths::gather(self.root(), keys, &layers).0,
         }
     }
 
@@ -99,7 +102,7 @@ impl Version {
     /// to be damaged. It reads no complete cell.
     pub fn holes(&self, keys: &[Key]) -> Result<Vec<Hole>> {
         let [doubtful, _] = self.doubtful_and_held(&sorted(keys));
-        Ok(self.prove(&doubtful)?.holes(&doubtful))
+        Ok(self.paths(&doubtful, Reads::All).holes(&doubtful))
     }
 
     /// Those of the sorted `keys` whose paths may have holes, and the others. It reads no disk. So
@@ -127,9 +130,9 @@ impl Version {
         let limit = reached.unwrap_or(limit);
         let path = self.prove(&[position.first_key()])?;
         let Some(hash) = path.node(position).map(|node| node.hash()) else { return Ok(None) };
-        let newer = layers.iter().filter_map(|layer| layer.node(position));
+        let newer = layers.iter().filter_map(|layer| layer.fragment(position));
         let pieces: Vec<_> =
-            newer.map(|node| extract::limited(node, position, limit)).chain(stored).collect();
+            newer.map(|it| extract::limited(it.root(), position, limit)).chain(stored).collect();
         let all = Fragment::stub(NodeId { position, hash }).merge(&pieces);
         Ok(Some(extract::limited(all.root(), position, limit)))
     }
@@ -158,28 +161,28 @@ impl Version {
     /// How long the reads for a proof of `keys` take, with nothing else done.
     #[cfg(feature = "bench")]
     pub fn time_bare_reads(&self, keys: &[Key]) -> Result<std::time::Duration> {
-        let time = |stored| extract::time_bare_reads(&self.0.cells, &stored, &sorted(keys));
+        let time = |stored| paths::time_bare_reads(&self.0.cells, &stored, &sorted(keys));
         Ok(self.layers().0.map(time).unwrap_or_default())
     }
 
     /// The nearest stored trie, and all else that may know a part of this version: what the staged
     /// versions from there to here changed, and the witnesses of its children.
-    fn layers(&self) -> (Option<Snapshot>, Vec<Arc<Fragment>>) {
-        let (mut fragments, mut backing) = (Vec::new(), self.backing());
+    fn layers(&self) -> (Option<Snapshot>, Vec<Paths>) {
+        let (mut layers, mut backing) = (Vec::new(), self.backing());
         let stored = loop {
             match backing {
                 Backing::Unopened => break None,
                 Backing::Stored(snapshot) => break Some(snapshot),
-                Backing::Staged(Staged { parent, after, .. }) => {
-                    fragments.push(after);
+                Backing::Staged(Staged { parent, update }) => {
+                    layers.push(update.after().clone());
                     backing = parent.backing();
                 }
             }
         };
         if stored.as_ref().is_none_or(|stored| stored.top.missing != Share::NONE) {
-            fragments.extend(self.0.witnesses.lock().iter().cloned());
+            layers.extend(self.0.witnesses.lock().iter().cloned());
         }
-        (stored, fragments)
+        (stored, layers)
     }
 
     /// A version of which nothing is held until [`Self::store`] is called.
@@ -189,14 +192,13 @@ impl Version {
 
     /// `update` starts from this version's root.
     pub(crate) fn child(&self, update: Update) -> Self {
-        let (before, after) = update.shared();
-        let root = after.hash();
+        let root = update.after().hash();
         let mut witnesses = self.0.witnesses.lock();
         if witnesses.len() == WITNESSES_A_VERSION {
             witnesses.remove(0);
         }
-        witnesses.push(before.clone());
-        let staged = Staged { parent: self.clone(), before, after };
+        witnesses.push(update.before().clone());
+        let staged = Staged { parent: self.clone(), update };
         Self::new(self.0.cells.clone(), self.height() + 1, root, Backing::Staged(staged))
     }
 

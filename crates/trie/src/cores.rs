@@ -33,7 +33,7 @@ pub fn side_by_side<P: Copy + Send, T: Send>(
 }
 
 /// What `work` makes of each item, in order. So many threads each take the next as they become free.
-pub(crate) fn shared_out<I: Sync, T: Send>(
+pub fn shared_out<I: Sync, T: Send>(
     items: &[I],
     threads: usize,
     work: impl Fn(&I) -> T + Sync,

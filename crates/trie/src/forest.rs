@@ -19,7 +19,7 @@ use crate::grouped::grouped;
 use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
 use crate::node::{Slot, Slots};
-use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
+use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, PathsBuilder, Position, Side};
 
 /// Nodes are numbered: this one, then the ends, and then the branches from the deepest up.
 const EMPTY: u32 = 0;
@@ -272,24 +272,23 @@ impl Forest {
         builder.push_branch(self.hashes[node as usize]);
     }
 
-    fn push_paths(&self, builder: &mut Builder, node: u32, depth: usize, keys: &[Key]) {
-        match self.children(node) {
-            _ if keys.is_empty() => builder.push_hash(self.hashes[node as usize]),
-            None => self.push_end(builder, node),
-            Some(children) if keys.len() == 1 => {
-                let is_right = keys[0].side(depth) == Side::Right;
-                let other = &self.hashes[children[usize::from(!is_right)] as usize];
-                builder.push_hash_if(is_right, *other);
-                self.push_paths(builder, children[usize::from(is_right)], depth + 1, keys);
-                builder.push_hash_if(!is_right, *other);
-                builder.push_branch(self.hashes[node as usize]);
+    fn push_paths(&self, builder: &mut PathsBuilder, mut node: u32, keys: &[Key]) {
+        let hash = |node: u32| &self.hashes[node as usize];
+        while let Some(children) = self.children(node).filter(|_| !keys.is_empty()) {
+            let side = keys[0].side(builder.depth());
+            if side != keys[keys.len() - 1].side(builder.depth()) {
+                let (left, right) = split(keys, builder.depth());
+                builder.push_branch();
+                self.push_paths(builder, children[0], left);
+                return self.push_paths(builder, children[1], right);
             }
-            Some([left, right]) => {
-                let (left_keys, right_keys) = split(keys, depth);
-                self.push_paths(builder, left, depth + 1, left_keys);
-                self.push_paths(builder, right, depth + 1, right_keys);
-                builder.push_branch(self.hashes[node as usize]);
-            }
+            let taken = usize::from(side == Side::Right);
+            builder.push_turn(side, hash(children[1 - taken]));
+            node = children[taken];
+        }
+        match self.ends.get(node as usize).filter(|end| end.is_leaf && !keys.is_empty()) {
+            Some(end) => builder.push_leaf(&self.leaves[end.entry as usize]),
+            None => builder.push_hash(hash(node)),
         }
     }
 }
@@ -306,8 +305,9 @@ impl Checked<'_> {
         self.forest.push_top(builder, self.top, levels);
     }
 
-    pub(crate) fn push_paths(self, builder: &mut Builder, keys: &[Key]) {
-        self.forest.push_paths(builder, self.top, self.position.depth(), keys);
+    /// Pushes the paths of sorted keys that pass through it.
+    pub fn push_paths(self, builder: &mut PathsBuilder, keys: &[Key]) {
+        self.forest.push_paths(builder, self.top, keys);
     }
 }
 

@@ -25,6 +25,12 @@ impl Key {
         Self(Sha256::digest(name).into())
     }
 
+    /// Its first 64 bits, by which nearly all keys differ.
+    #[inline]
+    pub fn start(&self) -> u64 {
+        u64::from_be_bytes(self.0.as_chunks().0[0])
+    }
+
     /// Which way this key goes from a branch at `depth`, which is below 256.
     #[inline]
     pub fn side(&self, depth: usize) -> Side {
@@ -51,8 +57,7 @@ impl Key {
 impl Ord for Key {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        let start = |key: &Self| u64::from_be_bytes(key.0.as_chunks().0[0]);
-        start(self).cmp(&start(other)).then_with(|| self.0.cmp(&other.0))
+        self.start().cmp(&other.start()).then_with(|| self.0.cmp(&other.0))
     }
 }
 
@@ -114,6 +119,14 @@ pub struct Leaf {
     pub key: Key,
     /// What is there.
     pub value: Value,
+}
+
+impl Leaf {
+    /// One with no bytes, where only a key is needed.
+    #[inline]
+    pub(crate) fn bare(key: Key) -> Self {
+        Self { key, value: Value { bytes: [0; Value::MAX_LEN], len: 0 } }
+    }
 }
 
 impl AsRef<Key> for Key {

@@ -19,7 +19,7 @@ impl Fragment {
     ///
     /// Where a range has many keys and `divide` gives the sources of the two sides of a branch there,
     /// each side is built by itself.
-    pub fn in_parts<K: AsRef<Key> + Sync, S: Sync>(
+    pub(crate) fn in_parts<K: AsRef<Key> + Sync, S: Sync>(
         position: Position,
         keys: &[K],
         source: S,

@@ -1,21 +1,10 @@
 //! Computing new nodes: a subtree from its leaves, or many changes from the touched paths alone.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::leaf::{in_key_order, split};
 use crate::waves::{Wave, Waves};
 use crate::{Fragment, Holes, Leaf, Node, NodeId, Position, Side, View};
-
-/// A fragment, and what some changes made of it.
-///
-/// Only an [update](Fragment::update) makes one, so `after` was computed from `before`. It reveals all that
-/// `before` did and still holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Update {
-    before: Arc<Fragment>,
-    after: Arc<Fragment>,
-}
 
 /// A leaf was given for a subtree that its key does not pass through.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,15 +24,18 @@ impl Fragment {
         Ok(waves.finish().finish())
     }
 
-    /// Sets each of `changes`, adding the keys that are absent. Of equal keys the last wins.
+    /// All of it after each of `changes` is set, with the keys that are absent added. Of equal keys the
+    /// last wins. A block's changes go through an [`Update`](crate::Update) instead.
     ///
-    /// If stubs hide any of the keys, nothing is changed and all those stubs are returned. Many
-    /// thousands of changes are hashed on several cores.
+    /// If stubs hide any of the keys, all those stubs are returned.
     ///
     /// # Panics
     /// If a key is outside the fragment's position.
-    pub fn update(self, changes: &[Leaf]) -> Result<Update, Holes> {
-        Update::new(self.into(), changes)
+    pub fn updated(&self, changes: &[Leaf]) -> Result<Self, Holes> {
+        let changes = in_key_order(changes);
+        let inside = self.position.select(&changes).len();
+        assert_eq!(inside, changes.len(), "a change is outside the fragment");
+        updated(self, &changes).ok_or_else(|| Holes(self.holes_of(&changes)))
     }
 }
 
@@ -97,37 +89,4 @@ fn apply(waves: &mut Waves, node: Node<'_>, depth: usize, changes: &[Leaf]) -> O
         View::Empty => waves.push_leaves(changes, depth),
         View::Stub => return None,
     })
-}
-
-impl Update {
-    /// [`Fragment::update`] of a fragment that others hold too.
-    pub fn new(before: Arc<Fragment>, changes: &[Leaf]) -> Result<Self, Holes> {
-        let changes = in_key_order(changes);
-        let inside = before.position.select(&changes).len();
-        assert_eq!(inside, changes.len(), "a change is outside the fragment");
-        match updated(&before, &changes) {
-            Some(after) => Ok(Self { before, after: after.into() }),
-            None => Err(Holes(before.holes_of(&changes))),
-        }
-    }
-
-    /// The state that it started from.
-    pub fn before(&self) -> &Fragment {
-        &self.before
-    }
-
-    /// The state that it led to.
-    pub fn after(&self) -> &Fragment {
-        &self.after
-    }
-
-    /// `before` and `after`, for whoever keeps them without a copy.
-    pub fn shared(&self) -> (Arc<Fragment>, Arc<Fragment>) {
-        (self.before.clone(), self.after.clone())
-    }
-
-    /// `before` and `after`.
-    pub fn into_parts(self) -> (Fragment, Fragment) {
-        (Arc::unwrap_or_clone(self.before), Arc::unwrap_or_clone(self.after))
-    }
 }

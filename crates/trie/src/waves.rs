@@ -9,7 +9,7 @@ use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
 use crate::node::Slot;
 use crate::params::MAX_WAITING_BRANCHES;
-use crate::{Builder, Checked, Fragment, Hash, Key, Leaf, Node, Position, Side};
+use crate::{Builder, Checked, Fragment, Hash, Leaf, Node, Position, Side};
 
 /// A subtree's hash is known once so many waves are done.
 #[derive(Clone, Copy)]
@@ -145,7 +145,6 @@ pub struct HashingBuilder {
 enum Open {
     Left,
     Right { left: Wave },
-    Only(Side, Hash),
 }
 
 impl HashingBuilder {
@@ -158,13 +157,6 @@ impl HashingBuilder {
     #[inline]
     pub fn push_branch(&mut self) {
         self.open.push(Open::Left);
-    }
-
-    /// Pushes a branch that has the next subtree on one `side`, and on the other only a hash.
-    #[inline]
-    pub fn push_turn(&mut self, side: Side, other: Hash) {
-        self.waves.turn(side, other);
-        self.open.push(Open::Only(side, other));
     }
 
     /// As [`Builder::push_hash`].
@@ -180,18 +172,11 @@ impl HashingBuilder {
         self.close();
     }
 
-    /// Pushes the paths through `subtree` of sorted keys that pass through it.
-    pub fn push_paths(&mut self, subtree: Checked<'_>, keys: &[Key]) {
-        subtree.push_paths(&mut self.waves.builder, keys);
-        self.close();
-    }
-
     /// A subtree has been pushed. Joins each branch that it completes.
     fn close(&mut self) {
         let mut wave = Wave(0);
         while let Some(open) = self.open.last_mut() {
             wave = match open {
-                Open::Only(side, other) => self.waves.join_turn(*side, *other, wave),
                 Open::Right { left } => self.waves.join(*left, wave),
                 Open::Left => return *open = Open::Right { left: wave },
             };

@@ -41,7 +41,7 @@ fn keys_that_differ_in_their_last_bit_cost_little_and_fit_a_small_stack() {
         let mut pair = [leaf(0, b"a"); 2];
         pair[1].key.0[31] ^= 1;
         let one = Fragment::from_leaves(Position::ROOT, &pair[..1]).unwrap();
-        let trie = one.update(&pair[1..]).unwrap().into_parts().1;
+        let trie = one.updated(&pair[1..]).unwrap();
         let bytes = trie.prove(Position::ROOT, &[pair[0].key]).unwrap().encode();
         let proof = Fragment::verify(&bytes, trie.id()).unwrap();
         assert_eq!(proof.merge(&[&trie]), trie);

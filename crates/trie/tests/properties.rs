@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod reference;
+mod strategies;
 
 use std::collections::BTreeSet;
 
@@ -13,38 +14,10 @@ use kestrel_trie::{
 use proptest::collection::vec;
 use proptest::prelude::*;
 use reference::Map;
-
-/// Few enough to repeat. A third share prefixes of every length, up to 255 bits.
-fn key() -> impl Strategy<Value = Key> {
-    let ground = (0..256usize).prop_map(|bit| {
-        let mut key = [0x5a; 32];
-        key[bit / 8] ^= 0x80 >> (bit % 8);
-        Key(key)
-    });
-    prop_oneof![6 => any::<u8>().prop_map(|n| Key::of(&[n])), 3 => ground, 1 => Just(Key([0x5a; 32]))]
-}
-
-fn leaves(most: usize) -> impl Strategy<Value = Vec<Leaf>> {
-    let value = vec(any::<u8>(), 0..=Value::MAX_LEN).prop_map(|bytes| Value::new(&bytes).unwrap());
-    vec((key(), value).prop_map(|(key, value)| Leaf { key, value }), 0..most)
-}
-
-fn extend(map: &mut Map, leaves: &[Leaf]) {
-    map.extend(leaves.iter().map(|leaf| (leaf.key.0, leaf.value.as_bytes().to_vec())));
-}
-
-fn both(leaves: &[Leaf]) -> (Fragment, Map) {
-    let mut map = Map::new();
-    extend(&mut map, leaves);
-    (Fragment::from_leaves(Position::ROOT, leaves).unwrap(), map)
-}
+use strategies::{both, extend, key, keys_of, leaves};
 
 fn expected(map: &Map, key: &Key) -> Lookup {
     map.get(&key.0).map_or(Lookup::Absent, |bytes| Lookup::Present(Value::new(bytes).unwrap()))
-}
-
-fn keys_of(leaves: &[Leaf]) -> Vec<Key> {
-    leaves.iter().map(|leaf| leaf.key).collect()
 }
 
 fn over_the_wire(fragment: &Fragment) -> Fragment {
@@ -128,13 +101,13 @@ proptest! {
         for changes in blocks {
             let holes = partial.holes(&keys_of(&changes));
             if !holes.is_empty() {
-                prop_assert_eq!(&partial.clone().update(&changes).unwrap_err().0, &holes);
+                prop_assert_eq!(&partial.update(&changes).unwrap_err().0, &holes);
             }
             let fill = |hole: &kestrel_trie::Hole| full.prove(hole.id.position, &hole.keys).unwrap();
             let pieces: Vec<_> = holes.iter().map(|hole| over_the_wire(&fill(hole))).collect();
 
-            partial = partial.merge(&pieces).update(&changes).unwrap().into_parts().1;
-            full = full.update(&changes).unwrap().into_parts().1;
+            partial = partial.merge(&pieces).updated(&changes).unwrap();
+            full = full.updated(&changes).unwrap();
             extend(&mut map, &changes);
             prop_assert_eq!(partial.hash().0, reference::root(&map));
             prop_assert_eq!(&full, &Fragment::from_leaves(Position::ROOT, full.leaves()).unwrap());
@@ -188,7 +161,8 @@ proptest! {
         sets in vec((any::<bool>(), 0..6usize, vec(key(), 1..12)), 0..8),
         keys in vec(key(), 0..30),
     ) {
-        let (old, new) = both(&all).0.update(&changes).unwrap().into_parts();
+        let old = both(&all).0;
+        let new = old.updated(&changes).unwrap();
         let piece = |(is_new, depth, keys): &(bool, usize, Vec<Key>)| {
             if *is_new { &new } else { &old }.prove(Position::of(&keys[0], *depth), keys)
         };
@@ -204,7 +178,7 @@ proptest! {
     #[test]
     fn an_older_version_fills_just_what_did_not_change(all in leaves(150), changes in leaves(20)) {
         let (old, _) = both(&all);
-        let new = old.clone().update(&changes).unwrap().into_parts().1;
+        let new = old.updated(&changes).unwrap();
         let touched = new.prove(Position::ROOT, &keys_of(&changes)).unwrap();
         let merged = touched.merge(&[&old]);
         prop_assert_eq!(&over_the_wire(&merged), &merged);
@@ -293,7 +267,7 @@ fn an_update_large_enough_for_several_threads_is_the_same_update() {
         let proof = before.prove(Position::ROOT, short).unwrap();
         assert_eq!(proof.holes(&keys), proof.update(&changes).unwrap_err().0);
     }
-    assert_eq!(*before.update(&changes).unwrap().after(), after);
+    assert_eq!(before.updated(&changes).unwrap(), after);
 }
 
 #[test]
@@ -317,7 +291,7 @@ fn a_fragment_in_parts_is_like_any_other_also_where_keys_crowd() {
     assert_eq!(parted.get_many(&keys), Vec::from_iter(keys.iter().map(|it| expected(&map, it))));
     assert_eq!(parted.merge(&[&full]), full);
     extend(&mut map, &changes);
-    let after = parted.update(&changes).unwrap().into_parts().1;
+    let after = parted.updated(&changes).unwrap();
     assert_eq!(over_the_wire(&after).hash().0, reference::root(&map));
 
     let lost = pieces.remove(2).position();

@@ -232,7 +232,7 @@ impl Replay {
         let Some(mut trie) = self.trie.take() else { return Ok(()) };
         if !touched.is_empty() {
             let leaves: Vec<_> = touched.iter().map(|number| self.leaf(*number)).collect();
-            trie = trie.update(&leaves).expect("the whole trie has no holes").after().clone();
+            trie = trie.updated(&leaves).expect("the whole trie has no holes");
         }
         let right = trie.hash() == block.state_root;
         self.trie = Some(trie);

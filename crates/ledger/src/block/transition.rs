@@ -1,8 +1,6 @@
 //! Evidence that this process executed some transfers and hashed the result.
 
-use std::sync::Arc;
-
-use kestrel_trie::{Fragment, Hash, Update};
+use kestrel_trie::{Hash, Paths, Update};
 
 use crate::{Block, Digest, ExecuteError, Header, Rules, payments::execute_touching};
 
@@ -31,13 +29,16 @@ pub struct Transition {
 impl Transition {
     /// [Executes](crate::execute()) the transfers of `block`, whatever root it names, and keeps the evidence.
     pub fn compute(
-        before: impl Into<Arc<Fragment>>,
+        before: impl Into<Paths>,
         block: &Block,
         rules: Rules,
     ) -> Result<(Self, Update), ExecuteError> {
         let update = execute_touching(before.into(), block.records(), block.touched(), rules)?;
         let (from, to) = (update.before().hash(), update.after().hash());
-        let hides_costs = block.payments().any(|(_, it)| rules.hides_cost(it, update.before()));
+        let hides_costs = rules.spares_empty() && {
+            let before = update.before().to_fragment();
+            block.payments().any(|(_, it)| rules.hides_cost(it, &before))
+        };
         Ok((Self { from, body: block.header().body, to, rules: Some(rules), hides_costs }, update))
     }
 
@@ -82,7 +83,7 @@ impl Transition {
 #[cfg(test)]
 mod tests {
 
-    use kestrel_trie::{Leaf, NodeId, Position};
+    use kestrel_trie::{Fragment, Leaf, NodeId, Position};
 
     use super::*;
     use crate::Fees;

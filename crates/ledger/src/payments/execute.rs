@@ -1,11 +1,7 @@
 //! Applies transfers to a piece of the state. The same code runs on a full node and on one that
 //! holds only this block's witness: an account behind a stub is missing, never absent.
 
-use std::sync::Arc;
-
-use kestrel_trie::{
-    Fragment, Holes, Key, Leaf, Lookup, Position, Update, side_by_side, threads_for,
-};
+use kestrel_trie::{Holes, Key, Leaf, Lookup, Paths, Update, side_by_side, threads_for};
 
 use crate::{Account, MalformedAccount, Rejection, Rules, Transfer};
 
@@ -37,12 +33,8 @@ pub fn keys(transfers: &[Transfer]) -> Vec<Key> {
 }
 
 /// Applies `transfers` in order. Their signatures are not checked here.
-///
-/// # Panics
-///
-/// If `before` does not hang at the trie's root.
 pub fn execute(
-    before: impl Into<Arc<Fragment>>,
+    before: impl Into<Paths>,
     transfers: &[Transfer],
     rules: Rules,
 ) -> Result<Update, ExecuteError> {
@@ -51,12 +43,11 @@ pub fn execute(
 
 /// The same, given the accounts that they touch.
 pub(crate) fn execute_touching(
-    before: Arc<Fragment>,
+    before: Paths,
     transfers: &[Transfer],
     Touched { keys, places }: &Touched,
     rules: Rules,
 ) -> Result<Update, ExecuteError> {
-    assert_eq!(before.id().position, Position::ROOT, "a block applies to a whole state");
     #[cfg(feature = "hollow")]
     if let Some(hollow) = crate::hollow::get() {
         return Ok(hollow.execute(before, keys.len()));

@@ -93,7 +93,7 @@ fn each_rule_has_its_own_rejection() {
     ];
     for (transfer, reason) in cases {
         let result = execute(Model::new(2).trie(), &[transfer], FREE);
-        assert_eq!(result, Err(ExecuteError::Invalid { index: 0, reason }));
+        assert_eq!(result.err(), Some(ExecuteError::Invalid { index: 0, reason }));
     }
 }
 
@@ -147,7 +147,7 @@ fn a_hidden_account_is_missing_and_never_absent() {
 #[test]
 fn an_empty_block_needs_no_state() {
     let id = Model::new(9).trie().id();
-    assert_eq!(execute(Fragment::stub(id), &[], FREE).unwrap().after().id(), id);
+    assert_eq!(execute(Fragment::stub(id), &[], FREE).unwrap().after().hash(), id.hash);
 }
 
 #[test]

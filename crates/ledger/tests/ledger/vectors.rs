@@ -64,7 +64,7 @@ fn vectors() -> Value {
     let payer = people.key(0).unwrap();
     let transfer = payer.transfer(id, people.address(5), 300, 0);
     let transfers = vec![transfer, payer.transfer(id, payer.address(), 1, 1)];
-    let state = execute(first, &transfers, FREE).unwrap().after().clone();
+    let state = execute(first, &transfers, FREE).unwrap().after().to_fragment();
     let paid = chain.extend(state.hash(), transfers, Vec::new());
 
     let mesh_key = candidate(1).validator.mesh_key;

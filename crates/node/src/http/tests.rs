@@ -170,7 +170,7 @@ impl Rig {
             execute(self.state.0.lock().1.clone(), &transfers, kestrel_ledger::testing::FREE)
                 .unwrap()
                 .after()
-                .clone();
+                .to_fragment();
         let tip = self.committee.extend(after.id().hash, transfers, changes);
         for (chain, _) in &self.chains {
             let certificate = certified.then(|| tip.certificate.clone());

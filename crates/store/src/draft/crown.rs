@@ -17,7 +17,9 @@ impl Target<'_> {
     pub fn crown(&self, old: &Snapshot, levels: usize) -> Vec<u8> {
         let (mut pieces, mut stubs) = (self.pieces.to_vec(), Vec::new());
         pieces.sort_by_key(|piece| piece.position());
-        list(old.root(), self.root, &Revealed::new(&pieces, self.update), levels, &mut stubs);
+        let after = self.update.map(|update| update.after().cut(levels, |_| false));
+        pieces.splice(..0, &after);
+        list(old.root(), self.root, &Revealed::new(&pieces, None), levels, &mut stubs);
         let crown = Fragment::from_fringe(Position::ROOT, Fringe { leaves: &[], stubs: &stubs });
         let crown = crown.filter(|crown| crown.hash() == self.root && !crown.root().is_stub());
         crown.map_or(Vec::new(), |crown| crown.encode())

@@ -6,7 +6,7 @@
 //! | The stored node | What the fragments reveal | The walk |
 //! |---|---|---|
 //! | has the wanted hash, and is complete | anything | stops: the subtree stays |
-//! | is complete, and a block changed it | the block's paths | follows those, and records edits without reading a cell |
+//! | is complete, and a block changed it | the block's paths | records edits without reading a cell ([`super::block`]) |
 //! | has holes, and is what a block began with | only the block's paths | follows those, and lists each cell on the way |
 //! | is any other branch | the wanted children, or the stored ones give the wanted hash | unmasks it if need be, and goes on with both sides |
 //! | is any other branch | nothing | masks it with the wanted hash. What is below stays, as stale state |
@@ -42,12 +42,12 @@
 //! unmasks `A` and edits `d`. The cell `c` counts again without being read or written, and the store
 //! is complete. A test in `api::change` holds the code to this example.
 
-use kestrel_trie::{Hash, Leaf, Node, NodeId, Position, View};
+use kestrel_trie::{Hash, Node, NodeId, Position, Update, View};
 
+use super::block::{Edits, takes_edits};
 use super::revealed::{BeforeAndAfter, Revealed};
-use crate::cell::Editor;
 use crate::config::Config;
-use crate::log::record::{Batch, Change, Content};
+use crate::log::record::{Batch, Change};
 use crate::share::Share;
 use crate::tree::{CellAt, CellRef, Cursor, Shape};
 
@@ -59,6 +59,14 @@ pub(super) struct Goal<'a> {
     pub revealed: Revealed<'a>,
     /// Whether all that is revealed is what a block made of the stored subtree.
     pub follows: bool,
+}
+
+impl<'a> Goal<'a> {
+    /// For a cell of which a block made `after`.
+    pub fn of_block(NodeId { position, hash: stored }: NodeId, after: Node<'a>) -> Self {
+        let revealed = Revealed::only_after(after);
+        Self { position, stored, wanted: after.hash(), revealed, follows: true }
+    }
 }
 
 /// How many bytes a cell has in its base, and how many in edits.
@@ -86,6 +94,8 @@ pub(super) struct Found<'a> {
     /// Cells that must be read to be rewritten. `cell_refs` says where each is, in the same order.
     pub cells_to_read: Vec<(Goal<'a>, CellBytes)>,
     pub cell_refs: Vec<CellRef>,
+    /// Complete cells that cannot take a block's edits.
+    pub overfull: Vec<(CellRef, CellBytes)>,
 }
 
 /// The hashes that the `children` of a stored branch are to have, if anything gives them.
@@ -110,16 +120,9 @@ pub(super) fn wanted_children(
 struct Before<'a> {
     position: Position,
     node: Node<'a>,
-    /// Its leaves below the walk's position. The paths after the block have all their keys.
-    leaves: &'a [Leaf],
 }
 
 impl<'a> Before<'a> {
-    /// For the two children of the walk's `position`.
-    fn split(self, position: Position) -> [Self; 2] {
-        <[_; 2]>::from(position.split(self.leaves)).map(|leaves| Self { leaves, ..self })
-    }
-
     /// The one at a stored node below it, to which the paths lead.
     fn at(self, cell: Position) -> Node<'a> {
         let mut sides = (self.position.depth()..cell.depth()).map(|it| cell.first_key().side(it));
@@ -127,10 +130,11 @@ impl<'a> Before<'a> {
     }
 }
 
-pub(super) struct Walk<'a> {
+pub(super) struct Walk<'a, 'u> {
     config: Config,
     /// If given, the walk only divides the change into parts, and goes no deeper than this.
     part_depth: Option<usize>,
+    update: Option<&'u Update>,
     pub found: Found<'a>,
     /// Kept from cell to cell, to spare allocations.
     edits: Vec<u8>,
@@ -138,9 +142,16 @@ pub(super) struct Walk<'a> {
     prefetched: Option<Position>,
 }
 
-impl<'a> Walk<'a> {
-    pub fn new(config: Config, part_depth: Option<usize>) -> Self {
-        Self { config, part_depth, found: Found::default(), edits: Vec::new(), prefetched: None }
+impl<'a, 'u> Walk<'a, 'u> {
+    pub fn new(config: Config, part_depth: Option<usize>, update: Option<&'u Update>) -> Self {
+        Self {
+            config,
+            part_depth,
+            update,
+            found: Found::default(),
+            edits: Vec::new(),
+            prefetched: None,
+        }
     }
 
     /// Finds what gives the subtree at `cursor` the hash `wanted`, and fills what holes it can.
@@ -155,11 +166,14 @@ impl<'a> Walk<'a> {
             return self.found.parts.push(goal);
         }
         let only_divides = self.part_depth.is_some();
-        if (is_complete || goal.revealed.is_only_block())
+        if self.edit(cursor, wanted) {
+            return;
+        }
+        if goal.revealed.is_only_block()
             && !only_divides
             && let Some(block) = goal.revealed.block_between(stored, wanted)
         {
-            let before = Before { position, node: block.before, leaves: block.before.leaves() };
+            let before = Before { position, node: block.before };
             return self.follow_to_holes(cursor, block.after, before);
         }
         if let Some(after) = goal.revealed.after_block().filter(|_| !only_divides) {
@@ -214,19 +228,15 @@ impl<'a> Walk<'a> {
     /// Follows a block's paths from the subtree that it began with. That is nearly all of a joiner's
     /// blocks, and unlike [`Self::visit`] it needs the paths `before` only at a mask.
     fn follow_to_holes(&mut self, cursor: Cursor<'_>, after: Node<'a>, before: Before<'a>) {
-        if after.is_stub() {
+        if self.edit(cursor, after.hash()) || after.is_stub() {
             return;
-        }
-        if cursor.missing() == Share::NONE {
-            return self.follow_block(cursor, after, before);
         }
         self.look_ahead(cursor, after);
         cursor.open(|cursor, shape| match (shape, after.view()) {
-            (Shape::Cell(cell), _) => self.list_changed(&cell, after),
+            (Shape::Cell(cell), _) => self.list_cell(&cell, Goal::of_block(cell.id, after)),
             (Shape::Branch { children, masked: false }, View::Branch(left, right)) => {
-                let before = before.split(cursor.position);
-                self.follow_to_holes(children[0], left, before[0]);
-                self.follow_to_holes(children[1], right, before[1]);
+                self.follow_to_holes(children[0], left, before);
+                self.follow_to_holes(children[1], right, before);
             }
             (Shape::Branch { children, masked }, _) => {
                 let (NodeId { position, hash: stored }, wanted) = (cursor.id(), after.hash());
@@ -238,54 +248,18 @@ impl<'a> Walk<'a> {
         });
     }
 
-    fn list_changed(&mut self, cell: &CellAt<'_>, after: Node<'a>) {
-        let (NodeId { position, hash: stored }, wanted) = (cell.id, after.hash());
-        let revealed = Revealed::only_after(after);
-        self.list_cell(cell, Goal { position, stored, wanted, revealed, follows: true });
-    }
-
-    /// Records what a block did to a complete subtree, to which no other fragment can add. That is
-    /// nearly all that a full node ever writes.
-    ///
-    /// The subtree at `cursor` has the hash of `before`, and so the same nodes all the way down. Its
-    /// cells therefore need not be read: their edits follow from the block's paths alone.
-    /// Of the paths `before`, which hang further up, it reads only the leaves, which are far fewer bytes.
-    fn follow_block(&mut self, cursor: Cursor<'_>, mut after: Node<'a>, before: Before<'a>) {
-        if after.leaves().is_empty() || cursor.hash() == after.hash() {
-            return;
-        }
-        self.look_ahead(cursor, after);
-        let cursor = cursor.follow(after.leaves(), |side, _| {
-            after = after.child(side).expect("a block reveals what it changes");
-        });
-        cursor.open(|_, shape| match (shape, after.view()) {
-            (Shape::Cell(cell), _) => self.edit_cell(&cell, after, before),
-            (Shape::Branch { children, masked: false }, View::Branch(left, right)) => {
-                let before = before.split(cursor.position);
-                self.follow_block(children[0], left, before[0]);
-                self.follow_block(children[1], right, before[1]);
-            }
-            _ => {
-                unreachable!("a complete subtree has no mask, and a block reveals what it changes")
-            }
-        });
-    }
-
-    fn edit_cell(&mut self, cell: &CellAt<'_>, after: Node<'a>, before: Before<'a>) {
-        let (NodeId { position, hash: stored }, wanted) = (cell.id, after.hash());
-        assert!(cell.missing == Share::NONE, "edits that are made without a read fit no holes");
-        debug_assert_eq!(before.at(position).hash(), stored);
-        self.edits.clear();
-        Editor::new(position, &mut self.edits).update(before.leaves, after, position.depth());
-
-        let bytes = CellBytes::of(cell);
-        if self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position) {
-            let content = Content::Edited(&self.edits);
-            let change = Change::Cell { hash: wanted, missing: Share::NONE, content };
-            self.found.records.push(position, change);
-        } else {
-            // The cell has grown too large, or has too many edits, and must be written anew.
-            self.list_changed(cell, after);
-        }
+    /// Records what the block did to the subtree, if that is complete and the block gave it the `wanted` hash.
+    fn edit(&mut self, cursor: Cursor<'_>, wanted: Hash) -> bool {
+        let makes_it = |it: &&Update| {
+            takes_edits(cursor, it) && it.after().hash_at(cursor.position) == Some(wanted)
+        };
+        let Some(update) = self.update.filter(makes_it) else { return false };
+        let Found { records, overfull, .. } = &mut self.found;
+        let overfull = |cell: &CellAt<'_>| {
+            overfull.push((CellRef { is_for_key: true, ..cell.cell_ref() }, CellBytes::of(cell)));
+        };
+        Edits { config: &self.config, update, records, overfull, bytes: &mut self.edits }
+            .record(cursor);
+        true
     }
 }

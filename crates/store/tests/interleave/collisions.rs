@@ -56,8 +56,8 @@ impl Joiner {
         self.may_nest.set(true);
         self.store.finalize(&version).unwrap();
         self.is_in_block.set(false);
-        self.full.replace_with(|full| update.after().merge(&[full]));
-        self.shown.replace_with(|shown| update.after().merge(&[shown]));
+        self.full.replace_with(|full| update.after().to_fragment().merge(&[full]));
+        self.shown.replace_with(|shown| update.after().to_fragment().merge(&[shown]));
     }
 
     /// Paths from the root, and perhaps a whole subtree at the end of one.

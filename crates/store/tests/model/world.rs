@@ -189,7 +189,8 @@ impl World {
         let fetch = |id: NodeId| parent.full.prove(id.position, &keys).unwrap();
         let fetched: Vec<_> = local.holes(&keys).iter().map(|hole| fetch(hole.id)).collect();
         let update = local.merge(&fetched).update(&block.changes).unwrap();
-        let (before, after) = (revealed(update.before()), revealed(update.after()));
+        let [before, after] =
+            [update.before(), update.after()].map(|it| revealed(&it.to_fragment()));
         let version = self.store.stage(&version, update)?;
         assert_eq!((version.height(), version.root()), (block.height, block.root));
         self.forks.push(Fork { version, block, parent, before, after });

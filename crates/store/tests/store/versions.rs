@@ -119,7 +119,7 @@ fn a_block_large_enough_for_several_cores_is_stored_whole() {
         let changes = changes(&parent, 17_000);
         let keys: Vec<_> = changes.iter().map(|leaf| leaf.key).collect();
         assert_eq!(parent.prove(&keys).ok(), truth.prove(Position::ROOT, &keys));
-        truth = truth.update(&changes).unwrap().into_parts().1;
+        truth = truth.updated(&changes).unwrap();
         commit(&full, 17_000);
         assert_eq!(execute(&joiner, &parent, 17_000).holes(&keys).unwrap(), []);
     }

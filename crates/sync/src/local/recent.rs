@@ -71,7 +71,8 @@ impl Recent {
 
     /// The block at `height` made `update`. What was kept for its keys alone is no longer needed.
     pub fn add_block(&mut self, height: u64, update: &Update) {
-        let (before, after) = update.shared();
+        let [before, after] =
+            [update.before(), update.after()].map(|it| Arc::new(it.to_fragment()));
         let keys = Prefixes::of(after.leaves().iter().map(|leaf| &leaf.key));
         self.entries.retain(|entry| entry.block.is_some() || !entry.keys.is_subset(&keys));
         let block = Some(Replaced { root: before.hash(), paths: Some([before].into()) });

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, ensure};
 use kestrel_filler::{Filler, Recipe};
 use kestrel_store::{Config, Store, Version};
-use kestrel_trie::{Fragment, HashingBuilder, Key, Leaf, Position, Side, Value, View};
+use kestrel_trie::{Fragment, Key, Leaf, PathsBuilder, Position, Side, Value, View};
 use parking_lot::Mutex;
 
 use super::super::{
@@ -174,14 +174,14 @@ impl Source {
 
 /// The branches of `proof` above `position`.
 fn path_to(proof: &Fragment, position: Position) -> Option<Fragment> {
-    let mut builder = HashingBuilder::with_capacity(Position::ROOT, 0, 0);
+    let mut builder = PathsBuilder::default();
     let mut node = proof.root();
     for depth in 0..position.depth() {
         let View::Branch(left, right) = node.view() else { return None };
         let side = position.first_key().side(depth);
-        builder.push_turn(side, if side == Side::Right { left.hash() } else { right.hash() });
+        builder.push_turn(side, &if side == Side::Right { left.hash() } else { right.hash() });
         node = node.child(side)?;
     }
-    builder.push_hash(node.hash());
-    Some(builder.finish())
+    builder.push_hash(&node.hash());
+    Some(builder.finish().to_fragment())
 }

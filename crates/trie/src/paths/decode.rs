@@ -1,0 +1,130 @@
+//! Turning a peer's bytes into paths: hash them, and compare with trusted hashes.
+
+use super::part::{Part, Slot, hash_in};
+use super::{LoosePaths, PathsBuilder};
+use crate::codec::{BRANCH, EMPTY, LEAF, measure, tag};
+use crate::params::PAIRS_A_PART;
+use crate::{Hash, Leaf, MAX_NODES, Malformed, NodeId, Position, Side, Value, VerifyError};
+
+/// Verifies the encodings of many fragments, side by side, and keeps them as paths.
+pub struct PathsVerifier {
+    builder: PathsBuilder,
+    /// Where the hash of each tree in the builder will be, and what it should be.
+    waiting: Vec<(Slot, Hash)>,
+    last: Option<Position>,
+    /// Whether the builder's trees come after those of the last part.
+    follows: bool,
+    verified: Vec<Part>,
+    error: Option<VerifyError>,
+}
+
+impl Default for PathsVerifier {
+    fn default() -> Self {
+        let (waiting, last, follows, verified, error) = Default::default();
+        Self { builder: PathsBuilder::without_tree(), waiting, last, follows, verified, error }
+    }
+}
+
+impl PathsVerifier {
+    /// Reads the fragment at the front of `bytes`, which move past it. A wrong hash may show only in a
+    /// later call. After an error, all calls fail.
+    ///
+    /// One byte can ask for two hashes, so say in `max_nodes` how much was asked for. That is checked
+    /// before anything is hashed or allocated.
+    pub fn read(
+        &mut self,
+        bytes: &mut &[u8],
+        trusted: NodeId,
+        max_nodes: usize,
+    ) -> Result<(), VerifyError> {
+        self.error = self.error.or_else(|| self.try_read(bytes, trusted, max_nodes).err());
+        self.error.map_or(Ok(()), Err)
+    }
+
+    /// All that was read, if each fragment hashes to what was trusted.
+    pub fn finish(mut self) -> Result<LoosePaths, VerifyError> {
+        self.error.map_or_else(|| self.end_part(), Err)?;
+        Ok(LoosePaths::of(self.verified))
+    }
+
+    fn try_read(
+        &mut self,
+        bytes: &mut &[u8],
+        NodeId { position, hash }: NodeId,
+        max_nodes: usize,
+    ) -> Result<(), VerifyError> {
+        let (nodes, _) = measure(bytes, max_nodes.min(MAX_NODES))?;
+        let follows = self.last.is_none_or(|last| last < position && !last.contains(&position));
+        if !follows || self.builder.writer.pairs.len() >= PAIRS_A_PART {
+            let is_empty = self.builder.writer.records.is_empty();
+            self.end_part()?;
+            self.follows = follows && (self.follows || !is_empty);
+        }
+        self.last = Some(position);
+        self.waiting.push((self.builder.begin_tree(position), hash));
+        let (tags, mut body) = bytes.split_at(nodes.div_ceil(4));
+        decode(&mut self.builder, tags, &mut body)?;
+        *bytes = body;
+        Ok(())
+    }
+
+    fn end_part(&mut self) -> Result<(), VerifyError> {
+        let writer = &mut self.builder.writer;
+        writer.hash();
+        if self.waiting.drain(..).any(|(slot, hash)| *hash_in(&writer.pairs, slot) != hash) {
+            return Err(VerifyError::WrongHash);
+        }
+        self.verified.push(writer.take(self.follows));
+        Ok(())
+    }
+}
+
+fn decode(builder: &mut PathsBuilder, tags: &[u8], body: &mut &[u8]) -> Result<(), VerifyError> {
+    let malformed = |why| Err(VerifyError::Malformed(why));
+    let mut next = 0;
+    while !builder.is_done() {
+        let own = tag(tags, next)?;
+        next += 1;
+        match own {
+            BRANCH if builder.depth() == Position::MAX_DEPTH => {
+                return malformed(Malformed::DeepBranch);
+            }
+            BRANCH => match (tag(tags, next)?, tag(tags, next + 1)?) {
+                (EMPTY, EMPTY | LEAF) | (LEAF, EMPTY) => {
+                    return malformed(Malformed::NeedlessBranch);
+                }
+                (BRANCH | LEAF, _) => builder.push_branch(),
+                (left, _) => {
+                    builder.push_turn(Side::Right, &bare(left, body)?);
+                    next += 1;
+                }
+            },
+            LEAF => builder.push_leaf(&leaf(builder.position(), body)?),
+            _ => builder.push_hash(&bare(own, body)?),
+        }
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn bare(tag: u8, body: &mut &[u8]) -> Result<Hash, VerifyError> {
+    if tag == EMPTY {
+        return Ok(Hash::EMPTY);
+    }
+    let (hash, rest) = body.split_first_chunk().ok_or(VerifyError::Truncated)?;
+    *body = rest;
+    let stub = Some(Hash(*hash)).filter(|it| *it != Hash::EMPTY);
+    stub.ok_or(VerifyError::Malformed(Malformed::EmptyStub))
+}
+
+fn leaf(position: Position, body: &mut &[u8]) -> Result<Leaf, VerifyError> {
+    let (known, mut key) = (position.depth() / 8, position.first_key());
+    let mut take = |count: usize| body.split_off(..count).ok_or(VerifyError::Truncated);
+    key.0[known..].copy_from_slice(take(32 - known)?);
+    if !position.covers(&key) {
+        return Err(VerifyError::Malformed(Malformed::MisplacedLeaf));
+    }
+    let length = take(1)?[0];
+    let value = Value::new(take(length.into())?);
+    Ok(Leaf { key, value: value.ok_or(VerifyError::Malformed(Malformed::LongValue))? })
+}

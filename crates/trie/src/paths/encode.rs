@@ -1,0 +1,106 @@
+//! Writing paths in [the encoding of a fragment](crate::codec).
+
+use std::hint::select_unpredictable;
+
+use smallvec::SmallVec;
+
+use super::Paths;
+use super::follow::{Bottom, Follower};
+use super::part::side_of;
+use crate::codec::{BRANCH, EMPTY, LEAF, STUB, shift};
+use crate::leaf::in_key_order;
+use crate::{Hash, Key, Leaf, Position};
+
+impl Paths {
+    /// Appends the bytes of the fragment that has all of them.
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        self.encode_all_below(Position::ROOT, out);
+    }
+
+    /// The same for all that they reveal from `position` down. False if they have no node there.
+    pub fn encode_all_below(&self, position: Position, out: &mut Vec<u8>) -> bool {
+        let Some((hash, source)) = self.node(position) else { return false };
+        let keys = source.map(|it| &it.record.leaf.key).take_while(|key| position.covers(key));
+        encode(Follower::new([source], position.depth(), hash), keys, out);
+        true
+    }
+
+    /// Appends the bytes of the least fragment at `position` that settles those of `keys` that pass through
+    /// it, as far as these paths do. False if they have no node there.
+    pub fn encode_below(&self, position: Position, keys: &[Key], out: &mut Vec<u8>) -> bool {
+        let Some((hash, source)) = self.node(position) else { return false };
+        let follower = Follower::new([source], position.depth(), hash);
+        encode(follower, position.select(&in_key_order(keys)).iter(), out);
+        true
+    }
+}
+
+fn encode<'k>(mut follower: Follower<'_>, keys: impl Iterator<Item = &'k Key>, out: &mut Vec<u8>) {
+    let (start, top) = (out.len(), follower.bottom.hash);
+    let mut encoder = Encoder { out, tags: SmallVec::new(), last: 0, count: 0 };
+    // The right side of each branch at which the last path went left, and its depth.
+    let mut awaited = SmallVec::<[(usize, &Hash); 48]>::new();
+    for key in keys {
+        let Some(step) = follower.follow(key) else { continue };
+        while let Some((_, hash)) = awaited.pop().filter(|(depth, _)| *depth > step.from) {
+            encoder.bare_if(true, hash);
+        }
+        for &(from, pairs) in step.stretches {
+            for (pair, depth) in pairs.iter().zip(from..) {
+                // The processor cannot guess a turn, so both sides are offered and one is kept.
+                let is_right = side_of(key, depth) == 1;
+                encoder.tag_if(true, BRANCH);
+                encoder.bare_if(is_right, &pair.0[0]);
+                awaited.push((depth + 1, &pair.0[1]));
+                awaited.truncate(awaited.len() - usize::from(is_right));
+            }
+        }
+        match follower.bottom {
+            Bottom { depth, leaf: Some(leaf), .. } => encoder.leaf(leaf, depth),
+            Bottom { hash, .. } => encoder.bare_if(true, hash),
+        }
+    }
+    awaited.iter().rev().for_each(|(_, hash)| encoder.bare_if(true, hash));
+    encoder.bare_if(encoder.count == 0, top);
+    let Encoder { out, mut tags, last, count } = encoder;
+    tags.extend((count % 4 > 0).then_some(last));
+    out.extend_from_slice(&tags);
+    let body = start..out.len() - tags.len();
+    out.copy_within(body, start + tags.len());
+    out[start..][..tags.len()].copy_from_slice(&tags);
+}
+
+struct Encoder<'a> {
+    out: &'a mut Vec<u8>,
+    /// The whole bytes of the shape, the byte after them, and how many tags there are in all.
+    tags: SmallVec<[u8; 64]>,
+    last: u8,
+    count: usize,
+}
+
+impl Encoder<'_> {
+    #[inline(always)]
+    fn tag_if(&mut self, is_kept: bool, tag: u8) {
+        self.last |= select_unpredictable(is_kept, tag, 0) << shift(self.count);
+        self.count += usize::from(is_kept);
+        let is_full = self.count / 4 > self.tags.len();
+        self.tags.push(self.last);
+        self.tags.truncate(self.count / 4);
+        self.last = select_unpredictable(is_full, 0, self.last);
+    }
+
+    #[inline(always)]
+    fn bare_if(&mut self, is_kept: bool, hash: &Hash) {
+        let (is_stub, end) = (*hash != Hash::EMPTY, self.out.len());
+        self.tag_if(is_kept, select_unpredictable(is_stub, STUB, EMPTY));
+        self.out.extend_from_slice(&hash.0);
+        self.out.truncate(end + 32 * usize::from(is_kept & is_stub));
+    }
+
+    fn leaf(&mut self, Leaf { key, value }: &Leaf, depth: usize) {
+        self.tag_if(true, LEAF);
+        self.out.extend_from_slice(&key.0[depth / 8..]);
+        self.out.push(value.as_bytes().len() as u8);
+        self.out.extend_from_slice(value.as_bytes());
+    }
+}

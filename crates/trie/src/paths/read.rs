@@ -1,0 +1,100 @@
+//! Asking paths about keys and positions.
+
+use super::follow::{Bottom, Follower, Found, Source};
+use super::part::side_of;
+use super::{LoosePaths, Paths};
+use crate::leaf::in_key_order;
+use crate::{Hash, Hole, Key, Leaf, Lookup, NodeId, Position};
+
+impl Paths {
+    /// What they say of one key.
+    pub fn get(&self, key: &Key) -> Lookup {
+        self.get_many(std::slice::from_ref(key))[0]
+    }
+
+    /// What [`Self::get`] gives for each key, in one pass if they are sorted.
+    pub fn get_many(&self, keys: &[Key]) -> Vec<Lookup> {
+        if !keys.is_sorted() {
+            return keys.iter().map(|key| self.get(key)).collect();
+        }
+        let (mut leaves, mut follower) = (self.source(), self.follower());
+        let get = |key: &Key| {
+            // Most have a leaf, which is found without a look at any branch.
+            leaves.seek(key, 64);
+            let leaf = leaves.peek().and_then(|it| it.record.leaf()).filter(|it| it.key == *key);
+            if let Some(leaf) = leaf {
+                return Lookup::Present(leaf.value);
+            }
+            follower.follow(key);
+            match follower.bottom.leaf.filter(|leaf| leaf.key == *key) {
+                Some(leaf) => Lookup::Present(leaf.value),
+                None if follower.bottom.is_stub() => Lookup::Missing,
+                None => Lookup::Absent,
+            }
+        };
+        keys.iter().map(get).collect()
+    }
+
+    /// All the stubs that hide any of `keys`, in order.
+    pub fn holes(&self, keys: &[Key]) -> Vec<Hole> {
+        self.records.holes_below(NodeId::root(self.root), keys)
+    }
+
+    /// The leaves that they reveal, in key order.
+    pub fn leaves(&self) -> impl Iterator<Item = &Leaf> {
+        self.source().filter_map(|it| it.record.leaf())
+    }
+
+    /// The hash of the node at `position`, if they have one there, be it a stub.
+    pub fn hash_at(&self, position: Position) -> Option<Hash> {
+        self.node(position).map(|(hash, _)| *hash)
+    }
+
+    /// The hashes of the children of the node `id`, if they reveal that it is a branch.
+    pub fn children_of(&self, id: NodeId) -> Option<[Hash; 2]> {
+        let (key, depth) = (id.position.first_key(), id.position.depth());
+        let found = self.source().find(&key, depth).filter(|it| *it.hash(depth) == id.hash)?;
+        Some(found.branch(depth)?.0)
+    }
+
+    /// The hash at `position`, and the records from there on.
+    pub(super) fn node(&self, position: Position) -> Option<(&Hash, Source<'_>)> {
+        let (key, mut source) = (position.first_key(), self.source());
+        let Some(above) = position.depth().checked_sub(1) else {
+            return Some((&self.root, source));
+        };
+        let pair = source.find(&key, above).and_then(|it: Found<'_>| it.branch(above))?;
+        source.seek(&key, above + 1);
+        Some((&pair.0[side_of(&key, above)], source))
+    }
+
+    pub(super) fn source(&self) -> Source<'_> {
+        Source::new(&self.records.parts)
+    }
+
+    fn follower(&self) -> Follower<'_> {
+        Follower::new([self.source()], 0, &self.root)
+    }
+}
+
+impl LoosePaths {
+    /// The stubs at which those of `keys` that pass through the node `id` end, if they are followed from
+    /// there.
+    pub fn holes_below(&self, id: NodeId, keys: &[Key]) -> Vec<Hole> {
+        let mut follower = Follower::new(self.sources(), id.position.depth(), &id.hash);
+        let mut holes = Vec::<Hole>::new();
+        for key in id.position.select(&in_key_order(keys)) {
+            let is_new = follower.follow(key).is_some();
+            let Bottom { depth, hash, .. } = follower.bottom;
+            match holes.last_mut() {
+                _ if !follower.bottom.is_stub() => {}
+                Some(hole) if !is_new => hole.keys.push(*key),
+                _ => {
+                    let id = NodeId { position: Position::of(key, depth), hash: *hash };
+                    holes.push(Hole { id, keys: vec![*key] });
+                }
+            }
+        }
+        holes
+    }
+}
