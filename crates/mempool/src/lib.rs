@@ -37,3 +37,4 @@ pub use counters::{Counts, Forwarding};
 pub use mempool::{Draft, Host, Mempool, Unread};
 pub use outcome::{Admission, Dropped, Fate, Full, Rejection};
 pub use round::Round;
+pub use select::Candidates;

@@ -1,6 +1,9 @@
 //! Judges transfers by their accounts, and so chooses those of a block.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Deref,
+};
 
 use kestrel_ledger::{Account, Address, Fees, Rules, Touched, Transfer};
 use kestrel_trie::{Fragment, Key, Lookup};
@@ -27,6 +30,33 @@ impl Accounts {
     }
 }
 
+/// Transfers that may go into a block. Their keys are hashed and sorted once, for reading and for selecting.
+pub struct Candidates {
+    transfers: Vec<Transfer>,
+    touched: Touched,
+}
+
+impl Candidates {
+    /// The keys of their accounts, ascending and distinct.
+    pub fn keys(&self) -> &[Key] {
+        &self.touched.keys
+    }
+}
+
+impl From<Vec<Transfer>> for Candidates {
+    fn from(transfers: Vec<Transfer>) -> Self {
+        Self { touched: Touched::by(&transfers), transfers }
+    }
+}
+
+impl Deref for Candidates {
+    type Target = [Transfer];
+
+    fn deref(&self) -> &[Transfer] {
+        &self.transfers
+    }
+}
+
 /// What the transfers that were chosen so far have made of their accounts.
 #[derive(Clone, Default)]
 pub(crate) struct Selection {
@@ -34,32 +64,44 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
-    /// Those of `candidates` that apply, in order, after `parent` and those. So the result executes under `rules`.
-    /// A transfer with an account that `parent` does not reveal is passed over.
+    /// One with room for about so many transfers.
+    pub fn expecting(transfers: usize) -> Self {
+        Self { changed: foldhash::HashMapExt::with_capacity(2 * transfers) }
+    }
+
+    /// Those of `candidates` that `may_go` and apply, in order, after `parent` and those. So the result executes
+    /// under `rules`. A transfer with an account that `parent` does not reveal is passed over.
     pub fn select(
         &mut self,
-        candidates: &[Transfer],
+        candidates: &Candidates,
+        may_go: impl Fn(&Transfer) -> bool,
         parent: &Fragment,
         rules: Rules,
     ) -> Vec<Transfer> {
-        let Touched { keys, places } = Touched::by(candidates);
+        let Touched { keys, places } = &candidates.touched;
         #[cfg(feature = "hollow")]
         if let Some(hollow) = kestrel_ledger::hollow::get() {
-            return hollow.select(candidates, |it| (it.from.0, it.nonce)).collect();
+            return hollow.select(candidates, |it| (it.from.0, it.nonce)).filter(may_go).collect();
         }
-        let found = keys.iter().zip(parent.get_many(&keys));
+        let found = keys.iter().zip(parent.get_many(keys));
         let found =
             found.map(|(key, it)| self.changed.get(key).map_or(read(it), |it| Some(Some(*it))));
         let (is_known, mut accounts): (Vec<_>, Vec<_>) =
             found.map(|account| (account.is_some(), account.flatten())).unzip();
-        let apply = |(transfer, [from, to]): &(&Transfer, [usize; 2])| {
-            is_known[*from]
-                && is_known[*to]
-                && rules.apply(transfer, &mut accounts, [*from, *to]).is_ok()
-        };
-        let (chosen, places): (_, Vec<_>) = candidates.iter().zip(places).filter(apply).unzip();
-        let changed = places.into_iter().flatten().filter_map(|at| Some((keys[at], accounts[at]?)));
-        self.changed.extend(changed);
+        let (mut chosen, mut is_changed) =
+            (Vec::with_capacity(places.len()), vec![false; keys.len()]);
+        for (transfer, &[from, to]) in candidates.iter().zip(places) {
+            if is_known[from]
+                && is_known[to]
+                && may_go(transfer)
+                && rules.apply(transfer, &mut accounts, [from, to]).is_ok()
+            {
+                chosen.push(*transfer);
+                (is_changed[from], is_changed[to]) = (true, true);
+            }
+        }
+        let changed = (0..keys.len()).filter(|at| is_changed[*at]);
+        self.changed.extend(changed.filter_map(|at| Some((keys[at], accounts[at]?))));
         chosen
     }
 }
@@ -97,7 +139,9 @@ mod tests {
     fn select(candidates: &[Transfer], parent: &Fragment, rules: Rules) -> Vec<Transfer> {
         let (mut selection, (a, b)) =
             (Selection::default(), candidates.split_at(candidates.len() / 2));
-        [a, b].map(|slice| selection.select(slice, parent, rules)).concat()
+        [a, b]
+            .map(|slice| selection.select(&slice.to_vec().into(), |_| true, parent, rules))
+            .concat()
     }
 
     #[test]

@@ -6,10 +6,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use kestrel_ledger::{
-    Account, Block, keys,
+    Account, Block,
     testing::{Committee, account_key},
 };
-use kestrel_mempool::{Config, Mempool};
+use kestrel_mempool::{Candidates, Config, Mempool};
 use kestrel_trie::{Fragment, Leaf, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -50,12 +50,14 @@ async fn cost_of_a_block() {
             }
             note("submit, in batches of 300", began);
             let began = Instant::now();
-            let mut draft = mempool.draft(&pending);
-            let candidates = Vec::from_iter((0..10).flat_map(|_| draft.take(size / 10)));
+            let draft = mempool.draft(&pending);
+            let slices = Vec::from_iter((0..10).map(|_| draft.take(size / 10)));
             note("take, in ten slices", began);
-            let parent = state.prove(Position::ROOT, &keys(&candidates)).unwrap();
+            let prove = |it: &Candidates| state.prove(Position::ROOT, it.keys()).unwrap();
+            let parents = Vec::from_iter(slices.iter().map(prove));
             let began = Instant::now();
-            let chosen = draft.select(&candidates, &parent, kestrel_ledger::testing::FREE);
+            let select = |(it, parent)| draft.select(it, parent, kestrel_ledger::testing::FREE);
+            let chosen = Vec::from_iter(slices.iter().zip(&parents).flat_map(select));
             note("select", began);
             let began = Instant::now();
             assert!(chosen.len() == size && mempool.all_signed(&chosen));

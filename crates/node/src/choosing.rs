@@ -15,11 +15,9 @@ use futures::future::{BoxFuture, Either::Left, Shared, select};
 use futures::{FutureExt, StreamExt, stream};
 use kestrel_consensus::Slot;
 use kestrel_ledger::{Transfer, keys};
-use kestrel_mempool::{Draft, Mempool};
+use kestrel_mempool::{Candidates, Draft, Mempool};
 use kestrel_store::Version;
-use kestrel_trie::Fragment;
 use kestrel_work::{blocking, finished};
-use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -37,12 +35,12 @@ const LARGEST_BATCH: usize = 8192;
 const MOST_READS: usize = 3;
 
 /// Candidates, and the reading of their accounts.
-type Batch = (Vec<Transfer>, Shared<BoxFuture<'static, ()>>);
+type Batch = (Candidates, Shared<BoxFuture<'static, ()>>);
 
 struct Choosing<'a> {
     state: &'a Arc<State>,
     slot: &'a Slot,
-    draft: Arc<Mutex<Draft>>,
+    draft: Arc<Draft>,
     parent: Shared<BoxFuture<'a, Result<Version, Failure>>>,
     /// The slot's limit, less the candidates that are chosen or may yet be.
     room: AtomicUsize,
@@ -74,11 +72,11 @@ pub async fn choose(
     slot: &Slot,
     parent: impl Future<Output = Result<Version, Failure>> + Send,
 ) -> Result<Chosen, Failure> {
-    let (draft, parent) = (Arc::new(Mutex::new(draft)), parent.boxed().shared());
+    let (draft, parent) = (Arc::new(draft), parent.boxed().shared());
     let choosing = Choosing { state, slot, draft, parent, room: slot.limit.into() };
     let (taken, mut batches) = unbounded_channel::<Batch>();
     let sift = async {
-        let mut chosen = choosing.select(slot.sent.clone()).await?;
+        let mut chosen = choosing.select(candidates_of(slot.sent.clone()).await).await?;
         let limit = chosen.len() + slot.limit;
         let too_late = choosing.time_is_up(slot.deadline).then(|()| sleep(CUT_GRACE)).shared();
         let in_time = |(candidates, reading): Batch| {
@@ -91,14 +89,14 @@ pub async fn choose(
             chosen.len() < limit
         };
 
-        let (mut early, mut candidates) =
-            (read.as_mut().take_until(choosing.parent.clone()), Vec::new());
+        let (mut early, mut left) = (read.as_mut().take_until(choosing.parent.clone()), Vec::new());
         while let Some(batch) = early.next().await {
             let (applied, others) = choosing.select_early(batch).await;
-            candidates.extend(others);
+            left.extend(others);
             send(applied);
         }
         let parent = choosing.parent.clone().await?;
+        let mut candidates = candidates_of(left).await;
         loop {
             let (tried, applied) = (candidates.len(), choosing.select(candidates).await?);
             choosing.room.fetch_add(tried - applied.len(), Relaxed);
@@ -111,6 +109,10 @@ pub async fn choose(
         chosen = sift => chosen,
         never = choosing.take(taken).then(|()| std::future::pending()) => never,
     }
+}
+
+async fn candidates_of(transfers: Vec<Transfer>) -> Candidates {
+    if transfers.is_empty() { transfers.into() } else { blocking(move || transfers.into()).await }
 }
 
 impl Choosing<'_> {
@@ -133,11 +135,8 @@ impl Choosing<'_> {
             let most = size.min(room).min(allowed().saturating_sub(limit - room));
             let waits_for_link = most < size.min(room);
             let (draft, state) = (self.draft.clone(), self.state.clone());
-            let (keys, candidates) = blocking(move || {
-                let candidates = draft.lock().take(most);
-                (keys(&candidates), candidates)
-            })
-            .await;
+            let candidates = blocking(move || draft.take(most)).await;
+            let keys = candidates.keys().to_vec();
             let has_more = room > 0 && candidates.len() == most;
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
@@ -163,32 +162,25 @@ impl Choosing<'_> {
     }
 
     /// Those of `candidates` that have been read, and apply after all that were chosen before.
-    async fn select(&self, candidates: Vec<Transfer>) -> Result<Vec<Transfer>, Failure> {
+    async fn select(&self, candidates: Candidates) -> Result<Vec<Transfer>, Failure> {
         if candidates.is_empty() {
-            return Ok(candidates);
+            return Ok(Vec::new());
         }
         let parent = self.parent.clone().await?;
-        let ((accounts, candidates), draft) =
-            (self.accounts(&parent, candidates).await, self.draft.clone());
-        let rules = self.slot.rules;
-        Ok(blocking(move || draft.lock().select(&candidates, &accounts, rules)).await)
+        let accounts = self.state.syncer.in_memory(&parent, candidates.keys()).await;
+        let (draft, rules) = (self.draft.clone(), self.slot.rules);
+        Ok(blocking(move || draft.select(&candidates, &accounts, rules)).await)
     }
 
     /// Those that apply whatever the parent's execution finds, and the others.
-    async fn select_early(&self, candidates: Vec<Transfer>) -> (Vec<Transfer>, Vec<Transfer>) {
+    async fn select_early(&self, candidates: Candidates) -> (Vec<Transfer>, Vec<Transfer>) {
         // Under protocol 1 a recipient's account decides whether a transfer may go in.
-        let rules = self.slot.rules;
+        let (draft, rules) = (self.draft.clone(), self.slot.rules);
         let Some(head) = self.state.head().filter(|_| !rules.spares_empty()) else {
-            return (Vec::new(), candidates);
+            return (Vec::new(), candidates.to_vec());
         };
-        let ((accounts, candidates), draft) =
-            (self.accounts(&head, candidates).await, self.draft.clone());
-        blocking(move || draft.lock().select_early(candidates, &accounts, rules)).await
-    }
-
-    async fn accounts(&self, under: &Version, of: Vec<Transfer>) -> (Fragment, Vec<Transfer>) {
-        let (keys, of) = blocking(move || (keys(&of), of)).await;
-        (self.state.syncer.in_memory(under, &keys).await, of)
+        let accounts = self.state.syncer.in_memory(&head, candidates.keys()).await;
+        blocking(move || draft.select_early(&candidates, &accounts, rules)).await
     }
 
     /// The block cannot be executed before its parent, so until then there is always time.

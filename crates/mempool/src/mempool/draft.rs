@@ -4,36 +4,41 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kestrel_ledger::{Block, Rules, Transfer};
 use kestrel_trie::Fragment;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::Mempool;
 use crate::{
+    Candidates,
     params::TICK,
     pool::{Picking, Pool, Spent, in_order},
     select::Selection,
 };
 
 /// One turn's use of the pool, which ends when it is dropped or the next begins. Its methods block.
+/// One batch may be taken while another is selected.
 pub struct Draft {
     mempool: Mempool,
     serial: u64,
-    picking: Picking,
-    selection: Selection,
-    /// The same as if no transfer had to wait for another height, from the first that has to.
-    unhindered: Option<Selection>,
+    pending: Arc<Spent>,
+    picking: Mutex<Picking>,
+    /// The second is as if no transfer had to wait for another height, from the first that has to.
+    selections: Mutex<(Selection, Option<Selection>)>,
 }
 
 impl Mempool {
     /// Begins a child of the `pending` blocks, which are those that are not final yet.
     pub fn draft(&self, pending: &[Arc<Block>]) -> Draft {
-        let picking = Picking::after(Spent::by(
-            pending.iter().flat_map(|block| block.payments().map(|(_, it)| it)),
-        ));
+        let payments = pending.iter().flat_map(|block| block.payments().map(|(_, it)| it));
+        let size = pending.iter().map(|block| block.records().len()).sum();
+        let pending = Arc::new(Spent::with_capacity(size, payments));
         let mut pool = self.0.pool.lock();
         pool.inbox.rewind();
         let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
-        let selection = Selection::default();
-        Draft { mempool: self.clone(), serial, picking, selection, unhindered: None }
+        let likely = pool.history.block_size;
+        drop(pool);
+        let picking = Picking::after(pending.clone()).expecting(likely).into();
+        let selections = (Selection::expecting(likely), None).into();
+        Draft { mempool: self.clone(), serial, pending, picking, selections }
     }
 
     /// Waits for about `most` of the transfers that peers have sent for a coming turn. Each comes once.
@@ -59,45 +64,48 @@ impl Mempool {
 impl Draft {
     /// The next candidates, `most` at most. They include what has arrived since the last call, and
     /// those that were refused only for a nonce that has been selected since.
-    pub fn take(&mut self, most: usize) -> Vec<Transfer> {
-        let taken =
-            self.mempool.pool_for(self.serial).map(|mut it| it.take(&mut self.picking, most));
-        in_order(taken.unwrap_or_default())
+    pub fn take(&self, most: usize) -> Candidates {
+        let mut picking = self.picking.lock();
+        let taken = self.mempool.pool_for(self.serial).map(|mut it| it.take(&mut picking, most));
+        drop(picking);
+        in_order(taken.unwrap_or_default()).into()
     }
 
     /// Those of `candidates` that are sure to apply, going by an `earlier` state that only pending blocks
     /// follow, and the others. Accounts that send nothing in those blocks can only have become richer.
     /// The `rules` must not [spare empty accounts](Rules::spares_empty).
     pub fn select_early(
-        &mut self,
-        mut candidates: Vec<Transfer>,
+        &self,
+        candidates: &Candidates,
         earlier: &Fragment,
         rules: Rules,
     ) -> (Vec<Transfer>, Vec<Transfer>) {
-        let apart = candidates.iter().filter(|it| !self.picking.pending.touches(it));
-        let chosen = self.selection.select(&Vec::from_iter(apart.copied()), earlier, rules);
+        let is_apart = |it: &Transfer| !self.pending.touches(it);
+        let chosen = self.selections.lock().0.select(candidates, is_apart, earlier, rules);
         let mut rest = chosen.iter().peekable();
-        candidates.retain(|it| rest.next_if_eq(&it).is_none());
-        (chosen, candidates)
+        let others = candidates.iter().filter(|it| rest.next_if_eq(it).is_none());
+        let others = others.copied().collect();
+        (chosen, others)
     }
 
     /// Those of `candidates` that apply to `parent` after all that was selected before, and
     /// [hide no cost](Rules::hides_cost).
     pub fn select(
-        &mut self,
-        candidates: &[Transfer],
+        &self,
+        candidates: &Candidates,
         parent: &Fragment,
         rules: Rules,
     ) -> Vec<Transfer> {
-        let plain = candidates.iter().copied().filter(|it| !rules.hides_cost(it, parent));
-        let plain = Vec::from_iter(plain);
-        if plain.len() < candidates.len() {
-            self.unhindered.get_or_insert_with(|| self.selection.clone());
+        let (selection, unhindered) = &mut *self.selections.lock();
+        let is_plain = |it: &Transfer| !rules.hides_cost(it, parent);
+        if !candidates.iter().all(is_plain) {
+            unhindered.get_or_insert_with(|| selection.clone());
         }
-        let chosen = self.selection.select(&plain, parent, rules);
-        let valid = self.unhindered.as_mut().map(|it| it.select(candidates, parent, rules));
-        let waiting = self.picking.excuse(&valid.unwrap_or_default(), &chosen);
-        let refused = self.picking.on_selected(candidates, &chosen);
+        let chosen = selection.select(candidates, is_plain, parent, rules);
+        let valid = unhindered.as_mut().map(|it| it.select(candidates, |_| true, parent, rules));
+        let mut picking = self.picking.lock();
+        let waiting = picking.excuse(&valid.unwrap_or_default(), &chosen);
+        let refused = picking.on_selected(candidates, &chosen);
         if refused.len() + waiting.len() > 0
             && let Some(mut pool) = self.mempool.pool_for(self.serial)
         {
@@ -140,7 +148,7 @@ mod tests {
         let to_empty = Vec::from_iter((0..1000).map(|nonce| pay(1, 2, 1, nonce)));
         pool.lock().add_relayed(payer, (round, 1000), &to_empty);
 
-        let (mut draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]));
+        let (draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]));
         let (taken, rules) = (draft.take(1000), Fees { transfer: 0, account: 5 }.in_block(1, 1));
         assert_eq!((taken.len(), draft.select(&taken, &parent, rules).len()), (1000, 0));
         let room = pool.lock().credit(other, 1000).room();
@@ -162,7 +170,7 @@ mod tests {
             mempool.0.pool.lock().add_relayed(other, turn, &sent);
 
             let parent = state([(1, balance, 0), (2, 0, 0), (3, 9000, 0), (4, 9000, 0)]);
-            let (mut draft, rules) =
+            let (draft, rules) =
                 (mempool.draft(&[]), Fees { transfer: 0, account: 5 }.in_block(1, 1));
             let taken = draft.take(200);
             assert_eq!(draft.select(&taken, &parent, rules).len(), 100);
@@ -178,8 +186,12 @@ mod tests {
         let rules = fees.in_block(1, height);
         assert!(execute(parent.clone(), &paid, rules).is_ok());
         let genesis = Committee::new(4, 100, Hash::EMPTY).genesis().clone().with_fees(fees);
-        let mut draft = Mempool::new(&genesis, Config::default()).draft(&[]);
-        assert_eq!(draft.select(&paid, &parent, rules), paid, "left out at height {height}");
+        let draft = Mempool::new(&genesis, Config::default()).draft(&[]);
+        assert_eq!(
+            draft.select(&paid.to_vec().into(), &parent, rules),
+            paid,
+            "left out at height {height}"
+        );
     }
 
     #[test]
@@ -204,16 +216,19 @@ mod tests {
         let chain = Committee::new(4, 60, Hash::EMPTY);
         let parent =
             Block::seal(chain.genesis().block().header().clone(), vec![pay(1, 3, 900, 0).1]);
-        let mut draft = Mempool::new(chain.genesis(), Config::default()).draft(&[parent.into()]);
+        let draft = Mempool::new(chain.genesis(), Config::default()).draft(&[parent.into()]);
         let [rival, to_sender, apart, funded, next] =
             [(1, 4, 0), (2, 1, 0), (5, 4, 0), (3, 4, 0), (1, 4, 1)]
                 .map(|(from, to, nonce)| pay(from, to, 50, nonce).1);
 
         let before = state([(1, 1000, 0), (2, 1000, 0), (5, 1000, 0)]);
         let (early, rest) =
-            draft.select_early(vec![rival, to_sender, apart, funded, next], &before, FREE);
+            draft.select_early(&vec![rival, to_sender, apart, funded, next].into(), &before, FREE);
         assert_eq!(early, [apart]);
         let after = state([(1, 100, 1), (2, 1000, 0), (3, 900, 0), (5, 1000, 0)]);
-        assert_eq!(draft.select(&[rest, early].concat(), &after, FREE), [to_sender, funded, next]);
+        assert_eq!(
+            draft.select(&[rest, early].concat().into(), &after, FREE),
+            [to_sender, funded, next]
+        );
     }
 }

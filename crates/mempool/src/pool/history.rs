@@ -18,8 +18,12 @@ pub(crate) struct Spent(HashMap<Address, u64>);
 impl Spent {
     pub fn by<'a>(transfers: impl IntoIterator<Item = &'a Transfer>) -> Self {
         let transfers = transfers.into_iter();
+        Self::with_capacity(transfers.size_hint().0, transfers)
+    }
+
+    pub fn with_capacity<'a>(size: usize, transfers: impl Iterator<Item = &'a Transfer>) -> Self {
         let mut nonces = HashMap::<Address, u64>::default();
-        nonces.reserve(transfers.size_hint().0);
+        nonces.reserve(size);
         for transfer in transfers {
             let next = nonces.entry(transfer.from).or_default();
             *next = transfer.nonce.saturating_add(1).max(*next);

@@ -3,7 +3,7 @@
 //! A sender's nonces may come through different peers, in any order. So a transfer that does not apply
 //! is kept, and is handed out again if the nonce before it is chosen.
 
-use std::{cell::LazyCell, collections::VecDeque};
+use std::{cell::LazyCell, collections::VecDeque, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use kestrel_ledger::{Address, Transfer, TransferId};
@@ -16,7 +16,7 @@ use super::{
 
 pub(crate) struct Picking {
     /// The block's ancestors that are not final yet.
-    pub pending: Spent,
+    pending: Arc<Spent>,
     own: Cursor,
     /// All that was handed out, each with its lane until that has been charged for a refusal.
     taken: HashMap<TransferId, Option<Source>>,
@@ -25,9 +25,15 @@ pub(crate) struct Picking {
 }
 
 impl Picking {
-    pub fn after(pending: Spent) -> Self {
+    pub fn after(pending: impl Into<Arc<Spent>>) -> Self {
         let (own, taken, refused, again) = Default::default();
-        Self { pending, own, taken, refused, again }
+        Self { pending: pending.into(), own, taken, refused, again }
+    }
+
+    /// Makes room for about so many transfers, which would otherwise happen under the pool's lock.
+    pub fn expecting(mut self, transfers: usize) -> Self {
+        self.taken.reserve(transfers);
+        self
     }
 
     /// The next candidates, `most` at most. The work is in proportion to their number.
@@ -68,6 +74,9 @@ impl Picking {
             self.refused.entry((transfer.from, transfer.nonce)).or_default().push(*transfer);
         }
         for Transfer { from, nonce, .. } in chosen {
+            if self.refused.is_empty() {
+                break;
+            }
             let later = (nonce.saturating_add(1)..u64::MAX).map(|nonce| (*from, nonce));
             self.again.extend(later.map_while(|next| self.refused.remove(&next)).flatten());
         }
@@ -83,6 +92,9 @@ pub(crate) fn in_order(mut transfers: Vec<Transfer>) -> Vec<Transfer> {
         if highest.insert(from, nonce).is_some_and(|earlier| earlier > nonce) {
             places.entry(*from).or_default();
         }
+    }
+    if places.is_empty() {
+        return transfers;
     }
     for (at, transfer) in transfers.iter().enumerate() {
         places.get_mut(&transfer.from).into_iter().for_each(|places| places.push(at));
