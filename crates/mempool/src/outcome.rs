@@ -47,6 +47,8 @@ pub enum Fate {
     Final {
         /// That block's height.
         height: u64,
+        /// Its place among that block's records.
+        place: u16,
     },
     /// The pool gave it up.
     Dropped(Dropped),

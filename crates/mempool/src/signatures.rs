@@ -2,12 +2,15 @@
 //!
 //! The memory of good signatures is apart from the pool, so a vote never waits for the pool's lock.
 
-use kestrel_ledger::{ChainId, Transfer, Wire, all_signed, badly_signed};
+use kestrel_ledger::{Block, ChainId, Transfer, Wire, all_signed, badly_signed};
 use kestrel_trie::{side_by_side, threads_for};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
-use crate::{params::TRANSFERS_IN_FLIGHT, recent::Recent};
+use crate::{
+    params::{BLOCKS_IN_FLIGHT, TRANSFERS_IN_FLIGHT},
+    recent::Recent,
+};
 
 /// A signature costs about as much as so many keys of the trie.
 const KEYS_A_SIGNATURE: usize = 4;
@@ -20,6 +23,8 @@ pub(crate) struct Signatures {
     /// Secret, so that nobody can search for a bad transfer with the fingerprint of a good one.
     salt: [u8; 16],
     good: Mutex<Recent<Fingerprint, ()>>,
+    /// The digests of bodies whose signatures all hold.
+    bodies: Mutex<Recent<kestrel_ledger::Digest, ()>>,
     /// A block comes right behind its last slices. Side by side, both would check the same signatures.
     all_cores: Mutex<()>,
 }
@@ -35,7 +40,8 @@ struct Unknown<'a> {
 impl Signatures {
     pub fn new(chain: ChainId) -> Self {
         let good = Mutex::new(Recent::new(TRANSFERS_IN_FLIGHT));
-        Self { chain, salt: rand::random(), good, all_cores: Mutex::default() }
+        let bodies = Mutex::new(Recent::new(BLOCKS_IN_FLIGHT));
+        Self { chain, salt: rand::random(), good, bodies, all_cores: Mutex::default() }
     }
 
     /// Whether every signature holds.
@@ -52,6 +58,17 @@ impl Signatures {
         let _turn = self.all_cores.lock();
         self.leave_out_known(&mut unknown);
         !in_parts(&unknown, KEYS_A_SIGNATURE, |part| self.check(part)).contains(&false)
+    }
+
+    /// The same for a block. The digest of its body covers the signatures.
+    pub fn hold_in(&self, block: &Block) -> bool {
+        let body = block.header().body;
+        let is_known = self.bodies.lock().get(&body).is_some();
+        let hold = is_known || self.all_hold_in_parallel(block.records());
+        if hold {
+            self.bodies.lock().insert(body, ());
+        }
+        hold
     }
 
     /// The indices, ascending, of the transfers whose signature does not hold.
@@ -110,7 +127,11 @@ fn in_parts<'a, I: Sync, T: Send>(
 
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::{Address, testing::account_key};
+    use kestrel_ledger::{
+        Address,
+        testing::{Committee, account_key},
+    };
+    use kestrel_trie::Hash;
 
     use super::*;
 
@@ -132,6 +153,16 @@ mod tests {
             assert!(!signatures.all_hold(&transfers));
             assert_eq!(signatures.bad(&transfers), [1, 3]);
         }
+    }
+
+    #[test]
+    fn a_good_block_vouches_for_no_other_signatures() {
+        let (signatures, mut transfers) = (Signatures::new(CHAIN), payments(4));
+        let header = Committee::new(4, 60, Hash::EMPTY).genesis().block().header().clone();
+        assert!(signatures.hold_in(&Block::seal(header.clone(), transfers.clone())));
+        transfers[1].signature.0[0] ^= 1;
+        let forged = Block::seal(header, transfers);
+        assert!(!signatures.hold_in(&forged) && !signatures.hold_in(&forged));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, hash::BuildHasher};
 
-use foldhash::{HashMap, HashSet, quality::RandomState};
+use foldhash::{HashMap, HashSet, HashSetExt, quality::RandomState};
 use kestrel_ledger::{Address, PROTOCOL, Transfer, TransferId};
 
 use super::pace::Pace;
@@ -46,15 +46,33 @@ impl Spent {
     }
 }
 
+/// The accounts that a block has changed. They are hashed with a [`Secret`], to a quarter of their size.
+pub(crate) struct Changed(HashSet<u64>);
+
+#[derive(Clone, Default)]
+pub(crate) struct Secret(RandomState);
+
+impl Secret {
+    pub fn changed_by(&self, transfers: &[Identified]) -> Changed {
+        let mut changed = HashSet::with_capacity(2 * transfers.len());
+        for (_, Transfer { from, to, .. }) in transfers {
+            changed.insert(self.0.hash_one(from));
+            changed.insert(self.0.hash_one(to));
+        }
+        Changed(changed)
+    }
+}
+
 pub(crate) struct History {
-    /// The heights of recent final transfers.
+    /// The heights of recent final transfers, each above the 16 bits of its place.
     finals: Recent<TransferId, u64>,
     /// Lower bounds on the nonces of recent senders, and their paces.
     nonces: Recent<Address, (u64, Pace)>,
-    /// The accounts that each of the newest final blocks changed, from the newest back to any gap.
-    /// They are hashed with a secret, to a quarter of their size.
-    touched: VecDeque<HashSet<u64>>,
-    secret: RandomState,
+    /// By each of the newest final blocks, from the newest back to any gap.
+    changed: VecDeque<Changed>,
+    /// That of the first of those. It is above `height` while that block is being settled.
+    settling: u64,
+    pub secret: Secret,
     /// The blocks that are not final yet, with their heights.
     in_flight: Vec<(u64, Spent)>,
     /// The latest round in which this node saw a block, and then voted to skip it.
@@ -74,8 +92,9 @@ impl History {
         Self {
             finals: Recent::new(remembered),
             nonces: Recent::new(remembered / 2),
-            touched: VecDeque::new(),
-            secret: RandomState::default(),
+            changed: VecDeque::new(),
+            settling: 0,
+            secret: Secret::default(),
             in_flight: Vec::new(),
             given_up: None,
             height: 0,
@@ -94,19 +113,35 @@ impl History {
         }
     }
 
-    /// Notes a final block above the newest one.
-    pub fn on_final(&mut self, height: u64, round: Round, transfers: &[Identified]) {
-        self.touched.truncate(if height == self.height + 1 { TOUCHED_BLOCKS - 1 } else { 0 });
-        let accounts = transfers.iter().flat_map(|(_, it)| [it.from, it.to]);
-        self.touched.push_front(accounts.map(|it| self.secret.hash_one(it)).collect());
-        self.in_flight.retain(|(later, _)| *later > height);
-        (self.height, self.clock, self.round) = (height, self.clock + 1, self.round.max(round));
-        self.block_size = transfers.len().max(self.block_size * 15 / 16);
-        for (id, transfer) in transfers {
-            self.finals.insert(*id, height);
+    /// Begins to note a final block above the newest one. From now on no older account that it has changed is believed.
+    pub fn begin_final(&mut self, height: u64, changed: Changed) {
+        (self.settling, self.clock) = (height, self.clock + 1);
+        self.changed.truncate(if self.is_skipping() { 0 } else { TOUCHED_BLOCKS - 1 });
+        self.changed.push_front(changed);
+    }
+
+    /// Whether blocks are missing before that one.
+    pub fn is_skipping(&self) -> bool {
+        self.settling > self.height + 1
+    }
+
+    /// Notes a part of it, which begins at `place`.
+    pub fn settle(&mut self, place: usize, transfers: &[Identified]) {
+        // One table at a time, so that the processor overlaps the misses of its cache.
+        for (place, (id, _)) in (place as u64..).zip(transfers) {
+            self.finals.insert(*id, self.settling << u16::BITS | place);
+        }
+        for (_, transfer) in transfers {
             let (next, pace) = self.nonces.young_or_default(transfer.from);
             (*next, *pace) = (transfer.nonce.saturating_add(1), pace.step(self.clock));
         }
+    }
+
+    /// Only now may accounts of its height be believed, and its transfers no longer count as in flight.
+    pub fn end_final(&mut self, round: Round, size: usize) {
+        (self.height, self.round) = (self.settling, self.round.max(round));
+        self.block_size = size.max(self.block_size * 15 / 16);
+        self.in_flight.retain(|(later, _)| *later > self.height);
     }
 
     /// Notes the nonce in an account that was read.
@@ -127,19 +162,20 @@ impl History {
         (in_flight.copied().max().max(next), pace.unwrap_or_default())
     }
 
-    pub fn final_height(&self, id: &TransferId) -> Option<u64> {
-        self.finals.get(id)
+    /// The height of its block, and its place there.
+    pub fn final_place(&self, id: &TransferId) -> Option<(u64, u16)> {
+        self.finals.get(id).map(|both| (both >> u16::BITS, both as u16))
     }
 
     /// Whether an account that was read at `height` is sure to be the same at the newest final height.
     pub fn is_unchanged(&self, address: &Address, height: u64) -> bool {
-        let since = self.height.checked_sub(height).map(|blocks| blocks as usize);
+        let since = self.settling.checked_sub(height).map(|blocks| blocks as usize);
         since.is_some_and(|since| {
-            since <= self.touched.len()
+            since <= self.changed.len()
                 && !self
-                    .touched
+                    .changed
                     .range(..since)
-                    .any(|it| it.contains(&self.secret.hash_one(address)))
+                    .any(|it| it.0.contains(&self.secret.0.hash_one(address)))
         })
     }
 

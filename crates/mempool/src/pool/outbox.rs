@@ -211,6 +211,10 @@ impl Outbox {
         self.entries.contains_key(id)
     }
 
+    pub fn get(&self, id: &TransferId) -> Option<Transfer> {
+        self.entries.get(id).map(|it| it.transfer)
+    }
+
     pub fn fate(&self, id: &TransferId) -> Option<Fate> {
         let held = |it: &Entry| if it.is_parked() { Fate::Parked } else { Fate::Pending };
         self.entries.get(id).map(|it| held(it)).or_else(|| self.dropped.get(id).map(Fate::Dropped))
@@ -277,14 +281,18 @@ impl Outbox {
         batch.iter().filter(is_new).collect()
     }
 
-    /// Removes what a final block settled, and wakes what it may have unblocked.
-    pub fn on_final(&mut self, transfers: &[Identified], has_skipped: bool) {
+    /// Moves the clock on, for a final block.
+    pub fn begin_final(&mut self) {
         self.clock += 1;
         self.penalty.on_final(self.clock);
         self.queues.retain(|_, queue| {
             queue.merit -= queue.merit.div_ceil(MERIT_BLOCKS);
             queue.merit > 0 || queue.len() > 0
         });
+    }
+
+    /// Removes what a part of that block has settled.
+    pub fn settle(&mut self, transfers: &[Identified]) {
         for (id, transfer) in transfers {
             self.dropped.remove(id);
             if let Some(sender) = self.senders.get_mut(&transfer.from) {
@@ -292,6 +300,10 @@ impl Outbox {
                 self.use_nonces(&transfer.from, transfer.nonce.saturating_add(1), Some(id));
             }
         }
+    }
+
+    /// Wakes what the whole block may have unblocked.
+    pub fn end_final(&mut self, transfers: &[Identified], has_skipped: bool) {
         self.review_leaps();
         self.review_rivals(transfers, has_skipped);
         self.wake_after(transfers, has_skipped);
