@@ -51,6 +51,12 @@ impl Block {
         }
     }
 
+    /// The same transfers under another header, which is made to name them. Nothing is copied or hashed again.
+    pub fn with_header(&self, header: Header) -> Self {
+        let header = Header { body: self.header.body, ..header };
+        Self { digest: header.digest(), header, ..self.clone() }
+    }
+
     /// The header.
     pub fn header(&self) -> &Header {
         &self.header
