@@ -78,7 +78,7 @@ pub async fn choose(
     let sift = async {
         let mut chosen = choosing.select(candidates_of(slot.sent.clone()).await).await?;
         let limit = chosen.len() + slot.limit;
-        let too_late = choosing.time_is_up(slot.deadline).then(|()| sleep(CUT_GRACE)).shared();
+        let too_late = choosing.time_is_up(None).then(|()| sleep(CUT_GRACE)).shared();
         let in_time = |(candidates, reading): Batch| {
             select(reading, too_late.clone()).map(|it| matches!(it, Left(_)).then_some(candidates))
         };
@@ -118,7 +118,7 @@ async fn candidates_of(transfers: Vec<Transfer>) -> Candidates {
 impl Choosing<'_> {
     /// Takes a batch at intervals and at the cut, and behind a backlog so that one always waits to be read.
     async fn take(&self, taken: UnboundedSender<Batch>) {
-        let Slot { cut, deadline, limit, allowed, .. } = self.slot;
+        let Slot { cut, limit, allowed, .. } = self.slot;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (readers, mut size) = (Arc::new(Semaphore::new(MOST_READS)), FIRST_BATCH);
         let mut before = std::future::ready(()).boxed().shared();
@@ -126,11 +126,11 @@ impl Choosing<'_> {
             let reader = tokio::select! {
                 biased;
                 reader = readers.clone().acquire_owned() => reader,
-                () = self.time_is_up(*deadline) => return,
+                () = self.time_is_up(None) => return,
             };
             let began = Instant::now();
-            let [is_cut, is_over] =
-                [cut, deadline].map(|at| self.parent.peek().is_some() && began.into_std() >= *at);
+            let [is_cut, is_over] = [*cut, self.deadline()]
+                .map(|at| self.parent.peek().is_some() && began.into_std() >= at);
             let room = self.room.load(Relaxed);
             let most = size.min(room).min(allowed().saturating_sub(limit - room));
             let waits_for_link = most < size.min(room);
@@ -156,7 +156,7 @@ impl Choosing<'_> {
                 () = sleep_until(began + TAKE_INTERVAL) => {}
                 () = std::mem::replace(&mut before, reading), if has_more && !waits_for_link => {}
                 () = sleep(TAKE_INTERVAL / 8), if has_more && waits_for_link => {}
-                () = self.time_is_up(if is_cut { *deadline } else { *cut }) => {}
+                () = self.time_is_up(Some(*cut).filter(|_| !is_cut)) => {}
             }
         }
     }
@@ -183,9 +183,20 @@ impl Choosing<'_> {
         blocking(move || draft.select_early(&candidates, &accounts, rules)).await
     }
 
-    /// The block cannot be executed before its parent, so until then there is always time.
-    async fn time_is_up(&self, time: std::time::Instant) {
+    /// That for all that has been taken.
+    fn deadline(&self) -> std::time::Instant {
+        let Slot { deadline, sent, limit, .. } = self.slot;
+        deadline.at(sent.len() + limit - self.room.load(Relaxed))
+    }
+
+    /// Waits for the deadline, or for an earlier `cut`. The block cannot be executed before its parent, so until
+    /// then there is always time.
+    async fn time_is_up(&self, cut: Option<std::time::Instant>) {
         let _ = self.parent.clone().await;
-        sleep_until(time.into()).await;
+        let time = || Instant::from(cut.into_iter().fold(self.deadline(), Ord::min));
+        // The deadline comes nearer with each batch.
+        while Instant::now() < time() {
+            sleep_until(time().min(Instant::now() + TAKE_INTERVAL / 4)).await;
+        }
     }
 }

@@ -15,6 +15,29 @@ const MIN_SPACING: f64 = 0.7;
 const FIRST_SEALING: f64 = 0.05;
 /// The share of a block time after which a block is due whose parent's time is not known.
 const AFTER_UNSEEN: f64 = 0.45;
+/// The time for finishing is learnt only from blocks of so many transfers. That of others is mostly the disk's.
+const TELLING: usize = 4096;
+/// Until then, so many transfers are taken to need a block time for it.
+const FIRST_FINISHED: u32 = 250_000;
+
+/// Until when a leader takes from a backlog. The more it has taken, the longer it will need to finish.
+#[derive(Clone, Copy, Debug)]
+pub struct Deadline {
+    /// It goes on until the first in any case, and never beyond the second.
+    bounds: [Instant; 2],
+    /// A block that is sealed by then does not put the chain behind.
+    sealed: Instant,
+    a_transfer: Duration,
+}
+
+impl Deadline {
+    /// That for a block of so many transfers.
+    pub fn at(&self, transfers: usize) -> Instant {
+        let [earliest, latest] = self.bounds;
+        let needed = self.a_transfer.saturating_mul(transfers as u32);
+        self.sealed.checked_sub(needed).map_or(earliest, |at| at.clamp(earliest, latest))
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Schedule {
@@ -24,6 +47,8 @@ pub(crate) struct Schedule {
     executions: [Duration; 3],
     /// The mean time to code and sync a block of its own, in which the last counts for half.
     sealing: Duration,
+    /// For each transfer of its last three large blocks, the time from the last take until they were sealed.
+    finishing: [Duration; 3],
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +62,8 @@ struct Sighting {
 impl Schedule {
     pub fn new(block_time: Duration) -> Self {
         let sealing = block_time.mul_f64(FIRST_SEALING);
-        Self { block_time, newest: None, executions: Default::default(), sealing }
+        let finishing = [block_time / FIRST_FINISHED; 3];
+        Self { block_time, newest: None, executions: Default::default(), sealing, finishing }
     }
 
     /// Records when a proposal at `height` was first seen.
@@ -68,16 +94,29 @@ impl Schedule {
         }
     }
 
+    /// When a leader that `began` then should take its last transfers, if there is no backlog.
+    pub fn cut(&self, began: Instant, due: Instant) -> Instant {
+        due.checked_sub(self.head_start()).map_or(began, |cut| cut.max(began))
+    }
+
+    /// The same behind a backlog. A fifth of a block time is left for finishing, or what a large block needs.
+    /// A short turn is stretched as far as the chain keeps its pace: it would carry less a second, and so prolong the backlog.
+    pub fn deadline(&self, began: Instant, due: Instant) -> Deadline {
+        let (block, fifth) = (self.block_time, self.block_time / 5);
+        let worthwhile = due.min(began + block * 55 / 100);
+        let latest = (due - fifth).max(worthwhile).max(began + fifth).max(self.cut(began, due));
+        let (sealed, a_transfer) = (due.max(began + block * 3 / 4), median(self.finishing));
+        Deadline { bounds: [began + fifth, latest], sealed, a_transfer }
+    }
+
     /// How long before its time a block's transfers should be chosen.
     ///
     /// To build a block is to execute it. A validator leads seldom, so it goes by the others' blocks.
     ///
     /// Only half of that counts. What a slow leader leaves by cutting early waits a whole block, and a late
     /// block is made up for by the next.
-    pub fn head_start(&self) -> Duration {
-        let mut executions = self.executions;
-        executions.sort_unstable();
-        (executions[1] / 2 + self.sealing).min(self.block_time / 2)
+    fn head_start(&self) -> Duration {
+        (median(self.executions) / 2 + self.sealing).min(self.block_time / 2)
     }
 
     /// Records how long another leader's block took to execute, from the arrival of its last transfers.
@@ -89,6 +128,18 @@ impl Schedule {
     pub fn sealed_in(&mut self, took: Duration) {
         self.sealing = (self.sealing + took.min(self.block_time / 2)) / 2;
     }
+
+    /// Records how long its own block of so many `transfers` took, from its last take until it was sealed.
+    pub fn finished_in(&mut self, took: Duration, transfers: usize) {
+        if transfers >= TELLING {
+            self.finishing = [took / transfers as u32, self.finishing[0], self.finishing[1]];
+        }
+    }
+}
+
+fn median(mut times: [Duration; 3]) -> Duration {
+    times.sort_unstable();
+    times[1]
 }
 
 #[cfg(test)]
@@ -129,6 +180,44 @@ mod tests {
         [1, 50, 900].into_iter().for_each(|ms| pace.executed_in(Duration::from_millis(ms)));
         pace.sealed_in(Duration::from_millis(10));
         assert_eq!(pace.head_start(), Duration::from_millis(55));
+    }
+
+    /// The blocks and the transfers a second behind a backlog, if it takes so many microseconds to choose a
+    /// transfer and to finish it. A leader begins 150 ms after the proposal of the parent.
+    fn drain(choosing: u64, finishing: u64) -> (f64, f64) {
+        let (start, mut pace, mut carried) = (Instant::now(), Schedule::new(SECOND), 0);
+        let mut now = start;
+        for parent in 0..200 {
+            pace.saw(parent, now + SECOND / 20);
+            let began = now + SECOND * 3 / 20;
+            let due = pace.due(parent, began);
+            let deadline = pace.deadline(began, due);
+            let taken_at = |count| began + Duration::from_micros(choosing * count as u64);
+            let count = (0..65_535).take_while(|it| taken_at(*it) < deadline.at(*it)).count();
+            let took = Duration::from_micros(finishing * count as u64);
+            pace.finished_in(took, count);
+            (now, carried) = (due.max(taken_at(count) + took), carried + count);
+        }
+        let seconds = (now - start).as_secs_f64();
+        (200.0 / seconds, carried as f64 / seconds)
+    }
+
+    #[test]
+    fn blocks_that_take_long_to_finish_keep_the_pace_and_waste_no_time() {
+        for (choosing, finishing) in [(10, 4), (8, 8), (10, 20), (40, 40)] {
+            let (blocks, transfers) = drain(choosing, finishing);
+            let most = 850_000.0 / (choosing + finishing) as f64;
+            assert!(blocks > 0.99 && transfers > 0.97 * most, "{blocks} {transfers} of {most}");
+        }
+    }
+
+    #[test]
+    fn one_stall_and_any_number_of_small_blocks_do_not_shorten_a_turn() {
+        let (mut pace, now) = (Schedule::new(SECOND), Instant::now());
+        let before = pace.deadline(now, now + SECOND).at(60_000);
+        pace.finished_in(3 * SECOND, 5000);
+        (0..9).for_each(|_| pace.finished_in(SECOND, 100));
+        assert_eq!(pace.deadline(now, now + SECOND).at(60_000), before);
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub(crate) struct Draft {
     pub block: Coded,
     pub transition: Transition,
     pub due: Instant,
+    /// From its last take.
+    pub built_in: Duration,
     pub coded_in: Duration,
 }
 
@@ -129,8 +131,11 @@ impl Builder {
         let outgoing = outgoing.get_or_insert(Outgoing::new(blocks.relay.clone(), stream));
 
         let (asked, parent) = (Instant::now(), parent.inner_shared());
-        let due = schedule.lock().due(parent.height(), asked);
-        let cut = due.checked_sub(schedule.lock().head_start()).map_or(asked, |cut| cut.max(asked));
+        let (due, cut, deadline) = {
+            let schedule = schedule.lock();
+            let due = schedule.due(parent.height(), asked);
+            (due, schedule.cut(asked, due), schedule.deadline(asked, due))
+        };
         let limit = self.reviews.block_limit(&roster);
         let (relay, round, sent) = (blocks.relay.clone(), context.round, outgoing.sent.len());
         let ((slices, chosen), named) = (unbounded_channel(), context.parent);
@@ -142,17 +147,26 @@ impl Builder {
             sent: outgoing.sent.iter().take(limit).copied().collect(),
             limit: outgoing.room(limit),
             cut,
-            deadline: cut.max(timing.deadline(asked, due)),
+            deadline,
             slices,
             allowed: Box::new(move || relay.allows(round).saturating_sub(sent)),
         };
         let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
         let send = outgoing.send_all(chosen, named, timing.slices()).map(Ok);
-        let (Built { block, transition }, ()) =
+        let (Built { block, transition }, chosen) =
             tokio::try_join!(propose.map(|it| it.ok_or(())), send).ok()?;
         tracing::debug!(target: "turn", "built");
         let built = Instant::now();
+        // The reads that were under way at the deadline count too, but no long wait for the parent.
+        let last_take =
+            chosen.min(deadline.at(block.records().len())).max(chosen - timing.block / 5);
         let block = blocks.encode(block, &roster.set).await;
-        Some(Draft { block, transition, due, coded_in: built.elapsed() })
+        Some(Draft {
+            block,
+            transition,
+            due,
+            built_in: built - last_take,
+            coded_in: built.elapsed(),
+        })
     }
 }

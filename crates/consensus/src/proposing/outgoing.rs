@@ -36,13 +36,13 @@ impl Outgoing {
     }
 
     /// Sends what is `chosen` for a child of `parent`, in slices a `spacing` apart, and the rest as soon as
-    /// the channel closes.
+    /// the channel closes. Returns when that was.
     pub async fn send_all(
         &mut self,
         mut chosen: UnboundedReceiver<Vec<Transfer>>,
         parent: (View, Commitment),
         spacing: Duration,
-    ) {
+    ) -> std::time::Instant {
         // The others cannot execute a second draft before they know what it leaves out.
         let parent = Some(parent).filter(|_| self.sent.is_empty());
         let (mut transfers, mut next) = (Vec::new(), Instant::now() + spacing / 2);
@@ -59,9 +59,11 @@ impl Outgoing {
                 }
             }
         }
+        let closed = Instant::now();
         if self.slices_left() > 0 {
             self.send(transfers, parent).await;
         }
+        closed.into_std()
     }
 
     /// Sends the header of `block`, which ends the turn's slices.
