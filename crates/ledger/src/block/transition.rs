@@ -37,7 +37,7 @@ impl Transition {
         let (from, to) = (update.before().hash(), update.after().hash());
         let hides_costs = rules.spares_empty() && {
             let before = update.before().to_fragment();
-            block.payments().any(|(_, it)| rules.hides_cost(it, &before))
+            block.payments().any(|(_, it)| rules.hides_cost(it, |key| before.get(key)))
         };
         Ok((Self { from, body: block.header().body, to, rules: Some(rules), hides_costs }, update))
     }

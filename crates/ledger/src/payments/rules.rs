@@ -4,7 +4,7 @@
 //! Protocol 1 charges no account fee for an empty account, which afterwards looks like a new one. So
 //! validators keep those two kinds of recipients in different blocks, and the height tells which it was.
 
-use kestrel_trie::{Fragment, Lookup};
+use kestrel_trie::{Key, Lookup};
 
 use crate::{Account, ChainId, Fees, Rejection, Transfer, Unit};
 
@@ -67,12 +67,12 @@ impl Rules {
 
     /// Whether it could not be told later what `transfer` cost in this block, which follows the state `before`.
     /// Such a block is valid, since earlier builds made them, but no honest validator helps to make one.
-    pub fn hides_cost(&self, transfer: &Transfer, before: &Fragment) -> bool {
+    pub fn hides_cost(&self, transfer: &Transfer, before: impl FnOnce(&Key) -> Lookup) -> bool {
         if !self.spares_empty() || self.fees.account == 0 {
             return false;
         }
         let is_for_empty = Self::is_for_empty_accounts(self.height);
-        match before.get(&transfer.to.key()) {
+        match before(&transfer.to.key()) {
             Lookup::Present(value) => !is_for_empty && value == Account::default().to_value(),
             Lookup::Absent => is_for_empty,
             Lookup::Missing => true,

@@ -97,7 +97,7 @@ impl Draft {
         rules: Rules,
     ) -> Vec<Transfer> {
         let (selection, unhindered) = &mut *self.selections.lock();
-        let is_plain = |it: &Transfer| !rules.hides_cost(it, parent);
+        let is_plain = |it: &Transfer| !rules.hides_cost(it, |key| parent.get(key));
         if !candidates.iter().all(is_plain) {
             unhindered.get_or_insert_with(|| selection.clone());
         }

@@ -163,7 +163,7 @@ impl Ledger {
         let amount = if self.rng.random_bool(0.2) { most } else { self.rng.random_range(1..=most) };
         let transfer = Transfer { from, to, amount, nonce, signature: Signature([0; 64]) };
         let rules = self.fees.in_block(1, self.tip() + 1);
-        if before.is_some_and(|before| rules.hides_cost(&transfer, before)) {
+        if before.is_some_and(|before| rules.hides_cost(&transfer, |key| before.get(key))) {
             return None;
         }
         table.insert(from.key(), Account { balance: balance - amount - fee, nonce: nonce + 1 });
