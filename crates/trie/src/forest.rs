@@ -1,294 +1,246 @@
 //! Hashing many small subtrees at once, from their fringes, and making nodes only of what is wanted.
 //!
-//! A walk from the top would guess wrong at every second branch. So the branches are found from the
-//! bottom up, in loops that take no turns. Leaves and stubs are the *ends* of a subtree. Any two
-//! neighbours part at one branch, whose depth is the number of bits that they share. Going through
-//! the depths, deepest first, each such branch joins the *run* of ends on its left to that on its
-//! right. A run that has no neighbour yet at the next depth gets a branch with an empty side.
+//! Leaves and stubs are the *ends* of a subtree. Any two neighbours part at one branch, whose depth is the
+//! number of bits that they share. So one pass over the ends finds all branches: each end adds those from
+//! where it parts from the end before it, down to where it parts from the next.
 //!
 //! ```text
-//! ends      0010   0011   1000        depth 3: a = (0010, 0011)    depth 1: c = (b, empty)
-//! shared        3      0              depth 2: b = (empty, a)      depth 0:     (c, 1000)
+//! ends      0010   0011   1000        0010 adds the branches at depths 0, 1, 2 and 3
+//! shared        3      0              0011 hangs from that at 3, and 1000 from that at 0
 //! ```
 
 mod bundles;
 
-use std::hint::select_unpredictable;
+use std::sync::Mutex;
 
-use crate::grouped::grouped;
-use crate::hash::{LANES, Preimage, side_by_side};
 use crate::leaf::split;
-use crate::node::{Slot, Slots};
-use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, PathsBuilder, Position, Side};
+use crate::node::{self, Slots};
+use crate::pairs::{Pair, Slot, Unhashed, hash_in, set_hash, side_of};
+use crate::scratch::{Reusable, Scratch};
+use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, PathsBuilder, Position};
 
-/// Nodes are numbered: this one, then the ends, and then the branches from the deepest up.
-const EMPTY: u32 = 0;
+/// In [`Nodes::below`]: a stub or an empty subtree. The first pair is no branch.
+const BARE: u32 = 0;
+/// Added there to the number of a leaf.
+const LEAF: u32 = 1 << 31;
 
 /// Verifies many small fragments at once, in a third of the time that each would take alone.
-pub struct Verifier(Forest);
+#[derive(Default)]
+pub struct Verifier(Scratch<Nodes>);
 
 /// What a [`Verifier`] read, by the order in which it was read.
-pub struct Forest {
-    /// Those of all nodes.
-    hashes: Vec<Hash>,
-    ends: Vec<End>,
-    /// The children of each.
-    branches: Vec<[u32; 2]>,
-    leaves: Vec<Leaf>,
-    stubs: Vec<Position>,
-    /// What each subtree should be, and its first end.
-    trees: Vec<(NodeId, u32)>,
-    /// Twice the depth of a branch, and the end that it begins after. Or one more than that, and a
-    /// stub beside which the other side is empty.
-    seeds: Vec<(u16, u32)>,
-}
+pub struct Forest(Scratch<Nodes>);
 
-#[derive(Clone, Copy)]
-struct End {
-    is_leaf: bool,
-    /// Its number among the leaves, or else among the stubs.
-    entry: u32,
-    /// At which depth it has a node apart from the end before it, and from that after it. Where there
-    /// is none, that is the depth of its subtree.
-    apart: [u16; 2],
-    /// If it is the first or last end of a run, the other.
-    other: u32,
-    /// If it is the first, the top node of the run.
-    top: u32,
+/// A node is known by the slot of its hash.
+#[derive(Default)]
+struct Nodes {
+    /// For each subtree one that has only its top, and then its branches in pre-order.
+    pairs: Vec<Pair>,
+    /// For each slot, the number of the pair or the leaf that is there.
+    below: Vec<[u32; 2]>,
+    leaves: Vec<Leaf>,
+    stubs: Vec<(Slot, Hash)>,
+    unhashed: Unhashed,
+    /// What each subtree should be, and its top.
+    trees: Vec<(NodeId, Slot)>,
+    /// For each depth, the slot that the next end has if it parts from the last one just above.
+    parted: Vec<Slot>,
 }
 
 /// A subtree of a [`Forest`] that hashes to what was trusted.
 #[derive(Clone, Copy)]
 pub struct Checked<'a> {
-    forest: &'a Forest,
+    nodes: &'a Nodes,
     position: Position,
-    top: u32,
+    top: Slot,
+}
+
+impl Reusable for Nodes {
+    fn spare() -> &'static Mutex<Vec<Self>> {
+        static SPARE: Mutex<Vec<Nodes>> = Mutex::new(Vec::new());
+        &SPARE
+    }
+
+    fn clear(&mut self) -> usize {
+        self.pairs.clear();
+        self.below.clear();
+        self.leaves.clear();
+        self.stubs.clear();
+        self.unhashed.clear();
+        self.trees.clear();
+        self.pairs.capacity() * size_of::<Pair>()
+    }
 }
 
 impl Verifier {
-    /// With room for about so many leaves and stubs.
-    pub fn with_capacity(ends: usize) -> Self {
-        let mut forest = Forest {
-            hashes: Vec::with_capacity(3 * ends + 1),
-            ends: Vec::with_capacity(ends + 1),
-            branches: Vec::with_capacity(2 * ends),
-            leaves: Vec::with_capacity(ends),
-            stubs: vec![Position::ROOT],
-            trees: Vec::new(),
-            seeds: Vec::with_capacity(ends),
-        };
-        forest.ends.push(End { is_leaf: false, entry: 0, apart: [0; 2], other: EMPTY, top: EMPTY });
-        Self(forest)
-    }
-
     /// Like [`Fragment::from_fringe`], except that the hashing is done later, and the [`Forest`]
     /// compares the result with `trusted`. Returns the fragment's number there.
     pub fn read(&mut self, fringe: Fringe<'_>, trusted: NodeId) -> Option<usize> {
         fringe.is_valid_at(trusted.position).then_some(())?;
-        let Forest { hashes, ends, leaves, stubs, trees, seeds, .. } = &mut self.0;
-        let (first, top) = (ends.len() as u32, trusted.position.depth() as u16);
-        let (mut rest, mut before, mut shown) = (fringe.leaves, None::<&Key>, None::<&Position>);
-        // Returns the number of the new end.
-        let mut add = |key, is_leaf, entry: usize| {
-            let (number, mut apart) = (ends.len() as u32, [top; 2]);
-            if let Some(before) = before.replace(key) {
-                let depth = before.shared_bits(key) as u16;
-                (ends[number as usize - 1].apart[1], apart[0]) = (depth + 1, depth + 1);
-                seeds.push((2 * depth, number - 1));
-            }
-            ends.push(End { is_leaf, entry: entry as u32, apart, other: number, top: number });
-            number as usize
-        };
-        for stub in fringe.stubs.iter().map(Some).chain([None]) {
-            let is_before = |stub: &NodeId| rest.iter().position(|it| it.key >= stub.position.bits);
-            let (some, later) = rest.split_at(stub.and_then(is_before).unwrap_or(rest.len()));
-            for (leaf, entry) in some.iter().zip(leaves.len()..) {
-                add(&leaf.key, true, entry);
-            }
-            leaves.extend_from_slice(some);
-            let Some(NodeId { position, hash }) = stub else { break };
-            rest = &later[later.iter().take_while(|it| position.covers(&it.key)).count()..];
-            if shown.is_none_or(|shown| !shown.contains(position)) {
-                hashes.resize(add(&position.bits, false, stubs.len()), Hash::EMPTY);
-                hashes.push(*hash);
-                stubs.push(*position);
-                shown = Some(position);
-            }
+        let nodes = &mut *self.0;
+        let (mut from, top) = (trusted.position.depth(), 2 * nodes.below.len() as u32);
+        nodes.below.push([BARE; 2]);
+        nodes.parted.resize(Position::MAX_DEPTH + 1, 0);
+        nodes.parted[from] = top;
+        let (mut leaves, mut stubs) = (fringe.leaves, fringe.stubs);
+        while let [NodeId { position, hash }, later @ ..] = stubs {
+            let before = leaves.iter().take_while(|it| it.key < position.bits).count();
+            from = nodes.add_leaves(&leaves[..before], from, Some(&position.bits));
+            // It hides all that lies below it.
+            let hidden = leaves[before..].iter().take_while(|it| position.covers(&it.key));
+            leaves = &leaves[before + hidden.count()..];
+            stubs = &later[later.iter().take_while(|it| position.contains(&it.position)).count()..];
+            let next =
+                [leaves.first().map(|it| &it.key), stubs.first().map(|it| &it.position.bits)];
+            let slot = nodes.add_path(&position.bits, from, position.depth());
+            nodes.stubs.push((slot, *hash));
+            from = apart(&position.bits, next.into_iter().flatten().min());
         }
-        trees.push((trusted, if fringe.is_empty() { EMPTY } else { first }));
-        Some(trees.len() - 1)
+        nodes.add_leaves(leaves, from, None);
+        nodes.trees.push((trusted, top));
+        Some(nodes.trees.len() - 1)
     }
 
     /// Hashes all that was read.
-    pub fn finish(self) -> Forest {
-        let mut forest = self.0;
-        forest.hash_leaves();
-        for (end, number) in forest.ends.iter().zip(0..).filter(|(end, _)| !end.is_leaf) {
-            let depth = forest.stubs[end.entry as usize].depth() as u16;
-            if end.apart[0].max(end.apart[1]) < depth {
-                forest.seeds.push((2 * (depth - 1) + 1, number));
-            }
-        }
-        let (seeds, bounds) = grouped(&forest.seeds, |(group, _)| usize::from(*group));
-        let bound =
-            |group: usize| group.checked_sub(1).map_or(0, |it| bounds[it.min(bounds.len() - 1)]);
-        let group = |group: usize| seeds[bound(group)..bound(group + 1)].iter().map(|it| it.1);
-        let mut alone = Vec::new();
-        for depth in (0..bounds.len().div_ceil(2)).rev() {
-            alone.extend(group(2 * depth + 1));
-            let first = forest.branches.len();
-            alone = forest.join(depth, group(2 * depth), &alone);
-            forest.hash_branches(first);
-        }
-        forest
+    pub fn finish(mut self) -> Forest {
+        let Nodes { pairs, below, leaves, stubs, unhashed, .. } = &mut *self.0;
+        pairs.resize(below.len(), Pair::EMPTY);
+        stubs.iter().for_each(|(slot, hash)| set_hash(pairs, *slot, *hash));
+        unhashed.hash(pairs, leaves);
+        Forest(self.0)
     }
 }
 
+/// The depth from which `key` has nodes apart from the `next`.
+#[inline]
+fn apart(key: &Key, next: Option<&Key>) -> usize {
+    next.map_or(0, |next| key.shared_bits(next) + 1)
+}
+
 impl Forest {
-    /// That of one subtree, and its top.
-    fn of_one(position: Position, fringe: Fringe<'_>) -> Option<(Self, u32)> {
-        let mut verifier = Verifier::with_capacity(fringe.leaves.len() + fringe.stubs.len());
-        let number = verifier.read(fringe, NodeId { position, hash: Hash::EMPTY })?;
-        let forest = verifier.finish();
-        let top = forest.unchecked(number)?.0.top;
-        Some((forest, top))
+    /// That of one subtree, whose top is the first slot.
+    fn of_one(position: Position, fringe: Fringe<'_>) -> Option<Self> {
+        let mut verifier = Verifier::default();
+        verifier.read(fringe, NodeId { position, hash: Hash::EMPTY })?;
+        Some(verifier.finish())
     }
 
     /// `None` unless the fragment with this number hashes to what was trusted.
     #[inline]
     pub fn tree(&self, number: usize) -> Option<Checked<'_>> {
-        let (tree, trusted) = self.unchecked(number)?;
-        (self.hashes[tree.top as usize] == trusted).then_some(tree)
+        let (NodeId { position, hash }, top) = *self.0.trees.get(number)?;
+        (*self.0.hash(top) == hash).then_some(Checked { nodes: &self.0, position, top })
+    }
+}
+
+impl Nodes {
+    /// Adds leaves, of which the first has its own nodes from the depth `from`, and after which comes the
+    /// end `next`. Returns the same depth for that.
+    fn add_leaves(&mut self, leaves: &[Leaf], mut from: usize, next: Option<&Key>) -> usize {
+        for (at, Leaf { key, .. }) in leaves.iter().enumerate() {
+            let apart = apart(key, leaves.get(at + 1).map(|it| &it.key).or(next));
+            let (slot, number) = (self.add_path(key, from, apart), (self.leaves.len() + at) as u32);
+            self.unhashed.leaves.push((number, slot));
+            self.below.as_flattened_mut()[slot as usize] = LEAF + number;
+            from = apart;
+        }
+        self.leaves.extend_from_slice(leaves);
+        from
     }
 
-    fn unchecked(&self, number: usize) -> Option<(Checked<'_>, Hash)> {
-        let (NodeId { position, hash }, first) = *self.trees.get(number)?;
-        Some((Checked { forest: self, position, top: self.ends[first as usize].top }, hash))
-    }
-
-    fn hash_leaves(&mut self) {
-        self.hashes.resize(self.ends.len(), Hash::EMPTY);
-        let ends = self.hashes.iter_mut().zip(&self.ends);
-        let mut unhashed = ends.filter(|(_, end)| end.is_leaf);
-        for group in self.leaves.chunks(LANES) {
-            let hashes = side_by_side(group, Preimage::of_leaf);
-            hashes[..group.len()].iter().zip(&mut unhashed).for_each(|(hash, it)| *it.0 = *hash);
-        }
-    }
-
-    /// Adds the branches at `depth`: one after each of the ends that are `parted` there, and one above
-    /// each run that is `alone`. Returns the first ends of the runs that are still alone.
-    fn join(
-        &mut self,
-        depth: usize,
-        parted: impl ExactSizeIterator<Item = u32>,
-        alone: &[u32],
-    ) -> Vec<u32> {
-        let Self { ends, branches, leaves, stubs, .. } = self;
-        let (mut still_alone, mut count) = (vec![0; parted.len() + alone.len()], 0);
-        let mut add = |ends: &mut [End], [first, last]: [u32; 2], children| {
-            let (number, run) = (ends.len() + branches.len(), [first as usize, last as usize]);
-            branches.push(children);
-            (ends[run[0]].top, ends[run[0]].other, ends[run[1]].other) =
-                (number as u32, last, first);
-            still_alone[count] = first;
-            count += usize::from(ends[run[0]].apart[0].max(ends[run[1]].apart[1]) < depth as u16);
-        };
-        for left in parted {
-            let (first, right) = (ends[left as usize].other, &ends[left as usize + 1]);
-            let (last, children) = (right.other, [ends[first as usize].top, right.top]);
-            add(ends, [first, last], children);
-        }
-        for &first in alone {
-            let End { is_leaf, entry, other, top, .. } = &ends[first as usize];
-            let entry = *entry as usize;
-            let key = if *is_leaf { &leaves[entry].key } else { &stubs[entry].bits };
-            let is_left = key.side(depth) == Side::Left;
-            let (last, children) =
-                (*other, select_unpredictable(is_left, [*top, EMPTY], [EMPTY, *top]));
-            add(ends, [first, last], children);
-        }
-        still_alone.truncate(count);
-        still_alone
-    }
-
-    /// Hashes the branches from the `first` on, of which none is another's child.
-    fn hash_branches(&mut self, first: usize) {
-        for group in self.branches[first..].chunks(LANES) {
-            let hash = |node: &u32| &self.hashes[*node as usize];
-            let hashes = side_by_side(group, |[l, r]| Preimage::of_branch(hash(l), hash(r)));
-            self.hashes.extend_from_slice(&hashes[..group.len()]);
-        }
+    /// Adds any branches that an end has from one depth to the other, and returns its slot.
+    #[inline(always)]
+    fn add_path(&mut self, key: &Key, from: usize, to: usize) -> Slot {
+        let Self { below, unhashed, parted, .. } = self;
+        let (first, top) = (below.len() as u32, parted[from]);
+        unhashed.add_path(key, from..to.max(from), first, top, |depth, pair, slot| {
+            below.push([BARE; 2]);
+            below.as_flattened_mut()[slot as usize] = pair;
+            parted[depth + 1] = 2 * pair + 1;
+        })
     }
 
     #[inline]
-    fn children(&self, node: u32) -> Option<[u32; 2]> {
-        (node as usize).checked_sub(self.ends.len()).map(|branch| self.branches[branch])
+    fn hash(&self, node: Slot) -> &Hash {
+        hash_in(&self.pairs, node)
     }
 
-    /// All nodes of its only subtree, which has this `top`. The sizes go from the bottom up, and then the
-    /// places from the top down, so these loops take no turns either.
-    fn into_fragment(self, position: Position, top: u32) -> Fragment {
-        let Self { hashes, ends, branches, leaves, .. } = self;
-        let mut sizes = Vec::with_capacity(hashes.len());
-        sizes.push([1, 0, 0]);
-        let is_leaf = ends[1..].iter().map(|end| u32::from(end.is_leaf));
-        sizes.extend(is_leaf.map(|is_leaf| [1, is_leaf, 1 - is_leaf]));
-        for children in &branches {
-            let [left, right] = children.map(|child| sizes[child as usize]);
-            sizes.push([left[0] + right[0] + 1, left[1] + right[1], left[2] + right[2]]);
-        }
-        let slot = |node: u32| {
-            let [nodes, leaves, stubs] = sizes[node as usize];
-            Slot { hash: hashes[node as usize], nodes, leaves, stubs }
+    #[inline]
+    fn children(&self, node: Slot) -> Option<[Slot; 2]> {
+        let pair = self.below.as_flattened()[node as usize];
+        (BARE + 1..LEAF).contains(&pair).then(|| [2 * pair, 2 * pair + 1])
+    }
+
+    #[inline]
+    fn leaf(&self, node: Slot) -> Option<&Leaf> {
+        let number = self.below.as_flattened()[node as usize].checked_sub(LEAF)?;
+        Some(&self.leaves[number as usize])
+    }
+
+    /// All nodes of its only subtree. The sizes go from the bottom up, and then the places from the top
+    /// down, so these loops take no turns that the processor would have to guess.
+    fn to_fragment(&self, position: Position) -> Fragment {
+        let below = self.below.as_flattened();
+        // The pair of a branch, and for any other node the first, which stands for none.
+        let pair = |node: usize| {
+            std::hint::select_unpredictable(below[node] < LEAF, below[node], BARE) as usize
         };
+        let mut sizes = vec![[1, 0, 0]; self.pairs.len()];
+        let slot = |sizes: &[[u32; 3]], node: usize| {
+            let (hash, [nodes, leaves, stubs]) = (*self.hash(node as u32), sizes[pair(node)]);
+            let is_stub = (below[node] == BARE) & (hash != Hash::EMPTY);
+            let leaves = leaves + u32::from(below[node] >= LEAF);
+            node::Slot { hash, nodes, leaves, stubs: stubs + u32::from(is_stub) }
+        };
+        for at in (1..sizes.len()).rev() {
+            let it =
+                node::Slot::branch(Hash::EMPTY, &slot(&sizes, 2 * at), &slot(&sizes, 2 * at + 1));
+            sizes[at] = [it.nodes, it.leaves, it.stubs];
+        }
         // The top is last, so it is the one slot that is not written again.
-        let mut own = vec![slot(top); slot(top).nodes as usize];
-        let mut places = vec![own.len() as u32 - 1; hashes.len()];
-        for (branch, &[left, right]) in branches.iter().enumerate().rev() {
-            let right_at = places[ends.len() + branch] - 1;
-            for (child, at) in [(left, right_at - slot(right).nodes), (right, right_at)] {
-                (own[at as usize], places[child as usize]) = (slot(child), at);
+        let top = slot(&sizes, 0);
+        let (mut own, mut places) =
+            (vec![top; top.nodes as usize], vec![top.nodes - 1; sizes.len()]);
+        for at in 1..sizes.len() {
+            let [left, right] = [2 * at, 2 * at + 1].map(|node| (node, slot(&sizes, node)));
+            let right_at = places[at] - 1;
+            for ((node, slot), place) in [(left, right_at - right.1.nodes), (right, right_at)] {
+                (own[place as usize], places[pair(node)]) = (slot, place);
             }
         }
-        Fragment { position, slots: Slots { own, sides: None }, leaves }
+        Fragment { position, slots: Slots { own, sides: None }, leaves: self.leaves.clone() }
     }
 
-    /// Pushes a leaf as it is, and any other node as its hash.
-    #[inline]
-    fn push_end(&self, builder: &mut Builder, node: u32) {
-        let (node, hash) = (node as usize, self.hashes[node as usize]);
-        match self.ends.get(node).filter(|end| end.is_leaf) {
-            Some(end) => builder.push_leaf(self.leaves[end.entry as usize], hash),
-            None => builder.push_hash(hash),
+    fn push_top(&self, builder: &mut Builder, node: Slot, levels: usize) {
+        let hash = *self.hash(node);
+        match (self.children(node).filter(|_| levels > 0), self.leaf(node)) {
+            (Some(children), _) => {
+                children.into_iter().for_each(|child| self.push_top(builder, child, levels - 1));
+                builder.push_branch(hash);
+            }
+            (_, Some(leaf)) => builder.push_leaf(*leaf, hash),
+            _ => builder.push_hash(hash),
         }
     }
 
-    fn push_top(&self, builder: &mut Builder, node: u32, levels: usize) {
-        let Some(children) = self.children(node).filter(|_| levels > 0) else {
-            return self.push_end(builder, node);
+    fn push_paths(&self, builder: &mut PathsBuilder, mut node: Slot, keys: &[Key]) {
+        let Some((first, last)) = keys.first().zip(keys.last()) else {
+            return builder.push_hash(self.hash(node));
         };
-        children.into_iter().for_each(|child| self.push_top(builder, child, levels - 1));
-        builder.push_branch(self.hashes[node as usize]);
-    }
-
-    fn push_paths(&self, builder: &mut PathsBuilder, mut node: u32, keys: &[Key]) {
-        let hash = |node: u32| &self.hashes[node as usize];
-        while let Some(children) = self.children(node).filter(|_| !keys.is_empty()) {
-            let side = keys[0].side(builder.depth());
-            if side != keys[keys.len() - 1].side(builder.depth()) {
-                let (left, right) = split(keys, builder.depth());
+        while let Some([left, right]) = self.children(node) {
+            let depth = builder.depth();
+            if first.side(depth) != last.side(depth) {
+                let keys = split(keys, depth);
                 builder.push_branch();
-                self.push_paths(builder, children[0], left);
-                return self.push_paths(builder, children[1], right);
+                self.push_paths(builder, left, keys.0);
+                return self.push_paths(builder, right, keys.1);
             }
-            let taken = usize::from(side == Side::Right);
-            builder.push_turn(side, hash(children[1 - taken]));
-            node = children[taken];
+            node = left + side_of(first, depth) as u32;
+            builder.push_turn(first.side(depth), self.hash(node ^ 1));
         }
-        match self.ends.get(node as usize).filter(|end| end.is_leaf && !keys.is_empty()) {
-            Some(end) => builder.push_leaf(&self.leaves[end.entry as usize]),
-            None => builder.push_hash(hash(node)),
+        match self.leaf(node) {
+            Some(leaf) => builder.push_leaf(leaf),
+            None => builder.push_hash(self.hash(node)),
         }
     }
 }
@@ -302,19 +254,18 @@ impl Checked<'_> {
     }
 
     pub(crate) fn push_top(self, builder: &mut Builder, levels: usize) {
-        self.forest.push_top(builder, self.top, levels);
+        self.nodes.push_top(builder, self.top, levels);
     }
 
     /// Pushes the paths of sorted keys that pass through it.
     pub fn push_paths(self, builder: &mut PathsBuilder, keys: &[Key]) {
-        self.forest.push_paths(builder, self.top, keys);
+        self.nodes.push_paths(builder, self.top, keys);
     }
 }
 
 impl Fragment {
     /// The subtree at `position` that has this fringe. `None` unless it is valid there.
     pub fn from_fringe(position: Position, fringe: Fringe<'_>) -> Option<Self> {
-        let (forest, top) = Forest::of_one(position, fringe)?;
-        Some(forest.into_fragment(position, top))
+        Some(Forest::of_one(position, fringe)?.0.to_fragment(position))
     }
 }

@@ -135,6 +135,12 @@ impl AsRef<Key> for Key {
     }
 }
 
+impl AsRef<Leaf> for Leaf {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
 impl AsRef<Key> for Leaf {
     fn as_ref(&self) -> &Key {
         &self.key

@@ -24,5 +24,5 @@ pub(crate) const SMALLEST_ARENA_BYTES: usize = 8 << 10;
 pub(crate) const LARGEST_ARENA_BYTES: usize = 2 << 20;
 /// What the paths of a block of 16,000 transfers take, before it and after it.
 pub(crate) const SPARE_ARENA_BYTES: usize = 64 << 20;
-/// About as many threads as make paths at once.
-pub(crate) const SPARE_WRITERS: usize = 32;
+/// About as many threads as hash at once.
+pub(crate) const SPARE_SCRATCHES: usize = 16;

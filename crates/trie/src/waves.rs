@@ -5,7 +5,7 @@
 //! Nodes leave this module only once all are hashed.
 
 use crate::grouped::grouped;
-use crate::hash::{LANES, Preimage, side_by_side};
+use crate::hash::{Preimage, hash_each};
 use crate::leaf::split;
 use crate::node::Slot;
 use crate::params::MAX_WAITING_BRANCHES;
@@ -113,20 +113,21 @@ impl Waves {
     /// Hashes all that waits: the leaves, and then the branches wave by wave.
     fn hash(&mut self) {
         let Builder { slots, leaves, .. } = &mut self.builder;
-        for group in self.leaves.chunks(LANES) {
-            let hashes =
-                side_by_side(group, |(_, leaf)| Preimage::of_leaf(&leaves[*leaf as usize]));
-            group.iter().zip(&hashes).for_each(|((at, _), hash)| slots[*at as usize].hash = *hash);
-        }
+        hash_each(
+            &self.leaves,
+            &mut (&mut *slots, &*leaves),
+            |(_, leaves), (_, leaf)| Preimage::of_leaf(&leaves[*leaf as usize]),
+            |(slots, _), (at, _), hash| slots[*at as usize].hash = hash,
+        );
         let (waiting, ends) = grouped(&self.branches, |(wave, _)| *wave as usize);
         let mut start = 0;
         for end in ends {
-            for group in waiting[std::mem::replace(&mut start, end)..end].chunks(LANES) {
-                let hashes = side_by_side(group, |(_, branch)| preimage(slots, *branch));
-                for ((_, at), hash) in group.iter().zip(&hashes) {
-                    slots[*at as usize].hash = *hash;
-                }
-            }
+            hash_each(
+                &waiting[std::mem::replace(&mut start, end)..end],
+                slots,
+                |slots, (_, branch)| preimage(slots, *branch),
+                |slots, (_, at), hash| slots[*at as usize].hash = hash,
+            );
         }
         self.leaves.clear();
         self.branches.clear();

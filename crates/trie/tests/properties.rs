@@ -73,7 +73,7 @@ proptest! {
     fn verifying_together_judges_each_as_if_alone(
         all in leaves(150), asked in vec((key(), 0..6usize, proptest::option::of(any::<usize>())), 0..40),
     ) {
-        let (full, mut verifier, mut verdicts) = (both(&all).0, Verifier::with_capacity(0), Vec::new());
+        let (full, mut verifier, mut verdicts) = (both(&all).0, Verifier::default(), Vec::new());
         for (key, depth, flip) in asked {
             let Some(piece) = full.subtree(Position::of(&key, depth)) else { continue };
             let mut leaves = piece.leaves().to_vec();

@@ -35,10 +35,8 @@ impl Transition {
     ) -> Result<(Self, Update), ExecuteError> {
         let update = execute_touching(before.into(), block.records(), block.touched(), rules)?;
         let (from, to) = (update.before().hash(), update.after().hash());
-        let hides_costs = rules.spares_empty() && {
-            let before = update.before().to_fragment();
-            block.payments().any(|(_, it)| rules.hides_cost(it, |key| before.get(key)))
-        };
+        let hides_costs =
+            block.payments().any(|(_, it)| rules.hides_cost(it, |key| update.before().get(key)));
         Ok((Self { from, body: block.header().body, to, rules: Some(rules), hides_costs }, update))
     }
 

@@ -4,7 +4,7 @@
 //! long as hashing them. A *bundle* is such a subtree as one node. It is whole and has its leaves, but
 //! shows as a stub. A lookup in it searches those leaves.
 
-use super::Forest;
+use super::{Forest, Nodes};
 use crate::node::{Slot, Slots};
 use crate::{Fragment, Fringe, NodeId, Position};
 
@@ -16,10 +16,10 @@ impl Fragment {
         fringe: Fringe<'_>,
         mut is_bundle: impl FnMut(NodeId, Fringe<'_>) -> bool,
     ) -> Option<Self> {
-        let ((forest, top), mut own) = (Forest::of_one(position, fringe)?, Vec::new());
-        let shown = Fringe { leaves: &forest.leaves, ..fringe };
-        forest.add_bundled(&mut own, top, position, shown, &mut is_bundle);
-        Some(Self { position, slots: Slots { own, sides: None }, leaves: forest.leaves })
+        let (Forest(nodes), mut own) = (Forest::of_one(position, fringe)?, Vec::new());
+        let shown = Fringe { leaves: &nodes.leaves, ..fringe };
+        nodes.add_bundled(&mut own, 0, position, shown, &mut is_bundle);
+        Some(Self { position, slots: Slots { own, sides: None }, leaves: nodes.leaves.clone() })
     }
 
     /// Whether any of its nodes is a bundle.
@@ -28,7 +28,7 @@ impl Fragment {
     }
 }
 
-impl Forest {
+impl Nodes {
     /// Adds the subtree of `node`, which has this fringe, and returns its top.
     fn add_bundled(
         &self,
@@ -38,7 +38,7 @@ impl Forest {
         fringe: Fringe<'_>,
         is_bundle: &mut impl FnMut(NodeId, Fringe<'_>) -> bool,
     ) -> Slot {
-        let (hash, is_whole) = (self.hashes[node as usize], fringe.stubs.is_empty());
+        let (hash, is_whole) = (*self.hash(node), fringe.stubs.is_empty());
         let slot = match self.children(node) {
             Some([left, right]) if !(is_bundle(NodeId { position, hash }, fringe) && is_whole) => {
                 let (at, fringes) = (position.children(), fringe.split(position));

@@ -2,9 +2,10 @@
 
 use std::hint::select_unpredictable;
 
-use super::part::{End, Pair, Slot, hash_in, set_hash};
+use super::part::End;
 use super::writer::Writer;
 use super::{LoosePaths, Paths};
+use crate::pairs::{Pair, Slot, hash_in, set_hash};
 use crate::{Hash, Key, Leaf, Position, Side};
 
 /// Takes the nodes of some paths in pre-order, and computes every hash on them. So no sequence of calls

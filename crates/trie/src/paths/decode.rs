@@ -1,8 +1,9 @@
 //! Turning a peer's bytes into paths: hash them, and compare with trusted hashes.
 
-use super::part::{Part, Slot, hash_in};
+use super::part::Part;
 use super::{LoosePaths, PathsBuilder};
 use crate::codec::{BRANCH, EMPTY, LEAF, measure, tag};
+use crate::pairs::{Slot, hash_in};
 use crate::params::PAIRS_A_PART;
 use crate::{Hash, Leaf, MAX_NODES, Malformed, NodeId, Position, Side, Value, VerifyError};
 

@@ -6,9 +6,9 @@ use smallvec::SmallVec;
 
 use super::Paths;
 use super::follow::{Bottom, Follower};
-use super::part::side_of;
 use crate::codec::{BRANCH, EMPTY, LEAF, STUB, shift};
 use crate::leaf::in_key_order;
+use crate::pairs::side_of;
 use crate::{Hash, Key, Leaf, Position};
 
 impl Paths {
@@ -39,7 +39,7 @@ fn encode<'k>(mut follower: Follower<'_>, keys: impl Iterator<Item = &'k Key>, o
     let (start, top) = (out.len(), follower.bottom.hash);
     let mut encoder = Encoder { out, tags: SmallVec::new(), last: 0, count: 0 };
     // The right side of each branch at which the last path went left, and its depth.
-    let mut awaited = SmallVec::<[(usize, &Hash); 48]>::new();
+    let mut awaited = SmallVec::<[(usize, &Hash); 64]>::new();
     for key in keys {
         let Some(step) = follower.follow(key) else { continue };
         while let Some((_, hash)) = awaited.pop().filter(|(depth, _)| *depth > step.from) {

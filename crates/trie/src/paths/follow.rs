@@ -7,7 +7,8 @@
 use smallvec::SmallVec;
 
 use super::LoosePaths;
-use super::part::{Pair, Part, Record, hash_in, side_of};
+use super::part::{Part, Record};
+use crate::pairs::{Pair, hash_in, side_of};
 use crate::{Hash, Key, Leaf, Position};
 
 /// A place among records in pre-order, which moves only forward.

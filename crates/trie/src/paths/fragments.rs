@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use super::follow::{Found, Source};
-use super::part::{End, Pair, Slot};
+use super::part::End;
 use super::writer::{Lists, Writer};
 use super::{LoosePaths, Paths};
+use crate::pairs::{Pair, Slot};
 use crate::{Builder, Fragment, Leaf, Node, NodeId, Position, Side, View};
 
 impl Paths {

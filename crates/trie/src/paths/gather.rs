@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use super::follow::{Follower, Source, Step};
-use super::part::{End, Slot};
+use super::part::End;
 use super::writer::{Lists, Writer};
 use super::{LoosePaths, Paths};
 use crate::cores::{shared_out, threads_for};
 use crate::leaf::in_key_order;
+use crate::pairs::Slot;
 use crate::params::KEYS_A_PART;
 use crate::{Hash, Key, Leaf};
 

@@ -3,12 +3,8 @@
 use std::hint::select_unpredictable;
 
 use super::arena::{Arena, Spare};
-use crate::{Hash, Key, Leaf, Side};
-
-/// A branch: the hashes of its left child and its right.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-pub(super) struct Pair(pub [Hash; 2]);
+use crate::Leaf;
+use crate::pairs::{Pair, Slot, side_of};
 
 /// What a path ends in.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,9 +17,6 @@ pub(super) enum End {
     /// One that it has just added.
     Added,
 }
-
-/// A place for a hash among the pairs of a part: twice the number of the pair, and one more on its right.
-pub(super) type Slot = u32;
 
 /// One path, from the node at the depth `from` down to that at `depth`.
 #[derive(Clone, Copy)]
@@ -100,18 +93,9 @@ impl Part {
     }
 }
 
-#[inline]
-pub(super) fn hash_in(pairs: &[Pair], slot: Slot) -> &Hash {
-    &pairs[slot as usize / 2].0[slot as usize % 2]
-}
-
-#[inline]
-pub(super) fn set_hash(pairs: &mut [Pair], slot: Slot, hash: Hash) {
-    pairs[slot as usize / 2].0[slot as usize % 2] = hash;
-}
-
-/// [`Key::side`] as a place in a pair.
-#[inline]
-pub(super) fn side_of(key: &Key, depth: usize) -> usize {
-    usize::from(key.side(depth) == Side::Right)
+impl AsRef<Leaf> for Record {
+    #[inline]
+    fn as_ref(&self) -> &Leaf {
+        &self.leaf
+    }
 }

@@ -1,9 +1,9 @@
 //! Asking paths about keys and positions.
 
 use super::follow::{Bottom, Follower, Found, Source};
-use super::part::side_of;
 use super::{LoosePaths, Paths};
 use crate::leaf::in_key_order;
+use crate::pairs::side_of;
 use crate::{Hash, Hole, Key, Leaf, Lookup, NodeId, Position};
 
 impl Paths {

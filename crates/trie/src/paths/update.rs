@@ -2,10 +2,11 @@
 
 use super::follow::{Follower, Found};
 use super::gather::in_parts;
-use super::part::{End, Pair, Part, Slot, hash_in, set_hash};
+use super::part::{End, Part};
 use super::writer::{Lists, Writer};
 use super::{LoosePaths, Paths};
 use crate::leaf::in_key_order;
+use crate::pairs::{Pair, Slot, hash_in, set_hash};
 use crate::{Fragment, Hash, Holes, Key, Leaf, Position};
 
 /// Some paths, and what some changes made of them.
@@ -157,7 +158,7 @@ impl Lists {
         while let Some(leaf) = leaves.next() {
             let apart = leaves.peek().map(|next| leaf.key.shared_bits(&next.key) + 1);
             let more = apart.unwrap_or(0).saturating_sub(reached);
-            self.pairs.resize(self.pairs.len() + more, Pair([Hash::EMPTY; 2]));
+            self.pairs.resize(self.pairs.len() + more, Pair::EMPTY);
             self.end(begun, from, leaf, end_of(leaf, old));
             if let Some(apart) = apart {
                 (begun, from, reached) = (self.begin(apart, &Hash::EMPTY), apart, apart);

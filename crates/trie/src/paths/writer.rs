@@ -1,17 +1,13 @@
 //! Making a part: its records are written to memory that stays in the processor's cache, and hashed there.
 
-use std::ops::{Deref, DerefMut};
-use std::sync::{Mutex, PoisonError};
+use std::sync::Mutex;
 
-use super::part::{End, Pair, Part, Record, Slot, set_hash};
-use crate::hash::{LANES, Preimage, side_by_side};
-use crate::params::{LARGEST_ARENA_BYTES, SPARE_WRITERS};
+use super::part::{End, Part, Record};
+use crate::pairs::{Pair, Slot, Unhashed};
+use crate::scratch::{Reusable, Scratch};
 use crate::{Hash, Leaf};
 
-/// Threads that share a block's work are started for it, so they have no memory of their own to keep.
-static SPARE: Mutex<Vec<Lists>> = Mutex::new(Vec::new());
-
-pub(super) struct Writer(Lists);
+pub(super) type Writer = Scratch<Lists>;
 
 #[derive(Default)]
 pub(super) struct Lists {
@@ -20,26 +16,21 @@ pub(super) struct Lists {
     starts: Vec<u64>,
     /// The records that make up the last path.
     path: Vec<u32>,
-    /// For each depth, the pairs there and where their hashes go. The same for leaves and their records.
-    levels: Vec<Vec<(u32, Slot)>>,
-    leaves: Vec<(u32, Slot)>,
+    unhashed: Unhashed,
 }
 
-impl Default for Writer {
-    fn default() -> Self {
-        Self(SPARE.lock().unwrap_or_else(PoisonError::into_inner).pop().unwrap_or_default())
+impl Reusable for Lists {
+    fn spare() -> &'static Mutex<Vec<Self>> {
+        static SPARE: Mutex<Vec<Lists>> = Mutex::new(Vec::new());
+        &SPARE
     }
-}
 
-impl Drop for Writer {
-    fn drop(&mut self) {
-        self.clear();
-        let mut spare = SPARE.lock().unwrap_or_else(PoisonError::into_inner);
-        if spare.len() < SPARE_WRITERS
-            && self.pairs.capacity() * size_of::<Pair>() <= LARGEST_ARENA_BYTES
-        {
-            spare.push(std::mem::take(&mut self.0));
-        }
+    fn clear(&mut self) -> usize {
+        self.pairs.clear();
+        self.records.clear();
+        self.starts.clear();
+        self.path.clear();
+        self.pairs.capacity() * size_of::<Pair>()
     }
 }
 
@@ -75,35 +66,13 @@ impl Lists {
 
     /// Computes the hash of every leaf and branch, a level at a time.
     pub fn hash(&mut self) {
-        let Self { pairs, records, levels, leaves, .. } = self;
-        let deepest = records.iter().map(|record| usize::from(record.depth)).max().unwrap_or(0);
-        levels.resize_with(levels.len().max(deepest), Vec::new);
-        for (record, number) in records.iter().zip(0..) {
-            let (from, mut slot) = (usize::from(record.from), record.top);
-            let depths = levels[from..record.depth.into()].iter_mut().zip(from..);
-            for ((level, depth), pair) in depths.zip(record.first..) {
-                level.push((pair, slot));
-                slot = 2 * pair + super::part::side_of(&record.leaf.key, depth) as u32;
-            }
-            if record.end != End::Bare {
-                leaves.push((number, slot));
-            }
+        let Self { pairs, records, unhashed, .. } = self;
+        for (Record { leaf, end, from, depth, first, top, .. }, number) in records.iter().zip(0..) {
+            let depths = usize::from(*from)..usize::from(*depth);
+            let slot = unhashed.add_path(&leaf.key, depths, *first, *top, |_, _, _| ());
+            unhashed.leaves.extend((*end != End::Bare).then_some((number, slot)));
         }
-        for group in leaves.chunks(LANES) {
-            let hashes = side_by_side(group, |it| Preimage::of_leaf(&records[it.0 as usize].leaf));
-            group.iter().zip(hashes).for_each(|((_, slot), hash)| set_hash(pairs, *slot, hash));
-        }
-        leaves.clear();
-        for level in levels[..deepest].iter_mut().rev() {
-            for group in level.chunks(LANES) {
-                let hashes = side_by_side(group, |(pair, _)| {
-                    let [left, right] = &pairs[*pair as usize].0;
-                    Preimage::of_branch(left, right)
-                });
-                group.iter().zip(&hashes).for_each(|((_, slot), it)| set_hash(pairs, *slot, *it));
-            }
-            level.clear();
-        }
+        unhashed.hash(pairs, records);
     }
 
     /// All that was written. It then starts afresh.
@@ -111,28 +80,5 @@ impl Lists {
         let part = Part::new(&self.starts, &self.records, &self.pairs, follows);
         self.clear();
         part
-    }
-
-    fn clear(&mut self) {
-        self.pairs.clear();
-        self.records.clear();
-        self.starts.clear();
-        self.path.clear();
-    }
-}
-
-impl Deref for Writer {
-    type Target = Lists;
-
-    #[inline]
-    fn deref(&self) -> &Lists {
-        &self.0
-    }
-}
-
-impl DerefMut for Writer {
-    #[inline]
-    fn deref_mut(&mut self) -> &mut Lists {
-        &mut self.0
     }
 }
