@@ -70,6 +70,11 @@ impl Upstream {
         });
     }
 
+    /// This node will not execute the final block at `height`.
+    pub fn skipped(&self, height: u64) {
+        self.0.executed.send_replace(height + 1..height + 1);
+    }
+
     /// Waits up to `patience` for a neighbour that has executed the block at `height`.
     pub async fn find(&self, height: u64, patience: Duration) -> Option<Source> {
         let network = &self.0.network;

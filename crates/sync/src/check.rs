@@ -1,11 +1,11 @@
-//! Turns a peer's bytes into verified fragments, or into a verdict on the peer.
+//! Turns a peer's bytes into verified nodes, or into a verdict on the peer.
 //!
-//! Nothing else in this crate makes a [`Fragment`] from a reply.
+//! Nothing else in this crate makes nodes of a reply.
 
 use kestrel_store::verify_export_by;
-use kestrel_trie::{Fragment, Fringe, Hole, Key, Leaf, Node, NodeId, PathVerifier, Position, View};
+use kestrel_trie::{Fragment, Fringe, Hole, Leaf, LoosePaths, NodeId, PathsVerifier, Position};
 
-use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
+use crate::wire::{self, Body, Extent, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal, end_of};
 
 /// Two nodes for each level that a path can have.
 const MAX_NODES_A_KEY: usize = 513;
@@ -29,8 +29,7 @@ pub(crate) enum Failure {
 /// What a reply to a lookup brought.
 #[derive(Debug)]
 pub(crate) struct Found {
-    /// Each reveals no more than the paths that were asked for.
-    pub pieces: Vec<Fragment>,
+    pub paths: LoosePaths,
     /// What is still missing for the keys that were asked.
     pub rest: Vec<Hole>,
     /// Whether the server left out something that the request covered.
@@ -39,58 +38,42 @@ pub(crate) struct Found {
 
 /// Checks the reply to a request for `holes`, which named so many bits of each key, or none if it
 /// was by hash.
-pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<Found, Failure> {
+pub(crate) fn paths(
+    body: Body,
+    holes: &[Hole],
+    extent: Extent,
+    bits: Option<usize>,
+) -> Result<Found, Failure> {
     let bytes = match body {
         Body::Fragments(bytes) => bytes,
         other => return Err(unexpected(other)),
     };
     let mut bytes = &bytes[..];
-    let mut found = Found { pieces: Vec::new(), rest: Vec::new(), short: false };
-    let (mut verifier, mut answered) = (PathVerifier::default(), Vec::new());
+    let mut verifier = PathsVerifier::default();
     for hole in holes {
         if let Some(after) = bytes.strip_prefix(&[NOT_HELD]) {
             bytes = after;
-            found.rest.push(hole.clone());
-            found.short = true;
             continue;
         }
         let limit = bits.map_or(MAX_NODES_A_PAGE, |_| MAX_NODES_A_KEY * hole.keys.len());
         // No more than a chunk: for all the keys of a request, that is still 128 levels each.
         let limit = limit.min(MAX_NODES_A_CHUNK);
-        verifier = verifier.read(&mut bytes, hole.id, limit).map_err(|_| Failure::Lie)?;
-        answered.push(hole);
+        verifier.read(&mut bytes, hole.id, limit).map_err(|_| Failure::Lie)?;
     }
-    for (hole, piece) in answered.into_iter().zip(verifier.finish().map_err(|_| Failure::Lie)?) {
-        if is_exact(piece.root(), hole.id.position, &hole.keys) {
-            found.pieces.push(piece);
-            continue;
-        }
-        let rest = piece.holes(&hole.keys);
-        let promised = bits.unwrap_or(hole.id.position.depth());
-        found.short |= rest.iter().any(|hole| hole.id.position.depth() <= promised);
-        found.rest.extend(rest);
-        if !piece.root().is_stub() {
-            found.pieces.extend(piece.prove(hole.id.position, &hole.keys));
+    let paths = verifier.finish().ok().filter(|_| bytes.is_empty()).ok_or(Failure::Lie)?;
+    let (mut rest, mut short) = (Vec::new(), false);
+    for hole in holes {
+        for mut left in paths.holes_below(hole.id, &hole.keys) {
+            let depth = left.id.position.depth();
+            left.keys.retain(|key| extent == Extent::Whole || end_of(key) > depth);
+            if !left.keys.is_empty() {
+                short |= depth <= bits.unwrap_or(0).max(hole.id.position.depth());
+                rest.push(left);
+            }
         }
     }
-    found.rest.sort_by_key(|hole| hole.id.position);
-    if bytes.is_empty() { Ok(found) } else { Err(Failure::Lie) }
-}
-
-/// Whether `node` reveals the whole paths of `keys` and nothing else, as an honest reply mostly
-/// does.
-fn is_exact(node: Node<'_>, position: Position, keys: &[Key]) -> bool {
-    match node.view() {
-        View::Empty => true,
-        View::Stub => keys.is_empty(),
-        _ if keys.is_empty() => false,
-        View::Leaf(_) => true,
-        _ if keys.len() == 1 => node.is_path(position.depth(), keys),
-        View::Branch(left, right) => {
-            let (positions, keys) = (position.children(), position.split(keys));
-            is_exact(left, positions.0, keys.0) && is_exact(right, positions.1, keys.1)
-        }
-    }
+    rest.sort_by_key(|hole| hole.id.position);
+    Ok(Found { paths, rest, short })
 }
 
 /// What an asker holds of a subtree whose changes it asks for.
@@ -159,7 +142,7 @@ fn unexpected(body: Body) -> Failure {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_trie::Value;
+    use kestrel_trie::{Key, Value};
 
     use super::*;
 
@@ -179,6 +162,22 @@ mod tests {
         assert_eq!(mend(&[leaf(1, 2)]), Ok(trusted.clone()));
         assert_ne!(mend(&[leaf(1, 3)]).unwrap().id(), trusted.id());
         assert_ne!(mend(&[]).unwrap().id(), trusted.id());
+    }
+
+    #[test]
+    fn a_top_may_be_longer_than_was_asked_for_but_not_shorter() {
+        let leaf = |key: u8| Leaf { key: Key::of(&[key]), value: Value::new(&[1]).unwrap() };
+        let all =
+            Fragment::from_leaves(Position::ROOT, &Vec::from_iter((0..=255).map(leaf))).unwrap();
+        let hole = Hole { id: all.id(), keys: vec![wire::top_of(&leaf(7).key, 4)] };
+        let is_short = |reply: Fragment| {
+            let (body, holes) = (Body::Fragments(reply.encode().into()), [hole.clone()]);
+            let found = paths(body, &holes, Extent::Tops, Some(72)).unwrap();
+            assert_eq!(found.short, !found.rest.is_empty());
+            found.short
+        };
+        let whole = all.prove(Position::ROOT, &[leaf(7).key]).unwrap();
+        assert_eq!([whole.top(3), whole.top(4), whole].map(is_short), [true, false, false]);
     }
 
     #[test]

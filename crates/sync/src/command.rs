@@ -1,8 +1,6 @@
 //! What a syncer's handles ask of its driver, and what they get back.
 
-use std::sync::Arc;
-
-use kestrel_trie::Fragment;
+use kestrel_trie::LoosePaths;
 use tokio::sync::oneshot;
 
 use crate::lookup::Load;
@@ -15,7 +13,7 @@ pub(crate) enum Command {
 pub(crate) type Waiter = oneshot::Sender<Delivery>;
 
 pub(crate) struct Delivery {
-    pub pieces: Arc<Vec<Fragment>>,
+    pub pieces: Vec<LoosePaths>,
     /// Whether they fill every hole.
     pub whole: bool,
 }

@@ -273,7 +273,6 @@ impl<T: Transport> Driver<T> {
                 self.calls.remove(&id).iter().for_each(AbortHandle::abort)
             }
             lookup::Action::Deliver { waiter, priority, pieces, whole } => {
-                let pieces = Arc::new(pieces);
                 let delivery = Delivery { pieces: pieces.clone(), whole };
                 let taken = waiter.is_some_and(|waiter| waiter.send(delivery).is_ok());
                 // A whole witness that reached its caller is stored with its block.
@@ -323,8 +322,8 @@ impl<T: Transport> Driver<T> {
             let (version, deadline) = (shared.store.head()?, (now() + SIZE_DEADLINE).into());
             let (priority, asked) = (Priority::Query, Arc::default());
             let load = Load { shared, commands: commands?, version, priority, deadline, asked };
-            let (proof, unsettled) = load.run(keys.clone(), true, |_| {}).await.ok()?;
-            (unsettled == 0).then(|| fill::estimate_size(&proof, &keys))
+            let (proof, unsettled) = load.for_query(keys.clone()).await.ok()?;
+            (unsettled == 0).then(|| fill::estimate_size(&proof.to_fragment(), &keys))
         };
         self.spawn(async move { Event::Sized(estimate.await) });
     }

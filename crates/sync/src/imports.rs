@@ -3,17 +3,16 @@
 //! None is ever dropped. When too many wait, cold queries are refused until the store has caught up.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Instant;
 
 use kestrel_store::{Error, Store};
-use kestrel_trie::Fragment;
+use kestrel_trie::LoosePaths;
 use parking_lot::Mutex;
 
 use crate::Asker;
 use crate::params::queries::{BYTES_A_WRITE, MAX_UNSTORED_BYTES, MAX_WAITING, STORE_EVERY};
 
-type Batch = Arc<Vec<Fragment>>;
+type Batch = Vec<LoosePaths>;
 
 #[derive(Default)]
 pub(crate) struct Imports {
@@ -35,7 +34,7 @@ impl Imports {
     pub fn push(&self, pieces: Batch) {
         if !pieces.is_empty() {
             let (bytes, mut queue) =
-                (pieces.iter().map(Fragment::heap_bytes).sum(), self.queue.lock());
+                (pieces.iter().map(LoosePaths::heap_bytes).sum(), self.queue.lock());
             queue.bytes += bytes;
             queue.waiting.push_back((pieces, bytes));
         }
@@ -56,10 +55,6 @@ impl Imports {
             granted.clear();
         }
         *granted.entry(asker).or_default() += keys;
-    }
-
-    pub fn defer(&self, until: Instant) {
-        self.queue.lock().next_write = Some(until);
     }
 
     /// Whether to call [`Self::write`] now.
@@ -89,7 +84,7 @@ impl Imports {
             *keys > 0
         });
         drop(queue);
-        let pieces: Vec<_> = batches.iter().flat_map(|batch| batch.iter()).collect();
+        let pieces: Vec<_> = batches.iter().flatten().flat_map(LoosePaths::fragments).collect();
         Ok(!pieces.is_empty() && store.import(&pieces).map(|()| true)?)
     }
 }

@@ -42,6 +42,7 @@
 //! nodes. `docs/sync.md` has the protocol.
 
 mod allowances;
+mod blocks;
 mod check;
 mod command;
 mod config;

@@ -1,33 +1,26 @@
-//! How a set of keys becomes a verified proof.
+//! Getting the paths of some keys from the store, and below its holes from peers.
 //!
-//! Each key's path comes from the first of these that has it:
-//!
-//! 1. Memory (`local::recent`), or another load that is under way (`local`).
-//! 2. The store (`local::reading`), unless its disk would be late (`local::source`).
-//! 3. Peers, which are asked for the rest of each path in one round trip (`lookup`).
-//!
-//! One walk then gathers the proof from all those pieces.
+//! The store is read (`local::reading`) unless its disk would be late (`local::source`). Peers are asked
+//! for the rest of each path in one round trip (`lookup`), from as deep as the store or the newest blocks
+//! know it. A query needs no more than this, and `blocks` builds on it.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use futures::future::join_all;
 use kestrel_store::{Reads, Version};
-use kestrel_trie::{Fragment, Hole, Key, NodeId};
+use kestrel_trie::{Hole, Key, LoosePaths, Paths};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::command::{Command, Delivery};
-use crate::local::Needs;
-use crate::local::prefixes::Prefixes;
 use crate::local::reading::{KeyGroup, Read, Reading};
 use crate::local::source::{Outcome, Plan};
 use crate::lookup;
-use crate::params::load::{AHEAD_IN_TIME, FEW_KEYS, PEERS_PATIENCE, WATCH};
+use crate::params::load::{FEW_KEYS, PEERS_PATIENCE, WATCH};
 use crate::priority::Priority;
 use crate::shared::Shared;
-use crate::wire::Target;
+use crate::wire::{Extent, Target};
 
 /// What a load is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,19 +33,6 @@ pub enum Phase {
     Sharing,
     /// The walk that puts its proof together.
     Gathering,
-}
-
-/// Verified fragments, in the batches in which they came.
-pub(crate) struct Pieces {
-    read: Vec<Arc<Fragment>>,
-    fetched: Vec<Arc<Vec<Fragment>>>,
-}
-
-impl Pieces {
-    pub fn all(&self) -> Vec<&Fragment> {
-        let fetched = self.fetched.iter().flat_map(|batch| batch.iter());
-        self.read.iter().map(Arc::as_ref).chain(fetched).collect()
-    }
 }
 
 /// One caller's wish for paths under one version.
@@ -71,6 +51,8 @@ pub(crate) struct Load {
 /// A load that has read what the store holds, or has found the disk too slow.
 pub(crate) struct Begun {
     reading: Reading,
+    /// What memory has of the version.
+    known: Vec<LoosePaths>,
     /// The groups whose holes have yet to be asked for, and the answers for the others.
     unasked: Vec<Arc<KeyGroup>>,
     asked: Vec<oneshot::Receiver<Delivery>>,
@@ -87,148 +69,67 @@ impl Begun {
 
     /// Leaves only the sorted `keys` to be finished.
     pub fn narrow(&mut self, load: &Load, keys: &[Key]) {
-        self.reading = Reading::new(load.groups(keys), load.priority, self.doubted);
+        self.reading = Reading::new(load.groups(keys, Reads::All), load.priority, self.doubted);
         self.unasked = self.reading.groups.to_vec();
     }
 
-    /// What has been read.
-    pub fn pieces(&self) -> Pieces {
+    /// What is known or has been read.
+    pub fn pieces(&self) -> Vec<LoosePaths> {
         let held = self.reading.groups.iter().filter_map(|group| group.held());
-        Pieces { read: held.map(|held| held.paths.clone()).collect(), fetched: Vec::new() }
+        self.known.iter().cloned().chain(held.map(|held| held.paths.clone().into())).collect()
     }
 }
 
 impl Load {
-    /// The least proof of `keys`, and how many of them it leaves unsettled. Calls `enter` as each
-    /// phase begins. Unless it `needs_proof`, that lacks the keys whose paths are kept as they were read.
-    pub async fn run(
+    /// The paths of `keys`, and how many of them they leave unsettled. Nothing is kept in memory.
+    pub async fn for_query(&self, mut keys: Vec<Key>) -> Read<(Paths, usize)> {
+        let (load, count) = (self.clone(), keys.len());
+        let sort = move || {
+            keys.sort_unstable();
+            keys.dedup();
+            (load.groups(&keys, Reads::All), Arc::from(keys))
+        };
+        let (groups, keys) = self.compute(count, sort).await;
+        let pieces = self.obtain(groups, self.tops(), |_| {}).await?;
+        let (paths, unsettled) = self.gather(&keys, pieces).await;
+        Ok((paths, unsettled.len()))
+    }
+
+    /// What is `known`, and what the store and peers add to it for `groups` by the deadline.
+    pub async fn obtain(
         &self,
-        mut keys: Vec<Key>,
-        needs_proof: bool,
+        groups: Arc<[Arc<KeyGroup>]>,
+        known: Vec<LoosePaths>,
         enter: impl Fn(Phase),
-    ) -> Read<(Arc<Fragment>, usize)> {
-        let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
-        let load = self.clone();
-        let (keys, needs, groups, _announced) = self
-            .compute(keys.len(), move || {
-                keys.sort_unstable();
-                keys.dedup();
-                let (mut needs, announced) = load.shared.local.begin(target, &keys, load.priority);
-                // What another load is bringing will be in memory, and need not be there twice.
-                if load.priority == Priority::Ahead {
-                    let awaited = std::mem::take(&mut needs.awaited);
-                    keys.retain(|key| awaited.binary_search(key).is_err());
-                }
-                let groups = load.groups_for(&needs.keys, load.first_reads());
-                announced.iter().for_each(|it| it.share(&groups));
-                (Arc::<[Key]>::from(keys), needs, groups, announced)
-            })
-            .await;
-        let is_kept = self.priority != Priority::Query && !keys.is_empty();
-        let Needs { keys: lacking, kept, awaited, others, their_groups } = needs;
-
-        let others = others.into_iter().map(|mut load| async move { load.changed().await });
-        let others = async {
-            tokio::select! {
-                biased;
-                _ = join_all(others) => Vec::new(),
-                paths = self.take_over(their_groups) => paths,
-            }
-        };
-        let obtain = async |groups, then| {
-            enter(Phase::Reading);
-            let begun = self.begin(groups).await?;
-            enter(Phase::Fetching);
-            self.finish(begun).await.inspect(|_| enter(then))
-        };
-        let own = obtain(groups.clone(), Phase::Sharing);
-        let waiting =
-            (self.priority == Priority::Witness).then(|| self.shared.turns.wait_for_paths());
-        let (pieces, theirs) = tokio::join!(biased; own, timeout_at(self.deadline, others));
-        drop(waiting);
-        enter(Phase::Gathering);
-        let (mut pieces, obtained) = (pieces?, began.elapsed());
-        pieces.read.extend(kept.into_iter().chain(theirs.unwrap_or_default()));
-        let waited_for = awaited.len();
-        let (whole, to_gather) =
-            if needs_proof { (Vec::new(), keys.clone()) } else { set_apart(&groups, &keys) };
-        let (mut proof, mut unsettled) = self.gather(&to_gather, pieces, awaited).await;
-
-        // Memory or another load may have had less than it seemed, or the reading has met damage or skipped cells.
-        let may_settle = Instant::now() < self.deadline
-            || lacking.len() < keys.len()
-            || self.first_reads() != Reads::All;
-        let again = if may_settle { unsettled.len() } else { 0 };
-        if again > 0 {
-            let mut pieces = obtain(self.groups(&unsettled), Phase::Gathering).await?;
-            pieces.read.push(proof);
-            (proof, unsettled) = self.gather(&to_gather, pieces, Vec::new()).await;
-        }
-        if self.priority == Priority::Ahead && !local.store.is_complete() {
-            // These are the first to feel the fill, a second before a vote would.
-            let pressure = obtained.div_duration_f64(AHEAD_IN_TIME).min(1.0);
-            self.shared.turns.report_pressure(pressure);
-        }
-        if is_kept {
-            let settled = keys.iter().filter(|key| unsettled.binary_search(key).is_err());
-            let settled = Prefixes::of(settled);
-            let paths = whole.into_iter().chain([proof.clone()]).collect();
-            local.recent.lock().add_paths(target.height, settled, paths);
-            tracing::debug!(
-                height = target.height, priority = ?self.priority, keys = keys.len(),
-                lacking = lacking.len(), awaited = waited_for, again, ?obtained, took = ?began.elapsed(),
-                "loaded paths"
-            );
-        }
-        Ok((proof, unsettled.len()))
+    ) -> Read<Vec<LoosePaths>> {
+        enter(Phase::Reading);
+        let begun = self.begin(groups, known).await?;
+        enter(Phase::Fetching);
+        self.finish(begun).await
     }
 
-    /// Reads, on a block's own threads, the `groups` of the loads that it waits for. Their threads give
-    /// way to most other work, and on a busy core take several times as long.
-    ///
-    /// Returns the paths if the store had them all. Otherwise it never ends, since those loads are
-    /// already asking peers for the rest. If peers are slow, the cells that were skipped are read too.
-    async fn take_over(&self, groups: Vec<Arc<KeyGroup>>) -> Vec<Arc<Fragment>> {
-        if self.priority == Priority::Witness && !groups.is_empty() && !self.doubts_disk() {
-            let reading = Reading::new(groups.into(), self.priority, false);
-            // A group keeps its error for the load that it belongs to.
-            let _ = reading.finish(&self.shared.reader).await;
-            if let Some(paths) = reading.groups.iter().map(|group| group.whole()).collect() {
-                return paths;
-            }
-            sleep(PEERS_PATIENCE).await;
-            if let Some(paths) = self.read_skipped(&reading.groups).await {
-                return paths;
-            }
+    /// What the newest blocks reveal of the version, unless the store has all of it.
+    pub fn tops(&self) -> Vec<LoosePaths> {
+        let Shared { store, local, .. } = &*self.shared;
+        if store.is_complete() {
+            return Vec::new();
         }
-        std::future::pending().await
-    }
-
-    /// The paths of `groups`, with no cell skipped. It gives up at the first that needs a peer after all.
-    async fn read_skipped(&self, groups: &[Arc<KeyGroup>]) -> Option<Vec<Arc<Fragment>>> {
-        let mut paths = Vec::from_iter(groups.iter().filter_map(|group| group.whole()));
-        for group in groups.iter().filter(|group| group.whole().is_none()) {
-            let again = Reading::new(self.groups(&group.keys), self.priority, false);
-            again.finish(&self.shared.reader).await.ok()?;
-            for group in again.groups.iter() {
-                paths.push(group.whole()?);
-            }
-        }
-        Some(paths)
+        local.recent.lock().tops(self.target(), self.priority != Priority::Ahead)
     }
 
     /// [`Self::begin`] for sorted keys.
     pub async fn begin_with(&self, keys: &[Key]) -> Read<Begun> {
-        self.begin(self.groups(keys)).await
+        self.begin(self.groups(keys, Reads::All), self.tops()).await
     }
 
     /// Reads `groups`, unless the disk is or becomes too slow.
-    async fn begin(&self, groups: Arc<[Arc<KeyGroup>]>) -> Read<Begun> {
+    async fn begin(&self, groups: Arc<[Arc<KeyGroup>]>, known: Vec<LoosePaths>) -> Read<Begun> {
         let (mut began, Shared { local, reader, .. }) = (Instant::now(), &*self.shared);
         let plan = local.sources.lock().plan(began.into_std(), self.priority);
         let doubted = self.doubts_disk();
         let (unasked, reading) = (groups.to_vec(), Reading::new(groups, self.priority, doubted));
-        let mut begun = Begun { reading, unasked, asked: Vec::new(), was_late: false, doubted };
+        let mut begun =
+            Begun { reading, known, unasked, asked: Vec::new(), was_late: false, doubted };
         if plan == Plan::PeersFirst || begun.is_read() {
             return Ok(begun);
         }
@@ -239,9 +140,9 @@ impl Load {
         };
         begun.was_late = self.unless(|| is_late(began), reading.first(reader)).await?.is_none();
         // Reading what is held of a block takes about as long as a round trip, so they overlap.
-        begun.asked.extend(self.ask_for_read(&mut begun.unasked));
+        let waiting = Instant::now();
+        begun.asked.extend(self.ask_for_read(&mut begun.unasked, &mut begun.known).await);
         if !begun.was_late {
-            let waiting = Instant::now();
             let _first = reader.first_in_line(self.priority).await;
             began += waiting.elapsed();
             begun.was_late =
@@ -268,46 +169,48 @@ impl Load {
     }
 
     /// Gets whatever was not read or not held, as far as peers deliver it by the deadline.
-    pub async fn finish(&self, mut begun: Begun) -> Read<Pieces> {
-        begun.asked.extend(self.ask_for_read(&mut begun.unasked));
+    pub async fn finish(&self, mut begun: Begun) -> Read<Vec<LoosePaths>> {
+        begun.asked.extend(self.ask_for_read(&mut begun.unasked, &mut begun.known).await);
         let raced = if begun.is_read() { None } else { self.race(&begun).await? };
-        let mut pieces = begun.pieces();
-        if let Some(raced) = raced {
-            pieces.read.extend(raced.read);
-            pieces.fetched.extend(raced.fetched);
-        } else {
-            begun.asked.extend(self.ask_for_read(&mut begun.unasked));
+        if raced.is_none() {
+            begun.asked.extend(self.ask_for_read(&mut begun.unasked, &mut begun.known).await);
         }
+        let mut pieces = [begun.pieces(), raced.unwrap_or_default()].concat();
         for asked in begun.asked {
-            pieces.fetched.extend(self.delivered(Some(asked)).await);
+            pieces.extend(delivered(Some(asked)).await);
         }
         Ok(pieces)
     }
 
     /// Asks for the holes of those of the `groups` that have been read, and takes them off the list.
-    fn ask_for_read(&self, groups: &mut Vec<Arc<KeyGroup>>) -> Option<oneshot::Receiver<Delivery>> {
-        let mut holes = Vec::new();
-        groups.retain(|group| {
-            group.held().map(|held| holes.extend_from_slice(&held.holes)).is_none()
-        });
-        holes.sort_by_key(|hole| hole.id.position);
-        self.ask(holes)
+    /// The paths down to those holes are `known` from then on.
+    async fn ask_for_read(
+        &self,
+        groups: &mut Vec<Arc<KeyGroup>>,
+        known: &mut Vec<LoosePaths>,
+    ) -> Option<oneshot::Receiver<Delivery>> {
+        let read = Vec::from_iter(groups.extract_if(.., |group| group.held().is_some()));
+        let held = read.iter().flat_map(|it| it.held()).filter(|held| !held.missed.is_empty());
+        let keys = Vec::from_iter(held.clone().flat_map(|held| &held.missed).copied());
+        let pieces = known.iter().cloned().chain(held.map(|held| held.paths.clone().into()));
+        let (root, count, pieces) = (self.version.root(), keys.len(), Vec::from_iter(pieces));
+        let find_holes = move || {
+            let (top, missed) = Paths::gather(root, &keys, &pieces);
+            (top.holes(&missed), top)
+        };
+        let (holes, top) = self.compute(count, find_holes).await;
+        known.splice(..0, (count > 0).then(|| top.into()));
+        self.ask(holes, Extent::Whole)
     }
 
     /// What peers deliver of `holes` by the deadline.
-    pub async fn fetch(&self, holes: Vec<Hole>) -> Pieces {
-        Pieces { read: Vec::new(), fetched: Vec::from_iter(self.delivered(self.ask(holes)).await) }
-    }
-
-    async fn delivered(
-        &self,
-        asked: Option<oneshot::Receiver<Delivery>>,
-    ) -> Option<Arc<Vec<Fragment>>> {
-        Some(asked?.await.ok()?.pieces)
+    pub async fn fetch(&self, holes: Vec<Hole>, extent: Extent) -> Vec<LoosePaths> {
+        delivered(self.ask(holes, extent)).await
     }
 
     /// Races peers against the disk for the unread groups. `None` if the disk read them all first.
-    async fn race(&self, Begun { reading, was_late, doubted, .. }: &Begun) -> Read<Option<Pieces>> {
+    async fn race(&self, begun: &Begun) -> Read<Option<Vec<LoosePaths>>> {
+        let Begun { reading, was_late, doubted, .. } = begun;
         let Shared { local, reader, stats, .. } = &*self.shared;
         let (began, raced) = (Instant::now(), reading.unread().count());
         local.sources.lock().begin_race(began.into_std(), self.priority);
@@ -348,23 +251,27 @@ impl Load {
     }
 
     /// The paths of sorted `keys` without any read of the disk. `None` unless peers deliver all.
-    async fn fetch_below_memory(&self, keys: Vec<Key>) -> Option<Pieces> {
+    async fn fetch_below_memory(&self, mut keys: Vec<Key>) -> Option<Vec<LoosePaths>> {
         let version = self.version.clone();
         let top = move || {
-            let top = version.prove_with(&keys, Reads::None);
+            keys.sort();
+            let top = version.paths(&keys, Reads::None);
             (top.holes(&keys), top)
         };
         let (holes, top) = self.shared.pool(self.priority).run(top).await;
-        let mut pieces = Pieces { read: vec![top.into()], fetched: Vec::new() };
-        if !holes.is_empty() {
-            let delivery = self.ask(holes)?.await.ok().filter(|delivery| delivery.whole)?;
-            pieces.fetched.push(delivery.pieces);
+        Some([vec![top.into()], self.whole(holes, Extent::Whole).await?].concat())
+    }
+
+    /// [`Self::fetch`], but `None` unless peers deliver all.
+    pub async fn whole(&self, holes: Vec<Hole>, extent: Extent) -> Option<Vec<LoosePaths>> {
+        if holes.is_empty() {
+            return Some(Vec::new());
         }
-        Some(pieces)
+        Some(self.ask(holes, extent)?.await.ok().filter(|delivery| delivery.whole)?.pieces)
     }
 
     /// Starts fetching `holes`, if there are any and there is time. The driver keeps the deadline.
-    fn ask(&self, holes: Vec<Hole>) -> Option<oneshot::Receiver<Delivery>> {
+    fn ask(&self, holes: Vec<Hole>, extent: Extent) -> Option<oneshot::Receiver<Delivery>> {
         if holes.is_empty() || Instant::now() >= self.deadline {
             return None;
         }
@@ -375,35 +282,20 @@ impl Load {
             target: self.target(),
             priority: self.priority,
             holes,
+            extent,
             deadline,
         };
         self.commands.send(Command::Load(load)).ok().map(|()| delivery)
     }
 
-    /// The proof from `pieces` and from what other loads have brought for the `awaited` keys, and
-    /// the keys that it does not settle.
-    async fn gather(
-        &self,
-        keys: &Arc<[Key]>,
-        mut pieces: Pieces,
-        awaited: Vec<Key>,
-    ) -> (Arc<Fragment>, Vec<Key>) {
-        let (shared, target, keys) = (self.shared.clone(), self.target(), keys.clone());
-        self.compute(keys.len(), move || {
-            for piece in shared.local.kept(target, &awaited) {
-                if !pieces.read.iter().any(|known| Arc::ptr_eq(known, &piece)) {
-                    pieces.read.push(piece);
-                }
-            }
-            let (proof, unsettled) =
-                Fragment::gather_or_miss(NodeId::root(target.root), &keys, &pieces.all());
-            (proof.into(), unsettled)
-        })
-        .await
+    /// The paths of the sorted `keys` from `pieces`, and the keys that they do not settle.
+    pub async fn gather(&self, keys: &Arc<[Key]>, pieces: Vec<LoosePaths>) -> (Paths, Vec<Key>) {
+        let (root, keys) = (self.version.root(), keys.clone());
+        self.compute(keys.len(), move || Paths::gather(root, &keys, &pieces)).await
     }
 
     /// Does `work` on so many keys, which must not wait for the disk.
-    async fn compute<T: Send + 'static>(
+    pub async fn compute<T: Send + 'static>(
         &self,
         keys: usize,
         work: impl FnOnce() -> T + Send + 'static,
@@ -414,37 +306,21 @@ impl Load {
         self.shared.pool(self.priority).run(work).await
     }
 
-    fn groups(&self, sorted: &[Key]) -> Arc<[Arc<KeyGroup>]> {
-        self.groups_for(sorted, Reads::All)
-    }
-
-    /// Only a load ahead has the time to ask peers for a path that the store might have had.
-    fn first_reads(&self) -> Reads {
-        if self.priority == Priority::Ahead { Reads::Promising } else { Reads::All }
-    }
-
-    fn groups_for(&self, sorted: &[Key], reads: Reads) -> Arc<[Arc<KeyGroup>]> {
+    pub fn groups(&self, sorted: &[Key], reads: Reads) -> Arc<[Arc<KeyGroup>]> {
         let sorts_out = self.priority != Priority::Query && !self.shared.store.is_complete();
         KeyGroup::split(&self.version, sorted, self.doubts_disk(), sorts_out, reads)
     }
 
-    fn doubts_disk(&self) -> bool {
+    pub fn doubts_disk(&self) -> bool {
         self.shared.local.sources.lock().doubts_disk(Instant::now().into_std(), self.priority)
     }
 
-    fn target(&self) -> Target {
+    pub fn target(&self) -> Target {
         Target::of(&self.version)
     }
 }
 
-/// The paths of the `groups` that were read without a hole, and the rest of the sorted `keys`.
-fn set_apart(groups: &[Arc<KeyGroup>], keys: &[Key]) -> (Vec<Arc<Fragment>>, Arc<[Key]>) {
-    let (mut paths, mut settled) = (Vec::new(), Vec::<&Key>::new());
-    for (group, whole) in groups.iter().filter_map(|group| Some((group, group.whole()?))) {
-        paths.push(whole);
-        settled.extend(&group.keys);
-    }
-    settled.sort();
-    let mut settled = settled.into_iter().peekable();
-    (paths, keys.iter().filter(|key| settled.next_if_eq(key).is_none()).copied().collect())
+async fn delivered(asked: Option<oneshot::Receiver<Delivery>>) -> Vec<LoosePaths> {
+    let Some(asked) = asked else { return Vec::new() };
+    asked.await.map(|delivery| delivery.pieces).unwrap_or_default()
 }

@@ -2,19 +2,19 @@
 
 pub(crate) mod prefixes;
 pub(crate) mod reading;
-mod recent;
+pub(crate) mod recent;
 pub(crate) mod source;
 
 use std::sync::Arc;
 
-use kestrel_store::{Error, Store, Version};
-use kestrel_trie::{Fragment, Key, NodeId};
+use kestrel_store::{Reads, Store, Version};
+use kestrel_trie::{Key, LoosePaths, Paths, Update};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::prefixes::Prefixes;
 use self::reading::KeyGroup;
-use self::recent::Recent;
+use self::recent::{Recent, Stale};
 use self::source::Sources;
 use crate::params::load::KEYS_A_GROUP;
 use crate::priority::Priority;
@@ -25,6 +25,8 @@ pub(crate) struct Local {
     pub recent: Mutex<Recent>,
     pub sources: Mutex<Sources>,
     under_way: Mutex<Vec<UnderWay>>,
+    /// Told of each block that is executed.
+    executions: watch::Sender<()>,
 }
 
 /// A load whose result will be kept.
@@ -63,7 +65,8 @@ pub(crate) struct Needs {
     /// The keys to read or fetch.
     pub keys: Vec<Key>,
     /// What is in memory. The load holds on to it, since it may expire meanwhile.
-    pub kept: Vec<Arc<Fragment>>,
+    pub kept: Vec<LoosePaths>,
+    pub stale: Stale,
     /// The keys that the `others` are bringing.
     pub awaited: Vec<Key>,
     pub others: Vec<watch::Receiver<()>>,
@@ -74,11 +77,26 @@ pub(crate) struct Needs {
 impl Local {
     pub fn new(store: Store, recent_bytes: usize) -> Arc<Self> {
         let recent = Recent::new(recent_bytes).into();
-        Arc::new(Self { store, recent, sources: Mutex::default(), under_way: Mutex::default() })
+        let (sources, under_way, executions) = Default::default();
+        Arc::new(Self { store, recent, sources, under_way, executions })
     }
 
-    /// What is lacking for a load of the sorted `keys`. Unless it is a query, it is under way from now on, so of
-    /// two that begin together, one sees the other.
+    /// The block at `height` has made `update`.
+    pub fn add_block(&self, height: u64, update: &Update) {
+        let keys = Prefixes::of(update.after().leaves().map(|leaf| &leaf.key));
+        self.recent.lock().add_block(height, keys, update, !self.store.is_complete());
+        self.executions.send_replace(());
+    }
+
+    /// Waits until this node has executed all of the `blocks`.
+    pub async fn executed(&self, blocks: &[Target]) {
+        let has_all = |(): &()| blocks.iter().all(|it| self.recent.lock().has_executed(*it));
+        // The sender is in `self`, so this cannot fail.
+        let _ = self.executions.subscribe().wait_for(has_all).await;
+    }
+
+    /// What is lacking for a load of the sorted `keys`. It is under way from now on, so of two
+    /// that begin together, one sees the other.
     ///
     /// A block waits for another load only if it wants at least half of that one's keys. Otherwise
     /// one that a false hint began could hold up a block with which it shares a single key.
@@ -87,17 +105,14 @@ impl Local {
         target: Target,
         keys: &[Key],
         priority: Priority,
-    ) -> (Needs, Option<Announced>) {
-        let own = (priority != Priority::Query && !keys.is_empty()).then(|| {
-            let ((sender, ended), keys) = (watch::channel(()), Prefixes::of(keys.iter()));
-            let load = UnderWay { height: target.height, keys, groups: Arc::default(), ended };
-            (load, Announced(self.clone(), sender))
-        });
-        let (own, announced) = own.unzip();
+    ) -> (Needs, Announced) {
+        let (sender, ended) = watch::channel(());
+        let own = Prefixes::of(keys.iter());
+        let own = UnderWay { height: target.height, keys: own, groups: Arc::default(), ended };
         let under_way = {
             let mut all = self.under_way.lock();
             let earlier = all.clone();
-            all.extend(own);
+            all.push(own);
             earlier
         };
         // In this order, a load that ends meanwhile is seen at least once.
@@ -113,11 +128,13 @@ impl Local {
             }
         }
         awaited.retain(|key| !others.is_empty() && cover.rest.binary_search(key).is_err());
-        (Needs { kept: cover.pieces(), keys: cover.rest, awaited, others, their_groups }, announced)
+        let (kept, stale) = (cover.pieces(), cover.stale());
+        let needs = Needs { kept, stale, keys: cover.rest, awaited, others, their_groups };
+        (needs, Announced(self.clone(), sender))
     }
 
-    /// The fragments in memory from which to gather the paths of the sorted `keys`.
-    pub fn kept(&self, target: Target, keys: &[Key]) -> Vec<Arc<Fragment>> {
+    /// What to gather the paths of the sorted `keys` from, as far as they are in memory.
+    pub fn kept(&self, target: Target, keys: &[Key]) -> Vec<LoosePaths> {
         let recent = self.recent.lock().clone();
         recent.cover(target, keys).pieces()
     }
@@ -133,14 +150,9 @@ impl Local {
         lacks_any && cover.rest.is_empty()
     }
 
-    /// The least proof of the sorted `keys` for a peer. What this node has read or is reading for
+    /// The paths of the sorted `keys` for a peer. What this node has read or is reading for
     /// itself is not read again. `None` if it would take a read, and not `may_read`. It blocks.
-    pub fn prove(
-        &self,
-        version: &Version,
-        keys: &[Key],
-        may_read: bool,
-    ) -> Result<Option<Fragment>, Error> {
+    pub fn prove(&self, version: &Version, keys: &[Key], may_read: bool) -> Option<Paths> {
         let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
         let (mut cover, mut groups) = (recent.cover(Target::of(version), keys), Vec::new());
         for load in &under_way {
@@ -149,38 +161,37 @@ impl Local {
             );
         }
         if cover.rest.len() == keys.len() {
-            return may_read.then(|| self.read_for_peer(version, keys)).transpose();
+            return may_read.then(|| self.read_for_peer(version, keys));
         }
         let (rest, mut pieces) = (std::mem::take(&mut cover.rest), cover.pieces());
         if !may_read && !rest.is_empty() {
-            return Ok(None);
+            return None;
         }
         let held = groups
             .iter()
             .filter_map(|group| if may_read { group.read().ok() } else { group.held() });
-        pieces.extend(held.map(|held| held.paths.clone()));
+        pieces.extend(held.map(|held| held.paths.clone().into()));
         if !rest.is_empty() {
-            pieces.push(self.read_for_peer(version, &rest)?.into());
+            pieces.push(self.read_for_peer(version, &rest).into());
         }
-        let (proof, lacking) =
-            Fragment::gather_or_miss(NodeId::root(version.root()), keys, &pieces);
+        let (paths, lacking) = Paths::gather(version.root(), keys, &pieces);
         if lacking.is_empty() {
-            return Ok(Some(proof));
+            return Some(paths);
         }
-        let read = may_read.then(|| version.prove(&lacking)).transpose()?;
-        Ok(read.map(|read| proof.merge(&[read])))
+        let read = may_read.then(|| version.paths(&lacking, Reads::All))?;
+        Some(Paths::gather(version.root(), keys, &[paths, read]).0)
     }
 
     /// A peer that asks for many paths has mostly just heard of a block sooner than this node.
-    fn read_for_peer(&self, version: &Version, keys: &[Key]) -> Result<Fragment, Error> {
-        let paths = version.prove(keys)?;
+    fn read_for_peer(&self, version: &Version, keys: &[Key]) -> Paths {
+        let paths = version.paths(keys, Reads::All);
         if keys.len() > KEYS_A_GROUP
             && self.store.is_complete()
             && self.recent.lock().has_room_to_spare()
         {
-            let (keys, kept) = (Prefixes::of(keys.iter()), [Arc::new(paths.clone())]);
-            self.recent.lock().add_paths(version.height(), keys, kept.into());
+            let keys = Prefixes::of(keys.iter());
+            self.recent.lock().add_paths(version.height(), keys, paths.clone());
         }
-        Ok(paths)
+        paths
     }
 }

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kestrel_limit::Flow;
-use kestrel_trie::{Fragment, Hole};
+use kestrel_trie::{Hole, LoosePaths};
 
 use self::job::Job;
 use crate::check::{Failure, Found};
 use crate::peers::{PeerId, Peers};
 use crate::priority::Priority;
-use crate::wire::Target;
+use crate::wire::{Extent, Target};
 
 /// The holes that one caller wants filled.
 pub(crate) struct Load<W> {
@@ -25,6 +25,7 @@ pub(crate) struct Load<W> {
     pub target: Target,
     pub priority: Priority,
     pub holes: Vec<Hole>,
+    pub extent: Extent,
     pub deadline: Instant,
 }
 
@@ -39,6 +40,7 @@ pub(crate) struct Call {
     pub priority: Priority,
     pub target: Target,
     pub holes: Arc<[Hole]>,
+    pub extent: Extent,
     /// Ask for nodes by position and hash, which needs no root but takes several round trips.
     pub by_hash: bool,
     /// Another call for the same holes is late.
@@ -53,7 +55,7 @@ pub(crate) enum Action<W> {
     Deliver {
         waiter: Option<W>,
         priority: Priority,
-        pieces: Vec<Fragment>,
+        pieces: Vec<LoosePaths>,
         whole: bool,
     },
 }
@@ -76,10 +78,12 @@ impl<W> Lookups<W> {
     }
 
     pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {
-        let Load { waiter, target, priority, holes, deadline } = load;
+        let Load { waiter, target, priority, holes, extent, deadline } = load;
         let holes = stripe::combine(holes);
-        let (id, load) =
-            (self.job_id(), Load { waiter: Some(waiter), target, priority, holes, deadline });
+        let (id, load) = (
+            self.job_id(),
+            Load { waiter: Some(waiter), target, priority, holes, extent, deadline },
+        );
         self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
     }
 

@@ -4,22 +4,23 @@
 //! lot. So all that wait share one walk of the store, one request and one proof. A held key never
 //! waits for a peer because its neighbour does, and a lone query waits for nothing.
 
+use std::cell::LazyCell;
 use std::pin::pin;
 use std::sync::Arc;
 
 use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use kestrel_store::Version;
-use kestrel_trie::{Fragment, Key, Lookup, NodeId};
+use kestrel_trie::{Fragment, Key, Lookup, LoosePaths, Paths};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::load::Pieces;
 use crate::local::reading::Read;
 use crate::params::lookup::LAST_CALL;
 use crate::params::queries::{
     FULL_BATCH, GATHER_A_KEY, LONGEST_GATHER, MAX_BATCH, MAX_FETCHES, MAX_WAITING,
 };
+use crate::wire::Extent;
 use crate::{Asker, Priority, Syncer, Unavailable};
 
 /// Answers clients. It stops with its last clone.
@@ -99,7 +100,7 @@ impl Batches {
     /// Answers what is held, and returns how many keys it has begun to fetch.
     async fn answer(&self, version: Version, batch: Vec<Query>) -> usize {
         let Some(deadline) = batch.iter().map(|query| query.deadline).max() else { return 0 };
-        let (keys, root) = (sorted_keys(&batch), NodeId::root(version.root()));
+        let (keys, root) = (sorted_keys(&batch), version.root());
         let load = self.syncer.prepare(version, Priority::Query, deadline);
         let mut begun = match load.begin_with(&keys).await {
             Ok(begun) => begun,
@@ -110,7 +111,7 @@ impl Batches {
         };
         // In this order, since a run that was given up may be read at any moment.
         let is_read = begun.is_read();
-        let held = Arc::new(Fragment::gather(root, &keys, &begun.pieces().all()));
+        let held = Paths::gather(root, &keys, &begun.pieces()).0;
         let (unsettled, mut cold) = (settle(batch, &held), Vec::new());
         let wanted = unsettled.len();
         let (shared, (guard, evicted)) = (&self.syncer.shared, oneshot::channel());
@@ -131,7 +132,8 @@ impl Batches {
                 let keys = sorted_keys(&cold);
                 if is_read {
                     let holes = held.holes(&keys);
-                    await_rest(async { Ok(load.fetch(holes).await) }, held, cold).await;
+                    await_rest(async { Ok(load.fetch(holes, Extent::Whole).await) }, held, cold)
+                        .await;
                 } else {
                     if asked < wanted {
                         begun.narrow(&load, &keys);
@@ -154,23 +156,21 @@ impl Batches {
 
 /// Adds `rest` to what is `held` for `cold`, and refuses each query as its own time runs out.
 async fn await_rest(
-    rest: impl Future<Output = Read<Pieces>>,
-    mut held: Arc<Fragment>,
+    rest: impl Future<Output = Read<Vec<LoosePaths>>>,
+    mut held: Paths,
     mut cold: Vec<Query>,
 ) {
     cold.sort_by_key(|query| std::cmp::Reverse(query.deadline));
     let mut rest = pin!(rest);
-    let late = |query: Query, held: &Fragment| {
-        let partial = held.prove(held.position(), &[query.key]);
-        query.refuse(match partial {
-            Some(partial) => Unavailable::Late { missing: 1, partial: partial.into() },
-            None => Unavailable::Overloaded,
-        });
+    let late = |query: Query, held: &Paths| {
+        let partial = Paths::gather(held.hash(), &[query.key], &[held]).0.to_fragment().into();
+        query.refuse(Unavailable::Late { missing: 1, partial });
     };
     while let Some(soonest) = cold.last().map(|query| query.deadline) {
         match timeout_at(soonest + LAST_CALL, &mut rest).await {
-            Ok(Ok(pieces)) => {
-                held = Arc::new(held.merge(&pieces.all()));
+            Ok(Ok(mut pieces)) => {
+                pieces.insert(0, held.clone().into());
+                held = Paths::gather(held.hash(), &sorted_keys(&cold), &pieces).0;
                 break;
             }
             Ok(Err(error)) => {
@@ -184,10 +184,11 @@ async fn await_rest(
     settle(cold, &held).into_iter().for_each(|query| late(query, &held));
 }
 
-/// Answers those that `proof` settles, and returns the rest.
-fn settle(mut queries: Vec<Query>, proof: &Arc<Fragment>) -> Vec<Query> {
-    for query in queries.extract_if(.., |query| proof.get(&query.key) != Lookup::Missing) {
-        let _ = query.reply.send(Ok(proof.clone()));
+/// Answers those that `paths` settle, and returns the rest.
+fn settle(mut queries: Vec<Query>, paths: &Paths) -> Vec<Query> {
+    let proof = LazyCell::new(|| Arc::new(paths.to_fragment()));
+    for query in queries.extract_if(.., |query| paths.get(&query.key) != Lookup::Missing) {
+        let _ = query.reply.send(Ok(Arc::clone(&proof)));
     }
     queries
 }

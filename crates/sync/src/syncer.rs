@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use kestrel_store::{Store, Version};
-use kestrel_trie::{Fragment, Key, NodeId, Update};
+use kestrel_trie::{Fragment, Hash, Key, LoosePaths, NodeId, Paths, Update};
 use kestrel_work::Pause;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -14,10 +14,13 @@ use crate::allowances::{Asker, ColdKeys};
 use crate::command::Command;
 use crate::driver;
 use crate::load::{Load, Phase};
+use crate::local::prefixes::Prefixes;
+use crate::local::reading::Read;
+use crate::params::load::HELD_RANGE_DEPTH;
 use crate::params::queries::SHORT_LIST;
 use crate::priority::Priority;
 use crate::shared::Shared;
-use crate::wire::{Purpose, Target};
+use crate::wire::{Extent, Purpose, Target, top_of};
 use crate::{Config, Stats, Transport, Unavailable};
 
 /// Loads proofs from the store and from peers, and fills the store. It stops with its last clone.
@@ -60,22 +63,73 @@ impl Syncer {
         priority: Priority,
         deadline: impl Into<Instant>,
     ) -> Result<Arc<Fragment>, Unavailable> {
-        self.load_in_phases(version, keys, priority, deadline.into(), |_| {}).await
+        if priority == Priority::Query {
+            return self.query(version, keys, None, deadline.into()).await;
+        }
+        let load = self.prepare(version.clone(), priority, deadline.into());
+        proof(&load, load.for_block(keys.to_vec(), |_| {}).await).await
     }
 
-    /// [`Self::load`], which calls `enter` as each phase begins.
-    pub async fn load_in_phases(
+    /// [`Self::load`] for a block, in the form in which that is executed. It calls `enter` as each phase begins.
+    ///
+    /// `version` may be [bare](Store::bare). If the blocks before it have been [passed over](Self::pass_over),
+    /// peers send only what those changed of the paths that were read ahead. An error has no partial proof.
+    pub async fn witness(
         &self,
         version: &Version,
-        keys: &[Key],
-        priority: Priority,
+        keys: Vec<Key>,
         deadline: Instant,
         enter: impl Fn(Phase),
-    ) -> Result<Arc<Fragment>, Unavailable> {
-        if priority == Priority::Query {
-            return self.query(version, keys, None, deadline).await;
+    ) -> Result<Paths, Unavailable> {
+        let load = self.prepare(version.clone(), Priority::Witness, deadline);
+        match load.for_block(keys, enter).await.map_err(Unavailable::Store)? {
+            (paths, 0) => Ok(paths),
+            (_, missing) => Err(late(version, missing)),
         }
-        prove(&self.prepare(version.clone(), priority, deadline), keys, enter).await
+    }
+
+    /// Notes that a block which this node has not executed made this `height` and `root`, by changing
+    /// the sorted `keys`. It blocks.
+    pub fn pass_over(&self, height: u64, root: Hash, keys: impl FnOnce() -> Vec<Key>) {
+        let (recent, target) = (&self.shared.local.recent, Target { height, root });
+        if !recent.lock().has_block(target) {
+            let keys = Prefixes::of(keys().iter());
+            recent.lock().add_passed(target, keys);
+        }
+    }
+
+    /// The least with which the head can [jump](Store::jump_with) to its `child` and lose nothing, given the
+    /// sorted `keys` that this changed. That is the new paths of those that the store holds,
+    /// and the new hashes of the holes that hide the others.
+    pub async fn changes(
+        &self,
+        child: &Version,
+        keys: Vec<Key>,
+        deadline: Instant,
+    ) -> Result<Vec<Arc<Fragment>>, Unavailable> {
+        let (store, root) = (self.shared.store.clone(), child.root());
+        let sort_out = move || {
+            let (mut whole, mut tops) = (Vec::new(), Vec::new());
+            let head = store.head().unwrap_or_else(|| store.bare(0, root));
+            for keys in keys.chunk_by(|a, b| a.shared_bits(b) >= HELD_RANGE_DEPTH) {
+                let holes = head.holes(keys)?;
+                let mut hidden = holes.iter().flat_map(|hole| &hole.keys).peekable();
+                whole.extend(keys.iter().filter(|key| hidden.next_if_eq(key).is_none()));
+                tops.extend(holes.iter().map(|it| (it.keys[0], it.id.position.depth())));
+            }
+            let tops = tops.iter().filter(|it| it.1 > 0).map(|(key, end)| top_of(key, *end));
+            Ok::<_, kestrel_store::Error>((whole, Vec::from_iter(tops)))
+        };
+        let (whole, tops) = self.shared.reader.run(Priority::Witness, sort_out).await?;
+        let load = self.prepare(child.clone(), Priority::Witness, deadline);
+        let (whole, tops) = tokio::join!(
+            load.whole(Paths::stub(root).holes(&whole), Extent::Whole),
+            load.whole(Paths::stub(root).holes(&tops), Extent::Tops)
+        );
+        let pieces = whole.zip(tops).map(<[_; 2]>::from).ok_or_else(|| late(child, 1))?.concat();
+        let fragments =
+            move || pieces.iter().flat_map(LoosePaths::fragments).map(Arc::new).collect();
+        Ok(self.shared.pool(Priority::Witness).run(fragments).await)
     }
 
     /// [`Self::load`] as a query. The keys that must be asked of peers count against the asker's share.
@@ -131,10 +185,10 @@ impl Syncer {
     ) -> Result<Arc<Fragment>, Unavailable> {
         let load = self.prepare(version.clone(), Priority::Query, deadline);
         if keys.is_empty() || self.shared.store.is_complete() {
-            return prove(&load, keys, |_| {}).await;
+            return proof(&load, load.for_query(keys.to_vec()).await).await;
         }
         self.shared.admit_cold(allowance, asker, keys.len())?;
-        let proof = prove(&load, keys, |_| {}).await;
+        let proof = proof(&load, load.for_query(keys.to_vec()).await).await;
         allowance.refund(asker, keys.len().saturating_sub(load.asked.load(Relaxed)));
         proof
     }
@@ -146,14 +200,14 @@ impl Syncer {
         let lacking = move || syncer.to_read_ahead(&under, keys);
         let keys = self.shared.pool(Priority::Ahead).run(lacking).await;
         let _ =
-            self.prepare(version.clone(), Priority::Ahead, deadline).run(keys, false, |_| {}).await;
+            self.prepare(version.clone(), Priority::Ahead, deadline).for_block(keys, |_| {}).await;
     }
 
     /// In order, those of `keys` that [`Self::read_ahead`] would have to load. It blocks.
     pub fn to_read_ahead(&self, version: &Version, mut keys: Vec<Key>) -> Vec<Key> {
         keys.sort_unstable();
         let recent = self.shared.local.recent.lock().clone();
-        recent.lacking_soon(Target::of(version), &keys)
+        recent.lacking_soon(Target::of(version), &keys, !self.shared.store.is_complete())
     }
 
     /// Those of the sorted `keys` that [`Self::in_memory`] would probably not settle. It blocks.
@@ -162,14 +216,14 @@ impl Syncer {
         recent.cover(Target::of(version), keys).rest
     }
 
-    /// The least proof of `keys` under `version`, as far as recent loads and blocks have left it in
+    /// The paths of `keys` under `version`, as far as recent loads and blocks have left them in
     /// memory. It waits for no disk, peer or other load.
-    pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Fragment {
+    pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Paths {
         let (local, target, mut keys) =
             (self.shared.local.clone(), Target::of(version), keys.to_vec());
         let gather = move || {
             keys.sort_unstable();
-            Fragment::gather(NodeId::root(target.root), &keys, &local.kept(target, &keys))
+            Paths::gather(target.root, &keys, &local.kept(target, &keys)).0
         };
         self.shared.workers.run(Purpose::Witness, gather).await
     }
@@ -178,7 +232,7 @@ impl Syncer {
     /// to the paths that were loaded under earlier ones, which are of no use to it otherwise.
     pub fn stage(&self, parent: &Version, update: Update) -> Result<Version, kestrel_store::Error> {
         // Before the version can be found, so that no peer's request for it goes to the disk.
-        self.shared.local.recent.lock().add_block(parent.height() + 1, &update);
+        self.shared.local.add_block(parent.height() + 1, &update);
         self.shared.store.stage(parent, update)
     }
 
@@ -191,11 +245,6 @@ impl Syncer {
     /// that it cannot delay what the node starts with. Call it once the node votes and answers.
     pub fn release_fill(&self) {
         let _ = self.commands.send(Command::Release);
-    }
-
-    /// Until then, what queries fetch is not stored, unless it is much.
-    pub fn defer_storing(&self, until: Instant) {
-        self.shared.imports.defer(until.into_std());
     }
 
     /// What the fill receives is spent from this. While that is used up it asks for nothing more, and loads go on.
@@ -246,13 +295,12 @@ impl Syncer {
     }
 }
 
-async fn prove(
-    load: &Load,
-    keys: &[Key],
-    enter: impl Fn(Phase),
-) -> Result<Arc<Fragment>, Unavailable> {
-    match load.run(keys.to_vec(), true, enter).await.map_err(Unavailable::Store)? {
-        (proof, 0) => Ok(proof),
-        (partial, missing) => Err(Unavailable::Late { missing, partial }),
-    }
+async fn proof(load: &Load, loaded: Read<(Paths, usize)>) -> Result<Arc<Fragment>, Unavailable> {
+    let (paths, missing) = loaded.map_err(Unavailable::Store)?;
+    let partial = load.compute(paths.as_ref().len(), move || paths.to_fragment().into()).await;
+    if missing == 0 { Ok(partial) } else { Err(Unavailable::Late { missing, partial }) }
+}
+
+fn late(version: &Version, missing: usize) -> Unavailable {
+    Unavailable::Late { missing, partial: Fragment::stub(NodeId::root(version.root())).into() }
 }

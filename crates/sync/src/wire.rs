@@ -17,7 +17,7 @@ use kestrel_trie::Hash;
 pub use digest::Digest;
 pub use parts::{Fingerprints, Parts, decode_differences};
 pub use reply::{Body, Demand, HeldMap, Refusal, Reply, decode_leaves, encode_leaves};
-pub use request::{Asked, Request, Shape};
+pub use request::{Asked, Extent, Request, Shape, end_of, top_of};
 
 /// The first byte of every message.
 pub const VERSION: u8 = 1;

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use kestrel_ledger::{Block, hollow::Hollow};
 use kestrel_store::{Store, Version};
 use kestrel_sync::{Phase, Priority, Unavailable};
-use kestrel_trie::{Fragment, Key, NodeId};
+use kestrel_trie::{Key, Paths};
 use kestrel_work::{Background, Pool, Urgency, finished};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -58,27 +58,16 @@ impl Syncer {
         Self { real, model }
     }
 
-    pub async fn load(
+    pub async fn witness(
         &self,
         version: &Version,
-        keys: &[Key],
-        priority: Priority,
-        deadline: Instant,
-    ) -> Result<Arc<Fragment>, Unavailable> {
-        self.load_in_phases(version, keys, priority, deadline, |_| {}).await
-    }
-
-    pub async fn load_in_phases(
-        &self,
-        version: &Version,
-        keys: &[Key],
-        priority: Priority,
+        keys: Vec<Key>,
         deadline: Instant,
         enter: impl Fn(Phase),
-    ) -> Result<Arc<Fragment>, Unavailable> {
-        match self.model.as_ref().filter(|_| priority != Priority::Query) {
-            Some(model) => Ok(model.load(version, keys.into(), priority, enter).await.into()),
-            None => self.real.load_in_phases(version, keys, priority, deadline, enter).await,
+    ) -> Result<Paths, Unavailable> {
+        match &self.model {
+            Some(model) => Ok(model.load(version, keys.into(), Priority::Witness, enter).await),
+            None => self.real.witness(version, keys, deadline, enter).await,
         }
     }
 
@@ -97,7 +86,7 @@ impl Syncer {
         model.lacking(version.height() as u32 + AHEAD_HEIGHTS, &keys)
     }
 
-    pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Fragment {
+    pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Paths {
         let Some(model) = &self.model else { return self.real.in_memory(version, keys).await };
         model.gather(version, keys.into(), Priority::Witness).await
     }
@@ -120,13 +109,13 @@ struct Model {
     yielding: Pool,
     /// Held by the load ahead that is reading.
     line: tokio::sync::Mutex<()>,
-    paths: Mutex<Paths>,
+    paths: Mutex<Known>,
     link_free_at: Mutex<Instant>,
 }
 
 /// By the first 8 bytes of their keys.
 #[derive(Default)]
-struct Paths {
+struct Known {
     known: foldhash::HashMap<[u8; 8], Path>,
     swept_at: u32,
 }
@@ -150,7 +139,7 @@ impl Model {
         keys: Arc<[Key]>,
         priority: Priority,
         enter: impl Fn(Phase),
-    ) -> Fragment {
+    ) -> Paths {
         let is_ahead = priority == Priority::Ahead;
         let (height, waiting) =
             (version.height() as u32, (!is_ahead).then(|| self.turns.wait_for_paths()));
@@ -231,12 +220,7 @@ impl Model {
         keys.iter().filter(is_new).count()
     }
 
-    async fn gather(
-        self: &Arc<Self>,
-        under: &Version,
-        keys: Arc<[Key]>,
-        why: Priority,
-    ) -> Fragment {
+    async fn gather(self: &Arc<Self>, under: &Version, keys: Arc<[Key]>, why: Priority) -> Paths {
         let height = under.height() as u32;
         let gather = move |model: &Self| {
             model.hollow.charge_shared(model.hollow.costs.gather_us, keys.len());
@@ -249,7 +233,7 @@ impl Model {
             paths.known.extend(keys.iter().map(|key| (prefix(key), path)));
         };
         self.run(why, gather).await;
-        Fragment::stub(NodeId::root(under.root()))
+        Paths::stub(under.root())
     }
 
     /// Those of `keys` whose paths are not in memory at `height`.

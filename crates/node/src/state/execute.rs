@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -13,13 +14,13 @@ use kestrel_client::Stage;
 use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Rules, Transition};
 use kestrel_store::Version;
-use kestrel_sync::{Phase, Priority, Unavailable};
+use kestrel_sync::{Phase, Unavailable};
 use kestrel_trie::Key;
 use kestrel_work::{blocking, finished};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::State;
-use super::params::{BARE_LAG, MAX_EXECUTIONS, PATIENCE};
+use super::params::{AWAIT_FINALITY, BARE_LAG, MAX_EXECUTIONS, PATIENCE};
 use crate::stages::round_of;
 
 /// Why there is no state after a block.
@@ -104,9 +105,8 @@ impl Executions {
         Some(checked(self.find(block)?, block))
     }
 
-    /// `None` if it has not begun.
-    pub fn is_done(&mut self, block: &Block) -> Option<bool> {
-        self.find(block).map(|outcome| outcome.peek().is_some())
+    pub fn is_done(&mut self, block: &Block) -> bool {
+        self.find(block).is_some_and(|outcome| outcome.peek().is_some())
     }
 
     /// An execution that lacked data does not count, so that the next caller tries again.
@@ -178,7 +178,7 @@ impl State {
         self.until_a_jump(read).await.is_some()
     }
 
-    /// The state on which to execute `block`. Its paths are read while its `parent` is still being executed,
+    /// The state on which to execute `block`, whose `parent` a quorum has voted for. Its paths are read while its `parent` is still being executed,
     /// so a node that is late waits for no round trip between two blocks.
     pub async fn before(
         self: &Arc<Self>,
@@ -186,6 +186,10 @@ impl State {
         parent: Arc<Block>,
         ancestors: Ancestors,
     ) -> Result<Version, Failure> {
+        self.skips.judged.fetch_max(block.height(), Relaxed);
+        if !self.store.is_complete() && !self.backlog.is_full() {
+            return self.certified(block, parent, ancestors).await;
+        }
         let read = async {
             let mut is_done = false;
             while !is_done {
@@ -202,6 +206,49 @@ impl State {
             state = self.after(parent, ancestors) => state,
             never = read => never,
         }
+    }
+
+    /// [`Self::before`] for an incomplete node, which waits for none of its own work on the `parent`. If that
+    /// is not done, it goes by the root that the quorum has signed, as it does after a jump.
+    async fn certified(
+        self: &Arc<Self>,
+        block: &Arc<Block>,
+        parent: Arc<Block>,
+        ancestors: Ancestors,
+    ) -> Result<Version, Failure> {
+        let near = self.reach(self.tip_height().saturating_sub(BARE_LAG));
+        timeout(PATIENCE, near).await.map_err(|_| Missing::ParentState)?;
+        let Header { height, state_root, .. } = *parent.header();
+        let stored = self.backlog.version_at(height).filter(|it| it.root() == state_root);
+        let executed = self.executions.lock().get(&parent).and_then(FutureExt::now_or_never);
+        match (stored, executed) {
+            (Some(version), _) | (_, Some(Ok(Staged { version, .. }))) => return Ok(version),
+            (_, Some(Err(invalid @ Failure::Invalid(_)))) => return Err(invalid),
+            _ => {}
+        }
+        let (state, passed) = (self.clone(), parent.clone());
+        blocking(move || state.syncer.pass_over(height, state_root, || passed.keys())).await;
+        let state = self.clone();
+        tokio::spawn(async move {
+            sleep(AWAIT_FINALITY).await;
+            if height > state.tip_height() {
+                let _ = state.after(parent, ancestors).await;
+            }
+        });
+        // The store can be read only under a root of its own.
+        if !self.holds_little() {
+            let block = block.clone();
+            self.read_ahead(blocking(move || block.keys()).await).await;
+        }
+        Ok(self.store.bare(height, state_root))
+    }
+
+    /// Returns once the head has passed `height` without an execution, or is about to.
+    async fn overtakes(&self, height: u64) {
+        let is_passed = |head: Version| height <= head.height().min(self.tip_height());
+        let is_over = |it: &Option<u64>| *it >= Some(height) || self.head().is_some_and(is_passed);
+        // The sender is in `self`, so this cannot fail.
+        let _ = self.skips.under_way.subscribe().wait_for(is_over).await;
     }
 
     pub(super) async fn until_a_jump<T>(&self, load: impl Future<Output = T>) -> Option<T> {
@@ -263,8 +310,7 @@ impl State {
         parent: Version,
         rules: Rules,
     ) -> Result<Staged, Failure> {
-        let is_passed = |head: Version| block.height() <= head.height().min(self.tip_height());
-        if self.head().is_some_and(is_passed) {
+        if self.overtakes(block.height()).now_or_never().is_some() {
             return Err(Missing::Overtaken.into());
         }
         let (began, _pause) = (Instant::now(), self.syncer.pause_fill());
@@ -273,11 +319,18 @@ impl State {
         enter(Stage::Gathering);
         let (keys, block) = blocking(move || (block.keys(), block)).await;
         let (deadline, phase) = (began + PATIENCE, |phase| enter(stage_of(phase)));
-        let load = self.syncer.load_in_phases(&parent, &keys, Priority::Witness, deadline, phase);
-        let before = self.until_a_jump(load).await.ok_or(Missing::Overtaken)??;
+        let load = self.until_a_jump(self.syncer.witness(&parent, keys, deadline, phase));
+        let before = tokio::select! {
+            biased;
+            before = load => before.ok_or(Missing::Overtaken)??,
+            () = self.overtakes(block.height()) => return Err(Missing::Overtaken.into()),
+        };
         enter(Stage::Hashing);
         blocking(move || {
             let (transition, update) = Transition::compute(before, &block, rules)?;
+            // A parent that was bare may have been executed by now, and then leads to the store.
+            let parent =
+                self.store.version(parent.root()).filter(|it| *it == parent).unwrap_or(parent);
             Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
         })
         .await

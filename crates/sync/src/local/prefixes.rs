@@ -11,7 +11,7 @@ const NEAR: usize = 32;
 
 /// Every load tries its keys on a few dozen sets, and nearly all of them are in none. So a filter
 /// of four bits in one word comes before the search. Cloning is cheap.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Prefixes {
     sorted: Arc<[u64]>,
     /// Each word is for a stretch of prefixes, so that sorted keys read the words in order. A prefix's
@@ -23,7 +23,7 @@ pub(crate) struct Prefixes {
 
 impl Prefixes {
     pub fn of<'a>(sorted: impl Iterator<Item = &'a Key>) -> Self {
-        let sorted: Arc<[u64]> = sorted.map(prefix).collect();
+        let sorted: Arc<[u64]> = sorted.map(Key::start).collect();
         let [first, last] = [sorted.first(), sorted.last()].map(|it| *it.unwrap_or(&0));
         let words = (FILTER_BITS_A_KEY * sorted.len() / 64).max(2) as u64;
         let stretch = ((last - first) / words).max(1).ilog2();
@@ -44,7 +44,7 @@ impl Prefixes {
     /// How many of the sorted `keys` are among these.
     pub fn count_in(&self, keys: &[Key]) -> usize {
         let mut has = self.finder();
-        keys.iter().filter(|key| has(prefix(key))).count()
+        keys.iter().filter(|key| has(key.start())).count()
     }
 
     /// Removes from the sorted `keys` those that are among these, and returns them.
@@ -52,10 +52,20 @@ impl Prefixes {
         let (Some(first), Some(last)) = (self.sorted.first(), self.sorted.last()) else {
             return Vec::new();
         };
-        let within = keys.partition_point(|key| prefix(key) < *first)
-            ..keys.partition_point(|key| prefix(key) <= *last);
+        let within = keys.partition_point(|key| key.start() < *first)
+            ..keys.partition_point(|key| key.start() <= *last);
         let mut has = self.finder();
-        keys.extract_if(within, |key| has(prefix(key))).collect()
+        keys.extract_if(within, |key| has(key.start())).collect()
+    }
+
+    /// For each of the sorted `keys`, the depth of the first node on its path that is on none of theirs.
+    pub fn depths_beside(&self, keys: &[Key]) -> impl Iterator<Item = usize> {
+        let mut after = 0;
+        keys.iter().map(move |key| {
+            after += self.sorted[after..].iter().take_while(|it| **it < key.start()).count();
+            let neighbours = self.sorted.iter().skip(after.saturating_sub(1)).take(2);
+            neighbours.map(|it| (it ^ key.start()).leading_zeros() as usize + 1).max().unwrap_or(0)
+        })
     }
 
     /// Says whether prefixes are among these. It must be asked in ascending order.
@@ -71,10 +81,6 @@ impl Prefixes {
             }
         }
     }
-}
-
-fn prefix(key: &Key) -> u64 {
-    u64::from_be_bytes(key.0.as_chunks().0[0])
 }
 
 #[inline]

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kestrel_store::{Error, Reads, Version};
-use kestrel_trie::{Fragment, Hole, Key};
+use kestrel_trie::{Key, Lookup, LoosePaths, Paths};
 use kestrel_work::{Urgency, awake_time};
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
@@ -37,8 +37,9 @@ pub(crate) struct KeyGroup {
 
 /// What the store has of a group.
 pub(crate) struct Held {
-    pub paths: Arc<Fragment>,
-    pub holes: Vec<Hole>,
+    pub paths: Paths,
+    /// The keys whose paths end in a hole.
+    pub missed: Vec<Key>,
 }
 
 impl KeyGroup {
@@ -73,15 +74,17 @@ impl KeyGroup {
     /// Reads it, unless another thread has or is about to have. It blocks.
     pub fn read(&self) -> Read<&Held> {
         let held = self.held.get_or_init(|| {
-            let paths = self.version.prove_with(&self.keys, self.reads);
-            Ok(Held { holes: paths.holes(&self.keys), paths: paths.into() })
+            let paths = self.version.paths(&self.keys, self.reads);
+            let found = self.keys.iter().zip(paths.get_many(&self.keys));
+            let missed = found.filter(|it| it.1 == Lookup::Missing).map(|it| *it.0).collect();
+            Ok(Held { paths, missed })
         });
         held.as_ref().map_err(Arc::clone)
     }
 
     /// Its paths, if it has been read and has no hole.
-    pub fn whole(&self) -> Option<Arc<Fragment>> {
-        self.held().filter(|held| held.holes.is_empty()).map(|held| held.paths.clone())
+    pub fn whole(&self) -> Option<LoosePaths> {
+        self.held().filter(|held| held.missed.is_empty()).map(|held| held.paths.clone().into())
     }
 
     pub fn held(&self) -> Option<&Held> {
@@ -124,6 +127,15 @@ impl Reader {
             return None;
         }
         timeout(LONGEST_IN_LINE, self.line.lock()).await.ok()
+    }
+
+    /// Does other `work` that reads the disk.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.pools[priority as usize].run(work).await
     }
 
     pub fn spent(&self) -> Spent {

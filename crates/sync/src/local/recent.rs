@@ -1,198 +1,254 @@
 //! The paths that this node has lately read, fetched or changed, kept in memory. No I/O.
 //!
 //! A path that was read under an older root is still right from where the blocks since have left it
-//! alone, and those blocks' own paths lead from the newer root down to that point. So the proof of a
-//! block whose keys were read ahead is [gathered](Fragment::gather) from memory.
+//! alone, and those blocks' own paths lead from the newer root down to that point. So the paths of a
+//! block whose keys were read ahead are [gathered](Paths::gather) from memory. Of a block that this node
+//! has not executed it knows only the keys, and those tell how far down each path has changed.
 //!
-//! This module only chooses the fragments that are worth walking. A wrong choice leaves holes in
-//! the proof, which are then read or fetched. It cannot make the proof wrong.
+//! This module only chooses the paths that are worth walking. A wrong choice leaves holes, which are
+//! then read or fetched. It cannot make a path wrong.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use kestrel_trie::{Fragment, Hash, Key, Update};
+use kestrel_trie::{Key, LoosePaths, Paths, Update};
 
 use super::prefixes::Prefixes;
 use crate::params::load::{
-    AHEAD_HEIGHTS, KEPT_HEIGHTS, MOST_ENTRIES_FOR_PEERS, RARELY_NEEDED, REPLACED_HEIGHTS,
+    AHEAD_HEIGHTS, KEPT_HEIGHTS, MOST_READS_FOR_PEERS, REPLACED_HEIGHTS, TOP_BLOCKS,
 };
-use crate::wire::Target;
+use crate::wire::{Target, top_of};
 
-type Paths = Arc<[Arc<Fragment>]>;
-
-/// The paths of some keys under one version.
+/// The paths of some keys under the version at one height.
 #[derive(Clone)]
-struct Entry {
+struct Read {
     height: u64,
     keys: Prefixes,
-    /// One or more, all from the version's root.
     paths: Paths,
-    /// Set if a block made these paths, and so the version.
-    block: Option<Replaced>,
 }
 
-/// What a block started from.
 #[derive(Clone)]
-struct Replaced {
-    root: Hash,
-    paths: Option<Paths>,
-}
-
-impl Entry {
-    fn bytes(&self) -> usize {
-        let replaced = self.block.iter().flat_map(|block| &block.paths);
-        replaced.chain([&self.paths]).flat_map(|it| it.iter()).map(|paths| paths.used_bytes()).sum()
-    }
+struct Block {
+    /// The version that it made.
+    target: Target,
+    keys: Prefixes,
+    /// `None` unless this node has executed it.
+    after: Option<Paths>,
+    /// Only the root, once its paths are no longer kept.
+    before: Option<Paths>,
 }
 
 /// Cloning it is cheap, so that a large search can go on outside a lock.
 #[derive(Clone)]
 pub(crate) struct Recent {
-    /// Oldest first.
-    entries: VecDeque<Entry>,
+    /// Both have the oldest first.
+    reads: VecDeque<Read>,
+    blocks: VecDeque<Block>,
     most_bytes: usize,
 }
 
 impl Recent {
     pub fn new(most_bytes: usize) -> Self {
-        Self { entries: VecDeque::new(), most_bytes }
+        Self { reads: VecDeque::new(), blocks: VecDeque::new(), most_bytes }
     }
 
     /// `paths` settle `keys` under the version at `height`.
     pub fn add_paths(&mut self, height: u64, keys: Prefixes, paths: Paths) {
-        self.add(Entry { height, keys, paths, block: None });
+        self.reads.push_back(Read { height, keys, paths });
+        self.make_room(height);
     }
 
     /// Whether paths that only a peer wants would displace nothing.
     pub fn has_room_to_spare(&self) -> bool {
-        let bytes: usize = self.entries.iter().map(Entry::bytes).sum();
-        self.entries.len() < MOST_ENTRIES_FOR_PEERS && bytes < self.most_bytes / 2
+        self.reads.len() < MOST_READS_FOR_PEERS && self.bytes() < self.most_bytes / 2
     }
 
-    /// The block at `height` made `update`. What was kept for its keys alone is no longer needed.
-    pub fn add_block(&mut self, height: u64, update: &Update) {
-        let [before, after] =
-            [update.before(), update.after()].map(|it| Arc::new(it.to_fragment()));
-        let keys = Prefixes::of(after.leaves().iter().map(|leaf| &leaf.key));
-        self.entries.retain(|entry| entry.block.is_some() || !entry.keys.is_subset(&keys));
-        let block = Some(Replaced { root: before.hash(), paths: Some([before].into()) });
-        self.add(Entry { height, keys, paths: [after].into(), block });
+    /// The block at `height` made `update` to these `keys`. What was kept for those alone is no longer needed.
+    ///
+    /// A node that `is_filling` has the least to spare for memory that is not yet mapped, and serves few
+    /// peers. It keeps only the blocks that give the top of the trie, or lead to paths that it has read.
+    pub fn add_block(&mut self, height: u64, keys: Prefixes, update: &Update, is_filling: bool) {
+        let (before, after) = (update.before().clone(), update.after().clone());
+        let target = Target { height, root: after.hash() };
+        self.reads.retain(|read| !read.keys.is_subset(&keys));
+        self.blocks.retain(|block| block.target != target);
+        let (oldest_read, replaced_heights) = match is_filling {
+            true => (self.reads.iter().map(|it| it.height).min().unwrap_or(u64::MAX), 0),
+            false => (0, REPLACED_HEIGHTS),
+        };
+        let is_needed = |at| at + TOP_BLOCKS > height || at > oldest_read;
+        self.blocks.retain(|block| is_needed(block.target.height));
+        let is_old = |block: &&mut Block| block.target.height + replaced_heights < height;
+        for before in self.blocks.iter_mut().filter(is_old).flat_map(|it| &mut it.before) {
+            *before = Paths::stub(before.hash());
+        }
+        self.blocks.push_back(Block { target, keys, after: Some(after), before: Some(before) });
+        self.make_room(height);
     }
 
-    fn add(&mut self, entry: Entry) {
-        let newest = entry.height;
-        self.entries.retain(|entry| entry.height + KEPT_HEIGHTS >= newest);
-        for entry in self.entries.iter_mut().filter(|it| it.height + REPLACED_HEIGHTS < newest) {
-            entry.block.iter_mut().for_each(|block| block.paths = None);
+    /// A block that this node has not executed made `target` by changing `keys`.
+    pub fn add_passed(&mut self, target: Target, keys: Prefixes) {
+        if !self.has_block(target) {
+            self.blocks.push_back(Block { target, keys, after: None, before: None });
+            self.make_room(target.height);
         }
-        self.entries.push_back(entry);
-        let mut bytes: usize = self.entries.iter().map(Entry::bytes).sum();
-        while let Some(oldest) = self.entries.pop_front_if(|_| bytes > self.most_bytes) {
-            bytes -= oldest.bytes();
+    }
+
+    pub fn has_block(&self, target: Target) -> bool {
+        self.blocks.iter().any(|block| block.target == target)
+    }
+
+    pub fn has_executed(&self, target: Target) -> bool {
+        self.blocks.iter().any(|block| block.target == target && block.after.is_some())
+    }
+
+    fn make_room(&mut self, newest: u64) {
+        self.forget_below(newest.saturating_sub(KEPT_HEIGHTS));
+        while self.bytes() > self.most_bytes {
+            let block = self.blocks.front().map_or(u64::MAX, |block| block.target.height);
+            if self.reads.pop_front_if(|read| read.height < block).is_none() {
+                self.blocks.pop_front();
+            }
         }
+    }
+
+    fn forget_below(&mut self, height: u64) {
+        self.reads.retain(|read| read.height >= height);
+        self.blocks.retain(|block| block.target.height >= height);
+    }
+
+    fn bytes(&self) -> usize {
+        let of_blocks = self.blocks.iter().flat_map(|it| it.after.iter().chain(&it.before));
+        self.reads.iter().map(|it| &it.paths).chain(of_blocks).map(Paths::heap_bytes).sum()
     }
 
     /// Those of the sorted `keys` that may not be in memory a few blocks after `target`.
-    pub fn lacking_soon(mut self, target: Target, keys: &[Key]) -> Vec<Key> {
-        self.entries.retain(|entry| entry.height + KEPT_HEIGHTS >= target.height + AHEAD_HEIGHTS);
+    pub fn lacking_soon(mut self, target: Target, keys: &[Key], is_filling: bool) -> Vec<Key> {
+        self.forget_below((target.height + AHEAD_HEIGHTS).saturating_sub(KEPT_HEIGHTS));
+        let is_short_lived = |it: &&mut Block| is_filling && it.target.height <= target.height;
+        self.blocks.iter_mut().filter(is_short_lived).for_each(|it| it.keys = Prefixes::default());
         self.cover(target, keys).rest
     }
 
-    /// Chooses fragments for the sorted `keys` under `target`, the newest first.
-    pub fn cover(&self, target: Target, keys: &[Key]) -> Cover<'_> {
-        let (mut ancestors, mut next) = (Vec::new(), target);
-        let made = |at: Target| {
-            let is_it = |it: &&Entry| it.height == at.height && it.paths[0].hash() == at.root;
-            self.entries.iter().filter(is_it).find_map(|it| Some((it, it.block.as_ref()?.root)))
-        };
-        while let Some((block, root)) = made(next).filter(|_| next.height > 0) {
-            ancestors.push(block);
-            next = Target { height: next.height - 1, root };
+    /// The paths that give the top of the trie under `target`, as far as memory has it. Those that
+    /// were only read are not stored, so nothing that `is_to_be_stored` may hang from them.
+    pub fn tops(&self, target: Target, is_to_be_stored: bool) -> Vec<LoosePaths> {
+        let made = self.ancestors(target).take(TOP_BLOCKS as usize).flat_map(|it| &it.after);
+        let children = self.blocks.iter().flat_map(|block| &block.before);
+        let mut tops = Vec::from_iter(children.filter(|it| it.hash() == target.root).chain(made));
+        tops.retain(|paths| !paths.as_ref().is_empty());
+        if tops.is_empty() && !is_to_be_stored {
+            tops.extend(
+                self.reads.iter().map(|it| &it.paths).filter(|it| it.hash() == target.root),
+            );
         }
-        let (height, wanted, rest) = (target.height, keys.len(), keys.to_vec());
-        let mut cover = Cover { recent: self, height, ancestors, wanted, rest, taken: Vec::new() };
-        for entry in self.entries.iter().rev() {
-            if let Some((height, _)) = cover.side_of(entry) {
-                cover.take_from(height, &entry.keys, Some(entry));
+        tops.into_iter().map(|paths| paths.clone().into()).collect()
+    }
+
+    /// The blocks that led to `target`, newest first, as far back as all are known. Below one that
+    /// was not executed, that is a guess.
+    fn ancestors(&self, target: Target) -> impl Iterator<Item = &Block> {
+        let find = |height, root: Option<_>| {
+            let is_it = |it: Target| it.height == height && root.is_none_or(|root| it.root == root);
+            self.blocks.iter().rfind(|block| is_it(block.target))
+        };
+        std::iter::successors(find(target.height, Some(target.root)), move |child| {
+            find(child.target.height.checked_sub(1)?, child.before.as_ref().map(Paths::hash))
+        })
+    }
+
+    /// Chooses paths for the sorted `keys` under `target`.
+    pub fn cover(&self, target: Target, keys: &[Key]) -> Cover<'_> {
+        let (rest, stale, reads) = (keys.to_vec(), Vec::new(), Vec::new());
+        let (ancestors, heights) = (self.ancestors(target).collect(), [target.height + 1; 2]);
+        let mut cover = Cover { rest, stale, recent: self, target, ancestors, heights, reads };
+        for block in self.blocks.iter().rev() {
+            let (height, is_ancestor) = (block.target.height, cover.is_ancestor(block));
+            if cover.side_of(block).is_some()
+                && cover.take(height.saturating_sub((!is_ancestor).into()), &block.keys)
+            {
+                cover.heights = [cover.heights[0].min(height), cover.heights[1].max(height + 1)];
+            }
+        }
+        for read in self.reads.iter().rev() {
+            if cover.take(read.height, &read.keys) {
+                cover.reads.push(&read.paths);
             }
         }
         cover
     }
 }
 
-/// The fragments that should settle some keys under one version, and the keys that none does.
+/// The paths that should settle some keys under one version, and the keys that none does.
 pub(crate) struct Cover<'a> {
     pub rest: Vec<Key>,
+    /// The keys whose paths are older than a block that this node has not executed.
+    stale: Vec<Key>,
     recent: &'a Recent,
-    height: u64,
-    /// The blocks that led to the version, as far back as all are kept. The newest is first.
-    ancestors: Vec<&'a Entry>,
-    /// How many keys there are in all.
-    wanted: usize,
-    taken: Vec<Taken<'a>>,
+    target: Target,
+    ancestors: Vec<&'a Block>,
+    /// The blocks from the first of these heights up to the second are needed.
+    heights: [u64; 2],
+    reads: Vec<&'a Paths>,
 }
 
-/// Keys that are settled by paths under the version at `height`.
-struct Taken<'a> {
-    keys: Vec<Key>,
-    height: u64,
-    /// `None` if the caller has those paths.
-    from: Option<&'a Entry>,
+/// What blocks that this node has not executed have changed of the paths that it has.
+#[derive(Default)]
+pub(crate) struct Stale {
+    pub blocks: Vec<Target>,
+    /// In order, the [top](top_of) of each path that must be fetched again.
+    pub tops: Vec<Key>,
 }
 
 impl<'a> Cover<'a> {
     /// Counts `keys` as settled by the caller's paths under the version at `height`, if that helps.
     pub fn take(&mut self, height: u64, keys: &Prefixes) -> bool {
-        self.take_from(height, keys, None)
-    }
-
-    fn take_from(&mut self, height: u64, keys: &Prefixes, from: Option<&'a Entry>) -> bool {
-        let keys = if self.reaches(height) { keys.take_from(&mut self.rest) } else { Vec::new() };
-        let helps = !keys.is_empty();
-        self.taken.extend(helps.then_some(Taken { keys, height, from }));
-        helps
-    }
-
-    /// Whether the blocks are kept that lead from `height` up to the version.
-    fn reaches(&self, height: u64) -> bool {
-        height + self.ancestors.len() as u64 >= self.height
-    }
-
-    /// The fragments that were chosen, with the paths of the blocks between them and the version.
-    ///
-    /// Each fragment is walked for every key, so one of which little is needed, and by few keys, is
-    /// first cut down to them.
-    pub fn pieces(&self) -> Vec<Arc<Fragment>> {
-        let piece = |entry: &'a Entry| {
-            let needs_it = |taken: &&Taken<'_>| {
-                let between = taken.height.min(self.height) + 1..=taken.height.max(self.height);
-                taken.from.is_some_and(|from| std::ptr::eq(from, entry))
-                    || (entry.block.is_some() && between.contains(&entry.height))
-            };
-            let keys = self.taken.iter().filter(needs_it).flat_map(|taken| &taken.keys);
-            let (count, (_, paths)) = (keys.clone().count(), self.side_of(entry)?);
-            match count {
-                0 => None,
-                _ if count * RARELY_NEEDED >= self.wanted.min(entry.keys.len()) => {
-                    Some(paths.clone())
-                }
-                _ => {
-                    let keys = Vec::from_iter(keys.copied());
-                    Some([Fragment::gather(paths[0].id(), &keys, paths).into()].into())
-                }
-            }
-        };
-        self.recent.entries.iter().filter_map(piece).flat_map(|paths| paths.to_vec()).collect()
-    }
-
-    /// An entry's paths and their height. Of a block that the version does not descend from, it is
-    /// the paths that it replaced that may still be the version's.
-    fn side_of(&self, entry: &'a Entry) -> Option<(u64, &'a Paths)> {
-        match &entry.block {
-            Some(block) if !self.ancestors.iter().any(|it| std::ptr::eq(*it, entry)) => {
-                Some((entry.height.saturating_sub(1), block.paths.as_ref()?))
-            }
-            _ => Some((entry.height, &entry.paths)),
+        let is_in_reach = height + self.ancestors.len() as u64 >= self.target.height;
+        let keys = if is_in_reach { keys.take_from(&mut self.rest) } else { Vec::new() };
+        if keys.is_empty() {
+            return false;
         }
+        self.heights = [self.heights[0].min(height + 1), self.heights[1].max(height + 1)];
+        if self.passed().any(|block| block.target.height > height) {
+            self.stale.extend(keys);
+        }
+        true
+    }
+
+    /// The paths that were chosen, after those of the blocks between them and the version.
+    pub fn pieces(&self) -> Vec<LoosePaths> {
+        let is_needed =
+            |it: &&Block| (self.heights[0]..self.heights[1]).contains(&it.target.height);
+        let blocks = self.recent.blocks.iter().rev().filter(is_needed);
+        let all = blocks.filter_map(|block| self.side_of(block)).chain(self.reads.iter().copied());
+        all.map(|paths| paths.clone().into()).collect()
+    }
+
+    pub fn stale(&self) -> Stale {
+        let passed = Vec::from_iter(self.passed().filter(|it| it.target.height >= self.heights[0]));
+        let mut keys = self.stale.clone();
+        keys.sort_unstable();
+        let mut changed_to = vec![0; keys.len()];
+        for block in &passed {
+            for (end, depth) in changed_to.iter_mut().zip(block.keys.depths_beside(&keys)) {
+                *end = depth.max(*end);
+            }
+        }
+        let tops = keys.iter().zip(changed_to).map(|(key, end)| top_of(key, end)).collect();
+        Stale { blocks: passed.iter().map(|block| block.target).collect(), tops }
+    }
+
+    fn passed(&self) -> impl Iterator<Item = &'a Block> {
+        self.ancestors.iter().copied().filter(|block| block.after.is_none())
+    }
+
+    fn is_ancestor(&self, block: &Block) -> bool {
+        self.ancestors.iter().any(|it| std::ptr::eq(*it, block))
+    }
+
+    /// Of a block that the version does not descend from, it is the paths that it replaced that may
+    /// still be the version's.
+    fn side_of(&self, block: &'a Block) -> Option<&'a Paths> {
+        let side = if self.is_ancestor(block) { &block.after } else { &block.before };
+        side.as_ref().filter(|paths| !paths.as_ref().is_empty())
     }
 }

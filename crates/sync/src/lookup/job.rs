@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_limit::Flow;
-use kestrel_trie::{Fragment, Hole};
+use kestrel_trie::{Hole, LoosePaths};
 
 use super::{Action, Call, CallId, Load, stripe};
 use crate::check::{Failure, Found};
@@ -20,7 +20,7 @@ use crate::params::lookup::{
 };
 use crate::peers::{Choice, Fault, PeerId, Peers};
 use crate::priority::Priority;
-use crate::wire::{Refusal, Target};
+use crate::wire::{Extent, Refusal, Target};
 
 pub(super) struct Job<W> {
     pub priority: Priority,
@@ -34,6 +34,7 @@ pub(super) struct Job<W> {
     deadline: Instant,
     /// When to race the next stripe.
     race_at: Option<Instant>,
+    extent: Extent,
     by_hash: bool,
     is_trial: bool,
     /// One key of it, for a suspect's trial.
@@ -43,7 +44,7 @@ pub(super) struct Job<W> {
     /// Who brought each of the others.
     delivered: Vec<PeerId>,
     next_call: u32,
-    pieces: Vec<Fragment>,
+    pieces: Vec<LoosePaths>,
     /// Peers that disown the root. They are blamed only once another has served it.
     refusers: BTreeSet<PeerId>,
     root_served: bool,
@@ -99,8 +100,8 @@ impl<W> Job<W> {
         actions: &mut Vec<Action<W>>,
     ) -> Self {
         let (waiter, holes, priority) = (None, Vec::new(), Priority::Query);
-        let mut job =
-            Self::new(id, now, Load { waiter, target, priority, holes, deadline: now }, &[]);
+        let load = Load { waiter, target, priority, holes, extent: Extent::Whole, deadline: now };
+        let mut job = Self::new(id, now, load, &[]);
         (job.is_trial, job.root_served) = (true, true);
         job.stripes.push(Stripe::new(vec![hole]));
         job.call(now, 0, suspect, actions);
@@ -120,6 +121,7 @@ impl<W> Job<W> {
             target: load.target,
             waiter: load.waiter,
             deadline: load.deadline,
+            extent: load.extent,
             by_hash: false,
             is_trial: false,
             sample: holes.first().map(sample),
@@ -264,7 +266,7 @@ impl<W> Job<W> {
             }
         };
         self.root_served |= !call.by_hash && !found.short;
-        self.pieces.extend(found.pieces);
+        self.pieces.extend(Some(found.paths).filter(|paths| !paths.is_empty()));
         if found.short {
             stripe.fail(now, peer);
             // A peer that had admitted to being incomplete was ranked low for that already.
@@ -375,8 +377,9 @@ impl<W> Job<W> {
         let by_hash = self.by_hash || self.refusers.contains(&peer);
         let stripe = &mut self.stripes[index];
         let (holes, hedge) = (stripe.holes.clone(), !stripe.calls.is_empty());
-        let (priority, target) = (self.priority, self.target);
-        actions.push(Action::Call(Call { id, peer, priority, target, holes, by_hash, hedge }));
+        let Self { priority, target, extent, .. } = *self;
+        let call = Call { id, peer, priority, target, holes, extent, by_hash, hedge };
+        actions.push(Action::Call(call));
 
         let call = Pending::new(now, id, choice, stripe.holes.clone(), self.keys);
         stripe.calls.push(Pending { by_hash, ..call });

@@ -5,15 +5,20 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use kestrel_store::{Error, Limit, Search, Store, Version};
-use kestrel_trie::{Fragment, Key, NodeId};
+use kestrel_trie::{Fragment, Key, NodeId, Paths};
 
 use crate::local::Local;
 use crate::local::source::Lend;
 use crate::params::serve::{
     CHUNK, DISK_IS_SLOW, HEADER_BYTES, LEVELS_BY_HASH, PATHS_A_SHORT_STEP, RECENT_BLOCKS, STEP,
-    UNTIL_WRITTEN,
+    UNTIL_WRITTEN, USUAL_PATH_BYTES,
 };
-use crate::wire::{Asked, Body, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves};
+use crate::wire::{
+    Asked, Body, Extent, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves, end_of,
+};
+
+/// The first byte of a fragment that is only a hash.
+const A_STUB: u8 = 0x80;
 
 /// An answer that is being built.
 ///
@@ -28,18 +33,18 @@ pub(crate) struct Draft {
     found: Vec<Option<Fragment>>,
     /// For the next of them, or for a subtree under a version that this node does not have.
     search: Option<Search>,
-    paths: Option<Paths>,
+    paths: Option<Proof>,
     /// How many keys the last step may have read from a disk that is too slow.
     pub slow_reads: usize,
 }
 
 /// The proof of a request's keys, in parts.
-struct Paths {
+struct Proof {
     /// Sorted.
     keys: Vec<Key>,
     /// Each part is the proof of so many of them.
     keys_a_step: usize,
-    parts: Vec<Fragment>,
+    parts: Vec<Paths>,
     /// Whether this node would not otherwise read them all.
     are_cold: bool,
 }
@@ -66,19 +71,23 @@ impl Draft {
         Ok(Some(match (&self.request, self.version.clone()) {
             (Request::Status, _) => Body::Refused(Refusal::NotUnderstood),
             (Request::Paths { holes, is_held, .. }, Ok(version)) => {
-                let keys = self.request.items();
+                let (keys, extent) = (self.request.items(), self.request.extent());
                 let lend = local.sources.lock().lend_disk(now, *is_held, keys);
                 self.slow_reads = if lend == Lend::Dearly { keys } else { 0 };
-                let paths = self.paths.get_or_insert_with(|| Paths::new(store, &version, holes));
+                let paths = self.paths.get_or_insert_with(|| Proof::new(store, &version, holes));
                 if paths.parts.is_empty() {
-                    if let Some(proof) = local.prove(&version, &paths.keys, false)? {
-                        return Ok(Some(cut(&proof, holes)));
+                    if let Some(proof) = local.prove(&version, &paths.keys, false) {
+                        return Ok(Some(cut(&proof, holes, extent)));
                     }
                     if !local.is_loading_all(&version, &paths.keys) {
                         (paths.are_cold, paths.keys_a_step) = (true, PATHS_A_SHORT_STEP);
                     }
                 }
-                return paths.step(local, &version, holes, lend != Lend::Not);
+                match paths.step(local, &version, lend != Lend::Not) {
+                    Poll::Ready(Some(proof)) => cut(&proof, holes, extent),
+                    Poll::Ready(None) => Body::Refused(Refusal::Busy { retry_after: DISK_IS_SLOW }),
+                    Poll::Pending => return Ok(None),
+                }
             }
             (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
             (Request::Subtree { id, shape, .. }, Ok(version)) => subtree(&version, *id, shape)?,
@@ -133,7 +142,7 @@ fn search(
     Ok(Poll::Ready(None))
 }
 
-impl Paths {
+impl Proof {
     fn new(store: &Store, version: &Version, holes: &[Asked]) -> Self {
         let mut keys: Vec<Key> = holes.iter().flat_map(|hole| &hole.keys).copied().collect();
         keys.sort_unstable();
@@ -143,31 +152,27 @@ impl Paths {
         Self { keys, keys_a_step, parts: Vec::new(), are_cold: false }
     }
 
-    fn step(
-        &mut self,
-        local: &Local,
-        version: &Version,
-        holes: &[Asked],
-        may_read: bool,
-    ) -> Result<Option<Body>, Error> {
+    /// `None` if it would take a read, and not `may_read`.
+    fn step(&mut self, local: &Local, version: &Version, may_read: bool) -> Poll<Option<Paths>> {
         let rest = &self.keys[self.parts.len() * self.keys_a_step..];
         let (keys, rest) = rest.split_at(rest.len().min(self.keys_a_step));
-        let Some(mut proof) = local.prove(version, keys, may_read)? else {
-            return Ok(Some(Body::Refused(Refusal::Busy { retry_after: DISK_IS_SLOW })));
-        };
-        if !rest.is_empty() {
-            self.parts.push(proof);
-            return Ok(None);
+        let Some(part) = local.prove(version, keys, may_read) else { return Poll::Ready(None) };
+        self.parts.push(part);
+        match &self.parts[..] {
+            _ if !rest.is_empty() => Poll::Pending,
+            [only] => Poll::Ready(Some(only.clone())),
+            parts => Poll::Ready(Some(Paths::gather(version.root(), &self.keys, parts).0)),
         }
-        if !self.parts.is_empty() {
-            proof = proof.merge(&self.parts);
-        }
-        Ok(Some(cut(&proof, holes)))
     }
 }
 
-fn cut(proof: &Fragment, holes: &[Asked]) -> Body {
-    fragments(holes.iter().map(|hole| proof.prove(hole.position, &hole.keys)))
+fn cut(paths: &Paths, holes: &[Asked], extent: Extent) -> Body {
+    pieces(holes.iter(), |Asked { position, keys }, out| {
+        _ = match extent {
+            Extent::Whole => paths.encode_below(*position, keys, out),
+            Extent::Tops => paths.encode_tops(*position, keys, end_of, out),
+        };
+    })
 }
 
 fn subtree(version: &Version, id: NodeId, shape: &Shape) -> Result<Body, Error> {
@@ -221,16 +226,18 @@ fn without_hashing(version: &Version, id: NodeId, shape: &Shape) -> Result<Optio
     })
 }
 
-/// Pieces that do not fit the reply are left for the asker to ask again.
-fn fragments(pieces: impl ExactSizeIterator<Item = Option<Fragment>>) -> Body {
-    let room = MAX_REPLY_BYTES - HEADER_BYTES - pieces.len();
-    let mut out = Vec::new();
-    for piece in pieces {
+fn fragments(found: impl ExactSizeIterator<Item = Option<Fragment>>) -> Body {
+    pieces(found, |piece, out| piece.iter().for_each(|piece| piece.encode_into(out)))
+}
+
+/// What `encode` makes of each item. Pieces that do not fit the reply are left for the asker to ask again.
+fn pieces<T>(items: impl ExactSizeIterator<Item = T>, encode: impl Fn(T, &mut Vec<u8>)) -> Body {
+    let room = MAX_REPLY_BYTES - HEADER_BYTES - items.len();
+    let mut out = Vec::with_capacity(USUAL_PATH_BYTES * items.len());
+    for item in items {
         let start = out.len();
-        if let Some(piece) = piece.filter(|piece| !piece.root().is_stub()) {
-            piece.encode_into(&mut out);
-        }
-        if out.len() == start || out.len() > room {
+        encode(item, &mut out);
+        if out.len() == start || out.len() > room || out[start] == A_STUB {
             out.truncate(start);
             out.push(NOT_HELD);
         }

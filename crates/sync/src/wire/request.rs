@@ -13,6 +13,10 @@ const SHORT_PREFIX: usize = 8;
 /// A hole this deep means that someone searched for keys that are alike, and whole keys are sent.
 const SUSPECT_DEPTH: usize = 48;
 
+/// With a prefix of this length, its last byte is the depth at which the path may end. A server that
+/// does not know that takes it for a part of the key, and sends the whole path.
+const TOP_PREFIX: usize = SHORT_PREFIX + 1;
+
 /// A flag beside the length of the prefix.
 const IS_HELD: u8 = 0x80;
 
@@ -66,6 +70,27 @@ pub struct Asked {
     pub keys: Vec<Key>,
 }
 
+/// How much of each path is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// Down to its leaf.
+    Whole,
+    /// Each key is [a top](top_of), and says where its path may end.
+    Tops,
+}
+
+/// Names the branches on the path of `key` above the depth `end`, or above 64 if that is less.
+pub fn top_of(key: &Key, end: usize) -> Key {
+    let mut top = Position::of(key, 8 * SHORT_PREFIX).first_key();
+    top.0[SHORT_PREFIX] = end.min(8 * SHORT_PREFIX) as u8;
+    top
+}
+
+/// The depth at which [a top](top_of) ends.
+pub fn end_of(top: &Key) -> usize {
+    top.0[SHORT_PREFIX].into()
+}
+
 /// How much of a subtree is wanted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Shape {
@@ -82,14 +107,28 @@ pub enum Shape {
 impl Request {
     /// Asks for what lies behind `holes`, with no more of each key than should be needed.
     pub fn paths(purpose: Purpose, target: Target, holes: &[Hole]) -> Self {
-        let deep = holes.iter().any(|hole| hole.id.position.depth() >= SUSPECT_DEPTH);
-        let prefix = if deep { 32 } else { SHORT_PREFIX };
+        Self::paths_to(Extent::Whole, purpose, target, holes)
+    }
+
+    /// The same for so much of each path.
+    pub fn paths_to(extent: Extent, purpose: Purpose, target: Target, holes: &[Hole]) -> Self {
+        let prefix = match extent {
+            Extent::Tops => TOP_PREFIX,
+            _ if holes.iter().any(|hole| hole.id.position.depth() >= SUSPECT_DEPTH) => 32,
+            Extent::Whole => SHORT_PREFIX,
+        };
         let cut = |key| Position::of(key, 8 * prefix).first_key();
         let holes = holes.iter().map(|hole| Asked {
             position: hole.id.position,
             keys: hole.keys.iter().map(cut).collect(),
         });
         Self::Paths { purpose, target, is_held: false, prefix, holes: holes.collect() }
+    }
+
+    /// How much of each path it asks for.
+    pub fn extent(&self) -> Extent {
+        let is_for_tops = matches!(self, Self::Paths { prefix: TOP_PREFIX, .. });
+        if is_for_tops { Extent::Tops } else { Extent::Whole }
     }
 
     /// Who waits for it, unless it is a probe.

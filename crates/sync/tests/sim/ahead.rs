@@ -40,7 +40,7 @@ fn a_block_that_was_hinted_three_blocks_before_needs_no_peer() {
         let (head, keys, before) =
             (joiner.store.head().unwrap(), blocks[3].keys(), joiner.syncer.stats());
         let least = world.chain.store.version(head.root()).unwrap().prove(&keys).unwrap();
-        assert_eq!(joiner.syncer.in_memory(&head, &keys).await, least);
+        assert_eq!(joiner.syncer.in_memory(&head, &keys).await.to_fragment(), least);
         let mut asked = [keys[0], world.chain.random_key()];
         asked.sort_unstable();
         assert_eq!(joiner.syncer.not_in_memory(&head, &asked).len(), 1);
@@ -102,9 +102,9 @@ fn a_hint_is_still_good_after_a_rival_block_has_changed_its_keys() {
         let (head, Block { changes, .. }) = (joiner.store.head().unwrap(), world.chain.grow(500));
         let keys: Vec<_> = changes.iter().map(|leaf| leaf.key).collect();
         hint(&joiner, &keys).await;
-        let paths = Arc::new(joiner.syncer.in_memory(&head, &keys).await);
+        let paths = Arc::new(joiner.syncer.in_memory(&head, &keys).await.to_fragment());
         joiner.syncer.stage(&head, Update::new(paths.clone(), &changes).unwrap()).unwrap();
-        assert_eq!(joiner.syncer.in_memory(&head, &keys).await, *paths);
+        assert_eq!(joiner.syncer.in_memory(&head, &keys).await.to_fragment(), *paths);
         assert!(!paths.get_many(&keys).contains(&Lookup::Missing));
     });
 }
@@ -186,7 +186,7 @@ fn sparse_cells_are_read_ahead_only_if_no_peer_answers() {
             let reads = joiner.store.stats().reads;
             hint(&joiner, &keys).await;
             assert_eq!(joiner.store.stats().reads == reads, has_peer);
-            assert_eq!(joiner.syncer.in_memory(&head, &keys).await, least);
+            assert_eq!(joiner.syncer.in_memory(&head, &keys).await.to_fragment(), least);
         });
     }
 }

@@ -33,11 +33,39 @@ impl Paths {
         encode(follower, position.select(&in_key_order(keys)).iter(), out);
         true
     }
+
+    /// The same, but the path of each key ends in a stub at the depth that `end` gives it.
+    pub fn encode_tops(
+        &self,
+        position: Position,
+        keys: &[Key],
+        end: impl Fn(&Key) -> usize,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let Some((hash, mut source)) = self.node(position) else { return false };
+        let (mut encoder, keys) = (Encoder::new(out), in_key_order(keys));
+        // The nodes to come, the next one last, each with the keys that pass through it.
+        let mut awaited = vec![(position.depth(), hash, position.select(&keys))];
+        while let Some((depth, hash, keys)) = awaited.pop() {
+            let found = keys.iter().find(|key| end(key) > depth);
+            let found = found.and_then(|key| source.find(key, depth));
+            if let Some(pair) = found.and_then(|it| it.branch(depth)) {
+                let (left, right) = Key::split(keys, depth);
+                encoder.tag_if(true, BRANCH);
+                awaited.extend([(depth + 1, &pair.0[1], right), (depth + 1, &pair.0[0], left)]);
+            } else if let Some(leaf) = found.and_then(|it| it.record.leaf()) {
+                encoder.leaf(leaf, depth);
+            } else {
+                encoder.bare_if(true, hash);
+            }
+        }
+        encoder.finish();
+        true
+    }
 }
 
 fn encode<'k>(mut follower: Follower<'_>, keys: impl Iterator<Item = &'k Key>, out: &mut Vec<u8>) {
-    let (start, top) = (out.len(), follower.bottom.hash);
-    let mut encoder = Encoder { out, tags: SmallVec::new(), last: 0, count: 0 };
+    let (mut encoder, top) = (Encoder::new(out), follower.bottom.hash);
     // The right side of each branch at which the last path went left, and its depth.
     let mut awaited = SmallVec::<[(usize, &Hash); 64]>::new();
     for key in keys {
@@ -62,23 +90,33 @@ fn encode<'k>(mut follower: Follower<'_>, keys: impl Iterator<Item = &'k Key>, o
     }
     awaited.iter().rev().for_each(|(_, hash)| encoder.bare_if(true, hash));
     encoder.bare_if(encoder.count == 0, top);
-    let Encoder { out, mut tags, last, count } = encoder;
-    tags.extend((count % 4 > 0).then_some(last));
-    out.extend_from_slice(&tags);
-    let body = start..out.len() - tags.len();
-    out.copy_within(body, start + tags.len());
-    out[start..][..tags.len()].copy_from_slice(&tags);
+    encoder.finish();
 }
 
 struct Encoder<'a> {
     out: &'a mut Vec<u8>,
+    start: usize,
     /// The whole bytes of the shape, the byte after them, and how many tags there are in all.
     tags: SmallVec<[u8; 64]>,
     last: u8,
     count: usize,
 }
 
-impl Encoder<'_> {
+impl<'a> Encoder<'a> {
+    fn new(out: &'a mut Vec<u8>) -> Self {
+        Self { start: out.len(), out, tags: SmallVec::new(), last: 0, count: 0 }
+    }
+
+    /// Puts the shape in front of the hashes and leaves.
+    fn finish(self) {
+        let Self { out, start, mut tags, last, count } = self;
+        tags.extend((count % 4 > 0).then_some(last));
+        out.extend_from_slice(&tags);
+        let body = start..out.len() - tags.len();
+        out.copy_within(body, start + tags.len());
+        out[start..][..tags.len()].copy_from_slice(&tags);
+    }
+
     #[inline(always)]
     fn tag_if(&mut self, is_kept: bool, tag: u8) {
         self.last |= select_unpredictable(is_kept, tag, 0) << shift(self.count);

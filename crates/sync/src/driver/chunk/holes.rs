@@ -25,7 +25,7 @@ use crate::fill::{Arrival, Stored, Want};
 use crate::params::fill::{
     HOLES_FOR, HOLES_SAMPLED, LARGEST_HOLES, LITTLE_STORED, MOST_HOLES, PATHS_WHILE_PATIENT,
 };
-use crate::wire::{Body, MAX_KEYS, Purpose, Refusal, Reply, Request, Target};
+use crate::wire::{Body, Extent, MAX_KEYS, Purpose, Refusal, Reply, Request, Target};
 
 /// Which holes a request names.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,7 +109,8 @@ impl<T: Transport> Job<T> {
             let _ = self.remote.events.send(Event::Arrived(position, arrival));
 
             let import = move |store: &Store| {
-                let Found { pieces, rest, .. } = check::paths(body, &holes, Some(0))?;
+                let Found { paths, rest, .. } = check::paths(body, &holes, Extent::Whole, Some(0))?;
+                let pieces = paths.fragments();
                 let leaves = pieces.iter().map(|piece| piece.leaves().len()).sum::<usize>();
                 let has_most = match waits {
                     true => 4 * rest.len() <= holes.len(),

@@ -1,0 +1,143 @@
+//! Blocks that a node does not execute: voting on their children, and moving the head over them.
+
+use kestrel_sync::Priority;
+use kestrel_trie::{Key, Paths, Update};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::chain::{self, Block, Chain};
+use crate::world::{Joiner, SECOND, World, config, millis, simulate};
+
+fn world(leaves: usize, ground: f64) -> World {
+    let world = World::new(1, Chain::new(1, leaves, 8, ground));
+    (0..3).for_each(|_| _ = world.honest(millis(100)));
+    world
+}
+
+fn sorted(block: &Block) -> Vec<Key> {
+    let mut keys = block.keys();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+fn received(node: &Joiner) -> u64 {
+    node.syncer.stats().witness.received
+}
+
+async fn read_ahead(node: &Joiner, block: &Block) {
+    node.syncer.read_ahead(&node.store.head().unwrap(), block.keys(), Instant::now() + SECOND).await
+}
+
+async fn witness_on(node: &Joiner, parent: &Block, block: &Block) -> Paths {
+    node.syncer.pass_over(parent.height, parent.root, || sorted(parent));
+    let (bare, deadline) = (node.store.bare(parent.height, parent.root), Instant::now() + SECOND);
+    node.syncer.witness(&bare, block.keys(), deadline, |_| {}).await.unwrap()
+}
+
+#[test]
+fn the_child_of_unexecuted_blocks_takes_one_round_trip_for_what_they_changed() {
+    for passed in [1, 2] {
+        simulate(async {
+            let world = world(500_000, 0.0);
+            let joiner = world.join(config(1, false));
+            let blocks = Vec::from_iter((0..=passed).map(|_| world.chain.grow(200)));
+            let [earlier @ .., parent, block] = &blocks[..] else { unreachable!() };
+            read_ahead(&joiner, block).await;
+            earlier
+                .iter()
+                .for_each(|it| joiner.syncer.pass_over(it.height, it.root, || sorted(it)));
+            let (whole, began) = (received(&joiner), Instant::now());
+            let paths = witness_on(&joiner, parent, block).await;
+            assert_eq!(paths.update(&block.changes).unwrap().after().hash(), block.root);
+            assert!(began.elapsed() < millis(150) && received(&joiner) - whole < whole / 4);
+        });
+    }
+}
+
+#[test]
+fn keys_that_are_ground_or_recur_are_right_after_an_unexecuted_block() {
+    simulate(async {
+        let world = world(300, 1.0);
+        let joiner = world.join(config(1, false));
+        for _ in 0..20 {
+            let [parent, block] = [(); 2].map(|()| world.chain.grow(300));
+            read_ahead(&joiner, &block).await;
+            let paths = witness_on(&joiner, &parent, &block).await;
+            assert_eq!(paths.update(&block.changes).unwrap().after().hash(), block.root);
+            joiner.store.jump(block.height, block.root).unwrap();
+        }
+        assert_eq!(joiner.syncer.stats().suspect_peers, 0);
+    });
+}
+
+#[test]
+fn a_child_stops_waiting_for_peers_once_its_parent_is_executed_here() {
+    simulate(async {
+        let world = world(20_000, 0.0);
+        let joiner = world.join(config(1, false));
+        let [parent, block] = [(); 2].map(|()| world.chain.grow(500));
+        tokio::join!(read_ahead(&joiner, &parent), read_ahead(&joiner, &block));
+        let execute = async {
+            sleep(millis(10)).await;
+            joiner.execute(&parent).await.unwrap();
+        };
+        let child = timeout(millis(20), witness_on(&joiner, &parent, &block));
+        let paths = tokio::join!(child, execute).0.expect("it waited for a peer");
+        assert_eq!(paths.update(&block.changes).unwrap().after().hash(), block.root);
+    });
+}
+
+async fn skip(node: &Joiner, block: &Block) {
+    let child = node.store.bare(block.height, block.root);
+    let paths = node.syncer.changes(&child, sorted(block), Instant::now() + SECOND).await.unwrap();
+    node.store.jump_with(block.height, block.root, paths).unwrap();
+    chain::maintain(&node.store);
+}
+
+#[test]
+fn a_skipped_block_costs_only_the_part_that_is_held_and_all_of_that_still_counts() {
+    simulate(async {
+        let world = world(200_000, 0.0);
+        let joiner = world.join(config(1, false));
+        skip(&joiner, &world.chain.grow(2000)).await;
+        assert_eq!(received(&joiner), 0);
+
+        let held = Vec::from_iter(world.chain.keys().into_iter().filter(|key| key.0[0] < 16));
+        joiner.store.import(&[world.chain.store.head().unwrap().prove(&held).unwrap()]).unwrap();
+        let progress = joiner.store.progress();
+        for _ in 0..3 {
+            skip(&joiner, &world.chain.grow(2000)).await;
+        }
+        assert!(progress >= 1.0 / 16.0 && joiner.store.progress() >= progress);
+        let (head, skipped) = (joiner.store.head().unwrap(), received(&joiner));
+        let found = head.prove(&held).unwrap();
+        assert!(held.iter().all(|key| found.get(key) == world.chain.get(key, head.height())));
+
+        joiner.execute(&world.chain.grow(2000)).await.unwrap();
+        assert!(skipped / 3 < (received(&joiner) - skipped) / 8);
+    });
+}
+
+#[test]
+fn a_filling_node_keeps_the_paths_of_two_blocks_and_those_give_the_top() {
+    simulate(async {
+        let world = world(200_000, 0.0);
+        let joiner = world.join(config(1, false));
+        let (mut version, mut sizes) = (joiner.store.head().unwrap(), Vec::new());
+        let blocks = [(); 4].map(|()| world.chain.grow(1000));
+        for block in &blocks {
+            let (before, keys, deadline) =
+                (received(&joiner), block.keys(), Instant::now() + SECOND);
+            let paths = joiner.syncer.load(&version, &keys, Priority::Witness, deadline).await;
+            joiner
+                .syncer
+                .stage(&version, Update::new(paths.unwrap(), &block.changes).unwrap())
+                .unwrap();
+            version = joiner.store.bare(block.height, block.root);
+            sizes.push(received(&joiner) - before);
+        }
+        assert!(sizes[3] < sizes[0] * 19 / 20, "{sizes:?}");
+        let is_kept = |block| joiner.syncer.not_in_memory(&version, &sorted(block)).len() < 100;
+        assert_eq!(blocks.each_ref().map(is_kept), [false, false, true, true]);
+    });
+}
