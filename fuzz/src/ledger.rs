@@ -1,8 +1,9 @@
 //! The ledger's binary encodings, and the rules that meet a decoded value first.
 
 use kestrel_ledger::{
-    Account, Block, Certificate, Change, Fees, FinalProof, Handover, Header, Transfer, Trust, Wire,
-    execute,
+    Account, Block, Body, BodyFault, Certificate, Change, Deadline, Fees, FinalProof, Group,
+    Handover, Header, Policy, Receipt, Reference, Trailer, Transfer, Trust, Unit, Unsealed, Wire,
+    execute, testing::account_key, units_signed,
 };
 use kestrel_trie::{Position, Value};
 
@@ -27,6 +28,9 @@ pub fn targets() -> Vec<Target> {
             Some(Account::from_value(&Value::new(bytes)?).ok()?.to_value().as_bytes().into())
         }),
         Target::new("ledger_transfers", vec![batch(&CHAIN.transfers)], transfers),
+        Target::new("ledger_body", vec![batch(&bundled())], body),
+        wire::<Receipt>("ledger_receipt", &[receipt(&bundled(), 2)]),
+        Target::new("ledger_receipt_check", vec![receipt(&bundled(), 2).to_bytes()], check_receipt),
         Target::new("ledger_rules", vec![Handover(CHAIN.tips[1].certified()).to_bytes()], rules),
     ]
 }
@@ -56,6 +60,76 @@ fn transfers(bytes: &[u8]) -> bool {
     let made = update.after().leaves().count() - update.before().leaves().count();
     assert_eq!(before, after + fees.transfer * transfers.len() as u64 + fees.account * made as u64);
     true
+}
+
+const FEES: Fees = Fees { transfer: 1, account: 2 };
+
+/// A body of protocol 3 at height 1 and time 0: a plain transfer, and the bundles of a key and of a shared account.
+fn bundled() -> Vec<Transfer> {
+    let (rules, keys) = (FEES.in_block(3, 1), [0, 1, 2].map(account_key));
+    let rows = [
+        (keys[2].address(), 5, "INV-17".parse().unwrap()),
+        (keys[0].address(), 1, Reference::NONE),
+    ];
+    let policy = Policy::new(2, keys.iter().map(|it| it.address()).collect()).unwrap();
+    let mut own = Unsealed::new(keys[0].address(), 0, &rows, Deadline::NONE, [1; 8]).unwrap();
+    let mut shared = Unsealed::shared(policy, 0, &rows, Deadline::NONE, [2; 8]).unwrap();
+    own.sign(rules.chain_id(), &keys[0]).unwrap();
+    keys.iter().for_each(|key| _ = shared.sign(rules.chain_id(), key).unwrap());
+    let plain = vec![keys[1].transfer(rules.chain_id(), keys[0].address(), 1, 0)];
+    let records = [plain, own.seal().unwrap(), shared.seal().unwrap()].concat();
+    [records.clone(), Trailer::new(0, &vec![false; records.len()]).records(1)].concat()
+}
+
+fn receipt(body: &[Transfer], place: u16) -> Receipt {
+    let (records, trailer) = Trailer::split(body);
+    let groups = Vec::from_iter(Group::all(records, trailer.as_ref()));
+    let (block, hashes) = ((*FEES.in_block(3, 1).chain_id(), 1, 0), groups.iter().map(Group::hash));
+    Receipt::new(
+        block,
+        records.len() as u16,
+        place,
+        groups[usize::from(place) / Group::SIZE],
+        hashes.collect(),
+    )
+}
+
+/// On a state in which every account is rich. If it applies, signed or not, it makes and loses no money, every
+/// record costs one fee, and its last payment has a receipt.
+fn body(bytes: &[u8]) -> bool {
+    let records = bytes.chunks(Transfer::SIZE).map(Transfer::from_bytes);
+    let Ok(records) = records.collect::<Result<Vec<_>, _>>() else { return false };
+    let rules = FEES.in_block(3, 1);
+    // A batch has no trailer.
+    units_signed(rules.chain_id(), Unit::cut(&records).flatten());
+    let Ok(body) = Body::read(&records, rules, 0) else { return false };
+    let rich = Account { balance: 1 << 40, nonce: 0 };
+    let leaves = body.execute::<BodyFault>(|keys| Ok(vec![Some(rich.to_value()); keys.len()]));
+    let (Ok(leaves), Some(own)) = (leaves, body.leaf()) else { return false };
+    let gain = |leaf: &kestrel_trie::Leaf| {
+        Account::from_value(&leaf.value).unwrap().balance as i64 - (1 << 40)
+    };
+    assert_eq!(leaves.iter().filter(|it| **it != own).map(gain).sum::<i64>(), 0);
+    let burned = leaves.iter().find(|it| it.key == kestrel_ledger::fees_key()).map(gain);
+    assert_eq!(burned, Some(Trailer::split(&records).0.len() as i64));
+    let last = records.iter().rposition(|it| !it.is_note()).unwrap();
+    assert_eq!(
+        receipt(&records, last as u16).verify(Some(own.value), FEES).unwrap().transfer,
+        records[last]
+    );
+    true
+}
+
+/// Nothing is proven that the block does not hold.
+fn check_receipt(bytes: &[u8]) -> bool {
+    static TRUE: std::sync::LazyLock<Vec<Transfer>> = std::sync::LazyLock::new(bundled);
+    let Ok(receipt) = Receipt::from_bytes(bytes) else { return false };
+    let leaf = Body::read(&TRUE, FEES.in_block(3, 1), 0)
+        .unwrap()
+        .leaf()
+        .filter(|it| it.key == receipt.key());
+    let proven = receipt.verify(leaf.map(|it| it.value), FEES);
+    proven.inspect(|it| assert_eq!(it.transfer, TRUE[usize::from(it.place)])).is_ok()
 }
 
 /// A handover from a stranger. Nothing is believed that the validators did not sign.

@@ -6,10 +6,11 @@ mod effects;
 mod execute;
 mod fees;
 mod key;
+pub(crate) mod note;
 mod population;
 mod rules;
 pub(crate) mod signatures;
-mod transfer;
+pub(crate) mod transfer;
 mod unit;
 
 pub(crate) use self::execute::execute_touching;

@@ -44,6 +44,13 @@ impl Fees {
     }
 }
 
+impl Rules {
+    /// The same on this chain.
+    pub const fn on_chain(self, chain_id: ChainId) -> Self {
+        Self { chain_id, ..self }
+    }
+}
+
 /// The key of test account `index`.
 pub fn account_key(index: usize) -> AccountKey {
     AccountKey::from_seed(&seed("account", index))
@@ -236,8 +243,12 @@ impl Committee {
 
     /// Makes a child of the head final.
     pub fn extend(&mut self, root: Hash, transfers: Vec<Transfer>, changes: Vec<Change>) -> Tip {
-        let block = Arc::new(self.propose(root, transfers, changes));
-        let set = self.set.clone();
+        self.finalize(self.propose(root, transfers, changes))
+    }
+
+    /// Makes this child of the head final.
+    pub fn finalize(&mut self, block: Block) -> Tip {
+        let (block, set) = (Arc::new(block), self.set.clone());
         let commitment = self.commitment(block.header(), block.records(), &set);
         let certificate = self.sign(block.header(), commitment, &set, 0..set.quorum());
         self.set = set.next(block.header(), &self.genesis).expect("the changes were checked");

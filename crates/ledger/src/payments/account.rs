@@ -69,6 +69,22 @@ impl Account {
         Ok(Self { balance: self.balance.checked_add(amount).ok_or(Rejection::Overflow)?, ..self })
     }
 
+    /// Takes `cost` from the account at the place `from`, and gives the amount to that at `to`, or changes nothing.
+    #[inline]
+    pub(crate) fn settle(
+        transfer: &Transfer,
+        cost: Option<u64>,
+        accounts: &mut [Option<Self>],
+        [from, to]: [usize; 2],
+    ) -> Result<(), Rejection> {
+        let sender = accounts[from].unwrap_or_default().debit(transfer, cost)?;
+        let recipient = if to == from { sender } else { accounts[to].unwrap_or_default() };
+        let recipient = recipient.credit(transfer.amount)?;
+        accounts[from] = Some(sender);
+        accounts[to] = Some(recipient);
+        Ok(())
+    }
+
     /// The balance, then the nonce, each in LEB128: most of a full download is these and the keys.
     pub fn to_value(self) -> Value {
         const LONGEST: usize = 20;

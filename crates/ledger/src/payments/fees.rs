@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::decimal;
+use crate::{Transfer, decimal};
 
 /// A chain's fees, which genesis fixes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,17 @@ impl Fees {
     /// What the sender of `amount` must hold. `None` is more than any balance can be.
     pub fn cost(&self, amount: u64, makes_account: bool) -> Option<u64> {
         amount.checked_add(self.transfer)?.checked_add(if makes_account { self.account } else { 0 })
+    }
+
+    /// The fee of a transfer in a valid block. The last of a bundle also pays for the seals.
+    pub fn of(&self, transfer: &Transfer, makes_account: bool) -> Option<u64> {
+        self.cost(self.transfer.checked_mul(transfer.seals().into())?, makes_account)
+    }
+
+    /// The same, if its block shows it. Only a block with a trailer says whether it `made` an account.
+    pub fn shown(&self, transfer: &Transfer, made: Option<bool>) -> Option<u64> {
+        let is_certain = self.account == 0 || transfer.from == transfer.to;
+        self.of(transfer, made.or(is_certain.then_some(false))?)
     }
 }
 

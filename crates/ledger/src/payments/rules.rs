@@ -87,13 +87,12 @@ impl Rules {
         accounts: &mut [Option<Account>],
         [from, to]: [usize; 2],
     ) -> Result<(), Rejection> {
-        let is_new = accounts[to].is_none_or(|it| it.is_empty() && !self.spares_empty());
-        let cost = transfer.cost(self.fees, is_new);
-        let sender = accounts[from].unwrap_or_default().debit(transfer, cost)?;
-        let recipient = if to == from { sender } else { accounts[to].unwrap_or_default() };
-        let recipient = recipient.credit(transfer.amount)?;
-        accounts[from] = Some(sender);
-        accounts[to] = Some(recipient);
-        Ok(())
+        Account::settle(transfer, self.cost(transfer, accounts[to]), accounts, [from, to])
+    }
+
+    /// What the sender of `transfer` must hold, if this is its `recipient`. `None` is more than any balance can be.
+    #[inline]
+    pub fn cost(&self, transfer: &Transfer, recipient: Option<Account>) -> Option<u64> {
+        transfer.cost(self.fees, recipient.is_none_or(|it| it.is_empty() && !self.spares_empty()))
     }
 }

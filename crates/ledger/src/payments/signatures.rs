@@ -5,7 +5,7 @@ use commonware_cryptography::{BatchEntry, BatchVerifier, PublicKey, ed25519};
 use commonware_cryptography_curve25519::signing::VerifyingKey;
 use commonware_parallel::Sequential;
 
-use super::transfer::namespace;
+use super::transfer::{PAYLOAD_SIZE, namespace};
 use crate::{Address, ChainId, Signature, Transfer, Wire};
 
 /// A failed batch is checked again in groups of this size, and a failed group one by one. A single
@@ -21,8 +21,34 @@ impl Transfer {
 
 /// Whether every signature holds. Takes any iterator, so that those already checked can be left out.
 pub fn all_signed<'a>(chain: &ChainId, transfers: impl IntoIterator<Item = &'a Transfer>) -> bool {
-    let transfers = Vec::from_iter(transfers);
-    transfers.is_empty() || batch_holds(&namespace(chain), &transfers)
+    let namespace = namespace(chain);
+    claims_hold(&Vec::from_iter(transfers.into_iter().map(|it| Claim::of(&namespace, it))))
+}
+
+/// That a key has signed a message.
+pub(crate) struct Claim<'a> {
+    namespace: &'a [u8],
+    message: [u8; PAYLOAD_SIZE],
+    length: usize,
+    signer: Address,
+    signature: Signature,
+}
+
+impl<'a> Claim<'a> {
+    pub fn new(
+        namespace: &'a [u8],
+        signed: &[u8],
+        signer: &Address,
+        signature: &Signature,
+    ) -> Self {
+        let (mut message, length) = ([0; PAYLOAD_SIZE], signed.len());
+        message[..length].copy_from_slice(signed);
+        Self { namespace, message, length, signer: *signer, signature: *signature }
+    }
+
+    pub fn of(namespace: &'a [u8], plain: &Transfer) -> Self {
+        Self::new(namespace, &plain.payload(), &plain.from, &plain.signature)
+    }
 }
 
 /// The indices, ascending, of the transfers whose signature does not hold.
@@ -55,18 +81,21 @@ fn decode<K: PublicKey>(signer: &Address, signature: &Signature) -> Option<(K, K
     Some((Wire::from_bytes(&signer.0).ok()?, Wire::from_bytes(&signature.0).ok()?))
 }
 
-fn batch_holds(namespace: &[u8], transfers: &[&Transfer]) -> bool {
+pub(crate) fn claims_hold(claims: &[Claim<'_>]) -> bool {
+    if claims.is_empty() {
+        return true;
+    }
     #[cfg(feature = "hollow")]
     if let Some(hollow) = crate::hollow::get() {
-        return hollow.all_signed(transfers.len());
+        return hollow.all_signed(claims.len());
     }
     // So that one machine can run a network with both.
     let takes_other = cfg!(feature = "adversary")
         && std::env::var_os("KESTREL_OTHER_SIGNATURE_LIBRARY").is_some();
     if has_only_avx2() != takes_other {
-        batch_holds_by::<ed25519::PublicKey>(namespace, transfers)
+        claims_hold_by::<ed25519::PublicKey>(claims)
     } else {
-        batch_holds_by::<VerifyingKey>(namespace, transfers)
+        claims_hold_by::<VerifyingKey>(claims)
     }
 }
 
@@ -80,18 +109,18 @@ fn has_only_avx2() -> bool {
     }
 }
 
-fn batch_holds_by<K: PublicKey + BatchVerifier>(namespace: &[u8], transfers: &[&Transfer]) -> bool {
-    let claim = |it: &&Transfer| Some((decode::<K>(&it.from, &it.signature)?, it.payload()));
-    let Some(claims) = transfers.iter().map(claim).collect::<Option<Vec<_>>>() else {
+fn claims_hold_by<K: PublicKey + BatchVerifier>(claims: &[Claim<'_>]) -> bool {
+    let decoded = claims.iter().map(|it| Some((decode::<K>(&it.signer, &it.signature)?, it)));
+    let Some(claims) = decoded.collect::<Option<Vec<_>>>() else {
         return false;
     };
     // Whoever can predict the weights can make two bad signatures cancel, so they are never seeded.
     K::verify_batch(
         &mut rand::rng(),
         &claims,
-        |_, ((public_key, signature), message)| BatchEntry {
-            namespace,
-            message,
+        |_, ((public_key, signature), claim)| BatchEntry {
+            namespace: claim.namespace,
+            message: &claim.message[..claim.length],
             public_key,
             signature,
         },
@@ -109,6 +138,10 @@ mod tests {
     use crate::testing::account_key;
 
     const CHAIN: ChainId = ChainId([0; 32]);
+
+    fn batch_holds_by<K: PublicKey + BatchVerifier>(namespace: &[u8], batch: &[&Transfer]) -> bool {
+        claims_hold_by::<K>(&Vec::from_iter(batch.iter().map(|it| Claim::of(namespace, it))))
+    }
 
     fn crafted(key: [u8; 32], commitment: [u8; 32], response: [u8; 32]) -> Transfer {
         let signature = Signature([commitment, response].concat().try_into().unwrap());

@@ -6,12 +6,17 @@ use crate::{Address, Transfer, TransferId};
 
 /// Records of one sender that are signed, sent and applied together. Under protocols 1 and 2 that is one transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Unit<'a>(&'a Transfer);
+pub struct Unit<'a>(&'a [Transfer]);
 
 impl<'a> Unit<'a> {
-    /// The units of `records`, in order.
+    /// Records whose form has been checked.
+    pub(crate) fn of(records: &'a [Transfer]) -> Self {
+        Self(records)
+    }
+
+    /// The units of `records` under protocols 1 and 2, in order. Protocol 3 has [`Self::cut`].
     pub fn all(records: &'a [Transfer]) -> impl Iterator<Item = Self> {
-        records.iter().map(Self)
+        records.iter().map(slice::from_ref).map(Self)
     }
 
     /// `records` in batches that cut no unit. Each ends with the unit that brings it to `size` records.
@@ -28,29 +33,29 @@ impl<'a> Unit<'a> {
         })
     }
 
-    /// The id by which a payer knows it.
+    /// The id by which a payer knows it. That of a bundle is its first seal's, which covers all terms.
     pub fn id(self) -> TransferId {
-        self.0.id()
+        self.0.get(self.payments().len()).unwrap_or(&self.0[0]).id()
     }
 
     /// Who pays.
     pub fn sender(self) -> Address {
-        self.0.from
+        self.0[0].from
     }
 
     /// The first of the sender's nonces that it uses.
     pub fn nonce(self) -> u64 {
-        self.0.nonce
+        self.0[0].nonce
     }
 
     /// All its records, which count against a block's limit.
     pub fn records(self) -> &'a [Transfer] {
-        slice::from_ref(self.0)
+        self.0
     }
 
     /// Those of its records that move money.
     pub fn payments(self) -> &'a [Transfer] {
-        self.records()
+        &self.0[..1 + self.0[1..].iter().take_while(|it| !it.is_note()).count()]
     }
 
     /// Its length in a block or a batch.

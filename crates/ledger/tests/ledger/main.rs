@@ -1,6 +1,7 @@
 //! The ledger's rules, through its public interface.
 #![expect(clippy::unwrap_used, reason = "a test's helpers may fail as its body does")]
 
+mod bundles;
 mod changes;
 mod encoding;
 mod engine;

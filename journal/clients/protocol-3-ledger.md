@@ -1,0 +1,120 @@
+# The ledger's side of protocol 3, and what is left to wire
+
+**The ledger can read, judge, execute and prove the bodies of [protocol 3](protocol-3.md), and agrees with an independent model on 12,000 random blocks and 149,250 bodies near them.** Nothing calls that code yet, so the new records are invalid on every chain.
+Building it found one hole in the model, through which money vanished, and two gaps in the design.
+
+## The problem
+
+An independent reviewer (a model) tried a bank's daily jobs at `728ee5cb`, on four validators with fees of 1 and 10.
+
+| Job | What happened |
+|---|---|
+| 1,000 invoices | A payment has no reference. An address for each invoice and a sweep cost 12,010 in fees, and not 1,010 |
+| Pay in 10 s or never | Impossible. One sent in a halt was paid 21 s, but only two blocks, later |
+| Reconcile in PostgreSQL | 1,005 of 3,010 accounts differed, since no block shows the account fee |
+| A split payment | The shop's part was paid, and the platform's stayed parked |
+| Two of three signers | Only with outside cryptography |
+| Prove the supply | Fees are burned, and nothing totals them |
+
+## The designs that lost
+
+The first design kept terms and signatures in an *annex* beside the block, with sponsors, cheques that pay out of order, and keys that can be replaced. A second reviewer (a model) broke it in twelve ways on its own model.
+
+| Hole | What the design does instead |
+|---|---|
+| All senders signed one message, so a sponsor of 1 unit also signed a cheque of another account. The model lost 900,000 | A bundle has one sender |
+| A policy was unsigned state, so new keys did not void half-signed cheques | The address is the policy's hash |
+| A paid and an unpaid cheque left the same state after a lap | No cheques |
+| After a refounding, new blocks overwrote old leaves | The leaf's key has the chain id |
+| An expired payment and its equal successor shared an id | A bundle has its own id, and receipts show whole records |
+| A block still decoded without its annex, and one body could have two roots | No annex |
+| A record's room held 3.2 paths or 1.4 signatures, and a leaf for each row added 4% to a block's CPU | At most 2 and 1. Pages of eight add 2% |
+| A faulty leader can backdate past a deadline in seconds | Only the height is a rule |
+| A statement took an equal credit from another month | Heights are checked, between saved anchors |
+| The total of fees took gifts | No address has its key |
+| A cancel behind a gap lost | One bundle takes all nonces up to the target |
+| A bundle on an old payer's open nonce blocks that payer's record | That stays, and fails safely |
+
+A protocol byte in the header broke the `balance` and `watch` of `728ee5cb`. A transfer of 168 bytes changes an encoding that must stay.
+
+## What building it found
+
+| Finding | Fix |
+|---|---|
+| **The model let money vanish.** It cut a bundle by the first `seals` that was not 0, but then took every record that was no note as a payment. So `[seals 2, seals 1, one note]` passed, well signed. The sender paid 5 in fees, and the leaf got 3. The design's text forbade that, and none of the model's 300 chains had tried it | The first count decides what is a seal, and all those must be the notes. The model has that check now, and the vectors have both such bundles |
+| **A full leaf of fees would halt the chain.** "No sum wraps around" made every later block invalid once the total reached 2^64. A genesis is only a root, so its supply can be larger | The total stops at 2^64 - 1. That is the same in any order, so a roll can still add it up |
+| **A receipt's fee is not in its leaf.** An ancestor's receipts are right only while a refounding keeps the fees | `genesis --continue` does keep them. The design now says that it must |
+
+The first came from bundles that have one flaw and are signed as they are. Changed bytes never get past the signature, so they cannot find a missing rule.
+
+## What was built
+
+| In `ledger` | Does |
+|---|---|
+| `Unit::cut` | Cuts records into units, and checks all of their form. `Unit::all` still makes each record a unit |
+| `units_signed` | One batch for the signatures of plain transfers and of bundles |
+| `Unit::is_in_time`, `Unit::apply`, `Trailer::new` | A leader's choice. A bundle applies whole or changes nothing |
+| `Body::read` | Rules 1, 2 and 4, and the amounts. It makes the trailer anew and compares, so there is one encoding |
+| `Body::execute` | Rules 5 to 7. It asks once for the values of sorted keys and returns sorted leaves, so it knows nothing of the trie |
+| `Body::effects`, `Body::leaf`, `Trailer::split` | A roll, and any reader of a final block |
+| `Unsealed`, `Policy`, `Reference`, `Deadline` | A payer, and each of several signers |
+| `Group`, `Receipt`, `is_complete` | Receipts from the hashes that [the index](index-by-account.md) keeps, and statements. The largest receipt has 1,625 bytes |
+
+The rules are not tied to the number 3 yet, because the feature `next-protocol` uses that number for plain blocks.
+A plain transfer takes the same steps as before. Its execution shares `Account::settle` with bundles, and its signature's claim is 80 bytes larger while a batch is checked.
+
+## How it was checked
+
+- The model wrote 300 chains of 40 blocks: 166,249 records, 131,929 receipts and 11,872 statements, of which 5,455 are false. The ledger made the same bodies from the same candidates, and gave every verdict, change and receipt alike.
+  Of 149,250 other bodies, both refused the same 134,954. The reviewer's unchanged model gave the same chains, without the two bundles above.
+- [One short chain](../../clients/vectors/README.md) is committed, for CI and for the other clients.
+- The fuzz targets `ledger_body`, `ledger_receipt` and `ledger_receipt_check` assert that no money is made or lost, and that nothing false is proven.
+
+No node has run these rules, and nobody but their author has attacked the Rust.
+
+## What is left to wire
+
+Paths are below `crates/`. Keep plain blocks of protocol 2 on today's code until the last step.
+
+### Part 3: the trailer, the leaves and the switch
+
+| File | Change |
+|---|---|
+| Everything with the feature `next-protocol` | Delete it first: `chain/src/record{.rs,/next_protocol.rs}`, `net/src/handshake.rs`, the manifests, `lab/src/{local*,scenario/step.rs,run/suite.rs}`, `xtask`, `cli/tests/cli/{upgrade,runbook}.rs`. The real switch then serves `scenarios/upgrade.toml`. `Record::in_protocol` keeps one encoding |
+| `ledger/src/rules/in_force.rs` | From protocol 3, `Rules::check` is `Body::read` with the header's timestamp. It must run for each header: a cached `Transition` knows only the body. Until part 4 or 6 lands, refuse units with terms, or with over one seal |
+| `ledger/src/block.rs` | `payments` leaves out notes, and `units` is `Unit::cut` of `Trailer::split(..).0`. `Touched` is of the payments alone. With a trailer, `keys` adds `fees_key` and `block_key`, so it needs the chain id |
+| `ledger/src/block/transition.rs` | `Body::execute` with `Paths::get_many`, then `Update::new`. It calls `Touched::by` itself, so give it the block's cached one. Add the block's key to the paths, though it is not read. A `BodyFault` is `ExecuteError::Invalid` |
+| `node/src/state/open.rs` | It calls `execute` on the records directly. Use `Transition` |
+| `node/src/choosing.rs`, `mempool/src/select.rs` | Keep a bit for each record. After the parent is executed, look up again the recipients that seemed new, and then call `Trailer::new`. The timestamp must be chosen before the root. Cap the records at `MAX_RECORDS` |
+| `consensus/src/blocks/slices.rs`, `proposing/{builder,outgoing}.rs` | The trailer is a field of the slice that names the parent, and of the header's. It never enters `sent`, since a second draft needs another. Limits and pacing count records without it |
+| `node/src/validator.rs`, `consensus/src/voting/review{.rs,/ahead.rs}` | Check no signature of a trailer, and fetch no path for a note. A joiner fetches both leaves' paths two blocks ahead |
+| `consensus/src/adversary/leader.rs` | It changes timestamps and keeps the body, which is now invalid. Add a wrong bit, no trailer, a lifted record and a passed `last_height` |
+| `repair/src/effects/{scan,sum,fees}.rs`, `roll/{chunk,top,payees,doubts,salvager}.rs`, `catch_up.rs` | With a trailer, use `Body::effects` and `Body::leaf`, and guess no fee. `sum.rs` reads a value that is no account as an empty one, which would overwrite a block's leaf. The sum of fees saturates |
+| Whatever else applies a block's effects to held keys without executing it | The same two calls |
+| `chain/src/lineage.rs`, `cli/src/db/restore.rs` | An old block without a trailer is of protocol 2 if genesis is at least that |
+| `cli/src/db/{total,verify}.rs`, `setup/continuing.rs` | Values of 32 bytes and the leaf of fees are no accounts. `db total` fails on the first today, and would count the second. A refounding keeps both |
+| `client/src/types/payments.rs`, `node/src/http/fates.rs`, `watch.ts` | Give `Fees::shown` the trailer's bit. The index does so already |
+| `ledger/src/params.rs` | `PROTOCOL` becomes 3. `mempool/src/pool/history.rs` reads it too |
+| `lab/src/judge`, `sim`, `checker/kestrel_checker/{ledger,replay}.py` | Replay both leaves. The checker can take its rules from the model |
+
+### Parts 4 and 6: bundles and policies
+
+| File | Change |
+|---|---|
+| `ledger/src/payments/{unit,rules}.rs` | `Unit::batches` and `Rules::admits` use `Unit::cut`. Then delete `Unit::all`, and `Transfer::{cost,effects}` where `Fees::of` serves, since those know no seals |
+| `node/src/http/transfers.rs`, `mempool/src/{wire.rs,mempool/admission.rs}` | Cut at every way in, from clients and from peers. Add `POST /v1/bundles` |
+| `mempool/src/signatures.rs` | Use `units_signed`. Remember a bundle by the hash of all its records: other signers give the same id, and a remembered transfer with terms would pass alone |
+| `mempool/src/pool*` | A bundle is one entry, known by `Unit::id` and queued under its first nonce. Rivals share a first nonce. Room and credit count records. Drop it at `last_height`. `History` must remember the id of its first seal, and `held` gives the whole unit |
+| `mempool/src/select.rs` | `Unit::is_in_time`, then `Unit::apply` |
+| `consensus/src/voting/review/ahead.rs`, `blocks/slices.rs` | No slice, batch or list of kept records cuts a unit |
+| `client/src/payment/{courier,settler}.rs`, and TypeScript's | A rival may be a bundle, which `is_signed` calls unsigned. Judge its unit |
+| `client/src/types/payments.rs`, `cli/src/statement.rs` | Add `reference`. In CSV, one that begins with `=`, `+`, `-` or `@` must stay text |
+| `cli/src/send*`, new `policy`, `sign` and `submit` | `Unsealed` has no file format yet, and no way to be read back from its records |
+
+### Part 5: receipts
+
+| File | Change |
+|---|---|
+| `chain/src/index/accounts/{run,search}.rs` | `Search::read` has the checked group. Read the block's other hashes, which lie side by side, and call `Receipt::new`. A node without the index hashes the block, with `Group::all` |
+| `node/src/http/history.rs` | `proof=true` adds the receipts, and one proof of the account and the leaves. A node that asks its upstream verifies them against its own state |
+| `client/src/statement.rs`, `statement.ts` | `Receipt::verify` for each row, and `is_complete` between anchors |
