@@ -12,6 +12,7 @@
 - [Successors that are derived from the lost payment](derived-successors.md). When a payment of `--once` loses its nonce, its successor is signed with the next nonce and a signature derived from the lost one, so copies of the file pay once wherever they run.
 - [Every payment has a name](every-payment-has-a-name.md). Each payment of `kestrel send` is one file under its name, in a folder beside the key.
 - [Showing the open bugs of slow calls without waiting for them](expected-failures-of-slow-calls.md). Each has a test that does not depend on the machine's speed.
+- [An index by account, on followers](index-by-account.md). A follower can keep sorted files that give an account's last 50 payments among 50 million in 3 ms, and 1,000 in 50 ms.
 - [Many balances at one height](many-balances.md). `POST /v1/accounts` reads up to 10,000 accounts through the same function as one, and a joiner with no state proves 1,000 cold ones of 20 million in 66 to 190 ms.
 - [A payment that reports success is paid, once](paid-once.md). Each payment gets a randomized signature, and a client gives a receipt only if a final block holds those very bytes.
 - [One state machine pays, and transcripts test it](paying-machine.md). The library and `kestrel send` now settle payments with one state machine that does no I/O.
@@ -20,6 +21,8 @@
 - [A payroll states its total](payroll-totals.md). A payroll and a genesis file are checked against a sum that their author states, and their addresses need checksums.
 - [A payroll is the one way to pay](payroll.md). `kestrel send` pays a list of rows, and a single payment is a list of one.
 - [Nothing is final without a poll from the last minute](poll-rule.md). A client gives a block, a receipt or an account at a named height only if it has verified a poll of that chain within the last minute.
+- [The ledger's side of protocol 3, and what is left to wire](protocol-3-ledger.md). The ledger can read, judge, execute and prove the bodies of protocol 3, and agrees with an independent model on 12,000 random blocks and 149,250 bodies near them.
+- [Protocol 3: references, deadlines, shared accounts and receipts](protocol-3.md). Protocol 3 puts all that a bank lacks into records of 144 bytes, so a block is still a header and a list of those, and today's clients keep working.
 - [Paying in bulk from TypeScript](typescript-in-bulk.md). The client follows only a sender's lowest open nonce, and each block settles all that it holds, so 10,000 payments are signed, final and verified in 11 to 12 s.
 - [TypeScript pays with the same state machine, and replays the same transcripts](typescript-paying-machine.md). The TypeScript client now pays with a port of the Rust library's machine, and `npm test` replays the 32 transcripts that both share.
 

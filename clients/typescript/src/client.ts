@@ -1,11 +1,19 @@
-// The client. All that it returns is proven, so a node can delay or refuse but cannot mislead it.
+// The client. All that it returns is proven but for statements and `heightAt`, so a node can delay or refuse but cannot mislead it.
 
 import { type Address, addressToHex, checkRecipient } from "./address.js";
 import type { Account, Block } from "./answers.js";
 import type { Hex } from "./bytes.js";
-import { ApiError, given, givenHeight, InputError, leavingOpen } from "./errors.js";
+import {
+  ApiError,
+  check,
+  given,
+  givenHeight,
+  InputError,
+  leavingOpen,
+  UnfinishedError,
+} from "./errors.js";
 import { type Fees, feesOf, type Genesis } from "./genesis.js";
-import { type Http, MAX_ADDRESSES, sleep } from "./http.js";
+import { type Http, insist, MAX_ADDRESSES, sleep } from "./http.js";
 import { Drawn, Liveness } from "./liveness.js";
 import { type Fault, Nodes, SeemsOld, TURN_MS } from "./nodes.js";
 import { Courier } from "./payment/courier.js";
@@ -13,6 +21,7 @@ import type { Outcome, Receipt } from "./payment/outcome.js";
 import { bySender } from "./payment/senders.js";
 import { type Poll, pollHeight } from "./poll.js";
 import { Queue } from "./queue.js";
+import { boundsOf, type Page, type Period, type Statement, Walk } from "./statement.js";
 import { type AccountKey, checkAmount, flawsOf, type Payment, type Transfer } from "./transfer.js";
 import { type Checkpoint, Trust } from "./trust.js";
 import { isOfAboutNow, type Signed, Verifier } from "./verifier.js";
@@ -81,6 +90,7 @@ export class Client {
   readonly #trust: Trust;
   readonly #nodes: Nodes;
   readonly #timeoutMs: number;
+  readonly #acceptsStale: boolean;
   readonly #verifier: Verifier;
   readonly #liveness: Liveness;
   readonly #reading = new Queue(() => this.#isCrowded());
@@ -95,6 +105,7 @@ export class Client {
       () => new Trust(options.genesis, options.checkpoint),
     );
     if (options.acceptExpired) this.#trust.acceptExpired();
+    this.#acceptsStale = !!options.acceptStale;
     const send = options.fetch ?? fetch;
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);
@@ -118,6 +129,13 @@ export class Client {
   /** The most that a payment takes from its sender. It is less if another makes the account first. */
   async cost(to: Address, amount: bigint, options: CallOptions = {}): Promise<bigint> {
     return this.#cost([{ to, amount }], options);
+  }
+
+  /** The most that `from` can pay `to` now: its balance less the fees, which may be 0. It takes a poll. */
+  async spendable(from: Address, to: Address, options: CallOptions = {}): Promise<bigint> {
+    const { balance } = await this.recentAccount(from, options);
+    const left = balance - ((await this.cost(to, 1n, options)) - 1n);
+    return left > 0n ? left : 0n;
   }
 
   async #cost(orders: Order[], options: CallOptions): Promise<bigint> {
@@ -281,6 +299,57 @@ export class Client {
       if (height === last) break;
     }
     return changed;
+  }
+
+  /**
+   * An account's payments in a period of this chain, from a node that has an index by account.
+   *
+   * **Only the present account is proven.** The lines are held against its nonce and its balance, which
+   * catches a gap among the debits, but a node can drop, alter or invent a credit.
+   */
+  async statement(address: Address, period: Period, options: CallOptions = {}): Promise<Statement> {
+    const [hex, [most]] = [addressToHex(address), boundsOf(period)];
+    const proven = await (this.#acceptsStale
+      ? this.account(hex, options)
+      : this.recentAccount(hex, options));
+    // A node that is refused for now, or whose turn is over, goes on where it was.
+    const walks = new Map<Http, Walk>();
+    let [pages, longest] = [0, undefined as Walk | undefined];
+    const question = async (node: Http, signal: AbortSignal) => {
+      const walk = walks.get(node) ?? new Walk(this.#trust.genesis, hex, proven, period);
+      const end = performance.now() + (this.#nodes.all().length > 1 ? TURN_MS : Infinity);
+      for (let path; (path = walk.next); pages++) {
+        if (performance.now() > end) throw new UnfinishedError();
+        const page = await insist(() => node.json<Page>(path!, signal)).catch((error) => {
+          const isLonger = walk.lowest < (longest?.lowest ?? proven.height + 1);
+          if (error?.code === "gone" && most < Infinity && isLonger) longest = walk;
+          throw error;
+        });
+        walks.delete(node);
+        walk.take(page);
+        walks.set(node, walk);
+      }
+      return walk.statement(false);
+    };
+    for (;;) {
+      const [before, signal] = [pages, this.#signal(options)];
+      try {
+        return await this.#nodes.ask(signal, (node) => question(node, signal));
+      } catch (error) {
+        if (!signal.aborted && longest) return longest.statement(true);
+        if (!signal.aborted || options.signal || pages === before) throw error;
+      }
+    }
+  }
+
+  /** The first block of a time, in milliseconds since 1970, or later. It is a node's word, and the leaders' clocks. */
+  async heightAt(time: number, options: CallOptions = {}): Promise<number> {
+    if (!Number.isSafeInteger(time) || time < 0) throw new InputError(`${time} is not a time`);
+    return this.#read(options, async (node, signal) => {
+      const { height } = await node.json<{ height: number }>(`/v1/heights?at=${time}`, signal);
+      check(Number.isSafeInteger(height) && height > 0, "not a height");
+      return height;
+    });
   }
 
   /** A final block. Waits for it if there is none at that height yet. */

@@ -16,6 +16,7 @@ export {
 export type { Ancestor, Fees, Genesis } from "./genesis.js";
 export type { Header } from "./header.js";
 export type { Outcome, Receipt } from "./payment/outcome.js";
+export type { Line, Period, Statement } from "./statement.js";
 export { AccountKey, encodeTransfer, loadPayment, savePayment, transferId } from "./transfer.js";
 export type { Payment, Transfer } from "./transfer.js";
 export { type Checkpoint, type Handover, Trust } from "./trust.js";

@@ -184,7 +184,7 @@ export function readTransfer(json: Record<keyof Transfer, string>): Transfer {
   };
 }
 
-function decimal(digits: string): bigint {
+export function decimal(digits: string): bigint {
   check(/^\d{1,20}$/.test(digits) && BigInt(digits) < 1n << 64n, "not a u64");
   return BigInt(digits);
 }

@@ -8,7 +8,7 @@ import { type Address, addressToHex } from "./address.js";
 import type { RawBlock } from "./answers.js";
 import { fromHex, hash, type Hex, toHex } from "./bytes.js";
 import { check, given, InputError } from "./errors.js";
-import type { Genesis } from "./genesis.js";
+import { feesOf, type Genesis } from "./genesis.js";
 import { PAYLOAD_BYTES, TRANSFER_BYTES } from "./transfer.js";
 import type { Checkpoint, Trust } from "./trust.js";
 
@@ -34,6 +34,10 @@ export interface FinalTransfer {
   /** What the recipient got. The sender paid the fees on top of it. */
   amount: bigint;
   nonce: bigint;
+  /** Among the block's records, from 0. */
+  place: number;
+  /** What the sender paid on top. It is left out if the block does not show whether the account fee was due. */
+  fee?: bigint;
 }
 
 /**
@@ -128,13 +132,15 @@ export class Watch {
 
   #pick(body: Uint8Array): FinalTransfer[] {
     const numbers = new DataView(body.buffer, body.byteOffset, body.length);
-    const picked = [];
+    const [picked, fees] = [[] as FinalTransfer[], feesOf(this.#trust.genesis)];
     for (let at = 0; at < body.length; at += TRANSFER_BYTES) {
       const from = toHex(body.subarray(at, at + 32));
       const to = toHex(body.subarray(at + 32, at + 64));
       if (!this.#addresses.has(from) && !this.#addresses.has(to)) continue;
       const [amount, nonce] = [numbers.getBigUint64(at + 64), numbers.getBigUint64(at + 72)];
-      picked.push({ id: hash(body.subarray(at, at + PAYLOAD_BYTES)), from, to, amount, nonce });
+      const [id, place] = [hash(body.subarray(at, at + PAYLOAD_BYTES)), at / TRANSFER_BYTES];
+      const fee = !fees.account || from === to ? { fee: fees.transfer } : {};
+      picked.push({ id, from, to, amount, nonce, place, ...fee });
     }
     return picked;
   }

@@ -5,6 +5,8 @@
 //! It only suggests heights, and the block itself is read before one is reported. A search that
 //! finds nothing says exactly which heights it covered.
 
+mod accounts;
+mod missing;
 mod table;
 
 use std::{
@@ -23,6 +25,8 @@ use tokio::{
     time::timeout,
 };
 
+pub use self::accounts::{AccountIndex, Row, Rows, Wanted};
+use self::missing::newest_missing;
 use crate::{archive::clip, chain::Chain, folders::Subfolder, record::Record};
 
 /// The index of a chain's newest blocks. Clones share it. It fills while [`Self::run`] runs.
@@ -39,8 +43,8 @@ pub struct TransferIndex {
 /// The result of looking for a transfer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Search {
-    /// It is in the final block at this height.
-    Found(u64),
+    /// It is in the final block at this height, and at this place.
+    Found(u64, u16),
     /// It is in none of the blocks that were searched.
     NotFound {
         /// Their heights, ascending.
@@ -178,10 +182,12 @@ impl TransferIndex {
         for height in candidates.into_iter().filter(|height| window.contains(height)) {
             let shared = &self.chain.shared;
             match shared.read_believed(height) {
-                Ok(record) if record.block.records().iter().any(|it| it.id() == *id) => {
-                    return (Search::Found(height), false);
+                Ok(record) => {
+                    if let Some(place) = record.block.records().iter().position(|it| it.id() == *id)
+                    {
+                        return (Search::Found(height, place as u16), false);
+                    }
                 }
-                Ok(_) => {}
                 Err(_) => {
                     covered.remove(height..=height);
                     lacks_a_block = true;
@@ -199,7 +205,7 @@ impl TransferIndex {
         let (lowest, tip) = (*window.start(), *window.end());
         blocking(move || this.write_and_prune(lowest)).await?;
         let seen = self.contents.borrow().covered.clone();
-        let Some(height) = self.newest_missing(window).await else {
+        let Some(height) = newest_missing(&self.chain.shared, &seen, window).await else {
             return Ok(!self.contents.send_if_modified(|contents| contents.catch_up(tip, &seen)));
         };
         let Ok(Record { block, .. }) = self.chain.shared.record(height).await else {
@@ -216,25 +222,6 @@ impl TransferIndex {
             contents.covered.insert(height..=height);
         });
         Ok(true)
-    }
-
-    /// The highest block `within` that the archive holds, whose header has been linked, and that the index lacks.
-    /// A table would outlast the discovery that any other is false.
-    async fn newest_missing(&self, within: RangeInclusive<u64>) -> Option<u64> {
-        let within = Some(within).filter(|heights| !heights.is_empty())?;
-        let gaps: Vec<_> = self.contents.borrow().covered.gaps(&within).collect();
-        let linked = self.chain.shared.links.lock().linked();
-        for (bottom, mut top) in gaps.into_iter().rev().map(RangeInclusive::into_inner) {
-            while top >= bottom {
-                let absent = self.chain.shared.newest_gap(bottom..=top).await;
-                let unlinked = linked.gaps(&(bottom..=top)).last();
-                match absent.into_iter().chain(unlinked).find(|it| *it.end() == top) {
-                    Some(unusable) => top = unusable.start() - 1,
-                    None => return Some(top),
-                }
-            }
-        }
-        None
     }
 
     /// Turns a full draft into a table, and deletes the tables below `lowest`. Blocks on the disk.

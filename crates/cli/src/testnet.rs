@@ -68,6 +68,11 @@ pub struct Shape {
     /// Nodes that follow the chain without voting. They get no state
     #[arg(long, value_name = "M", default_value_t = 0)]
     followers: usize,
+    // With it `kestrel statement` works at every node. It is off because the index takes a sixth more disk than
+    // the blocks. Turn it on to try statements. See journal/clients/index-by-account.md.
+    /// The first follower keeps an index by account, and the other nodes ask it
+    #[arg(long, requires = "followers")]
+    index: bool,
     /// How many old versions of the state each node keeps
     #[arg(long, value_name = "B", default_value_t = State::default().retain_blocks)]
     retain_blocks: NonZeroU64,

@@ -79,7 +79,7 @@ async fn find(
     height: u64,
     id: TransferId,
 ) -> Result<Option<Transfer>, Error> {
-    Ok(client.linked_block(height).await?.transfers().iter().find(|it| it.id() == id).copied())
+    Ok(client.linked_block(height).await?.records().iter().find(|it| it.id() == id).copied())
 }
 
 /// Asks each node until one names a block that does hold the transfer.

@@ -180,6 +180,22 @@ impl Client {
         self.past_pruned(|| portion.measure(count, self.timeout, ask())).await
     }
 
+    /// A page of what the node says was paid to and from an account. See also [`crate::VerifyingClient::statement`].
+    pub async fn account_payments(
+        &self,
+        address: &Address,
+        query: crate::PaymentsQuery,
+    ) -> Result<crate::AccountPayments, Error> {
+        let path = format!("/v1/accounts/{}/payments", address.to_hex());
+        self.json(self.get(&path).query(&query)).await
+    }
+
+    /// The first block of a time, in Unix milliseconds, or later.
+    pub async fn height_at(&self, time: u64) -> Result<u64, Error> {
+        let answer = self.json(self.get(&format!("/v1/heights?at={time}"))).await;
+        answer.map(|crate::HeightAnswer { height }| height)
+    }
+
     /// The first of `addresses`: as many as [`Self::accounts`] should be asked for over this node's link.
     pub fn portion_of<'a>(&self, addresses: &'a [Address]) -> &'a [Address] {
         self.portions.addresses.of(addresses)
@@ -206,6 +222,17 @@ impl Client {
         height: u64,
     ) -> Result<TransferFate, Error> {
         self.json(self.get(&format!("/v1/transfers/{id}?min_height={height}"))).await
+    }
+
+    /// [`Self::transfer`] with its place or what it lacks, after a `wait` of up to 30 s for it to be final or dropped.
+    /// Nodes of `728ee5cb` refuse this as [`ErrorCode::Malformed`].
+    pub async fn transfer_report(
+        &self,
+        id: &TransferId,
+        wait: Duration,
+    ) -> Result<crate::TransferReport, Error> {
+        let request = self.get(&format!("/v1/transfers/{id}?wait_ms={}", wait.as_millis()));
+        parse(&read(self.send(request.timeout(self.timeout.saturating_add(wait))).await?).await?)
     }
 
     /// A final block with its certificate.
@@ -295,7 +322,16 @@ impl Client {
         from_height: u64,
     ) -> Result<Events<BlockPayments>, Error> {
         let addresses = addresses.iter().map(Address::to_hex).collect::<Vec<_>>().join(",");
-        self.open(&format!("/v1/payments?addresses={addresses}&from_height={from_height}")).await
+        let path = format!("/v1/payments?addresses={addresses}&from_height={from_height}");
+        self.open(self.get(&path)).await
+    }
+
+    /// The same for up to [`crate::MAX_POSTED`] addresses or for all, and with an end if need be.
+    pub async fn payments_of(
+        &self,
+        query: &crate::StreamQuery,
+    ) -> Result<Events<BlockPayments>, Error> {
+        self.open(self.post("/v1/payments").json(query)).await
     }
 
     /// The current validator set and the next.
@@ -328,11 +364,11 @@ impl Client {
 
     /// Opens the stream of events. It has all that happens after this returns.
     pub async fn events(&self) -> Result<Events, Error> {
-        Ok(self.open("/v1/events").await?.tolerant())
+        Ok(self.open(self.get("/v1/events")).await?.tolerant())
     }
 
-    async fn open<T>(&self, path: &str) -> Result<Events<T>, Error> {
-        let opening = timeout(self.timeout, self.get(path).send());
+    async fn open<T>(&self, request: RequestBuilder) -> Result<Events<T>, Error> {
+        let opening = timeout(self.timeout, request.send());
         let response =
             opening.await.map_err(|_| ApiError::not_yet("the stream did not open"))??;
         Ok(Events::new(succeeded(response).await?))

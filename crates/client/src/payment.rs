@@ -150,6 +150,12 @@ impl VerifyingClient {
         self.cost_of_all(&[(*to, amount)]).await
     }
 
+    /// The most that `from` can pay `to` now: its balance less the fees, which may be 0. It takes a poll.
+    pub async fn spendable(&mut self, from: &Address, to: &Address) -> Result<u64, Error> {
+        let sender = self.recent_account(from, 0).await?.account.unwrap_or_default();
+        Ok(self.cost(to, 0).await?.map_or(0, |fees| sender.balance.saturating_sub(fees)))
+    }
+
     async fn cost_of_all(&mut self, rows: &[(Address, u64)]) -> Result<Option<u64>, Error> {
         let mut new_accounts = 0;
         if self.trust().genesis().fees().account > 0 {

@@ -5,6 +5,7 @@ mod account;
 mod block;
 mod error;
 mod event;
+mod history;
 mod payments;
 pub mod schema;
 mod stage;
@@ -19,12 +20,19 @@ pub use account::{
 pub use block::{BlockAnswer, BlockCertificate, Headers};
 pub use error::{ApiError, ErrorCode};
 pub use event::{Event, Step};
+pub use history::{
+    AccountPayment, AccountPayments, Cursor, HeightAnswer, HeightQuery, MAX_PAYMENTS, Order,
+    PaymentsQuery,
+};
 pub use kestrel_gates::{CheckedCopies, FirstVote, HistoryCopies};
-pub use payments::{BlockPayments, FinalTransfer, MAX_WATCHED};
+pub use payments::{BlockPayments, FinalTransfer, MAX_POSTED, MAX_WATCHED, StreamQuery};
 pub use stage::{Stage, Stages};
 pub use status::{
     DiskSpace, HostWarning, Leave, MissingValidator, Outcome, Overview, Peer, Phase, Role, Status,
     Traffic, VoteRecord,
 };
-pub use transfer::{DropReason, Heights, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate};
+pub use transfer::{
+    DropReason, Heights, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate, TransferReport,
+    WaitsFor,
+};
 pub use validators::{ChangeAccepted, Handovers, Validators};

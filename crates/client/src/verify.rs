@@ -65,6 +65,8 @@ pub enum VerifyError {
     FalseRejection,
     #[error("its block holds a transfer that its sender has not signed")]
     UnsignedRival,
+    #[error("its payments do not fit the request, or the proven account")]
+    History,
     #[error("it is for height {height}, and at least {least} was asked for")]
     TooOld { height: u64, least: u64 },
 }

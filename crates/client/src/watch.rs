@@ -76,7 +76,8 @@ impl Watch {
             });
         }
         (self.height, self.parent, self.has_begun) = (self.height + 1, Some(block.digest()), true);
-        Ok(BlockPayments::pick(&block, &self.addresses))
+        let fees = self.client.trust().genesis().fees();
+        Ok(BlockPayments::pick(&block, fees, |it| self.addresses.contains(it)))
     }
 
     /// Fails if the first height may be of another chain, and the first block's parent would not show that now.

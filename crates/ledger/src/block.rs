@@ -87,7 +87,7 @@ impl Block {
         self.records().iter().enumerate().map(|(place, record)| (place as u32, record))
     }
 
-    /// The [records](Self::records), as the API lists them. Under protocols 1 and 2 each is a payment.
+    /// The [records](Self::records), under the name that users' programs have for them.
     pub fn transfers(&self) -> &[Transfer] {
         self.records()
     }

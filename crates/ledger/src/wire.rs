@@ -167,4 +167,27 @@ pub mod decimal {
         }
         text.parse().map_err(D::Error::custom)
     }
+
+    /// The same for a number that may be left out.
+    pub mod optional {
+        use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+        #[derive(Serialize, Deserialize)]
+        struct Decimal(#[serde(with = "super")] u64);
+
+        /// Writes the digits, or null.
+        pub fn serialize<S: Serializer>(
+            value: &Option<u64>,
+            serializer: S,
+        ) -> Result<S::Ok, S::Error> {
+            value.map(Decimal).serialize(serializer)
+        }
+
+        /// Reads either.
+        pub fn deserialize<'de, D: Deserializer<'de>>(
+            deserializer: D,
+        ) -> Result<Option<u64>, D::Error> {
+            Ok(Option::deserialize(deserializer)?.map(|Decimal(value)| value))
+        }
+    }
 }

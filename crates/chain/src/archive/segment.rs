@@ -207,6 +207,13 @@ impl<'a> Segment<'a> {
         (!start.is_empty() && self.read(&mut start, slot.offset)?).then_some(start)
     }
 
+    /// `length` bytes that begin so far `back` from the end of what a slot points at.
+    pub(super) fn unchecked_part(&self, slot: Slot, back: usize, length: usize) -> Option<Vec<u8>> {
+        let (offset, mut part) =
+            (slot.offset + slot.len().checked_sub(back)? as u64, vec![0; length]);
+        self.read(&mut part, offset)?.then_some(part)
+    }
+
     /// The heights of the blocks that no slot of `table` points at: those that were replaced, and
     /// those whose slots were wiped. The file's last record is left out, as after a crash it may never
     /// have had a slot. Only records in the encoding of protocol 1 are found.

@@ -186,6 +186,17 @@ impl Shelf {
         segment.unchecked_start(segment.slot(height)?, bytes)
     }
 
+    /// `length` bytes that begin so far `back` from the end of a record, with no check of any kind.
+    pub(crate) fn unchecked_part(
+        &self,
+        height: u64,
+        back: usize,
+        length: usize,
+    ) -> Option<Vec<u8>> {
+        let segment = self.segment(&self.name(height / HEIGHTS))?;
+        segment.unchecked_part(segment.slot(height)?, back, length)
+    }
+
     /// Reads the highest records of `range` from the disk itself, and not from the page cache. Those that
     /// are intact count as held from then on, and the others do not.
     pub(crate) fn check(&self, range: Heights) -> io::Result<Checked> {

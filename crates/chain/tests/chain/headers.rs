@@ -330,7 +330,7 @@ async fn finds_its_old_transfer_after_a_jump(gets_headers: bool) {
     index.catch_up(patience).await;
     if !gets_headers {
         let search = index.find(transfer.id(), Duration::from_millis(200)).await;
-        return assert_eq!(search, Search::Found(1), "the lookup is refused");
+        return assert_eq!(search, Search::Found(1, 0), "the lookup is refused");
     }
     let turn = tokio::sync::Mutex::new(());
     let mut search = std::pin::pin!(index.find_in_turns(transfer.id(), patience, || turn.lock()));
@@ -341,5 +341,5 @@ async fn finds_its_old_transfer_after_a_jump(gets_headers: bool) {
         _ = turn.lock() => {}
     }
     release.send_replace(true);
-    assert_eq!(search.await, Search::Found(1));
+    assert_eq!(search.await, Search::Found(1, 0));
 }

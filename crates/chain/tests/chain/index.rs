@@ -48,7 +48,7 @@ impl Running {
 
     async fn finds_all(&self, heights: RangeInclusive<u64>) {
         for (height, nonce) in heights.flat_map(|h| (0..PER_BLOCK).map(move |nonce| (h, nonce))) {
-            assert_eq!(self.find(height, nonce).await, Search::Found(height));
+            assert_eq!(self.find(height, nonce).await, Search::Found(height, nonce as u16));
         }
     }
 }
@@ -93,7 +93,7 @@ async fn a_search_names_the_gaps_in_a_joiners_history_until_they_are_filled() {
     node.add(&world.tips[10..20]).await;
     node.add(&world.tips[80..]).await;
     let index = Running::start(&node, 1000);
-    assert_eq!(index.find(15, 0).await, Search::Found(15));
+    assert_eq!(index.find(15, 0).await, Search::Found(15, 0));
     assert_eq!(index.find(50, 0).await, not_found([(11, 20), (81, 90)], false));
 
     node.add(&world.tips).await;
@@ -120,7 +120,10 @@ async fn a_damaged_table_is_never_reported_as_searched_and_is_made_again() {
         let index = Running::start(&node, 64);
         for (height, nonce) in (1..=64).flat_map(|h| (0..PER_BLOCK).map(move |nonce| (h, nonce))) {
             let found = index.find(height, nonce).await;
-            assert!(found == Search::Found(height) || found == not_found([], false), "{found:?}");
+            assert!(
+                found == Search::Found(height, nonce as u16) || found == not_found([], false),
+                "{found:?}"
+            );
         }
         index.finds_all(1..=64).await;
     }
@@ -150,7 +153,7 @@ async fn what_a_restart_lost_is_indexed_again_although_background_threads_get_no
     let index = Running::start_on(&node, 150, starved.handle().clone());
     let found = index.find(1, 0).await;
     starved.shutdown_background();
-    assert_eq!(found, Search::Found(1));
+    assert_eq!(found, Search::Found(1, 0));
 }
 
 #[tokio::test]
@@ -180,5 +183,5 @@ async fn a_file_of_another_chains_blocks_is_damage_and_is_neither_served_nor_sea
     node.chain.allow_backfill(true);
     crate::world::eventually(async || crate::repair::missing(&node) == Some(0)).await;
     assert!(crate::history::holds_all(&node, &world).await);
-    crate::world::eventually(async || index.find(5, 0).await == Search::Found(5)).await;
+    crate::world::eventually(async || index.find(5, 0).await == Search::Found(5, 0)).await;
 }

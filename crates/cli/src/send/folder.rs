@@ -52,6 +52,9 @@ pub struct Label {
     pub is_unfiled: bool,
     /// Whether its command did not wait, and nobody has heard its outcome since.
     pub is_unheard: bool,
+    /// Whether it was made with `--all`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_all: bool,
     #[serde(skip)]
     pub place: Place,
 }

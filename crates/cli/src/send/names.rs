@@ -73,6 +73,33 @@ impl Payer {
         Ok(Some(entry))
     }
 
+    /// The amount of `--all`: that of the payment which is saved under this name or in this file, or else what is left
+    /// once the key's last payment is settled.
+    pub async fn whole_balance(
+        &mut self,
+        label: &Label,
+        is_path: bool,
+        to: &Address,
+    ) -> Result<u64> {
+        if let Some(payment) = label.file.as_deref().map(files::load).transpose()?.flatten() {
+            return Ok(payment.first.transfer.amount);
+        }
+        self.folder.take_in_record(&self.key.address())?;
+        if label.is_named
+            && let Some(saved) = self.folder.find(&label.name, &[])?
+        {
+            // A path may have been used before, in another working folder or for a file that is gone.
+            ensure!(saved.label.is_all || is_path, OtherRows::of(&label.name, &saved.payment));
+            if saved.label.is_all && (!is_path || saved.payment.first.transfer.to == *to) {
+                return Ok(saved.payment.first.transfer.amount);
+            }
+        }
+        self.clear(None).await?;
+        let amount = self.client.spendable(&self.key.address(), to).await?;
+        ensure!(amount > 0, "the account holds nothing beyond the fees");
+        Ok(amount)
+    }
+
     /// Joins a file of `--once` with what the key's folder knows of it.
     fn with_its_copy(
         &self,

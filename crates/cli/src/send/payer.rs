@@ -177,8 +177,10 @@ impl Payer {
         let fees = if fees.is_zero() { String::new() } else { format!("fees     {fees}\n") };
         let ticket =
             if label.is_named { String::new() } else { format!("ticket   {}\n", label.name) };
+        let amount =
+            if label.is_all { format!("amount   {}\n", transfer.amount) } else { String::new() };
         self.say(&format!(
-            "transfer {}\nnonce    {}\n{fees}{ticket}",
+            "transfer {}\nnonce    {}\n{amount}{fees}{ticket}",
             transfer.id(),
             transfer.nonce
         ))

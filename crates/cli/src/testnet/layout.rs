@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Endpoint, MAX_VALIDATORS, MIN_VALIDATORS, Population};
-use kestrel_node::config::{Chain, Config, Listen, Network};
+use kestrel_node::config::{Chain, Config, Index, Listen, Network};
 use serde::{Deserialize, Serialize};
 
 use super::Args;
@@ -40,6 +40,7 @@ impl<'a> Layout<'a> {
             "--validators must be from {MIN_VALIDATORS} to {MAX_VALIDATORS}"
         );
         ensure!(shape.blank < *validators, "--blank must leave a validator that has the state");
+        ensure!(!shape.index || shape.followers > 0, "--index needs a follower");
         let nodes = validators.saturating_add(shape.followers);
         let ports = usize::from(u16::MAX - shape.base_port) + 1;
         ensure!(
@@ -95,7 +96,12 @@ impl<'a> Layout<'a> {
         });
         let peers = others.into_iter().take(SEED_PEERS).map(|other| self.state(other)).collect();
 
+        let (has_index, keeper) = (self.args.shape.index, self.args.validators);
+        let upstream =
+            Vec::from_iter((has_index && index != keeper).then(|| self.node(keeper).api));
+
         Config {
+            index: Index { accounts: has_index && index == keeper, upstream },
             listen: Listen { api, mesh, state },
             network: Network { peers, advertise: Some(self.state(index)) },
             state: self.args.shape.state(),

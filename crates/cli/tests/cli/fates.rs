@@ -31,7 +31,7 @@ fn a_final_transfer_is_found_after_a_stop_a_kill_and_a_join() {
         reply
     };
 
-    let is_final = (200, json!({"status": "final", "height": height}));
+    let is_final = (200, json!({"status": "final", "height": height, "place": 0, "fee": "0"}));
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(height + 2));
     for signal in [Signal::TERM, Signal::KILL] {
         node.stop(signal);

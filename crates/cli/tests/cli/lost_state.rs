@@ -79,7 +79,7 @@ fn fetch_all_but(store: &Store, version: &Version, depth: u8, lost: &[Key]) {
 fn halt_under_load(shell: &Shell) -> Vec<Block> {
     let (runtime, client) = (Runtime::new().unwrap(), Client::new(&shell.api(0)).unwrap());
     let (_load, mut blocks) = (Load::start(shell, 0, 5), Vec::<Block>::new());
-    while blocks.last().is_none_or(|tip| tip.transfers().is_empty()) {
+    while blocks.last().is_none_or(|tip| tip.records().is_empty()) {
         let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
         let known = blocks.len() as u64;
         shell.await_status(&home(0), |it| it["height"].as_u64() > Some(known + 2));
@@ -111,7 +111,7 @@ fn one_block_behind(shell: &Shell) -> (Running, u64, f64) {
     // The follower lacks a sender of the tip, and its only peer has no state from before the tip.
     earlier.iter().for_each(execute);
     fs::create_dir_all(shell.path("net/node4/data")).unwrap();
-    let sender = tip.transfers()[0].from.key();
+    let sender = tip.records()[0].from.key();
     fetch_all_but(&open("net/node4/data/state"), &whole.head().unwrap(), 2, &[sender]);
     execute(tip);
     fs::remove_dir_all(shell.path("net/node0/data/state")).unwrap();

@@ -62,7 +62,7 @@ impl Chain {
 
     /// The transfers of each block, from height 1.
     pub fn transfers(&self) -> Vec<Vec<Transfer>> {
-        self.blocks.iter().map(|it| it.0.block.transfers().to_vec()).collect()
+        self.blocks.iter().map(|it| it.0.block.records().to_vec()).collect()
     }
 
     pub fn height(&self) -> u64 {
@@ -114,7 +114,7 @@ impl Chain {
     /// The amounts that `to` has had, once all that is pending has had its chance.
     pub fn paid_to(&mut self, to: Address) -> Vec<u64> {
         self.step();
-        let transfers = self.blocks.iter().flat_map(|it| it.0.block.transfers());
+        let transfers = self.blocks.iter().flat_map(|it| it.0.block.records());
         transfers.filter(|it| it.to == to).map(|it| it.amount).collect()
     }
 

@@ -93,7 +93,7 @@ impl Office {
             let start = format!("{},{},{},paid,", row + 2, payee(row), row + 1);
             let (height, id) = result.strip_prefix(&start).unwrap().split_once(',').unwrap();
             let block = self.runtime.block_on(self.client.block(height.parse().unwrap())).unwrap();
-            let found = block.transfers().iter().find(|it| it.id().to_string() == id).unwrap();
+            let found = block.records().iter().find(|it| it.id().to_string() == id).unwrap();
             assert_eq!((found.to, found.amount), (payee(row), row + 1));
         }
     }

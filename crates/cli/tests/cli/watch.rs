@@ -19,7 +19,7 @@ use crate::{
 fn hide_a_transfer(reply: Vec<u8>) -> Vec<u8> {
     let ProvenBlock { proof, block } = Wire::from_bytes(&reply).unwrap();
     let block =
-        Block::seal(block.header().clone(), block.transfers().iter().skip(1).copied().collect());
+        Block::seal(block.header().clone(), block.records().iter().skip(1).copied().collect());
     ProvenBlock { proof, block }.to_bytes()
 }
 

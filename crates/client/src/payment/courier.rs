@@ -182,12 +182,12 @@ impl<R: Record> World for Courier<'_, R> {
         let client = hasty.as_mut().unwrap_or(self.client);
         let block = loop {
             let block = client.unpolled_block(height).await?;
-            let is_relied_on = self.reports && block.transfers().iter().any(|it| it.from == sender);
+            let is_relied_on = self.reports && block.payments().any(|(_, it)| it.from == sender);
             if !is_relied_on || client.stands_after_poll().await? {
                 break block;
             }
         };
-        let own = block.transfers().iter().filter(|it| it.from == sender);
+        let own = block.payments().map(|(_, it)| it).filter(|it| it.from == sender);
         self.found = own.map(|it| (it.nonce, *it)).collect();
         self.block = (height, block.digest());
         let ends = self.found.first_key_value().zip(self.found.last_key_value());

@@ -200,7 +200,7 @@ impl VerifyingClient {
         let next = now.account.unwrap_or_default().nonce;
         for height in (1..=now.height).take_while(|_| next > least) {
             let block = self.unpolled_block(height).await?;
-            if let Some(first) = block.transfers().iter().find(|it| it.from == *sender) {
+            if let Some((_, first)) = block.payments().find(|(_, it)| it.from == *sender) {
                 return Ok((first.nonce, height - 1));
             }
         }

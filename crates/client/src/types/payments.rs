@@ -1,15 +1,15 @@
 //! The transfers of one block that concern some addresses.
 
-use std::collections::HashSet;
-
-use kestrel_ledger::{Address, Block, Digest, Transfer, TransferId, decimal};
+use kestrel_ledger::{Address, Block, Digest, Fees, Signature, Transfer, TransferId, decimal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::schema::{Decimal, Hex32};
+use super::schema::{self, Decimal, Hex32, Number};
 
 /// The most addresses of one stream of `GET /v1/payments`.
 pub const MAX_WATCHED: usize = 256;
+/// The same for `POST /v1/payments`.
+pub const MAX_POSTED: usize = 100_000;
 
 /// What one final block holds for the addresses that are watched.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -45,18 +45,52 @@ pub struct FinalTransfer {
     #[serde(with = "decimal")]
     #[schema(value_type = Decimal)]
     pub nonce: u64,
+    /// Its place among the block's records, from 0. Only nodes of `728ee5cb` leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub place: Option<u16>,
+    /// What the sender paid on top. It is left out if the block does not show whether the account fee was due.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "decimal::optional")]
+    #[schema(value_type = Option<Decimal>, nullable = false)]
+    pub fee: Option<u64>,
+}
+
+impl FinalTransfer {
+    /// That at a `place` of a block.
+    pub fn new(transfer: &Transfer, place: u16, fee: Option<u64>) -> Self {
+        let Transfer { from, to, amount, nonce, .. } = *transfer;
+        Self { id: transfer.id(), from, to, amount, nonce, place: Some(place), fee }
+    }
+
+    pub(crate) fn has_its_id(&self) -> bool {
+        let Self { id, from, to, amount, nonce, .. } = *self;
+        Transfer { from, to, amount, nonce, signature: Signature([0; 64]) }.id() == id
+    }
 }
 
 impl BlockPayments {
-    /// Picks the transfers of `block` that are to or from any of `addresses`.
-    pub fn pick(block: &Block, addresses: &HashSet<Address>) -> Self {
-        let is_watched =
-            |(_, it): &(u32, &Transfer)| addresses.contains(&it.from) || addresses.contains(&it.to);
-        let picked = block.payments().filter(is_watched).map(|(_, transfer)| {
-            let Transfer { from, to, amount, nonce, .. } = *transfer;
-            FinalTransfer { id: transfer.id(), from, to, amount, nonce }
-        });
+    /// Picks the transfers of `block` whose sender or recipient `is_watched`, on a chain with these `fees`.
+    pub fn pick(block: &Block, fees: Fees, is_watched: impl Fn(&Address) -> bool) -> Self {
+        let picked = block.payments().filter(|(_, it)| is_watched(&it.from) || is_watched(&it.to));
+        let picked = picked.map(|(at, it)| FinalTransfer::new(it, at as u16, fees.shown(it, None)));
         let (height, timestamp) = (block.height(), block.header().timestamp);
         Self { height, hash: block.digest(), timestamp, transfers: picked.collect() }
     }
+}
+
+/// The body of `POST /v1/payments`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StreamQuery {
+    /// From 1 to 100,000. Without this field, the stream has all transfers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<schema::Address>>)]
+    pub addresses: Option<Vec<Address>>,
+    /// The first block to tell of. The header `Last-Event-ID: H` replaces it by H + 1.
+    #[schema(value_type = Number)]
+    pub from_height: u64,
+    /// The last, after which the stream ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Number>)]
+    pub to_height: Option<u64>,
 }

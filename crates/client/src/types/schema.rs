@@ -31,6 +31,8 @@ strings! {
     Hex32: "^[0-9a-fA-F]{64}$", "32 bytes in hex: a hash or a key.";
     Hex64: "^[0-9a-fA-F]{128}$", "An Ed25519 signature in hex.";
     Hex: "^([0-9a-fA-F]{2})*$", "Bytes in hex, encoded as the protocol's description says.";
+    Cursor: "^[0-9]{1,19}(\\.([0-5]?[0-9]{1,4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5]))?$",
+        "A block as HEIGHT, or one of its records as HEIGHT.PLACE.";
     Decimal: "^[0-9]+$", "An unsigned 64-bit number as a decimal string.";
 }
 

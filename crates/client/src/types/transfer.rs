@@ -2,8 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+use kestrel_ledger::decimal;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+use super::schema::Decimal;
 
 /// The most transfers in one request.
 pub const MAX_BATCH: usize = 4096;
@@ -58,6 +61,46 @@ pub enum TransferFate {
         /// The heights in which it is not, ascending.
         searched: Vec<Heights>,
     },
+}
+
+/// The answer of `GET /v1/transfers/ID`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransferReport {
+    /// What became of it.
+    #[serde(flatten)]
+    pub fate: TransferFate,
+    /// If it is final: its place among the block's records, from 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub place: Option<u16>,
+    /// If it is final, on a chain without an account fee: what its sender paid on top.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "decimal::optional")]
+    #[schema(value_type = Option<Decimal>, nullable = false)]
+    pub fee: Option<u64>,
+    /// If the node took it from a client and holds it: why it does not apply to the newest state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub waits_for: Option<WaitsFor>,
+}
+
+impl From<TransferFate> for TransferReport {
+    fn from(fate: TransferFate) -> Self {
+        Self { fate, place: None, fee: None, waits_for: None }
+    }
+}
+
+/// What a transfer lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitsFor {
+    /// A final transfer of its sender with this earlier nonce.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Decimal)]
+    Nonce(u64),
+    /// So much more in its sender's account.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Decimal)]
+    Funds(u64),
 }
 
 /// A range of heights, with both ends.

@@ -41,7 +41,7 @@ impl VerifyingClient {
             (first, lacked) = (self.account_with(&addresses[0], query).await?, lacks);
             for height in next..=first.height {
                 let block = self.unpolled_block(height).await?;
-                changed.extend(block.transfers().iter().flat_map(|it| [it.from, it.to]));
+                changed.extend(block.payments().flat_map(|(_, it)| [it.from, it.to]));
             }
             for (known, address) in all.iter_mut().zip(addresses) {
                 known.take_if(|_| changed.contains(address));

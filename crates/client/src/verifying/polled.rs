@@ -42,7 +42,7 @@ impl Liveness {
 
     /// Takes a verified block.
     pub fn note_block(&mut self, block: &Block) {
-        let is_held = |it: &&(Transfer, Instant)| block.transfers().contains(&it.0);
+        let is_held = |it: &&(Transfer, Instant)| block.records().contains(&it.0);
         self.since = self.since.max(self.signed.iter().rfind(is_held).map(|it| it.1));
         self.signed.retain(|it| Some(it.1) > self.since);
     }

@@ -38,7 +38,7 @@ const IN_CONSENSUS: &[&str] = &[
     r"(copy-of-)?votes-[0-9]+|damage-reported(\.blocks|\.votes)?",
     "recent-[-a-z0-9]+-(key|value|metadata)",
 ];
-const IN_INDEX: &[&str] = &[r"[0-9a-f]{16}\.ids-v[0-9]+"];
+const IN_INDEX: &[&str] = &[r"[0-9a-f]{16}\.(ids|accounts)-v[0-9]+"];
 
 impl Home {
     /// The entries of `data/state` that are the node's, and not the operator's.

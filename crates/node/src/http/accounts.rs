@@ -35,7 +35,7 @@ use super::{
 /// The proofs of so many addresses take about 100 MB among billions of accounts.
 pub(super) const ADDRESSES_AT_ONCE: usize = 4 * MAX_ADDRESSES;
 /// An address in JSON, with room for a line of its own.
-const ADDRESS_BYTES: usize = 100;
+pub(super) const ADDRESS_BYTES: usize = 100;
 
 /// The backend has its own, shorter deadline. This one frees the connection if that fails.
 const TIMEOUT: Duration = Duration::from_secs(5);

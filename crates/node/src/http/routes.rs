@@ -3,20 +3,23 @@
 use std::sync::Arc;
 
 use axum::{Router, body::Bytes, http::header, middleware, routing::get};
-use kestrel_client::{ErrorCode, schema::Number};
+use kestrel_client::{
+    ErrorCode,
+    schema::{Cursor, Number},
+};
 use tower_http::cors::CorsLayer;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    Api, accounts, blocks, events, gates, metrics, page, payments, query,
+    Api, accounts, blocks, events, fates, gates, history, metrics, page, payments, query,
     reply::{JSON, Refusal},
     status, transfers, validators,
 };
 
 #[derive(OpenApi)]
 #[openapi(
-    components(schemas(Number)),
+    components(schemas(Number, Cursor)),
     info(
         title = "Kestrel",
         description = "Bytes are hex. Balances, amounts and nonces are decimal strings. Every route \
@@ -33,12 +36,14 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(gates::leave))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::accounts))
+        .routes(routes!(history::payments))
+        .routes(routes!(history::height_at))
         .routes(routes!(transfers::submit))
-        .routes(routes!(transfers::fate))
+        .routes(routes!(fates::fate))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::raw_block))
         .routes(routes!(blocks::headers))
-        .routes(routes!(payments::payments))
+        .routes(routes!(payments::payments, payments::posted))
         .routes(routes!(events::events))
         .routes(routes!(validators::genesis))
         .routes(routes!(validators::validators))

@@ -6,6 +6,7 @@ mod clients;
 mod operators;
 mod payments;
 mod slow;
+mod wallet;
 
 use std::time::Duration;
 
@@ -108,9 +109,7 @@ impl Rig {
         let state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
 
         let listen = SocketAddr::from(([127, 0, 0, 1], 0));
-        let config =
-            kestrel_net::Config { network_id: [0; 32], listen, advertise: None, seeds: Vec::new() };
-        let networks = [(); 4].map(|()| Network::bind(config.clone()).unwrap());
+        let networks = [(); 4].map(|()| Self::bind());
         let candidate = |(index, network): (usize, &Network)| {
             let at = || network.address().as_str().parse().unwrap();
             node_key(index).candidate(at(), at())
@@ -118,26 +117,7 @@ impl Rig {
         let candidates = networks.iter().enumerate().map(candidate).collect();
         let committee = Committee::of(candidates, EPOCH_BLOCKS, state.id().hash);
         let folder = TempDir::new().unwrap();
-        let open = |(index, network): (usize, Network)| {
-            let config = kestrel_chain::Config {
-                dir: folder.path().join(index.to_string()),
-                genesis: committee.genesis().clone(),
-                checkpoint: None,
-                key: node_key(index),
-                keep_blocks: None,
-                needed_from: u64::MAX,
-                trust_dir: None,
-                memory: None,
-                is_doubted: false,
-                accepts_expired: false,
-                background: Default::default(),
-            };
-            let chain = Chain::open(config, network.clone()).unwrap();
-            chain.past_earlier_votes();
-            let founder = chain.clone();
-            tokio::spawn(async move { founder.holds_genesis().await });
-            (chain, network)
-        };
+        let open = |(index, network)| Self::open(&committee, folder.path(), index, network);
         let chains = networks.into_iter().enumerate().map(open).collect();
 
         let mempool = Mempool::new(committee.genesis(), bounds);
@@ -148,6 +128,38 @@ impl Rig {
         Self { api, client, committee, state, chains, folder }
     }
 
+    fn bind() -> Network {
+        let (listen, seeds) = (SocketAddr::from(([127, 0, 0, 1], 0)), Vec::new());
+        Network::bind(kestrel_net::Config { network_id: [0; 32], listen, advertise: None, seeds })
+            .unwrap()
+    }
+
+    fn open(
+        committee: &Committee,
+        folder: &std::path::Path,
+        index: usize,
+        network: Network,
+    ) -> (Chain, Network) {
+        let config = kestrel_chain::Config {
+            dir: folder.join(index.to_string()),
+            genesis: committee.genesis().clone(),
+            checkpoint: None,
+            key: node_key(index),
+            keep_blocks: None,
+            needed_from: u64::MAX,
+            trust_dir: None,
+            memory: None,
+            is_doubted: false,
+            accepts_expired: false,
+            background: Default::default(),
+        };
+        let chain = Chain::open(config, network.clone()).unwrap();
+        chain.past_earlier_votes();
+        let founder = chain.clone();
+        tokio::spawn(async move { founder.holds_genesis().await });
+        (chain, network)
+    }
+
     fn running() -> Self {
         Self::starting(Limits::default()).attached()
     }
@@ -156,7 +168,13 @@ impl Rig {
         let (chain, network) = self.chains[0].clone();
         let index = TransferIndex::new(chain.clone(), self.folder.path().join("index"), 100);
         tokio::spawn(index.clone().run(tokio::runtime::Handle::current()));
-        self.api.attach(self.state.clone(), chain, index, network);
+        self.api.attach(
+            self.state.clone(),
+            chain,
+            index,
+            History::new(None, &[]).unwrap(),
+            network,
+        );
         self
     }
 
@@ -178,6 +196,7 @@ impl Rig {
         }
         self.api.0.mempool.on_final(&tip.block);
         *self.state.0.lock() = (tip.height(), after);
+        self.api.on_settled();
     }
 
     fn request(&self, method: &str, path: &str) -> reqwest::RequestBuilder {

@@ -185,7 +185,7 @@ fn expected(world: &World, losses: &Losses) -> Vec<Leaf> {
     for fee in &losses.fees {
         let block = ledger.block(fee.height);
         let (earlier, transfer) =
-            (&block.transfers()[..fee.index as usize], &block.transfers()[fee.index as usize]);
+            (&block.records()[..fee.index as usize], &block.records()[fee.index as usize]);
         let is_first = earlier.iter().all(|it| it.to != transfer.to);
         let has_paid = is_first && ledger.get(&transfer.to.key(), fee.height - 1) == Lookup::Absent;
         assert_eq!(fee.sender, transfer.from);

@@ -2,8 +2,8 @@
 
 use std::{num::NonZero, sync::mpsc};
 
-use kestrel_client::{Error, MAX_WATCHED, VerifyingClient, retry};
-use kestrel_ledger::{Action, testing::candidate};
+use kestrel_client::{Error, MAX_POSTED, MAX_WATCHED, StreamQuery, VerifyingClient, retry};
+use kestrel_ledger::{Action, Block, testing::candidate};
 use kestrel_work::{Pool, Urgency};
 use tokio::time::timeout;
 
@@ -102,4 +102,52 @@ async fn a_watch_resumes_from_its_own_checkpoint_or_from_a_newer_one() {
         watch = from(watch.checkpoint()).watch([], height + 1);
     }
     assert_eq!(watch.checkpoint(), client.trust().checkpoint());
+}
+
+#[tokio::test]
+async fn a_posted_stream_takes_many_addresses_or_all_and_ends_at_its_last_height() {
+    let mut rig = Rig::running();
+    rig.finalize(vec![rig.pay(0, 5, 0), rig.pay(1, 5, 0)], Vec::new(), true).await;
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    let stranger =
+        |number: usize| Address(std::array::from_fn(|at| (number >> (at % 4 * 8)) as u8));
+    let many = |count| Some((1..count).map(stranger).chain([address(1)]).collect());
+    for (addresses, places) in [(many(MAX_POSTED), vec![Some(1)]), (None, vec![Some(0), Some(1)])] {
+        let query = StreamQuery { addresses, from_height: 1, to_height: Some(1) };
+        let mut stream = rig.client.payments_of(&query).await.unwrap();
+        let block = stream.next().await.unwrap().unwrap();
+        assert_eq!(Vec::from_iter(block.transfers.iter().map(|it| it.place)), places);
+        assert_eq!((block.transfers[0].fee, stream.next().await.unwrap()), (Some(0), None));
+    }
+    for (addresses, to_height, code) in [
+        (many(MAX_POSTED + 1), None, ErrorCode::TooLarge),
+        (Some(Vec::new()), None, ErrorCode::Malformed),
+        (None, Some(1), ErrorCode::Malformed),
+    ] {
+        let query = StreamQuery { addresses, from_height: 2, to_height };
+        assert_eq!(refusal(rig.request("POST", "/v1/payments").json(&query)).await, code);
+    }
+    let path = format!("/v1/payments?addresses={}&from_height=1&to_height=2", address(1));
+    let ended = rig.request("GET", &path).header("last-event-id", 2).send().await.unwrap();
+    assert_eq!(ended.status(), 204);
+}
+
+#[tokio::test]
+async fn a_time_is_found_although_a_leader_has_backdated_its_block() {
+    let mut rig = Rig::running();
+    for height in 1..=30 {
+        let block = rig.committee.propose(rig.state.0.lock().1.id().hash, Vec::new(), Vec::new());
+        let timestamp = if height == 16 { 1 } else { 1000 * height };
+        let tip = rig
+            .committee
+            .finalize(Block::seal(Header { timestamp, ..block.header().clone() }, Vec::new()));
+        for (chain, _) in &rig.chains {
+            chain.add(tip.block.clone(), Some(tip.certificate.clone())).await.unwrap();
+        }
+    }
+    for (time, height) in
+        [(0, 1), (1000, 1), (1001, 2), (10_000, 10), (25_500, 26), (30_000, 30), (u64::MAX, 31)]
+    {
+        assert_eq!(retry(PATIENCE, || rig.client.height_at(time)).await.unwrap(), height, "{time}");
+    }
 }

@@ -1,0 +1,156 @@
+//! `kestrel statement`.
+
+use std::{io, num::NonZeroUsize};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_client::{AccountPayment, Line, Period, Statement, VerifyingClient};
+use kestrel_ledger::{Address, Genesis};
+use time::{Date, UtcDateTime};
+
+use crate::{params::LOOKUP_TIMEOUT, remote::Remote};
+
+const COLUMNS: [&str; 9] =
+    ["time", "height", "place", "counterparty", "credit", "debit", "fee", "balance", "id"];
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("period").args(["last", "month", "from_height"])))]
+pub struct Args {
+    /// An address that starts with kes1, or bare hex
+    address: Address,
+    /// So many of the newest payments
+    #[arg(long, value_name = "N", default_value = "50")]
+    last: NonZeroUsize,
+    /// All payments of a month in UTC, such as 2027-01
+    #[arg(long, value_name = "YYYY-MM", value_parser = parse_month)]
+    month: Option<Date>,
+    /// All payments from this block on
+    #[arg(long, value_name = "H")]
+    from_height: Option<u64>,
+    /// And up to this one [default: the newest]
+    #[arg(long, value_name = "H", requires = "from_height", conflicts_with_all = ["last", "month"])]
+    to_height: Option<u64>,
+    /// Print only the payments, as CSV with their ids. All else goes to standard error
+    #[arg(long)]
+    csv: bool,
+    // It gives a statement on a chain that has halted or ended. The gain was not measured. It is off because
+    // the newest payments may then be missing. Turn it on to look into an outage. See journal/clients/poll-rule.md.
+    /// Go without a poll that shows the balance to be recent
+    #[arg(long)]
+    stale: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+/// Its first day.
+fn parse_month(text: &str) -> Result<Date, &'static str> {
+    let date = || {
+        let (year, month) = text.split_once('-')?;
+        let year = year.parse().ok().filter(|it| (1970..9999).contains(it))?;
+        Date::from_calendar_date(year, month.parse::<u8>().ok()?.try_into().ok()?, 1).ok()
+    };
+    date().ok_or("expected a year and a month, such as 2027-01")
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let client = self.remote.connect_verifying().await?.with_retry_timeout(LOOKUP_TIMEOUT);
+        let mut client = if self.stale { client.accept_stale() } else { client };
+        let period = self.period(&client).await?;
+        let statement = client.statement(&self.address, period).await.context("no statement")?;
+        let rows = statement.lines.iter().map(|line| row(&self.address, line));
+        let remarks = remarks(&statement, client.trust().genesis());
+        if self.csv {
+            let mut out = csv::Writer::from_writer(io::stdout().lock());
+            for row in [COLUMNS.map(String::from)].into_iter().chain(rows) {
+                out.write_record(row).map_err(io::Error::from)?;
+            }
+            out.flush()?;
+            eprintln!("{remarks}");
+        } else {
+            print_table(Vec::from_iter([COLUMNS.map(String::from)].into_iter().chain(rows)))?;
+            say!("\n{remarks}");
+        }
+        Ok(())
+    }
+
+    async fn period(&self, client: &VerifyingClient) -> Result<Period> {
+        if let Some(first) = self.from_height {
+            let last = self.to_height.unwrap_or(u64::MAX);
+            ensure!(first <= last, "--to-height is below --from-height");
+            return Ok(Period::Heights(first..=last));
+        }
+        let Some(month) = self.month else { return Ok(Period::Last(self.last.get())) };
+        let start = 1000 * month.midnight().as_utc().unix_timestamp() as u64;
+        let end = start + u64::from(month.month().length(month.year())) * 86_400_000;
+        let heights = futures::try_join!(client.height_at(start), client.height_at(end));
+        let (first, next) = heights.context("cannot find the month's blocks")?;
+        Ok(Period::Heights(first..=next.saturating_sub(1)))
+    }
+}
+
+/// A payment to oneself is a credit and a debit. Only the sender pays a fee.
+fn row(address: &Address, Line { payment, balance, .. }: &Line) -> [String; 9] {
+    let AccountPayment { height, timestamp, transfer: it } = payment;
+    let (is_credit, is_debit) = (it.to == *address, it.from == *address);
+    let shown = |number: Option<u64>| number.map_or("unknown".into(), |it| it.to_string());
+    let only = |applies: bool, number| if applies { shown(number) } else { String::new() };
+    let time = UtcDateTime::from_unix_timestamp((timestamp / 1000) as i64).map(|time| {
+        let (hour, minute, second) = time.as_hms();
+        format!("{}T{hour:02}:{minute:02}:{second:02}Z", time.date())
+    });
+    [
+        time.unwrap_or_else(|_| "unknown".into()),
+        height.to_string(),
+        shown(it.place.map(u64::from)),
+        if is_debit { it.to } else { it.from }.to_string(),
+        only(is_credit, Some(it.amount)),
+        only(is_debit, Some(it.amount)),
+        only(is_debit, it.fee),
+        shown(*balance),
+        it.id.to_string(),
+    ]
+}
+
+/// Without the ids, which are too wide for a terminal.
+fn print_table(rows: Vec<[String; 9]>) -> Result<()> {
+    let widths: [usize; 8] =
+        std::array::from_fn(|at| rows.iter().map(|it| it[at].len()).max().unwrap_or(0));
+    for row in rows {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:>width$}"));
+        say!("{}", Vec::from_iter(cells).join("  "));
+    }
+    Ok(())
+}
+
+fn remarks(statement: &Statement, genesis: &Genesis) -> String {
+    let Statement { proven, heights, lines, opening, is_cut_short, .. } = statement;
+    let (first, last, count) = (heights.start(), heights.end(), lines.len());
+    let mut remarks = vec![match heights.is_empty() {
+        true => "The chain has no block in that period.".into(),
+        false => format!("{count} payments in blocks {first} to {last}."),
+    }];
+    remarks.extend(match opening {
+        _ if heights.is_empty() => None,
+        Some(opening) => Some(format!("The balance before them was {opening}.")),
+        None => Some(
+            "These blocks do not show which payments cost the account fee, so some fees, and the \
+                 balances before them, are unknown."
+                .into(),
+        ),
+    });
+    if *is_cut_short {
+        remarks
+            .push(format!("The nodes have dropped the blocks below {first}, which may hold more."));
+    }
+    if !genesis.ancestors().is_empty() {
+        remarks.push("Payments on the chains that this one continues are left out.".into());
+    }
+    let balance = proven.account.unwrap_or_default().balance;
+    remarks.push(format!("Proven: the balance is {balance} at height {}.", proven.height));
+    remarks.push(
+        "Not proven: the payments and the other balances are the node's word, and one may be missing \
+         or false. `kestrel transfer ID --height H` proves one."
+            .into(),
+    );
+    remarks.join("\n")
+}
