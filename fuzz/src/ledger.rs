@@ -28,7 +28,8 @@ pub fn targets() -> Vec<Target> {
             Some(Account::from_value(&Value::new(bytes)?).ok()?.to_value().as_bytes().into())
         }),
         Target::new("ledger_transfers", vec![batch(&CHAIN.transfers)], transfers),
-        Target::new("ledger_body", vec![batch(&bundled())], body),
+        // A batch of signatures takes 130 KB, however short it is.
+        Target::new("ledger_body", vec![batch(&bundled())], body).with_slack(256 << 10),
         wire::<Receipt>("ledger_receipt", &[receipt(&bundled(), 2)]),
         Target::new("ledger_receipt_check", vec![receipt(&bundled(), 2).to_bytes()], check_receipt),
         Target::new("ledger_rules", vec![Handover(CHAIN.tips[1].certified()).to_bytes()], rules),
