@@ -35,6 +35,8 @@ pub(super) struct Standing {
     pub signing: bool,
     pub filling: bool,
     pub outdated: bool,
+    /// It lets its turns to lead go by. Only a validator of a small set says so.
+    pub resting: bool,
 }
 
 /// What is known of one connection.
@@ -156,7 +158,8 @@ impl Keepalive {
 mod tests {
     use super::*;
 
-    const SIGNING: Standing = Standing { signing: true, filling: false, outdated: false };
+    const SIGNING: Standing =
+        Standing { signing: true, filling: false, outdated: false, resting: false };
 
     #[test]
     fn only_a_quiet_peer_is_asked_and_only_a_silent_one_is_dropped() {

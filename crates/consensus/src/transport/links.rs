@@ -37,8 +37,10 @@ const RELEASE: Duration = Duration::from_millis(20);
 /// So long that a standby's second call is still waiting when the silent connection of its primary is ended.
 const MAKE_WAY: Duration = PEER_TIMEOUT.saturating_mul(2);
 /// A message is one of these, and then a 1 or a 0 each for whether its sender is signing, filling and outdated.
+/// The last also has the bit [`RESTING`], with which `728ee5cb` reads it as 0.
 const QUESTION: u8 = 0;
 const ANSWER: u8 = 1;
+const RESTING: u8 = 2;
 
 pub(crate) struct Links {
     me: PublicKey,
@@ -120,7 +122,6 @@ impl Links {
             let _ = timeout(SLOW_TICK, self.doubts.notified()).await;
             let (now, open, own) = (Instant::now(), self.open.borrow(), standing(status));
             let (mut to_ask, mut to_tell, mut peers) = (Vec::new(), Vec::new(), Vec::new());
-            let mut filling = Vec::new();
             for (peer, link) in open.iter() {
                 let mut keepalive = link.keepalive.lock();
                 keepalive.count(link.flow.bytes(), now);
@@ -131,11 +132,17 @@ impl Links {
                     None => {}
                 }
                 peers.push((peer.clone(), keepalive.peer));
-                if keepalive.peer.is_some_and(|it| it.filling) {
-                    filling.push(peer.clone());
-                }
             }
-            *status.peers_filling.lock() = filling;
+            let who = |says: fn(Standing) -> bool| {
+                let peers = peers.iter().filter(|(_, said)| said.is_some_and(says));
+                peers.map(|(peer, _)| peer.clone()).collect()
+            };
+            *status.peers_resting.lock() = who(|it| it.resting);
+            let at_work = peers.iter().filter_map(|(peer, said)| {
+                said.filter(|it| it.signing).map(|it| (peer.clone(), !it.filling))
+            });
+            *status.peers_at_work.lock() = at_work.collect();
+            *status.peers_filling.lock() = who(|it| it.filling);
             let outdated =
                 peers.iter().filter(|(_, said)| said.is_some_and(|it| it.filling && it.outdated));
             status.peers_outdated.store(outdated.count(), Relaxed);
@@ -165,14 +172,16 @@ impl Links {
         let take = |peer: PublicKey, message: IoBuf| {
             let link = self.open.borrow().get(&peer).cloned();
             // Validators of `728ee5cb` also send wishes for a block's size here, some of them as long.
-            let (Some(link), &[kind @ (QUESTION | ANSWER), signing, filling, outdated]) =
+            let (Some(link), &[kind @ (QUESTION | ANSWER), signing, filling, last]) =
                 (link, message.as_ref())
             else {
                 return;
             };
             let (mut keepalive, own) = (link.keepalive.lock(), standing(status));
-            let [signing, filling, outdated] = [signing, filling, outdated].map(|it| it == 1);
-            keepalive.peer = Some(Standing { signing, filling, outdated });
+            let [signing, filling, outdated] =
+                [signing, filling, last & !RESTING].map(|it| it == 1);
+            keepalive.peer =
+                Some(Standing { signing, filling, outdated, resting: last & RESTING != 0 });
             if kind == QUESTION {
                 keepalive.told(own, Instant::now());
                 outlet.send(Recipients::One(peer), encode(ANSWER, own), true);
@@ -222,12 +231,13 @@ impl Links {
 }
 
 fn standing(status: &Status) -> Standing {
-    let outdated = status.outdated.load(Relaxed);
-    Standing { signing: status.is_signing(), filling: status.is_filling(), outdated }
+    let [outdated, resting] = [&status.outdated, &status.resting].map(|it| it.load(Relaxed));
+    Standing { signing: status.is_signing(), filling: status.is_filling(), outdated, resting }
 }
 
 fn encode(kind: u8, standing: Standing) -> Vec<u8> {
-    vec![kind, standing.signing.into(), standing.filling.into(), standing.outdated.into()]
+    let last = u8::from(standing.outdated) | if standing.resting { RESTING } else { 0 };
+    vec![kind, standing.signing.into(), standing.filling.into(), last]
 }
 
 /// Shows one of our own handshakes in [`Links`] until it ends or is dropped.

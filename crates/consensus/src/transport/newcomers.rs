@@ -7,6 +7,9 @@
 //! A validator that is filling gets a transfer's accounts half a second later than the others. Its block
 //! would be half empty, and the next too large for its like to vote on in time. So it rests as well,
 //! and says so in its keepalives. A peer that lies about either only shirks, which it could anyway.
+//!
+//! In a large set each validator works out who rests. In a small one, where a single early timeout can cost a
+//! view, each decides for itself, and is skipped only on its own word.
 
 use std::{
     collections::HashMap,

@@ -46,6 +46,8 @@ pub(crate) struct Routes {
     filling: Mutex<Newcomers>,
     /// How many of those are complete, and only outdated.
     outdated: Mutex<usize>,
+    /// In a small set: the peers that say that they rest, and until when this node does.
+    resting: Mutex<(Vec<PublicKey>, Option<Instant>)>,
 }
 
 /// Who has signed the latest certificates.
@@ -58,8 +60,8 @@ struct Prompt {
 impl Routes {
     pub fn new(connected: Connected, direct_up_to: usize, timing: Timing) -> Self {
         let [newcomers, filling] = [timing.probation(); 2].map(Newcomers::new).map(Mutex::new);
-        let (prompt, outdated) = Default::default();
-        Self { connected, direct_up_to, timing, prompt, newcomers, filling, outdated }
+        let (prompt, outdated, resting) = Default::default();
+        Self { connected, direct_up_to, timing, prompt, newcomers, filling, outdated, resting }
     }
 
     /// Records when a validator, which may be this one, started.
@@ -81,10 +83,39 @@ impl Routes {
         self.filling.lock().record(validators, started, now);
     }
 
+    /// Whether this node should say that it rests while it fills, beside peers that are `at_work` and may be complete.
+    /// Half of those who lead must be honest. And where its vote is needed, a third of the turns are lost already.
+    pub fn may_rest(&self, roster: &Roster, at_work: &[(PublicKey, bool)]) -> bool {
+        let members = at_work.iter().filter(|(peer, _)| roster.voters().position(peer).is_some());
+        self.is_direct(roster)
+            && members.clone().count() >= roster.set.quorum()
+            && members.filter(|(_, is_complete)| *is_complete).count() >= 2 * roster.set.faults()
+    }
+
+    /// Records which `peers` say that they rest, and whether this node `says` so. It goes on for a block time after
+    /// that, since it must not propose to peers that still skip it.
+    pub fn saw_resting(&self, peers: Vec<PublicKey>, says: bool, now: Instant) {
+        let resting = &mut *self.resting.lock();
+        *resting = (peers, says.then(|| now + self.timing.block).or(resting.1));
+    }
+
+    /// Whether a peer of a small set says that it rests.
+    pub fn says_it_rests(&self, roster: &Roster, peer: &PublicKey) -> bool {
+        self.is_direct(roster) && self.resting.lock().0.contains(peer)
+    }
+
     /// The indices, in order, of those who are spared for being younger than `age`, or for filling.
     pub fn newcomers(&self, roster: &Roster, age: Duration) -> Vec<usize> {
         let (now, groups) = (Instant::now(), [&self.newcomers, &self.filling]);
-        if self.is_direct(roster) || !groups.iter().any(|group| group.lock().has_any(age, now)) {
+        if self.is_direct(roster) {
+            let (peers, own) = &*self.resting.lock();
+            let rests = |index: &usize| match Some(*index) == roster.me() {
+                true => own.is_some_and(|until| now < until),
+                false => peers.contains(&roster.voters()[*index]),
+            };
+            return (0..roster.set.len()).filter(rests).collect();
+        }
+        if !groups.iter().any(|group| group.lock().has_any(age, now)) {
             return Vec::new();
         }
         let (voters, me) = (roster.voters().iter().enumerate(), roster.me());
@@ -215,6 +246,31 @@ mod tests {
         assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 0);
         routes.record([&unmet].into_iter());
         assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 4);
+    }
+
+    #[test]
+    fn in_a_small_set_only_its_own_word_spares_a_peer_and_this_node_rests_beside_2f() {
+        let roster = Roster::first_of(&Committee::new(7, 100, Hash([0; 32])));
+        let (me, timing) = (roster.me().unwrap(), Timing { block: Duration::from_secs(1) });
+        let others = Vec::from_iter((0..7).filter(|it| *it != me));
+        let peers = Vec::from_iter(others.iter().map(|it| roster.voters()[*it].clone()));
+        let routes = Routes::new(watch::channel(peers.clone().into()).1, 20, timing);
+        let stranger = node_key(9).mesh().public_key();
+        let may_rest = |signing: usize, complete| {
+            let peers = peers.iter().take(signing).cloned().zip((0..).map(|it| it < complete));
+            routes.may_rest(&roster, &Vec::from_iter(peers.chain([(stranger.clone(), true)])))
+        };
+        assert_eq!([may_rest(5, 4), may_rest(6, 3), may_rest(4, 4)], [true, false, false]);
+
+        // That is all that `728ee5cb` says, and it goes on leading.
+        routes.saw_filling([peers[0].clone()], 0, Instant::now());
+        routes.saw_resting(vec![peers[1].clone()], false, Instant::now());
+        assert_eq!(routes.newcomers(&roster, timing.settling()), [others[1]]);
+        for (ago, rests) in [(2, false), (0, true)] {
+            routes.saw_resting(Vec::new(), true, Instant::now() - ago * timing.block);
+            routes.saw_resting(Vec::new(), false, Instant::now());
+            assert_eq!(routes.is_settling(&roster), rests);
+        }
     }
 
     /// A known issue, which P22 demands: the first f are faulty, and one other has not restarted.

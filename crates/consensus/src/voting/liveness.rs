@@ -68,7 +68,9 @@ impl Liveness {
             is_in(&self.signed, leader)
                 && !routes.newcomers(roster, timing.probation()).contains(&index)
         };
-        let is_there = if routes.is_connected(leader) {
+        let is_there = if routes.says_it_rests(roster, leader) {
+            false
+        } else if routes.is_connected(leader) {
             // An epoch's first leaders could not give notice.
             is_in(&self.spoke, leader) || round.view().get() <= NOTICE || has_signed()
         } else {
@@ -106,10 +108,18 @@ mod tests {
         /// How many of the other five have just signed a certificate.
         others: usize,
         follows_timeout: bool,
+        /// It is of a small set, and says so.
+        rests: bool,
     }
 
-    const LIVE: Case =
-        Case { is_connected: true, spoke: 8000, signed: 8000, others: 4, follows_timeout: false };
+    const LIVE: Case = Case {
+        is_connected: true,
+        spoke: 8000,
+        signed: 8000,
+        others: 4,
+        follows_timeout: false,
+        rests: false,
+    };
 
     impl Case {
         /// At once, and half a second later.
@@ -123,7 +133,12 @@ mod tests {
             let (leader, peers) =
                 (roster.leader(turn), roster.voters().iter().filter(|it| *it != me));
             let connected = peers.clone().filter(|it| self.is_connected || *it != leader);
-            let routes = Routes::new(watch::channel(connected.cloned().collect()).1, 0, timing);
+            let routes = Routes::new(
+                watch::channel(connected.cloned().collect()).1,
+                20 * usize::from(self.rests),
+                timing,
+            );
+            routes.saw_resting(vec![leader.clone()], false, start);
 
             let roll_call = self.follows_timeout.then(|| at(10_000));
             let mut liveness = Liveness { roll_call, ..Liveness::default() };
@@ -143,6 +158,12 @@ mod tests {
         assert_eq!(Case { spoke: 6000, ..silent }.is_absent(), [false; 2]);
         assert_eq!(Case { signed: 6000, ..silent }.is_absent(), [false; 2]);
         assert_eq!(Case { others: 3, ..silent }.is_absent(), [false; 2]);
+    }
+
+    #[test]
+    fn a_leader_that_says_it_rests_is_not_waited_for_although_it_votes() {
+        assert_eq!(LIVE.is_absent(), [false; 2]);
+        assert_eq!(Case { rests: true, ..LIVE }.is_absent(), [true; 2]);
     }
 
     #[test]

@@ -137,6 +137,40 @@ async fn a_validator_does_not_lead_while_it_fills_and_does_once_it_is_complete()
 }
 
 #[tokio::test]
+async fn in_a_small_set_a_validator_that_fills_leads_only_if_under_2f_others_are_complete() {
+    let mut network = Network::new(4, 0, 1000);
+    network.direct_up_to = 20;
+    network.start(0..4);
+    // A node repeats that about once a second.
+    let tell = |filling: usize| {
+        for node in 0..4 {
+            network.handle(node).set_signing(true);
+            network.handle(node).set_filling(node < filling);
+        }
+    };
+    let key = node_key(0).mesh().public_key();
+    let has_led = |log: &Log, from: u64| {
+        log.finals.range(from..).any(|(_, (block, _))| block.header().context.leader == key)
+    };
+    let goes_on = async |filling, what, holds: &dyn Fn(&Log) -> bool| {
+        let told = |log: &Log| {
+            tell(filling);
+            holds(log)
+        };
+        network.until(what, told).await;
+    };
+    goes_on(2, "a rest", &|log| log.height() > 0 && network.handle(0).settling()).await;
+    let from = network.height() + 3;
+    goes_on(2, "blocks", &|log| log.height() >= from + 10).await;
+    assert!(!has_led(&network.record.lock(), from));
+    goes_on(3, "its block, since it is needed", &|log| has_led(log, from)).await;
+
+    goes_on(1, "another rest", &|_| network.handle(0).settling()).await;
+    let from = network.height() + 3;
+    goes_on(0, "its block, since it is complete", &|log| has_led(log, from)).await;
+}
+
+#[tokio::test]
 async fn a_joiner_gets_an_open_block_although_every_reply_comes_after_its_timeout() {
     let mut network = crate::strand_a_block(1000, 3).await;
     network.kill([1, 3]).await;
