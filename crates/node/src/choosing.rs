@@ -86,7 +86,7 @@ pub async fn choose(
         let mut send = |applied: Vec<Transfer>| {
             chosen.extend(&applied);
             let _ = slot.slices.send(applied);
-            chosen.len() < limit
+            chosen.len() < limit && !slot.is_full(chosen.len())
         };
 
         let (mut early, mut left) = (read.as_mut().take_until(choosing.parent.clone()), Vec::new());

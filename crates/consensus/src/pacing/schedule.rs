@@ -3,14 +3,21 @@
 //! Each validator keeps its own schedule, one block time a height, from when it first saw each
 //! block. No clock is compared with another's. A late block leaves the schedule where it was, so
 //! the leaders after it propose early until the time is made up.
+//!
+//! A body cannot hold more than [`MAX_TRANSFERS`]. So a block that is [full](is_full) is proposed early, and the time
+//! that this gains is not kept. A chain with any lower limit has no such block.
 
 use std::time::{Duration, Instant};
+
+use kestrel_ledger::MAX_TRANSFERS;
 
 /// At most this many block times are made up. Anything longer was an outage.
 const MAX_DEBT: u32 = 8;
 /// While time is made up, blocks are still this share of a block time apart, which leaves a
 /// validator that fetches its state enough time to keep step.
 const MIN_SPACING: f64 = 0.7;
+/// The same for a block that is full. A view takes about that long, and timeouts and rates leave room for it.
+const FULL_SPACING: f64 = 0.5;
 /// The share of a block time set aside for coding and syncing a block, until this validator has led.
 const FIRST_SEALING: f64 = 0.05;
 /// The share of a block time after which a block is due whose parent's time is not known.
@@ -19,6 +26,12 @@ const AFTER_UNSEEN: f64 = 0.45;
 const TELLING: usize = 4096;
 /// Until then, so many transfers are taken to need a block time for it.
 const FIRST_FINISHED: u32 = 250_000;
+
+/// Whether a block of so many `transfers` has all but reached a `limit` that could be no higher. To wait for
+/// the last few, in place of those that did not apply, would cost more than they bring.
+pub(crate) fn is_full(transfers: usize, limit: usize) -> bool {
+    limit == MAX_TRANSFERS && transfers >= limit - limit / 64
+}
 
 /// Until when a leader takes from a backlog. The more it has taken, the longer it will need to finish.
 #[derive(Clone, Copy, Debug)]
@@ -91,6 +104,14 @@ impl Schedule {
             Some(last) if last.height > parent => now,
             // The parent became final before it could be executed here, so it is a little old.
             _ => now + self.block_time.mul_f64(AFTER_UNSEEN),
+        }
+    }
+
+    /// The same if that child is [full](is_full).
+    pub fn due_if_full(&self, parent: u64, now: Instant) -> Instant {
+        match self.newest.filter(|last| last.height == parent) {
+            Some(last) => now.max(last.at + self.block_time.mul_f64(FULL_SPACING)),
+            None => self.due(parent, now),
         }
     }
 
@@ -218,6 +239,17 @@ mod tests {
         pace.finished_in(3 * SECOND, 5000);
         (0..9).for_each(|_| pace.finished_in(SECOND, 100));
         assert_eq!(pace.deadline(now, now + SECOND).at(60_000), before);
+    }
+
+    #[test]
+    fn time_that_full_blocks_have_gained_is_not_waited_out() {
+        let (start, mut pace) = (Instant::now(), Schedule::new(SECOND));
+        let mut now = start;
+        for height in 0..20 {
+            pace.saw(height, now);
+            now = if height < 10 { pace.due_if_full(height, now) } else { pace.due(height, now) };
+        }
+        assert_eq!(now - start, 15 * SECOND);
     }
 
     #[test]

@@ -24,6 +24,7 @@ use super::outgoing::Outgoing;
 use crate::{
     application::{Built, Slot},
     coding::Coded,
+    pacing::schedule::is_full,
     roster::Roster,
     voting::review::{Review, Reviews},
 };
@@ -131,19 +132,28 @@ impl Builder {
         let outgoing = outgoing.get_or_insert(Outgoing::new(blocks.relay.clone(), stream));
 
         let (asked, parent) = (Instant::now(), parent.inner_shared());
-        let (due, cut, deadline) = {
+        let (due, early, cut, deadline) = {
             let schedule = schedule.lock();
             let due = schedule.due(parent.height(), asked);
-            (due, schedule.cut(asked, due), schedule.deadline(asked, due))
+            (
+                due,
+                schedule.due_if_full(parent.height(), asked),
+                schedule.cut(asked, due),
+                schedule.deadline(asked, due),
+            )
         };
         let limit = self.reviews.block_limit(&roster);
         let (relay, round, sent) = (blocks.relay.clone(), context.round, outgoing.sent.len());
         let ((slices, chosen), named) = (unbounded_channel(), context.parent);
+        let rules = roster.rules(genesis, parent.height() + 1);
+        let stamp =
+            |at: Instant| (SystemTime::now() + at.saturating_duration_since(asked)).epoch_millis();
         let slot = Slot {
             context,
             set: roster.set.clone(),
-            rules: roster.rules(genesis, parent.height() + 1),
-            timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
+            rules,
+            timestamp: stamp(due),
+            early_timestamp: stamp(early),
             sent: outgoing.sent.iter().take(limit).copied().collect(),
             limit: outgoing.room(limit),
             cut,
@@ -160,6 +170,7 @@ impl Builder {
         // The reads that were under way at the deadline count too, but no long wait for the parent.
         let last_take =
             chosen.min(deadline.at(block.records().len())).max(chosen - timing.block / 5);
+        let due = if is_full(block.records().len(), rules.limit()) { early } else { due };
         let block = blocks.encode(block, &roster.set).await;
         Some(Draft {
             block,
