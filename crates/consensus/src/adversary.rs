@@ -66,6 +66,7 @@ fn take_over(
         block_time: config.block_time,
         inquiries: mesh.inquiries.0.clone(),
         votes: mesh.votes.0.clone(),
+        keepalives: mesh.keepalives.clone(),
         turn: Mutex::default(),
         twins: Mutex::default(),
     });

@@ -64,6 +64,7 @@ pub fn enter(scenario: &mut Scenario, out: &Path) -> Result<()> {
     let slowdown = *model.slowdown.get_or_insert(fitting.ceil());
     ensure!(slowdown >= 1.0, "`model.slowdown` is at least 1");
     ensure!(model.cores > 0 && model.slowness > 0.0, "a node needs cores that work");
+    ensure!(model.starved.is_none_or(|it| it > 0.0), "a starved node needs some speed");
     ensure!(model.real_joiners <= network.joiners().len(), "there are too few joiners");
     ensure!(model.costs.values().all(|cost| *cost >= 0.0), "a cost cannot be negative");
     model.costs = from_value(to_value(costs(model)?)?)?;
@@ -117,6 +118,9 @@ impl Machines {
 
     /// Log-normal, from an even sequence: a node is the same in every run, and few nodes are typical.
     fn slowness(&self, node: Node) -> f64 {
+        if let (0, Some(share)) = (node, self.model.starved) {
+            return self.model.slowness / share;
+        }
         let [u, v] =
             [0.754_877_666_2, 0.569_840_291].map(|step| f64::fract((node + 1) as f64 * step));
         let normal = (-2.0 * u.ln()).sqrt() * (TAU * v).cos();

@@ -15,6 +15,8 @@ pub struct Model {
     pub slowness: f64,
     /// The standard deviation of the logarithm of that, between nodes.
     pub spread: f64,
+    /// The share of the median node's speed that node 0 has, if it is starved.
+    pub starved: Option<f64>,
     pub sync_ms: f64,
     /// So many joiners, the last ones, really fetch, verify and store their paths.
     pub real_joiners: usize,
@@ -30,6 +32,7 @@ impl Default for Model {
             cores: 4,
             slowness: 1.0,
             spread: 0.0,
+            starved: None,
             sync_ms: 2.0,
             real_joiners: 0,
             costs,
