@@ -346,6 +346,10 @@ pub struct Limits {
     pub duty_s: Option<f64>,
     /// The same, counted from the end of any halt that came before duty could be shown.
     pub duty_with_quorum_s: Option<f64>,
+    /// From the end of a window's backlog to the duty of each node that was started blank.
+    pub duty_after_drain_s: Option<f64>,
+    /// From such a node's start until its status names its link as the reason why it is off duty.
+    pub slow_link_s: Option<f64>,
     pub complete_s: Option<f64>,
     /// A returning node's time until it is complete, over that of the same node when blank.
     pub complete_over_blank: Option<f64>,

@@ -3,6 +3,7 @@
 
 pub mod disk;
 pub mod host;
+mod lateness;
 pub mod participation;
 mod quota;
 pub mod stall;

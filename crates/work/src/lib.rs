@@ -24,7 +24,7 @@ use tokio::{runtime, task::JoinHandle};
 
 pub use self::background::{Background, Job, Pause, Turn, Waiting};
 use self::meter::on_this_meter;
-pub use self::meter::{awake_time, busy_time, cpu_time, metered};
+pub use self::meter::{awake_time, busy_time, cpu_time, cpu_time_a_core, metered};
 pub use self::room::Room;
 pub use self::throttle::Throttle;
 

@@ -3,7 +3,15 @@
 //! Each piece of work is reported by the thread that did it, so nothing is lost when the task is
 //! dropped meanwhile.
 
-use std::{fs::File, future::poll_fn, os::unix::fs::FileExt, pin::pin, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    future::poll_fn,
+    os::unix::fs::FileExt,
+    pin::pin,
+    sync::{Arc, LazyLock},
+    thread::available_parallelism,
+    time::Duration,
+};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -16,6 +24,13 @@ tokio::task_local! {
 /// A clock that runs while the calling thread does.
 pub fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// A clock that keeps real time while the process uses all of its cores.
+pub fn cpu_time_a_core() -> Duration {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| available_parallelism().map_or(1, usize::from));
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default() / *CORES as u32
 }
 
 /// A clock that runs unless the calling thread sleeps, as it does for a disk. Only Linux tells how

@@ -200,7 +200,7 @@ pub struct Leave {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostWarning {
     /// Stable: `no_bbr`, `small_buffers`, `few_files`, `wrong_clock`, `slow_sync`, `slow_home`, `slow_writes`,
-    /// `slow_reads`, `wrong_vote_key`, `closed_state_port`, `disk_in_doubt` or `no_memory_mark`. Later versions may add others.
+    /// `slow_reads`, `slow_link`, `slow_cores`, `wrong_vote_key`, `closed_state_port`, `disk_in_doubt` or `no_memory_mark`. Later versions may add others.
     pub code: String,
     /// What is wrong, and what to do.
     pub message: String,

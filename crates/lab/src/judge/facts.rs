@@ -81,6 +81,7 @@ pub struct Said {
     pub received: u64,
     pub sent: u64,
     pub filled: u64,
+    pub slow_link: bool,
 }
 
 impl Facts {
@@ -144,6 +145,7 @@ impl Facts {
                     received: status.bytes_received,
                     sent: status.bytes_sent,
                     filled: status.fill_bytes,
+                    slow_link: status.host_warnings.iter().any(|it| it.code == "slow_link"),
                 };
                 self.nodes[node].statuses.push((t, said));
             }

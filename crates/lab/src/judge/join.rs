@@ -41,6 +41,8 @@ pub struct Join {
     /// The same from the end of any halt that came before duty could be shown. Without duty it is
     /// the rest of the uptime period, or nothing if the next fault came too soon to tell.
     pub duty_with_quorum_s: Option<f64>,
+    /// To the first status that warns of `slow_link`.
+    pub slow_link_s: Option<f64>,
     pub mb_before_duty: Option<f64>,
     /// Final heights from its streak on, or all if it had none.
     pub heights: usize,
@@ -138,6 +140,7 @@ impl Join {
             answering_s: since(answering),
             duty_s: since(duty),
             duty_with_quorum_s: duty_with_quorum(facts, &progress, halts),
+            slow_link_s: since(progress.statuses.iter().find(|it| it.1.slow_link).map(|it| it.0)),
             mb_before_duty: duty.map(|duty| megabytes(&progress, duty, |said| said.received)),
             heights: ballots.len(),
             votes_on_time: mean(ballots.iter().map(on_time)),

@@ -66,6 +66,11 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
             join.uptime.fill && (join.uptime.until.is_none() || join.complete_s.is_some())
         })
         .map(|join| join.complete_s);
+    let blank = || measured.joins.iter().filter(|join| join.uptime.blank);
+    let after_drain = |window: &Window| {
+        let drained = window.drain.and_then(|it| Some(window.from + it.seconds?));
+        blank().map(move |join| Some((join.uptime.from + join.duty_s? - drained?).max(0.0)))
+    };
     let returns = measured.joins.iter().filter(|join| !join.uptime.blank);
     let slowdown = measured.slowdown.map(|by| by.block_rate.max(by.finality_p99));
     let busiest = measured.during_join.and_then(|window| window.busiest_server);
@@ -80,6 +85,8 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
     let checks = checks! {
         duty_s AtMost each(|join| join.duty_s);
         duty_with_quorum_s AtMost any(|join| join.duty_with_quorum_s);
+        duty_after_drain_s AtMost measured.windows.iter().flat_map(after_drain).collect();
+        slow_link_s AtMost blank().map(|join| join.slow_link_s).collect();
         complete_s AtMost fillers.collect();
         complete_over_blank AtMost returns.map(|join| join.complete_over_blank).collect();
         fill_mb_per_s AtLeast fill_rates.collect();

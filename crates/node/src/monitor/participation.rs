@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use kestrel_chain::Chain;
-use kestrel_client::MissingValidator;
+use kestrel_client::{HostWarning, MissingValidator};
 use kestrel_consensus::{Event, Handle, Step, Wait};
 use kestrel_ledger::{MeshKey, Tip, ValidatorSet};
 use kestrel_net::{CallError, Lane, Network, Peer};
@@ -27,6 +27,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use self::signers::{Certified, OwnVotes, Signers};
+use super::lateness::Lateness;
 use crate::census::{
     PARTICIPATION,
     standing::{Standing, decode},
@@ -55,6 +56,7 @@ pub struct Participation(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     own_votes: OwnVotes,
+    lateness: Lateness,
     home_sync_time: Duration,
     /// Who is signing, unless it is too early to say, and when that was worked out.
     signers: Option<(Signers, Instant)>,
@@ -148,6 +150,16 @@ impl Participation {
             }
             _ => {}
         }
+    }
+
+    /// Takes the same events once they say where a vote's time went.
+    pub fn observe_stages(&self, event: &kestrel_client::Event) {
+        self.0.lock().lateness.observe(event, Instant::now(), kestrel_work::cpu_time_a_core);
+    }
+
+    /// Why this node misses its votes, if it does.
+    pub fn lateness(&self) -> Option<HostWarning> {
+        self.0.lock().lateness.warning(Instant::now())
     }
 
     /// Whether this node itself is signing.
