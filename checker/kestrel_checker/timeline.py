@@ -67,7 +67,10 @@ class Condition:
     def byzantine(self) -> bool:
         """Whether it may sign, stamp, send and withhold anything, and report none of it."""
         named_only = ("starve", "no_block", "late_block", "junk_block", "unbacked_parent")
-        return not self.modes.isdisjoint(["byzantine", "collude", *named_only, *BEHAVIOURS])
+        voting = ("late_votes", "small_wishes")
+        return not self.modes.isdisjoint(
+            ["byzantine", "collude", *named_only, *voting, *BEHAVIOURS]
+        )
 
     @property
     def lies_about_heads(self) -> bool:

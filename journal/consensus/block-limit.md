@@ -1,7 +1,7 @@
 # One limit on blocks, set by the governors
 
 - **Decision.** A block ends when its time is up, or at a limit that genesis sets and the governors change. One measure, the time that a quorum takes, keeps a limit that is too high from halting the chain.
-- **Status.** Current. It replaces [flow control](flow-control.md) and most of [the earlier rule](block-size-rule.md). Leaders now also [hold blocks back](../joining/bug-backlog-kept-a-joiner-off-duty.md) for joiners.
+- **Status.** The limit is current. It replaces [flow control](flow-control.md) and most of [the earlier rule](block-size-rule.md). The best of four views has given way to [steps](quorums-pace.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A backlog kept a joiner off duty
 
+> **Replaced.** No block is held back any more. See [Blocks follow the quorum's pace](../consensus/quorums-pace.md).
+
 **Behind a halt of 15 s, a joiner on 50 Mbit/s took 16 to 31 s to come on duty, where P19 allows 15.** A validator that is incomplete or late
 now tells the leaders a size, its *wish*, and they keep to it within two bounds.
 

@@ -1,5 +1,7 @@
 # Blocks that are held back break P43
 
+> **Replaced.** No block is held back any more. See [Blocks follow the quorum's pace](../consensus/quorums-pace.md).
+
 **While a validator has a wish, 60 blocks behind a backlog do not fill the limit, and a liar can cause that.** This is open. It is the price of [keeping P19 behind a backlog](bug-backlog-kept-a-joiner-off-duty.md).
 
 **Who found it.** The fix named it as its cost, and a review of the promises held that against P43.

@@ -1,5 +1,7 @@
 # An overload kept joiners out
 
+> **Replaced.** No block is held back any more. See [Blocks follow the quorum's pace](../consensus/quorums-pace.md).
+
 **On a chain that was offered more than it carried, some joiners never came on duty.** Leaders of such a chain now hold blocks to as few as 500 transfers, for 60 blocks in 150.
 
 **Who found it.** [Runs on slow machines](../runs/separate-machines.md), where five of 99 never did.

@@ -3,6 +3,5 @@
 //! Voting feeds these rules with what it measures of each block, and proposing reads them.
 
 pub(crate) mod block_size;
-pub(crate) mod capacity;
 pub(crate) mod rest;
 pub(crate) mod schedule;

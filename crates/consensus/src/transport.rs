@@ -24,7 +24,6 @@ pub(crate) mod links;
 pub(crate) mod members;
 pub(crate) mod mesh;
 mod newcomers;
-pub(crate) mod reports;
 pub(crate) mod routes;
 mod sockets;
 

@@ -8,6 +8,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use commonware_consensus::types::Round;
+
 use crate::params::Timing;
 
 /// The share of a block time after which a proposal is late. The slowest member has been at work on its slices
@@ -35,10 +37,14 @@ const LEAST: f64 = 250.0;
 pub(crate) struct BlockSize {
     timing: Timing,
     size: f64,
+    /// A leader counts once for a turn, however many blocks it proposes.
+    latest: Round,
     /// The transfers of the latest notarized blocks and the quorum's time for each, newest first.
     recent: VecDeque<(f64, Duration)>,
     /// The time that even a small block has been found to take.
     delay: Duration,
+    /// Proposals in a row that were not late.
+    timely: usize,
     /// Proposals in a row that failed or nearly did, and the transfers of the largest.
     overdue: (usize, f64),
     /// Views that have timed out since a block last reached this node.
@@ -47,8 +53,17 @@ pub(crate) struct BlockSize {
 
 impl BlockSize {
     pub fn new(timing: Timing) -> Self {
-        let (recent, delay, overdue, timeouts) = Default::default();
-        Self { timing, size: f64::INFINITY, recent, delay, overdue, timeouts }
+        let (recent, delay, timely, overdue, timeouts) = Default::default();
+        Self {
+            timing,
+            size: f64::INFINITY,
+            latest: Round::zero(),
+            recent,
+            delay,
+            timely,
+            overdue,
+            timeouts,
+        }
     }
 
     /// The most transfers for a block that is begun now.
@@ -74,8 +89,19 @@ impl BlockSize {
 
     /// Learns from a proposal for which a quorum `took` so long to vote, or never did. If no validator is
     /// `to_spare`, the absent ones are all the faulty ones, so a failure is believed sooner.
-    pub fn record(&mut self, transfers: usize, took: Option<Duration>, to_spare: bool) {
+    pub fn record(
+        &mut self,
+        round: Round,
+        transfers: usize,
+        took: Option<Duration>,
+        to_spare: bool,
+    ) {
+        if round <= self.latest {
+            return;
+        }
+        self.latest = round;
         let transfers = transfers as f64;
+        let is_usual = transfers <= HEADROOM * self.largest();
         if let Some(took) = took {
             self.recent.truncate(RECENT - 1);
             self.recent.push_front((transfers, took));
@@ -83,9 +109,11 @@ impl BlockSize {
         }
         let (took, overdue) = (took.unwrap_or(self.timing.silence()), self.timing.block * 2);
         let aim = self.timing.block.mul_f64(AIM).max(self.delay.mul_f64(OVER_DELAY)).min(overdue);
+        // One block of the usual size that is overdue means an outage, behind which blocks must be free to grow.
+        let is_outage = took > overdue && self.overdue.0 == 0 && is_usual;
         if took <= aim {
-            self.rise(aim);
-        } else if transfers > SMALL || self.size.is_finite() {
+            self.rise(transfers, aim);
+        } else if self.size.is_finite() || (transfers > SMALL && !is_outage) {
             let step = if took > overdue && !to_spare { 1.5 } else { STEP };
             self.fall(transfers * aim.div_duration_f64(took), step);
         }
@@ -103,7 +131,12 @@ impl BlockSize {
         }
     }
 
-    fn rise(&mut self, aim: Duration) {
+    fn rise(&mut self, transfers: f64, aim: Duration) {
+        self.timely += 1;
+        // A slow leader's small block does not show that larger ones would cease to be late.
+        if transfers < self.size / 2.0 && self.timely < RUN {
+            return;
+        }
         let is_quick = |&(transfers, took): &(f64, Duration)| {
             took < aim.mul_f64(QUICK) && transfers >= self.size / 4.0
         };
@@ -115,6 +148,7 @@ impl BlockSize {
 
     /// A late proposal would have been in time with `fitting` transfers, if all of its time was theirs.
     fn fall(&mut self, fitting: f64, step: f64) {
+        self.timely = 0;
         let most = self.size.min(fitting.max(HEADROOM * self.largest()));
         self.size = (most / step).max(self.size.min(SMALL));
         let latest = self.recent.iter().take(RUN);
@@ -134,7 +168,5 @@ impl BlockSize {
 
 #[cfg(test)]
 mod model;
-#[cfg(test)]
-mod rivals;
 #[cfg(test)]
 mod tests;

@@ -109,14 +109,9 @@ impl Links {
     }
 
     /// Asks after quiet peers, answers theirs, and hangs up on the silent.
-    pub async fn run(
-        &self,
-        (outlet, inlet): (Outlet, Inlet),
-        reports: &super::reports::Reports,
-        status: &Status,
-    ) -> Error {
+    pub async fn run(&self, (outlet, inlet): (Outlet, Inlet), status: &Status) -> Error {
         tokio::select! {
-            failed = self.answer(outlet.clone(), inlet, reports, status) => failed,
+            failed = self.answer(outlet.clone(), inlet, status) => failed,
             never = self.ask(outlet, status) => match never {},
         }
     }
@@ -173,20 +168,14 @@ impl Links {
         }
     }
 
-    async fn answer(
-        &self,
-        mut outlet: Outlet,
-        inlet: Inlet,
-        reports: &super::reports::Reports,
-        status: &Status,
-    ) -> Error {
+    async fn answer(&self, mut outlet: Outlet, inlet: Inlet, status: &Status) -> Error {
         let take = |peer: PublicKey, message: IoBuf| {
             let link = self.open.borrow().get(&peer).cloned();
             // Validators of `728ee5cb` also send wishes for a block's size here, some of them as long.
             let (Some(link), &[kind @ (QUESTION | ANSWER), signing, filling, last]) =
                 (link, message.as_ref())
             else {
-                return reports.hear(peer, message);
+                return;
             };
             let (mut keepalive, own) = (link.keepalive.lock(), standing(status));
             let [signing, filling, outdated] =

@@ -2,9 +2,11 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use kestrel_consensus::adversary::{Behaviour, Plan};
+
 use crate::network::Network;
 
-/// Three quick leaders fill every block. The fourth validator finishes only small ones.
+/// Three quick leaders fill every block. The fourth validator finishes only small ones, and one of the three asks for those.
 #[tokio::test]
 async fn blocks_do_not_shrink_for_a_slow_joiner_whose_vote_is_not_needed() {
     const FULL: usize = 4000;
@@ -13,11 +15,26 @@ async fn blocks_do_not_shrink_for_a_slow_joiner_whose_vote_is_not_needed() {
     (0..3).for_each(|node| network.behaviour(node).transfers.store(FULL, SeqCst));
     network.behaviour(3).passes.store(true, SeqCst);
     network.behaviour(3).executes_at_most.store(1000, SeqCst);
+    network.corrupt(0, &Plan::fixed(0, vec![Behaviour::SmallWishes], 1.0));
     network.start(0..4);
     network.handle(3).set_filling(true);
     network.blocks(12).await;
     let limits = network.record.lock().limits.clone();
     assert!(limits[limits.len() - 6..].iter().all(|it| *it >= FULL), "held back: {limits:?}");
+}
+
+/// Only node 0 makes large blocks, so it learns from its own that they are too large.
+#[tokio::test]
+async fn blocks_shrink_to_fit_a_slow_validator_whose_vote_is_needed() {
+    let mut network = Network::new(4, 0, 1000);
+    network.behaviour(0).transfers.store(20_000, SeqCst);
+    network.behaviour(1).passes.store(true, SeqCst);
+    network.behaviour(2).passes.store(true, SeqCst);
+    let cost = network.block_time.as_micros() as u64 / 4000;
+    network.behaviour(2).micros_a_transfer.store(cost, SeqCst);
+    network.start(0..3);
+    network.until("a block that fits", |log| log.limits.iter().any(|it| *it < 4000)).await;
+    network.all_vote([2]).await;
 }
 
 /// A known issue. With exactly a quorum up, every block waits for the slowest. This one takes as long

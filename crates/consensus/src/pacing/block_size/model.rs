@@ -20,7 +20,7 @@ const OVERHEAD: f64 = 0.02;
 
 /// What the leaders know and decide. All of them know the same.
 pub trait Rule {
-    fn limit(&self, chain: &[Machine], leader: usize, spacing: f64) -> usize;
+    fn limit(&self) -> usize;
     fn learn(&mut self, chain: &[Machine], view: &View);
 }
 
@@ -35,19 +35,15 @@ pub struct Machine {
     /// It fetches its paths, and does not lead.
     pub is_joiner: bool,
     pub is_down: bool,
-    /// It runs the last release.
-    pub is_old: bool,
     pub lie: Option<Lie>,
 }
 
-/// All liars ask for the smallest blocks, except those that boast.
+/// The votes of all liars come too late to count.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Lie {
     /// It does nothing else.
-    Asks,
-    /// It claims to be the fastest, and its votes come too late to count.
-    Boasts,
-    /// It boasts, and its own blocks are empty and quick.
+    VotesLate,
+    /// Its own blocks are empty and quick.
     Idles,
     /// Its own blocks are small, and notarized just in time.
     Dawdles,
@@ -58,12 +54,8 @@ pub enum Lie {
 #[derive(Clone, Default)]
 pub struct View {
     pub transfers: usize,
-    /// Whether more were waiting.
-    pub is_cut_short: bool,
     /// From the proposal's arrival to its notarization.
     pub took: Option<Duration>,
-    /// For each validator, how long the block kept it busy, and how long after the proposal it voted.
-    pub work: Vec<(f64, f64)>,
 }
 
 /// Of some views.
@@ -182,7 +174,7 @@ impl Chain {
         let deadline = (due - 0.2).max(self.proposed + HOP + 0.55);
         let by_clock = (((deadline - began) / (CHOOSE * slowness)) as usize).max(256);
         let offered = (self.waiting + self.load * (due - self.opened)) as usize;
-        let room = self.rule.limit(&self.machines, leader, spacing).min(self.limit);
+        let room = self.rule.limit().min(self.limit);
         let transfers = match lie {
             Some(Lie::Idles) => 0,
             Some(Lie::Dawdles) => 1001,
@@ -195,7 +187,7 @@ impl Chain {
         let cut = if transfers == offered { chosen.max(deadline) } else { chosen };
         let proposed = due.max(cut + count * EXECUTE * slowness);
 
-        let (mut votes, mut work) = (Vec::new(), Vec::new());
+        let mut votes = Vec::new();
         for (it, (cores, link)) in self.machines.iter().zip(&mut self.free) {
             let normal = (0..12).map(|_| self.dice.random::<f64>()).sum::<f64>() - 6.0;
             let cost = count * it.slowness * (it.stalls * (normal - it.stalls / 2.0)).exp();
@@ -205,12 +197,7 @@ impl Chain {
                 (start + cost * READ).max(*link + if it.is_joiner { 2.0 * HOP } else { 0.0 });
             *cores = read.max(self.notarized) + cost * EXECUTE + OVERHEAD;
             let vote = cores.max(proposed + HOP) + it.delay;
-            // A joiner is waiting for some slice's paths all the time.
-            let reading = if it.is_joiner { read - start } else { cost * READ };
-            work.push((reading + cost * EXECUTE + OVERHEAD, vote - proposed));
-            if !it.is_down
-                && !matches!(it.lie, Some(Lie::Boasts | Lie::Idles | Lie::Dawdles | Lie::Fails))
-            {
+            if !it.is_down && it.lie.is_none() {
                 votes.push(vote);
             }
         }
@@ -223,7 +210,7 @@ impl Chain {
         };
         let is_notarized = notarized < timeout;
         let took = is_notarized.then(|| Duration::from_secs_f64(notarized - proposed - HOP));
-        let view = View { transfers, is_cut_short: transfers < offered, took, work };
+        let view = View { transfers, took };
         let earlier = self.unlearnt.replace(view);
         // After a failed view, the next leader begins again.
         for view in earlier.into_iter().chain(self.unlearnt.take_if(|_| !is_notarized)) {

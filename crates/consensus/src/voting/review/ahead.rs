@@ -75,7 +75,7 @@ impl Reviews {
                     let (reviews, batch) = (reviews.clone(), batch.clone());
                     tokio::spawn(async move {
                         tokio::select! {
-                            is_done = reviews.reports.time(reviews.host.read_ahead(batch, rules)) => is_done,
+                            is_done = reviews.host.read_ahead(batch, rules) => is_done,
                             () = reviews.fails(round) => true,
                         }
                     })
@@ -117,7 +117,7 @@ impl Reviews {
         let (began, ancestors) = (Instant::now(), self.blocks.starting_with(parent));
         let rules = stream.roster.rules(&self.genesis, draft.height());
         if rules.check(&draft).is_ok()
-            && self.reports.time(self.host.execute_ahead(draft.into(), rules, ancestors)).await
+            && self.host.execute_ahead(draft.into(), rules, ancestors).await
         {
             self.schedule.lock().executed_in(began.elapsed());
         }
