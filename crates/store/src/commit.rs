@@ -16,6 +16,7 @@ use crate::log::frame::{Frame, Header};
 use crate::log::record::{Change, Records};
 use crate::merge::{Aim, Schedule};
 use crate::params::FRAMES_TO_SECOND_CROWN;
+use crate::retention::{BYTES_A_RECORD, Retention};
 use crate::run::Run;
 use crate::share::Share;
 use crate::tree::index::Mode;
@@ -40,6 +41,7 @@ pub(crate) struct Writer {
     /// The sequence numbers of all snapshots that somebody may hold, in order.
     pins: Vec<Weak<u64>>,
     merges: Schedule,
+    retention: Retention,
     /// The most that any head has lacked since the last sync began. A power cut may leave any.
     pub most_missing: Share,
     pub has_stale_state: bool,
@@ -63,6 +65,7 @@ impl Writer {
             restorable: VecDeque::new(),
             pins: Vec::new(),
             merges: Schedule::default(),
+            retention: Retention::default(),
             most_missing: Share::ALL,
             has_stale_state: false,
             crowned: 0,
@@ -134,6 +137,10 @@ impl Writer {
         }
 
         let bytes = (records.all().most_bytes() + crown.len()) as u64;
+        if !self.is_head(height, root) {
+            self.retention.begin_version();
+        }
+        self.retention.replace(records.all().len() as u64 * BYTES_A_RECORD, &self.config);
         let frame = Frame::new(header, records, &extents);
         let (before, top) = (top.sizes.bases, self.replayed(&top, &frame, cores));
         if is_block {
@@ -189,6 +196,11 @@ impl Writer {
         self.pins.push(Arc::downgrade(&self.stored.sequence));
     }
 
+    /// How many versions are to be kept behind the head.
+    pub fn retain(&self) -> usize {
+        self.retention.versions(&self.config)
+    }
+
     /// How much of the head is missing.
     pub fn missing(&self) -> Share {
         self.restorable.back().map_or(Share::ALL, |head| head.snapshot.top.missing)
@@ -222,7 +234,10 @@ impl Writer {
     /// meanwhile.
     pub fn take_run(&mut self, Run { position, masks, subtree, .. }: Run, watch: &Watch) {
         self.merges.spend(subtree.sizes.bases, &self.config);
-        let top = self.stored.top.with_run(0, position, subtree, &masks);
+        let (nodes, top) =
+            (subtree.sizes.nodes, self.stored.top.with_run(0, position, subtree, &masks));
+        let edits = self.stored.top.sizes.overlay.saturating_sub(top.sizes.overlay);
+        self.retention.replace(nodes + edits, &self.config);
         let top = watch.frames().iter().fold(top, |top, it| self.replayed(&top, it, Cores::ONE));
         let (old, new) = (&self.stored.top, &top);
         assert_eq!((new.hash, new.missing), (old.hash, old.missing), "a merge changed the state");

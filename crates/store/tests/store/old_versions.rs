@@ -114,3 +114,27 @@ fn the_dearest_requests() {
         );
     }
 }
+
+#[test]
+fn old_versions_give_way_to_the_bound_on_memory_and_come_back_when_changes_are_small() {
+    let config = Config { retain: 86_400, memory_bytes: 8 << 20, ..Config::default() };
+    let store = Store::open_on(MemoryDisk::new(), config).unwrap();
+    let leaf = |number: u32, value: u8| {
+        let mut key = [0; 32];
+        key[..4].copy_from_slice(&(number << 16).to_be_bytes());
+        let value = Value::new(&[value]).unwrap();
+        Leaf { key: Key(key), value }
+    };
+    let mut head = store.load((0..1 << 16).map(|it| leaf(it, 0))).unwrap();
+    let mut kept_after = |values: std::ops::Range<u8>, step: usize| {
+        for value in values {
+            let changes = Vec::from_iter((0..1 << 16).step_by(step).map(|it| leaf(it, value)));
+            let paths = head.prove(&Vec::from_iter(changes.iter().map(|it| it.key))).unwrap();
+            head = store.stage(&head, paths.update(&changes).unwrap()).unwrap();
+            store.finalize(&head).unwrap();
+        }
+        (0..head.height()).filter(|it| store.version_at(*it).is_some()).count()
+    };
+    assert_eq!(kept_after(1..41, 16), 16);
+    assert!(kept_after(41..241, 1 << 16) >= 200);
+}
