@@ -6,6 +6,7 @@ import { ApiError, check, given, InputError, printable, VerificationError } from
 import { Gate } from "./gate.js";
 import { pastHung } from "./hung.js";
 import { Portion } from "./portion.js";
+import { withSpares } from "./spares.js";
 
 /** The most addresses, and the most transfers, in one request. */
 export const MAX_ADDRESSES = 10_000;
@@ -64,7 +65,8 @@ export class Http {
     // An `@` that is left ends a login with a slash, whose parts were taken for a host and a path.
     if (!/^https?:[^?#@]*$/.test(this.url))
       throw new InputError(`${shown} is not the URL of an API`);
-    this.#fetch = reconnecting(pastHung(withTime(login === ":" ? send : withLogin(send, login))));
+    const single = withTime(login === ":" ? send : withLogin(send, login));
+    this.#fetch = reconnecting(pastHung(withSpares(single)));
   }
 
   /** With a body, this is a POST. */

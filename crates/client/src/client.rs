@@ -32,6 +32,7 @@ use crate::{
         REFUSALS_A_CONNECTION,
     },
     portion::Portions,
+    spares::Spares,
 };
 
 /// A connection to one node's API. Clones share their sockets.
@@ -52,6 +53,7 @@ pub struct Client {
     /// What was last refused for now.
     refused: Arc<Mutex<Option<Url>>>,
     pub(crate) portions: Arc<Portions>,
+    spares: Arc<Spares>,
 }
 
 impl fmt::Debug for Client {
@@ -84,7 +86,8 @@ impl Client {
             Some("http") => Some(Vec::new()),
             _ => return Err(Error::BadUrl(without_login(url))),
         };
-        let mut builder = Self::builder().http1_only();
+        let spares = Arc::<Spares>::default();
+        let mut builder = Self::builder().http1_only().dns_resolver(spares.clone());
         if let Some(authorities) = authorities {
             builder = builder.tls_certs_only(authorities);
         }
@@ -104,6 +107,7 @@ impl Client {
             was_held: Arc::default(),
             refused: Arc::default(),
             portions: Arc::default(),
+            spares,
         })
     }
 
@@ -368,7 +372,7 @@ impl Client {
     }
 
     async fn open<T>(&self, request: RequestBuilder) -> Result<Events<T>, Error> {
-        let opening = timeout(self.timeout, request.send());
+        let opening = timeout(self.timeout, self.spares.send(&self.http, request.build()?));
         let response =
             opening.await.map_err(|_| ApiError::not_yet("the stream did not open"))??;
         Ok(Events::new(succeeded(response).await?))
@@ -400,7 +404,7 @@ impl Client {
         let (http, request) = request.header(ACCEPT, ClockReading::now().to_string()).build_split();
         let request = request?;
         let url = request.url().clone();
-        let (began, response) = (Instant::now(), http.execute(request).await?);
+        let (began, response) = (Instant::now(), self.spares.send(&http, request).await?);
         let status = response.status().as_u16();
         let is_held = status >= 502 && !closes && began.elapsed() >= HELD_REFUSAL;
         let was_held = self.was_held.swap(is_held, Relaxed);

@@ -32,6 +32,7 @@ mod nodes;
 mod params;
 mod payment;
 mod portion;
+mod spares;
 mod statement;
 mod types;
 mod verify;
