@@ -87,6 +87,10 @@ fn licences() -> Result<()> {
     if !succeeds("cargo", &["deny", "--version"]) {
         cargo("install --quiet --debug --locked cargo-deny")?;
     }
-    // Advisories need the network and change by the day, so they are not a test of this commit.
-    cargo("deny --locked check licenses bans sources")
+    cargo("deny --locked check licenses bans sources")?;
+    if succeeds("timeout", &["60", "cargo", "deny", "fetch", "db"]) {
+        return cargo("deny --locked check advisories");
+    }
+    eprintln!("RustSec's database is out of reach, so no dependency was checked for advisories");
+    Ok(())
 }
