@@ -5,6 +5,7 @@ tests:
   - name: a healthy joiner
     interval: 1m
     input_series:
+      - {series: kestrel_build_info, values: 1x30}
       - {series: 'up{job="kestrel"}', values: 1x30}
       - {series: kestrel_start_time_seconds, values: 0x30}
       - {series: kestrel_last_block_timestamp_seconds, values: 0+60x30}
@@ -35,6 +36,7 @@ tests:
   - name: a sick node
     interval: 1m
     input_series:
+      - {series: kestrel_build_info, values: 1x30}
       - {series: 'up{job="kestrel"}', values: 0x30}
       - {series: kestrel_start_time_seconds, values: 0+60x30}
       - {series: kestrel_last_block_timestamp_seconds, values: 0+60x30}
@@ -90,6 +92,8 @@ tests:
   - name: a halted chain pages once
     interval: 1m
     input_series:
+      - {series: kestrel_build_info, values: 1x30}
+      - {series: 'kestrel_build_info{instance="a"}', values: 1x30}
       - {series: kestrel_last_block_timestamp_seconds, values: 0x30}
       - {series: 'kestrel_validator{instance="a"}', values: 1x30}
       - {series: 'kestrel_voting{instance="a"}', values: 1 0x29}
@@ -101,6 +105,8 @@ tests:
   - name: a validator is missing, a node that is cut off misses another, and a build is too old
     interval: 1m
     input_series:
+      - {series: 'kestrel_build_info{instance="a"}', values: 1x30}
+      - {series: 'kestrel_build_info{instance="b"}', values: 1x30}
       - {series: 'kestrel_quorum_margin{instance="a"}', values: 0x30}
       - {series: 'kestrel_quorum_margin{instance="b"}', values: -1x30}
       - {series: 'kestrel_validator_missing{instance="a", validator="1", address="down:1"}', values: 1x30}
@@ -132,6 +138,7 @@ tests:
   - name: only one validator of four is complete, and a joiner's first vote waits
     interval: 1m
     input_series:
+      - {series: kestrel_build_info, values: 1x30}
       - {series: kestrel_validator, values: 1x30}
       - {series: kestrel_voting, values: 1x10 0x19}
       - {series: kestrel_first_vote_waits, values: 0x10 1x19}
@@ -175,6 +182,10 @@ tests:
   - name: small blocks beside a long queue, and not full blocks, a short queue or a halt
     interval: 1m
     input_series:
+      - {series: 'kestrel_build_info{instance="full"}', values: 1x30}
+      - {series: 'kestrel_build_info{instance="halted"}', values: 1x30}
+      - {series: 'kestrel_build_info{instance="idle"}', values: 1x30}
+      - {series: 'kestrel_build_info{instance="small"}', values: 1x30}
       - {series: 'kestrel_mempool_transfers{instance="small",kind="outbox"}', values: 9000x10}
       - {series: 'kestrel_block_transfers{instance="small"}', values: 100x10}
       - {series: 'kestrel_block_limit{instance="small"}', values: 500x10}
@@ -196,3 +207,40 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="KestrelSmallBlocks",instance="small"}', value: 1}]
+
+  - name: a healthy chain silences no other, in the same job or in another
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_build_info{job="kestrel", instance="halted", chain="a"}', values: 1x30}
+      - {series: 'kestrel_last_block_timestamp_seconds{job="kestrel", instance="halted"}', values: 0x30}
+      - {series: 'kestrel_quorum_margin{job="kestrel", instance="halted"}', values: -1x30}
+      - {series: 'kestrel_build_info{job="kestrel", instance="tight", chain="b"}', values: 1x30}
+      - {series: 'kestrel_last_block_timestamp_seconds{job="kestrel", instance="tight"}', values: 0+60x30}
+      - {series: 'kestrel_quorum_margin{job="kestrel", instance="tight"}', values: 0x30}
+      - {series: 'kestrel_build_info{job="kestrel", instance="well", chain="c"}', values: 1x30}
+      - {series: 'kestrel_last_block_timestamp_seconds{job="kestrel", instance="well"}', values: 0+60x30}
+      - {series: 'kestrel_quorum_margin{job="kestrel", instance="well"}', values: 1x30}
+      - {series: 'kestrel_build_info{job="staging", instance="staging", chain="a"}', values: 1x30}
+      - {series: 'kestrel_last_block_timestamp_seconds{job="staging", instance="staging"}', values: 0+60x30}
+      - {series: 'kestrel_quorum_margin{job="staging", instance="staging"}', values: 1x30}
+      - {series: 'kestrel_validator{job="kestrel", instance="well"}', values: 1x30}
+      - {series: 'kestrel_voting{job="kestrel", instance="well"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, chain) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="KestrelChainHalted", chain="a"}', value: 1}
+          - {labels: '{alertname="KestrelNoQuorumMargin", chain="b"}', value: 1}
+          - {labels: '{alertname="KestrelValidatorNotVoting"}', value: 1}
+
+  - name: a transfer waits, a backup falls behind, and a validator votes twice
+    interval: 1m
+    input_series:
+      - {series: kestrel_mempool_oldest_seconds, values: 0+60x30}
+      - {series: 'kestrel_backup_age_seconds{folder="old"}', values: 900+60x30}
+      - {series: 'kestrel_backup_age_seconds{folder="new"}', values: 5x30}
+      - {series: 'kestrel_conflicting_votes{validator="1"}', values: 1x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: "{}", value: 3}]

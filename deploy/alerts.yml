@@ -1,8 +1,16 @@
-# Prometheus alert rules. They assume a job named `kestrel` that scrapes each node's API port,
+# Prometheus alert rules. They assume a job named `kestrel` that scrapes each node's API or operators' port,
 # as in prometheus.yml. Test them with `promtool test rules deploy/alerts.test.yml`.
 groups:
   - name: kestrel
     rules:
+      # What concerns a whole chain is judged for each chain and job apart, so that a test chain silences nothing.
+      - record: node:chain
+        expr: group by (job, instance, chain) (kestrel_build_info)
+      - record: chain:halted
+        expr: time() - max by (job, chain) (kestrel_last_block_timestamp_seconds * on (job, instance) group_left (chain) node:chain) > 60
+      - record: node:halted
+        expr: node:chain and on (job, chain) chain:halted
+
       - alert: KestrelNodeDown
         expr: up{job="kestrel"} == 0
         for: 1m
@@ -10,14 +18,14 @@ groups:
         annotations: {summary: "The node does not answer. Look at its process and its log."}
 
       - alert: KestrelChainHalted
-        expr: time() - max(kestrel_last_block_timestamp_seconds) > 60
+        expr: chain:halted
         labels: {severity: page}
         annotations: {summary: "No node has seen a new block for a minute. Over a third of the validators are down, or these nodes are cut off."}
 
       - alert: KestrelValidatorNotVoting
         # On a halted chain nobody votes, and one page is enough. A first vote waits only while
         # KestrelFewCompleteValidators pages.
-        expr: (kestrel_voting == 0 and kestrel_validator == 1 unless kestrel_standby == 1 unless kestrel_first_vote_waits == 1) unless on () time() - max(kestrel_last_block_timestamp_seconds) > 60
+        expr: (kestrel_voting == 0 and kestrel_validator == 1 unless kestrel_standby == 1 unless kestrel_first_vote_waits == 1) unless on (job, instance) node:halted
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A member of the set is not voting. Check that its mesh port reaches the others."}
@@ -38,14 +46,16 @@ groups:
 
       - alert: KestrelNoQuorumMargin
         # The best view counts, since one node may be cut off. A halted chain has its own alert.
-        expr: max(kestrel_quorum_margin) == 0
+        expr: max by (job, chain) (kestrel_quorum_margin * on (job, instance) group_left (chain) node:chain) == 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "One more failure halts the chain. `kestrel validator list` shows who is not signing."}
 
       - alert: KestrelFewCompleteValidators
         # So many may lie or fail. Only validators count, and the best view wins.
-        expr: max(kestrel_complete_validators) <= max(kestrel_validators - kestrel_quorum)
+        expr: >
+          max by (job, chain) (kestrel_complete_validators * on (job, instance) group_left (chain) node:chain)
+            <= max by (job, chain) ((kestrel_validators - kestrel_quorum) * on (job, instance) group_left (chain) node:chain)
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Too few validators hold the whole state. Remove no data and stop none of them. `kestrel validator list --ask` shows who they are."}
@@ -69,7 +79,9 @@ groups:
         annotations: {summary: "At most one peer has some blocks that this node holds. Keep its data, and have three nodes keep the whole history."}
 
       - alert: KestrelValidatorMissing
-        expr: count by (validator, address) (kestrel_validator_missing) > scalar(count(kestrel_quorum_margin)) / 2
+        expr: >
+          count by (job, chain, validator, address) (kestrel_validator_missing * on (job, instance) group_left (chain) node:chain)
+            > on (job, chain) group_left count by (job, chain) (kestrel_quorum_margin * on (job, instance) group_left (chain) node:chain) / 2
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Most of these nodes see no votes from this validator. Tell its operator."}
@@ -141,6 +153,23 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The mempool keeps refusing transfers for lack of room."}
+
+      - alert: KestrelTransfersWaiting
+        expr: kestrel_mempool_oldest_seconds > 30 unless on (job, instance) node:halted
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "A transfer that could apply has waited here for over 30 s. The chain is overloaded, or this node reaches few leaders."}
+
+      - alert: KestrelBackupOld
+        expr: kestrel_backup_age_seconds > 900 unless on (job, instance) node:halted
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The backup in {{ $labels.folder }} is behind the chain, or cannot be read. Look at kestrel-backup.service."}
+
+      - alert: KestrelConflictingVotes
+        expr: kestrel_conflicting_votes > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A validator has signed conflicting votes. Give the files in this node's evidence/ to the governors, and then move them away."}
 
       - alert: KestrelSmallBlocks
         # A halted chain has its own alert.

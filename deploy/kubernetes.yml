@@ -15,13 +15,22 @@ spec:
     - {name: mesh, port: 9001}
     - {name: state, port: 9002}
 ---
-# For clients.
+# The clients' first URL. It leaves out pods that are stopping or whose machine is dead.
+apiVersion: v1
+kind: Service
+metadata: {name: kestrel-ready}
+spec:
+  selector: {app: kestrel}
+  ports:
+    - {name: api, port: 9000}
+---
+# Their second URL.
 apiVersion: v1
 kind: Service
 metadata: {name: kestrel-api}
 spec:
   # Readiness says whether the next pod may be replaced. An unready pod may answer well, and in a halt
-  # all are unready. A pod refuses what it cannot answer, and clients try again.
+  # all are unready. Clients try again past a pod that refuses or is dead.
   publishNotReadyAddresses: true
   selector: {app: kestrel}
   ports:
@@ -76,6 +85,7 @@ spec:
             - --key=/etc/kestrel/keys/$(POD_NAME)
             - --host=$(POD_NAME).kestrel
             - --listen-api=0.0.0.0
+            - --listen-operators=0.0.0.0:9090
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           securityContext: &confined
@@ -97,12 +107,14 @@ spec:
             - {name: api, containerPort: 9000}
             - {name: mesh, containerPort: 9001}
             - {name: state, containerPort: 9002}
+            # For Prometheus too. Let a NetworkPolicy keep clients from it.
+            - {name: operators, containerPort: 9090}
           readinessProbe:
-            httpGet: {path: /health/ready, port: api}
+            httpGet: {path: /health/ready, port: operators}
             periodSeconds: 2
             timeoutSeconds: 2
           livenessProbe:
-            httpGet: {path: /health/live, port: api}
+            httpGet: {path: /health/live, port: operators}
             timeoutSeconds: 10
             failureThreshold: 6
           # For 20 million accounts and 3,000 transfers a second. The node sizes its memory by the limit.

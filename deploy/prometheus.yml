@@ -1,4 +1,4 @@
-# A Prometheus configuration for a local network of four nodes. List your own nodes' API addresses.
+# A Prometheus configuration for a local network of four nodes. List your own nodes' operators' ports, or else their APIs.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

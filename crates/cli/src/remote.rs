@@ -5,7 +5,7 @@ mod resident;
 use std::{
     collections::HashMap,
     env, fs,
-    net::Ipv4Addr,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -81,15 +81,12 @@ impl Remote {
 
     fn urls(&self) -> Result<Vec<String>> {
         let typed = Some(self.api.join(",")).filter(|_| !self.api.is_empty());
-        let mut address = match (self.setting(&typed, "KESTREL_API"), &self.home()) {
+        let address = match (self.setting(&typed, "KESTREL_API"), &self.home()) {
             (Some(urls), _) => return Ok(urls.split(',').map(|url| url.trim().into()).collect()),
             (None, Some(home)) => home::read_config(home)?.listen.api,
             (None, None) => Listen::default().api,
         };
-        if address.ip().is_unspecified() {
-            address.set_ip(Ipv4Addr::LOCALHOST.into());
-        }
-        Ok(vec![format!("http://{address}")])
+        Ok(vec![local_url(address)])
     }
 
     fn clients(&self) -> Result<Vec<Client>> {
@@ -128,6 +125,8 @@ impl Remote {
         if let Some(home) = self.home().filter(|it| self.api.is_empty() && is_of_a_node(it)) {
             let client = Self::of_home(&home).client()?;
             nodes.retain(|(other, _)| other.url() != client.url());
+            let operators = home::read_config(&home)?.listen.operators;
+            let client = operators.map_or(Ok(client), |it| Client::new(&local_url(it)))?;
             nodes.push((client, Some(Resident::of(&home)?)));
         }
         Ok(nodes)
@@ -218,6 +217,13 @@ impl Remote {
         };
         Ok(self.nodes()?.ask(retry_timeout, ask).await)
     }
+}
+
+fn local_url(mut listening: SocketAddr) -> String {
+    if listening.ip().is_unspecified() {
+        listening.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    format!("http://{listening}")
 }
 
 /// The URL may be a load balancer, which has other nodes than one that fails.

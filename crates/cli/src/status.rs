@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 use kestrel_client::{DiskSpace, FirstVote, Outcome, Overview, Phase, Role, Status, VoteRecord};
+use kestrel_net::Source;
 
 use crate::{
     params::STALLED_SECONDS,
@@ -98,7 +99,8 @@ fn render(overview: &Overview) -> String {
         (!missing.is_empty())
             .then(|| ("missing", absent.chain(more).collect::<Vec<_>>().join(", "))),
     );
-    rows.push(("version", status.version.escape_debug().to_string()));
+    let source = Source { commit: status.commit.clone(), features: status.features.clone() };
+    rows.push(("version", format!("{}{source}", status.version.escape_debug())));
     rows.push(("protocol", protocol(status)));
     rows.push(("mempool", format!("{} transfers", status.pending_transfers)));
     rows.extend((!status.fees.is_zero()).then(|| ("fees", status.fees.to_string())));

@@ -5,5 +5,6 @@
 
 mod adapter;
 mod epochs;
+mod evidence;
 pub(crate) mod handle;
 mod wiring;

@@ -1,6 +1,6 @@
 //! What consensus reports to the node, as it happens.
 
-use kestrel_ledger::Digest;
+use kestrel_ledger::{Digest, Validator};
 use kestrel_trie::Hash;
 
 use crate::verdict::Abstention;
@@ -49,6 +49,25 @@ pub enum Wait {
     Signing,
 }
 
+/// Two verified votes of one validator in one view, which contradict each other.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are named for what they hold")]
+pub struct Conflict {
+    pub validator: Validator,
+    pub epoch: u64,
+    pub view: u64,
+    pub votes: [SignedVote; 2],
+}
+
+/// Another validator's vote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are those of `Event::Vote`")]
+pub struct SignedVote {
+    pub step: Step,
+    pub proposal: Vec<u8>,
+    pub signature: Vec<u8>,
+}
+
 /// What consensus reports, as it happens.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are named for what they hold")]
@@ -69,6 +88,8 @@ pub enum Event {
     },
     /// This node gave up on a proposal.
     Abstain { epoch: u64, view: u64, reason: Abstention },
+    /// Another validator has sent this node votes that contradict each other. It comes on a thread that may block.
+    Conflict(Box<Conflict>),
     /// No earlier process with this key can have signed a `finalize` above the tip.
     PastEarlierVotes,
     /// No other process with this key can sign until then, by the [clock](kestrel_work::clock) that counts a

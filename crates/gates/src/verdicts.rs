@@ -183,7 +183,8 @@ impl Report<'_> {
         }
     }
 
-    fn answers(&self) -> Verdict {
+    /// It is in touch with the chain, and can get its state.
+    pub fn answers(&self) -> Verdict {
         match self.behind {
             _ if self.ready => Ok(()),
             Some((lasted, lag)) => Err(format!(

@@ -34,6 +34,7 @@ mod wire;
 
 pub use config::Config;
 pub use counters::{Counts, Forwarding};
+pub use mempool::waiting::Waiting;
 pub use mempool::{Draft, Host, Mempool, Unread};
 pub use outcome::{Admission, Dropped, Fate, Full, Rejection};
 pub use round::Round;

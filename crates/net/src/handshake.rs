@@ -8,7 +8,7 @@ use std::{
     collections::HashSet,
     fmt,
     ops::RangeInclusive,
-    sync::LazyLock,
+    sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -28,6 +28,37 @@ pub struct Build {
     pub version: String,
     /// A release that brings a protocol also speaks the one before.
     pub protocols: RangeInclusive<u32>,
+    /// Empty in a greeting, and from builds that do not tell.
+    #[serde(flatten)]
+    pub source: Source,
+}
+
+/// What a build was made from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Source {
+    /// A hash of the files follows if they are not those of a commit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub commit: Option<String>,
+    /// Cargo's, of which a build for production has none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub features: Vec<String>,
+}
+
+static SOURCE: OnceLock<Source> = OnceLock::new();
+
+impl Source {
+    /// Says that this is the running build's. It counts only before the first [`Build::this`].
+    pub fn declare(self) {
+        let _ = SOURCE.set(self);
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.commit.iter().try_for_each(|it| write!(f, ", commit {}", it.escape_debug()))?;
+        self.features.iter().try_for_each(|it| write!(f, ", with {}", it.escape_debug()))
+    }
 }
 
 impl Build {
@@ -35,12 +66,13 @@ impl Build {
     pub fn this() -> &'static Self {
         static THIS: LazyLock<Build> = LazyLock::new(|| {
             let version = env!("CARGO_PKG_VERSION");
+            let source = SOURCE.get().cloned().unwrap_or_default();
             // With this variable, one binary can play both releases in a test.
             #[cfg(feature = "next-protocol")]
             if std::env::var_os("KESTREL_WITHOUT_NEXT_PROTOCOL").is_none() {
-                return Build { version: format!("{version}+next"), protocols: 1..=3 };
+                return Build { version: format!("{version}+next"), protocols: 1..=3, source };
             }
-            Build { version: version.into(), protocols: 1..=2 }
+            Build { version: version.into(), protocols: 1..=2, source }
         });
         &THIS
     }
@@ -56,8 +88,8 @@ impl fmt::Display for Build {
         let (version, oldest, newest) =
             (self.version.escape_debug(), self.protocols.start(), self.protocols.end());
         match oldest == newest {
-            true => write!(f, "{version} (protocol {oldest})"),
-            false => write!(f, "{version} (protocols {oldest} to {newest})"),
+            true => write!(f, "{version} (protocol {oldest}{})", self.source),
+            false => write!(f, "{version} (protocols {oldest} to {newest}{})", self.source),
         }
     }
 }
@@ -76,7 +108,7 @@ impl Greeting {
     }
 
     pub fn encode(&self) -> String {
-        let Build { version, protocols } = &self.build;
+        let Build { version, protocols, .. } = &self.build;
         format!("{version} {} {} {}", protocols.start(), protocols.end(), self.in_force)
     }
 
@@ -86,7 +118,7 @@ impl Greeting {
         let version = words.next().filter(|it| it.len() <= MAX_VERSION_LEN)?.into();
         let mut number = || words.next()?.parse().ok();
         Some(Self {
-            build: Build { version, protocols: number()?..=number()? },
+            build: Build { version, protocols: number()?..=number()?, source: Source::default() },
             in_force: number()?,
         })
     }

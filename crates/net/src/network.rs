@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     CallError, Caller, Lane, Peer, PeerInfo, Service, ServiceId, Traffic,
+    book::Source,
     client::Client,
     directory::Directory,
     discovery::{Discovery, GREETING, answer_greeting},
@@ -174,6 +175,20 @@ impl Network {
         let peers = peers.into_iter().collect();
         self.discovery
             .greet(self.discovery.directory.change(|book, now| book.add_seeds(peers, now)));
+    }
+
+    /// The connected peers, each with the address at which it has answered.
+    pub fn met(&self) -> Vec<(Peer, IpAddr)> {
+        self.discovery.directory.note(|book| book.met())
+    }
+
+    /// Takes in peers that were [met](Self::met) earlier. A name may lead no further inside than it did then.
+    pub fn recall(&self, met: &[(Peer, IpAddr)]) {
+        self.discovery.directory.change(|book, now| {
+            for (peer, ip) in met {
+                book.learn(vec![peer.clone()], &Source::Itself(*ip), now);
+            }
+        });
     }
 
     /// Replaces the list of validators' addresses, from which most of the working set is drawn.

@@ -1,6 +1,6 @@
 //! The folders that the setting `backups` names, as sources for a running node.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use kestrel_chain::Chain;
 use kestrel_disk::{Disk, Impatient};
@@ -8,10 +8,14 @@ use kestrel_store::{Piece, pieces_in};
 
 use crate::home::{BACKED_UP_BLOCKS, BACKED_UP_PIECES, Home};
 
+pub(crate) fn folders(home: &Home) -> impl Iterator<Item = PathBuf> {
+    home.config.chain.backups.iter().map(|it| home.path().join(it))
+}
+
 /// Has `chain` read their blocks, and gives what lists their pieces.
 pub(crate) fn open(home: &Home, chain: &Chain) -> kestrel_repair::Backups {
     let mut folders = Vec::new();
-    for dir in home.config.chain.backups.iter().map(|it| home.path().join(it)) {
+    for dir in self::folders(home) {
         chain.read_backup(dir.join(BACKED_UP_BLOCKS));
         let folder = Arc::new(Impatient::new(dir.join(BACKED_UP_PIECES)));
         folders.push(folder.clone());

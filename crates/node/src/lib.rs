@@ -10,8 +10,8 @@
 //! | `duty` | holds background work back until the node votes and answers |
 //! | `first_vote` | holds a blank validator's first vote back while the state is scarce |
 //! | `state`, `http` | execute blocks and read accounts; serve the API, the page and the metrics |
-//! | `state_link`, `upstream`, [`census`] | what the node asks and answers on its state port |
-//! | `monitor`, `governance` | tell the operator of the machine, the chain and the other validators; follow changes of the protocol |
+//! | `state_link`, `upstream`, [`census`], `known_peers` | what the node asks and answers on its state port, and whom |
+//! | `monitor`, `evidence`, `governance` | tell the operator of the machine, the chain and the other validators; follow changes of the protocol |
 //! | [`home`], [`config`], `options`, `memory`, `params`, `pools`, `error` | its files, settings, memory, constants, threads and failures |
 
 #[cfg(feature = "adversary")]
@@ -24,6 +24,7 @@ pub mod config;
 mod doubt;
 mod duty;
 mod error;
+mod evidence;
 mod first_vote;
 mod founding;
 mod governance;
@@ -31,6 +32,7 @@ mod governance;
 pub mod hollow;
 pub mod home;
 mod http;
+mod known_peers;
 mod memory;
 mod monitor;
 mod options;

@@ -20,12 +20,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_chain::{BlockFolder, durable::sync_folder, own_checkpoint};
 use kestrel_ledger::{Checkpoint, Genesis};
-use kestrel_node::home::{BACKED_UP_BLOCKS, GENESIS_FILE, read_json, write_json};
+use kestrel_node::home::{BACKED_UP_BLOCKS, BACKED_UP_HEIGHT, GENESIS_FILE, read_json, write_json};
 use kestrel_store::Disk;
 
 const FORMAT_FILE: &str = "backup-v1";
 const READERS_FILE: &str = "readers";
-const HEIGHT_PREFIX: &str = "height-";
 const TURN_PREFIX: &str = "turn-";
 const PROGRESS_EVERY: Duration = Duration::from_secs(3);
 
@@ -91,11 +90,11 @@ impl Folder {
 
     /// The height that it can restore, once a backup has finished.
     pub fn height(&self) -> Result<Option<u64>> {
-        self.mark(HEIGHT_PREFIX)
+        self.mark(BACKED_UP_HEIGHT)
     }
 
     pub fn raise_height(&self, height: u64) -> Result<()> {
-        self.set_mark(HEIGHT_PREFIX, self.height()?.map_or(height, |it| it.max(height)))
+        self.set_mark(BACKED_UP_HEIGHT, self.height()?.map_or(height, |it| it.max(height)))
     }
 
     pub fn turn(&self) -> Result<u64> {

@@ -102,7 +102,7 @@ impl<'a> Layout<'a> {
 
         Config {
             index: Index { accounts: has_index && index == keeper, upstream },
-            listen: Listen { api, mesh, state },
+            listen: Listen { api, mesh, state, operators: None },
             network: Network { peers, advertise: Some(self.state(index)) },
             state: self.args.shape.state(),
             chain: Chain {

@@ -17,19 +17,20 @@ fn home(pod: u16) -> String {
 }
 
 /// The arguments of the init container and of the node, with this machine's paths and host.
-fn commands(pod: u16) -> [String; 2] {
+fn commands(shell: &Shell, pod: u16) -> [String; 2] {
     let lists = MANIFEST.split("args:\n").skip(1).map(|rest| {
         let arguments = rest.lines().map_while(|line| line.trim().strip_prefix("- "));
         (Vec::from_iter(arguments).join(" ") + " --home " + &home(pod))
             .replace("$(POD_NAME).kestrel", "127.0.0.1")
             .replace("/etc/kestrel/keys/$(POD_NAME)", &format!("kestrel-{pod}"))
+            .replace("0.0.0.0:9090", &format!("127.0.0.1:{}", shell.base_port + 3 * (PODS + pod)))
             .replace("/etc/kestrel/chain", "net")
     });
     Vec::from_iter(lists).try_into().unwrap()
 }
 
 fn start_pod(shell: &Shell, pod: u16) -> Running {
-    let [init, run] = commands(pod);
+    let [init, run] = commands(shell, pod);
     shell.ok(&format!("{init} --base-port {}", shell.base_port + 3 * pod));
     let process = shell.start(&run, &format!("{}.log", home(pod)));
     shell.await_status(&home(pod), |_| true);
@@ -38,15 +39,21 @@ fn start_pod(shell: &Shell, pod: u16) -> Running {
 
 fn passes(shell: &Shell, pod: u16, probe: &str) -> bool {
     let path = MANIFEST.split_once(probe).unwrap().1.split_once("path: ").unwrap().1;
-    shell.get(pod, path.split_once(',').unwrap().0).0 == 200
+    let (path, port) = path.split_once(", port: ").unwrap();
+    assert!(port.starts_with("operators}"));
+    shell.get(PODS + pod, path).0 == 200
 }
 
 #[test]
 fn seven_validators_are_replaced_under_load_gated_only_by_the_probes_and_nothing_is_lost() {
-    let shell = Shell::new();
+    // Each pod's operators' port is the API's of a node that does not exist.
+    let shell = Shell::for_nodes(2 * PODS);
     let port = shell.base_port;
     shell.ok(&format!("testnet net --validators {PODS} --accounts 500000 --base-port {port}"));
     for pod in 0..PODS {
+        let (config, operators) = (format!("{}/config.toml", home(pod)), port + 3 * (PODS + pod));
+        let setting = format!("[listen]\noperators = \"127.0.0.1:{operators}\"");
+        shell.write(&config, shell.read(&config).replace("[listen]", &setting));
         let secret = shell.path(&format!("kestrel-{pod}"));
         fs::copy(shell.path(&format!("{}/node.key", home(pod))), &secret).unwrap();
         // Only root can make a file as Kubernetes mounts it.
@@ -97,4 +104,5 @@ fn kubernetes_neither_stops_pods_by_itself_nor_hides_unready_ones_from_clients()
     let object = |mark| MANIFEST.split("---").find(|it| it.contains(mark)).unwrap();
     assert!(object("kind: StatefulSet").contains("updateStrategy: {type: OnDelete}"));
     assert!(object("name: kestrel-api").contains("publishNotReadyAddresses: true"));
+    assert!(!object("name: kestrel-ready").contains("publishNotReadyAddresses"));
 }

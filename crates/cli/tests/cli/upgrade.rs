@@ -10,13 +10,14 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 #[test]
 fn a_chain_is_upgraded_and_switched_as_the_runbook_says() {
     let (mut shell, mut machines) = network(7, 1);
-    assert_eq!(shell.ok("--version"), format!("kestrel {VERSION}+next (protocols 1 to 3)"));
+    let version = format!("kestrel {VERSION}+next (protocols 1 to 3, commit ");
+    assert!(shell.ok("--version").starts_with(&version));
     let status = shell.get(0, "/v1/status").1;
     assert_eq!(
         json!([status["version"], status["protocols"], status["protocol"]]),
         json!([VERSION, [1, 2], 2])
     );
-    assert!(shell.text(0, "GET", "/metrics").1.contains(&format!("{{version=\"{VERSION}\"}} 1")));
+    assert!(shell.text(0, "GET", "/metrics").1.contains(&format!(",version=\"{VERSION}\"}} 1")));
 
     let switch = |protocol, epoch| {
         let governors = "--home net/node0 --key alice.key --key bob.key";

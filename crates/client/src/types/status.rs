@@ -115,6 +115,12 @@ pub struct Status {
     pub fees: Fees,
     /// The version of the build, which `kestrel --version` prints too.
     pub version: String,
+    /// The commit that it was built from, with a hash of the files if they differ. Null from older builds.
+    #[serde(default)]
+    pub commit: Option<String>,
+    /// The Cargo features that it was built with. A build for production has none.
+    #[serde(default)]
+    pub features: Vec<String>,
     /// The protocols that the build speaks.
     pub protocols: Vec<u32>,
     /// The protocol in force for the next block, as far as it knows.

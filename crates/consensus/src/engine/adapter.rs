@@ -20,9 +20,11 @@ use kestrel_ledger::engine::{Commitment, Context};
 use kestrel_safety::Permission;
 use tokio::sync::oneshot;
 
+use super::evidence::Evidence;
 use crate::{
     blocks::store::Blocks,
     coding::shard_counts,
+    event::Event,
     proposing::{builder::Builder, proposer::Proposer},
     roster::Roster,
     signing::scheme::{AnyCertificate, Guarded},
@@ -35,12 +37,14 @@ pub(crate) struct Adapter {
     reviews: Arc<Reviews>,
     proposer: Arc<Proposer>,
     blocks: Blocks,
+    evidence: Arc<Evidence>,
 }
 
 impl Adapter {
-    pub fn new(roster: Roster, reviews: Arc<Reviews>, builder: Builder) -> Self {
+    pub fn new(roster: Roster, scheme: Guarded, reviews: Arc<Reviews>, builder: Builder) -> Self {
         let proposer = Arc::new(Proposer::new(reviews.clone(), roster.clone(), builder));
-        Self { roster, blocks: reviews.blocks.clone(), reviews, proposer }
+        let evidence = Evidence::new(scheme, roster.set.clone());
+        Self { roster, blocks: reviews.blocks.clone(), reviews, proposer, evidence }
     }
 
     /// What can be told from the commitment alone. A block that is proposed again names itself as
@@ -179,7 +183,13 @@ impl Reporter for Adapter {
                 progress.pass(roster, &AnyCertificate::Finalization(finalization.clone()));
             }
             Activity::Nullify(nullify) => self.proposer.saw_timeout(nullify.round),
-            _ => {}
+            other => {
+                if let Some(check) = self.evidence.check(other) {
+                    let host = self.reviews.host.clone();
+                    let report = move |it| host.observe(Event::Conflict(Box::new(it)));
+                    tokio::task::spawn_blocking(move || check().map(report));
+                }
+            }
         }
         self.blocks.report(activity);
         Feedback::Ok

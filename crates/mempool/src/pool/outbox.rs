@@ -201,6 +201,12 @@ impl Outbox {
         self.queues.values().map(|it| it.due.len()).sum()
     }
 
+    /// The numbers of arrival of the oldest transfer that is due, and of the newest of all.
+    pub fn arrivals(&self) -> (Option<u64>, u64) {
+        let oldest = self.queues.values().filter_map(|it| Some(it.due.first_key_value()?.0.since));
+        (oldest.min(), self.last_arrival + 1)
+    }
+
     /// Whether over `most` transfers are due, and over its part of those are this client's.
     pub fn is_over(&self, client: Client, most: usize) -> bool {
         let is_over = |queue: &Queue| queue.due.len() > self.shares().part(queue.merit, most);

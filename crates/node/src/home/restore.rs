@@ -21,6 +21,8 @@ use super::{
 pub const BACKED_UP_BLOCKS: &str = "blocks";
 /// The folder in a backup that has the pieces of the state.
 pub const BACKED_UP_PIECES: &str = "pieces";
+/// How the name of a backup's file begins that ends with the height which it restores.
+pub const BACKED_UP_HEIGHT: &str = "height-";
 /// While this file is in `data/`, a restore has not ended. Each folder that it writes to has one too, since
 /// another disk may take that folder's place.
 const RESTORING_FILE: &str = "restoring";

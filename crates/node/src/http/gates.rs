@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
 use kestrel_chain::Chain;
-use kestrel_client::{ApiError, CheckedCopies, Leave, schema};
+use kestrel_client::{ApiError, CheckedCopies, ErrorCode, Leave, schema};
 use kestrel_consensus::{Handle, Rehearsed};
 use kestrel_gates::{Leaver, Report, Verdict};
 use serde::Deserialize;
@@ -17,6 +22,26 @@ use super::{
 
 /// By then the other validators have heard of a turn, so no more rehearse together than may go together.
 const REHEARSAL_BEGINS: Duration = Duration::from_secs(3);
+
+/// These routes change what nodes do, and nobody signs them. So they are for no web page, and with an operators'
+/// port for no client.
+pub(super) async fn guard(
+    State((api, is_for_operators)): State<(Api, bool)>,
+    request: Request,
+    next: Next,
+) -> Reply<Response> {
+    let headers = request.headers();
+    if headers.contains_key("origin")
+        || headers.get("sec-fetch-site").is_some_and(|it| it != "none")
+    {
+        return Err(Refusal::malformed("a web page may not call this route"));
+    }
+    if !is_for_operators && api.0.operators.get().is_some() {
+        let advice = "this route is on the operators' port: pass that as --api, or pass --home";
+        return Err(Refusal::new(ErrorCode::NotFound, advice));
+    }
+    Ok(next.run(request).await)
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -32,7 +57,8 @@ pub(super) struct Waited {
 /// While it is called every few seconds, the node has its peers read their disks back and show scarce blocks.
 #[utoipa::path(get, path = "/v1/copies", params(Waited), responses(
     (status = 200, description = "What is known so far", body = CheckedCopies),
-    (status = 400, description = "A bad query string", body = ApiError),
+    (status = 400, description = "A bad query string, or a web page's request", body = ApiError),
+    (status = 404, description = "It is on the operators' port", body = ApiError),
     (status = 503, description = "The node is starting", body = ApiError),
 ))]
 pub(super) async fn copies(
@@ -62,7 +88,8 @@ pub(super) struct Purpose {
 /// most 2 s, to see five blocks become final without it.
 #[utoipa::path(post, path = "/v1/leave", params(Purpose), responses(
     (status = 200, description = "It can be spared so far", body = Leave),
-    (status = 400, description = "A bad query string", body = ApiError),
+    (status = 400, description = "A bad query string, or a web page's request", body = ApiError),
+    (status = 404, description = "It is on the operators' port", body = ApiError),
     (status = 503, description = "Why it cannot", body = ApiError),
 ))]
 pub(super) async fn leave(

@@ -120,6 +120,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> Response {
     let mut registry = Registry::with_prefix("kestrel");
     register_status(&mut registry, &api);
     register_mempool(&mut registry, &api);
+    api.0.business.register(&mut registry);
     let Metrics { votes, vote_delay, vote_stages, missed_votes, requests, request_time, .. } =
         &api.0.metrics;
     registry.register("votes", "Proposals, by what this node did about them", votes.clone());
@@ -230,9 +231,15 @@ fn register_status(registry: &mut Registry, api: &Api) {
         warnings.get_or_create(&[("code", warning.code)]).set(1);
     }
     registry.register("host_warning", "1 for each thing that is wrong with its machine", warnings);
-    let build = Family::<Labels<1>, Gauge>::default();
-    build.get_or_create(&[("version", status.version)]).set(1);
-    registry.register("build_info", "Always 1, with the version of the build", build);
+    let build = Family::<Labels<4>, Gauge>::default();
+    let labels = [
+        ("chain", api.0.genesis.chain_id().to_string()),
+        ("commit", status.commit.unwrap_or_default()),
+        ("features", status.features.join(",")),
+        ("version", status.version),
+    ];
+    build.get_or_create(&labels).set(1);
+    registry.register("build_info", "Always 1, with its chain and what it was built from", build);
     let missing = Family::<Labels<2>, Gauge>::default();
     for it in api.0.node.get().iter().flat_map(|node| node.backend.missing()) {
         let labels = [("validator", it.mesh_key.to_string()), ("address", it.mesh_address)];

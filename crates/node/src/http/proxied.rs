@@ -1,6 +1,6 @@
 //! The client behind `deploy/nginx.conf`.
 //!
-//! That proxy calls from loopback addresses other than 127.0.0.1, on a new connection for each request. Those
+//! That proxy calls from loopback addresses other than 127.0.0.1, and the node closes each connection after one request. Those
 //! are too few to tell all clients apart, so it also puts the client's address in `Host`. No client can forge
 //! that header, since nginx replaces it even if it is not told to.
 

@@ -28,12 +28,28 @@ use super::{
 )]
 struct Description;
 
-pub(super) fn router(api: Api) -> Router {
-    let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
-        .routes(routes!(status::status))
-        .routes(routes!(status::overview))
+/// What both ports have.
+fn about_the_node(api: &Api, is_for_operators: bool) -> OpenApiRouter<Api> {
+    let guard = middleware::from_fn_with_state((api.clone(), is_for_operators), gates::guard);
+    OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(gates::copies))
         .routes(routes!(gates::leave))
+        .route_layer(guard)
+        .routes(routes!(status::status))
+        .routes(routes!(status::overview))
+        .routes(routes!(status::live))
+        .routes(routes!(status::serving))
+        .routes(routes!(status::ready))
+        .routes(routes!(status::durable))
+        .routes(routes!(metrics::metrics))
+}
+
+pub(super) fn for_operators(api: Api) -> Router {
+    finish(about_the_node(&api, true), api)
+}
+
+pub(super) fn router(api: Api) -> Router {
+    let routes = about_the_node(&api, false)
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::accounts))
         .routes(routes!(history::payments))
@@ -49,12 +65,13 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(validators::validators))
         .routes(routes!(validators::change))
         .routes(routes!(validators::handovers))
-        .routes(routes!(validators::poll))
-        .routes(routes!(status::live))
-        .routes(routes!(status::ready))
-        .routes(routes!(status::durable))
-        .routes(routes!(metrics::metrics))
-        .split_for_parts();
+        .routes(routes!(validators::poll));
+    // Any page may call: there are no cookies, and whatever changes anything is signed or refuses pages.
+    finish(routes, api).layer(CorsLayer::permissive().max_age(std::time::Duration::from_secs(7200)))
+}
+
+fn finish(routes: OpenApiRouter<Api>, api: Api) -> Router {
+    let (router, description) = routes.split_for_parts();
     let parameters = Arc::new(query::Parameters::of(&description));
     let description = Bytes::from(description.to_json().expect("a description is plain data"));
     router
@@ -66,7 +83,5 @@ pub(super) fn router(api: Api) -> Router {
             Refusal::new(ErrorCode::MethodNotAllowed, "this route does not take that method")
         })
         .layer(middleware::from_fn_with_state(api.clone(), metrics::measure))
-        // Any page may call: there are no cookies, and whatever changes anything is signed.
-        .layer(CorsLayer::permissive().max_age(std::time::Duration::from_secs(7200)))
         .with_state(api)
 }

@@ -1,6 +1,9 @@
 //! What the node says about itself.
 
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 
 use axum::{Json, extract::State};
 use kestrel_client::{ApiError, Overview, Peer, Status};
@@ -76,6 +79,8 @@ impl Api {
             chain_id: Some(*self.0.genesis.chain_id()),
             fees: self.0.genesis.fees(),
             version: build.version.clone(),
+            commit: build.source.commit.clone(),
+            features: build.source.features.clone(),
             protocols: build.protocols.clone().collect(),
             protocol: status.protocol.max(self.0.genesis.protocol()),
             started_ms: started.as_millis() as u64,
@@ -120,6 +125,19 @@ pub(super) async fn overview(State(api): State<Api>, sender: Sender) -> Json<Ove
 ))]
 pub(super) async fn live() -> &'static str {
     "live\n"
+}
+
+/// Whether to send clients here: the node answers queries, takes transfers, and is not stopping.
+#[utoipa::path(get, path = "/health/serving", responses(
+    (status = 200, description = "It is so", body = String),
+    (status = 503, description = "Why not", body = ApiError),
+))]
+pub(super) async fn serving(State(api): State<Api>) -> Reply<&'static str> {
+    api.node()?;
+    if api.0.is_stopping.load(Relaxed) {
+        return Err(Refusal::not_yet("the node is stopping"));
+    }
+    api.status().report().answers().map(|()| "serving\n").map_err(Refusal::not_yet)
 }
 
 /// Whether the node answers queries, and a rolling replacement may go on to the next machine.

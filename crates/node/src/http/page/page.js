@@ -46,7 +46,8 @@ function fillRate({ complete, fill_rate, fill_seconds_left, fill_off }) {
 
 function drawStatus(status) {
   for (const phase of $("phases").children) phase.ariaCurrent = phase.dataset.phase === status.phase;
-  show("identity", `${status.role} on chain ${status.chain_id.slice(0, 8)}, release ${status.version}, protocol ${status.protocol}`);
+  const build = [status.commit ?? [], status.features].flat().join(", ");
+  show("identity", `${status.role} on chain ${status.chain_id.slice(0, 8)}, release ${status.version} (${build}), protocol ${status.protocol}`);
   show("height", status.height === null ? "–" : count(status.height));
   const trouble = heightTrouble(status);
   show("lag", trouble ?? "In step with the chain");

@@ -16,7 +16,19 @@ async fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
         }
     };
     tokio::time::timeout(PATIENCE, is_counted).await.unwrap();
-    let scrape = rig.request("GET", "/metrics").send().await.unwrap().text().await.unwrap();
+    let (home, key) = (rig.folder.path(), node_key(1).mesh_key());
+    std::fs::create_dir(home.join("evidence")).unwrap();
+    std::fs::write(home.join(format!("evidence/{key}-notarize-notarize-0-1.json")), "").unwrap();
+    tokio::spawn(rig.api.clone().watch_business(home.into(), vec![home.join("backup")]));
+    let has_looked = async {
+        loop {
+            match rig.client.metrics().await.unwrap() {
+                scrape if scrape.contains("conflicting_votes{") => break scrape,
+                _ => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    let scrape = tokio::time::timeout(PATIENCE, has_looked).await.unwrap();
     let names = |text: &str| -> HashSet<String> {
         let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
         words.filter(|word| word.starts_with("kestrel_")).map(str::to_owned).collect()
@@ -94,4 +106,63 @@ async fn a_leaders_timestamp_neither_hides_a_halt_nor_feigns_one() {
         let time = Duration::from_secs_f64(gauge.unwrap().parse().unwrap());
         assert!(before < time + Duration::from_millis(1) && time < now(), "{time:?}");
     }
+}
+
+#[tokio::test]
+async fn a_probe_is_answered_although_clients_at_its_address_hold_every_connection() {
+    let rig = Rig::starting(Limits { connections: 2, ..Limits::default() });
+    let address = rig.api.serve_operators(([127, 0, 0, 1], 0).into(), &Handle::current()).unwrap();
+    let _streams = [rig.client.events().await.unwrap(), rig.client.events().await.unwrap()];
+    assert!(rig.request("GET", "/v1/status").send().await.is_err());
+    for path in ["/health/live", "/metrics"] {
+        assert_eq!(rig.request("GET", path).send().await.unwrap().status(), 200);
+    }
+    let operator = Client::new(&format!("http://{address}")).unwrap();
+    operator.overview().await.unwrap();
+    assert_eq!(operator.genesis().await.unwrap_err().code(), Some(ErrorCode::NotFound));
+}
+
+#[tokio::test]
+async fn no_web_page_asks_for_leave_and_with_an_operators_port_no_client_does() {
+    let rig = Rig::starting(Limits::default());
+    let routes = || [rig.request("POST", "/v1/leave"), rig.request("GET", "/v1/copies")];
+    for (header, value) in [("origin", "https://example.org"), ("sec-fetch-site", "cross-site")] {
+        for request in routes() {
+            assert_eq!(refusal(request.header(header, value)).await, ErrorCode::Malformed);
+        }
+    }
+    for request in routes() {
+        assert_eq!(refusal(request).await, ErrorCode::NotYetAvailable);
+    }
+    let address = rig.api.serve_operators(([127, 0, 0, 1], 0).into(), &Handle::current()).unwrap();
+    for request in routes() {
+        assert_eq!(refusal(request).await, ErrorCode::NotFound);
+    }
+    let leave = Client::new(&format!("http://{address}")).unwrap().leave(None).await;
+    assert_eq!(leave.unwrap_err().code(), Some(ErrorCode::NotYetAvailable));
+}
+
+#[tokio::test]
+async fn clients_are_sent_only_to_a_node_that_has_started_and_is_not_stopping() {
+    let rig = Rig::starting(Limits::default());
+    assert_eq!(refusal(rig.request("GET", "/health/serving")).await, ErrorCode::NotYetAvailable);
+    let rig = rig.attached();
+    assert_eq!(rig.request("GET", "/health/serving").send().await.unwrap().status(), 200);
+    rig.api.begin_to_stop();
+    assert_eq!(refusal(rig.request("GET", "/health/serving")).await, ErrorCode::NotYetAvailable);
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_proxy_cannot_send_a_second_clients_request_in_the_first_ones_name() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let (rig, socket) =
+        (Rig::starting(Limits::default()), tokio::net::TcpSocket::new_v4().unwrap());
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let (mut link, mut head) = (socket.connect(rig.api.address()).await.unwrap(), Vec::new());
+    link.write_all(b"GET /health/live HTTP/1.1\r\nHost: for=192.0.2.1\r\n\r\n").await.unwrap();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(link.read_u8().await.unwrap());
+    }
+    assert!(String::from_utf8(head).unwrap().contains("connection: close"));
 }

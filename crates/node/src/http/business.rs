@@ -1,0 +1,103 @@
+//! The metrics that tell whether payments get through and are safe: final transfers, the oldest that waits, the
+//! backups' age, and proofs against validators. What may wait for a disk is looked at between scrapes.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
+
+use kestrel_disk::{Disk, Impatient};
+use kestrel_ledger::{Block, unix_ms};
+use kestrel_mempool::Waiting;
+use kestrel_work::blocking;
+use parking_lot::Mutex;
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    registry::Registry,
+};
+use tokio::time::sleep;
+
+use super::Api;
+use crate::{evidence, home::BACKED_UP_HEIGHT};
+
+const LOOK_AT_THE_POOL: Duration = Duration::from_secs(1);
+const LOOK_AT_FOLDERS: Duration = Duration::from_secs(5);
+
+type Seconds = Gauge<f64, AtomicU64>;
+type Label = [(&'static str, String); 1];
+
+#[derive(Default)]
+pub(super) struct Business {
+    final_transfers: Counter,
+    oldest_waiting: Seconds,
+    backups: Family<Label, Seconds>,
+    conflicts: Mutex<Family<Label, Gauge>>,
+}
+
+impl Business {
+    pub fn register(&self, registry: &mut Registry) {
+        let help = "Payments in the final blocks that its state has stepped through";
+        registry.register("final_transfers", help, self.final_transfers.clone());
+        let help = "The wait so far of its clients' oldest transfer that could apply";
+        registry.register("mempool_oldest_seconds", help, self.oldest_waiting.clone());
+        let help = "The age of the newest block that each folder under `backups` restores, or of 1970 if none";
+        registry.register("backup_age_seconds", help, self.backups.clone());
+        let help = "Proofs in evidence/ that a validator has signed conflicting votes";
+        registry.register("conflicting_votes", help, self.conflicts.lock().clone());
+    }
+}
+
+impl Api {
+    /// Counts the payments of a final block.
+    pub fn count_final(&self, block: &Block) {
+        self.0.business.final_transfers.inc_by(block.payments().count() as u64);
+    }
+
+    /// Keeps these metrics up to date for the node in `home`, which has these folders of `backups`.
+    pub async fn watch_business(self, home: PathBuf, backups: Vec<PathBuf>) {
+        let business = &self.0.business;
+        let pool = async {
+            let mut waiting = Waiting::default();
+            loop {
+                let (mempool, age);
+                mempool = self.0.mempool.clone();
+                (age, waiting) = blocking(move || (waiting.look(&mempool), waiting)).await;
+                business.oldest_waiting.set(age.as_secs_f64());
+                sleep(LOOK_AT_THE_POOL).await;
+            }
+        };
+        let backups =
+            Vec::from_iter(backups.iter().map(|it| (it, Arc::new(Impatient::new(it.clone())))));
+        let folders = async {
+            loop {
+                for (path, folder) in &backups {
+                    let stamp_ms = self.backed_up_to(folder.clone()).await.unwrap_or(0);
+                    let label =
+                        [("folder", path.display().to_string().replace(['"', '\\', '\n'], "_"))];
+                    business
+                        .backups
+                        .get_or_create(&label)
+                        .set(unix_ms().saturating_sub(stamp_ms) as f64 / 1000.0);
+                }
+                let (home, conflicts) = (home.clone(), Family::<Label, Gauge>::default());
+                for (key, count) in blocking(move || evidence::count(&home)).await {
+                    conflicts.get_or_create(&[("validator", key.to_string())]).set(count as i64);
+                }
+                *business.conflicts.lock() = conflicts;
+                sleep(LOOK_AT_FOLDERS).await;
+            }
+        };
+        tokio::join!(pool, folders);
+    }
+
+    /// The timestamp of the newest block that a backup restores. Another node's backup may be ahead of this node.
+    async fn backed_up_to(&self, folder: Arc<Impatient>) -> Option<u64> {
+        let names = blocking(move || folder.list()).await.ok()?;
+        let heights =
+            names.iter().filter_map(|it| it.strip_prefix(BACKED_UP_HEIGHT)?.parse::<u64>().ok());
+        let (height, chain) = (heights.max()?, &self.0.node.get()?.chain);
+        let tip = chain.tip().borrow().as_ref()?.height();
+        Some(chain.header(height.min(tip)).await.ok()?.timestamp)
+    }
+}
