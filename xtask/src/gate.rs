@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 
 use crate::{
-    api, checker, fuzz, mutants, packages, peers, pins,
+    api, checker, deb, fuzz, mutants, packages, peers, pins,
     programs::{self, Program},
     shipped, sim,
     stages::{Stages, at_most, side_by_side},
@@ -47,7 +47,7 @@ pub fn whole() -> Result<()> {
             stages.run("packages", packages::check);
         },
         &|| _ = stages.run("benches/peers", peers::check),
-        &|| _ = stages.run("release build", shipped::build),
+        &|| _ = stages.run("release build", release),
         &|| _ = stages.run("larger model check", || larger_model_check(&computing)),
     ]);
     stages.run("simulator", sim::fixed_batch);
@@ -81,6 +81,11 @@ fn lint(stages: &Stages) {
     stages.run("planted bugs apply", mutants::apply_only);
     stages.run("ruff and mypy", checker::lint);
     stages.run("clippy", || cargo(CLIPPY));
+}
+
+/// With its package, where the tools for that are.
+fn release() -> Result<()> {
+    if succeeds("dpkg-shlibdeps", &["--version"]) { deb::build() } else { shipped::build() }
 }
 
 fn licences() -> Result<()> {

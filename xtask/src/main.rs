@@ -2,6 +2,7 @@
 
 mod api;
 mod checker;
+mod deb;
 mod fuzz;
 mod gate;
 mod journal;
@@ -34,6 +35,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   api               fuzz a real node's API, and try its status page
   typescript        test the TypeScript client against a real network
   packages          check that the trie, the store and the sync can be packaged, and build from that
+  deb               build the Debian package, in target/
   peers             check that benches/peers still compiles
   fuzz [--help]     fuzz the decoders
   pins [--update]   check or rewrite the pinned bytes of messages and files
@@ -58,6 +60,7 @@ fn main() -> Result<()> {
         ["api"] => api::check(),
         ["typescript"] => typescript::check(),
         ["packages"] => packages::check(),
+        ["deb"] => deb::build(),
         ["peers"] => peers::check(),
         ["fuzz", rest @ ..] => fuzz::fuzz(rest),
         ["pins"] => pins::check(),
