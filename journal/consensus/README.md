@@ -18,6 +18,7 @@
 - [Telling a newcomer from a wiped validator](newcomers.md). A validator that knows that it has lost no vote is not blank.
 - [One key in two processes, and failover](one-key-twice.md). A process signs only while it holds so many of its key's connections that no other can have a quorum.
 - [One block a second](pacing.md). Each validator keeps its own schedule of one block a second, from when it first saw each height.
+- [Proof of conflicting votes](proof-of-conflicting-votes.md). A node verifies two votes of one validator that contradict each other, and keeps them in its home.
 - [Blocks follow the quorum's pace, and nobody's word](quorums-pace.md). A block's size falls by a tenth after each proposal that took the quorum over 0.85 s, and rises after each other.
 - [A node notices that its data is a copy](restored-data.md). Each start records the birth time of a new file beside the blocks, and of one beside the votes.
 - [A second reading of the relays, the early review and the store's deltas](second-reading.md). A reviewer who had written none of it read the code of collectors and relays, witnesses by name, the first store's deltas and the rate limits.
