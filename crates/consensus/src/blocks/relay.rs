@@ -144,9 +144,10 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
 
     /// The stream of `round`, which lasts while it is recent or held.
     pub fn open(&self, roster: &Roster, round: Round) -> Arc<Stream> {
+        let now = self.progress.current().map_or(round, |(_, now)| now);
         let new = || {
             let limit = roster.set.block_limit(&self.genesis);
-            let is_doubted = self.unproven.is_in_debt(roster.leader(round));
+            let is_doubted = self.unproven.is_in_debt(roster.leader(round), now);
             let stream = Arc::new(Stream::new(roster.clone(), round, limit, is_doubted));
             let _ = self.opened.send(stream.clone());
             stream

@@ -6,26 +6,43 @@
 
 use std::collections::HashMap;
 
+use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use parking_lot::Mutex;
 
 /// An honest leader's turn may fail too, and so few transfers delay nobody.
 pub(super) const FORGIVEN: usize = 4096;
 
+#[derive(Default)]
+pub(crate) struct Unproven(Mutex<HashMap<PublicKey, Account>>);
+
 /// In transfers.
 #[derive(Default)]
-pub(crate) struct Unproven(Mutex<HashMap<PublicKey, usize>>);
+struct Account {
+    debt: usize,
+    /// The newest turn that was read, and its part of the debt.
+    newest: (Round, usize),
+}
 
 impl Unproven {
-    pub fn is_in_debt(&self, leader: &PublicKey) -> bool {
-        self.0.lock().get(leader).is_some_and(|debt| *debt > FORGIVEN)
+    /// A turn is not due while this node is still in it, `now`. A leader may have the next turn too, as at
+    /// an epoch's end, and begins that before the first is notarized.
+    pub fn is_in_debt(&self, leader: &PublicKey, now: Round) -> bool {
+        self.0.lock().get(leader).is_some_and(|Account { debt, newest: (round, part) }| {
+            *debt > FORGIVEN + if *round >= now { *part } else { 0 }
+        })
     }
 
-    pub fn read(&self, leader: &PublicKey, transfers: usize) {
-        *self.0.lock().entry(leader.clone()).or_default() += transfers;
+    pub fn read(&self, leader: &PublicKey, round: Round, transfers: usize) {
+        let mut accounts = self.0.lock();
+        let Account { debt, newest } = accounts.entry(leader.clone()).or_default();
+        *newest = (round, transfers + if newest.0 == round { newest.1 } else { 0 });
+        *debt += transfers;
     }
 
     pub fn notarized(&self, leader: &PublicKey, transfers: usize) {
-        self.0.lock().entry(leader.clone()).and_modify(|it| *it = it.saturating_sub(transfers));
+        if let Some(Account { debt, .. }) = self.0.lock().get_mut(leader) {
+            *debt = debt.saturating_sub(transfers);
+        }
     }
 }

@@ -1,6 +1,9 @@
 //! Slices, from a leader to the applications of the other validators.
 
-use std::{collections::HashSet, sync::atomic::Ordering::SeqCst};
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use kestrel_consensus::{
     Abstention,
@@ -123,6 +126,25 @@ async fn a_leader_whose_slices_came_to_nothing_is_not_read_again() {
     assert!(!read.is_empty() && read.iter().all(|it| *it <= most), "{read:?}");
 }
 
+/// The others pass their turns, so each block of the one leader follows its last at once.
+#[tokio::test]
+async fn a_node_that_cannot_execute_in_time_still_reads_an_honest_leader_ahead() {
+    let mut network = Network::new(4, 0, 1000);
+    network.block_time = UNHURRIED;
+    network.behaviour(0).transfers.store(2 * MANY, SeqCst);
+    (1..4).for_each(|node| network.behaviour(node).passes.store(true, SeqCst));
+    network.behaviour(3).lacks_data.store(true, SeqCst);
+    network.start(0..4);
+    let has_read_three_in_a_row = |log: &Log| {
+        let was_read = |(block, _): &(Arc<Block>, _)| {
+            let ahead = (3, block.header().parent, block.header().body);
+            block.records().len() == 2 * MANY && log.executed_ahead.contains(&ahead)
+        };
+        Vec::from_iter(log.finals.values().map(was_read)).windows(3).any(|it| it == [true; 3])
+    };
+    network.until("three blocks in a row that it has read", has_read_three_in_a_row).await;
+}
+
 #[tokio::test]
 async fn a_joiner_is_spared_the_floods_of_a_leader_that_the_others_know() {
     let mut network = Network::new(5, 0, 1000);
@@ -152,7 +174,7 @@ async fn the_reads_for_a_view_that_fails_are_cancelled() {
     network.start(0..4);
     network.until("a slice that is read", |log| log.read.contains_key(&1)).await;
     network.kill([0]).await;
-    let hung = || std::sync::Arc::strong_count(&network.behaviour(1).hung_reads) - 1;
+    let hung = || Arc::strong_count(&network.behaviour(1).hung_reads) - 1;
     network.until("the end of those reads", |_| hung() == 0).await;
 }
 

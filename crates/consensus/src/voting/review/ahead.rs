@@ -50,9 +50,9 @@ impl Reviews {
     }
 
     async fn charge(&self, stream: &Stream) -> Infallible {
-        let mut number = 0;
+        let (leader, mut number) = (stream.roster.leader(stream.round), 0);
         while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
-            self.blocks.relay.unproven.read(stream.roster.leader(stream.round), transfers.len());
+            self.blocks.relay.unproven.read(leader, stream.round, transfers.len());
             number += 1;
         }
         std::future::pending().await
