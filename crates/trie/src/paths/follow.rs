@@ -4,12 +4,16 @@
 //! as much of it as lies on the key's path. So a path that was read under an older root is used from
 //! where the blocks since have left it alone, and nothing is hashed.
 
+use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
 
 use super::LoosePaths;
 use super::part::{Part, Record};
 use crate::pairs::{Pair, hash_in, side_of};
 use crate::{Hash, Key, Leaf, Position};
+
+/// About how many branches a key has to itself, among the keys of a block.
+const PAIRS_A_PATH: usize = 20;
 
 /// A place among records in pre-order, which moves only forward.
 #[derive(Clone, Copy)]
@@ -85,6 +89,11 @@ impl<'a> Source<'a> {
             left -= half;
         }
         self.start = part.starts[self.at];
+        // A walk waits mostly for the first pair of each record, which it compares.
+        (4..7).for_each(|ahead| prefetch_index(&*part.records, self.at + ahead));
+        for record in part.records.iter().skip(self.at + 1).take(2) {
+            (0..2).for_each(|at| prefetch_index(&*part.pairs, record.first as usize + at));
+        }
     }
 
     /// The record that has the node at `depth` on the path of `key`.
@@ -200,6 +209,8 @@ impl<'a> Follower<'a> {
             }
             leaf = record.leaf().filter(|_| shared >= end);
             if leaf.is_some() {
+                // The next path of these is likely to be taken whole too.
+                (0..PAIRS_A_PATH).for_each(|at| prefetch_index(pairs, record.pair(end) + at));
                 break;
             }
         }
