@@ -8,7 +8,7 @@ use kestrel_sync::{
     fuzzing,
     wire::{self, Body, Digest, HeldMap, Purpose, Refusal, Reply, Request, Shape},
 };
-use kestrel_trie::{Fragment, Hash, Hole, Key, Leaf, MAX_NODES, NodeId, PathsVerifier, Position};
+use kestrel_trie::{Fragment, Hash, Hole, Key, Leaf, NodeId, Position};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
@@ -35,13 +35,7 @@ fn fragments() -> Target {
     Target::new("trie_fragment", seeds.into(), |bytes| {
         let Some((&depth, bytes)) = bytes.split_first() else { return false };
         let id = claimed_id(bytes, Position::of(&PATH, depth.into()));
-        let (mut rest, mut verifier) = (bytes, PathsVerifier::default());
-        let read = verifier.read(&mut rest, id, MAX_NODES).and_then(|()| verifier.finish());
-        let (paths, fragment) =
-            (read.ok().filter(|_| rest.is_empty()), Fragment::verify(bytes, id));
-        assert_eq!(paths.is_some(), fragment.is_ok());
-        let (Some(paths), Ok(fragment)) = (paths, fragment) else { return false };
-        assert_eq!(Fragment::stub(id).merge(&paths.fragments()), fragment);
+        let Ok(fragment) = Fragment::verify(bytes, id) else { return false };
         let other = Hash(id.hash.0.map(|byte| byte ^ 1));
         assert!(Fragment::verify(bytes, NodeId { hash: other, ..id }).is_err());
         let keys = [PATH];

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kestrel_ledger::{Account, Address, Fees, Rules, Touched, Transfer};
-use kestrel_trie::{Fragment, Key, Lookup};
+use kestrel_trie::{Fragment, Key, Lookup, Paths};
 
 /// Some senders' accounts at a final height.
 #[derive(Default)]
@@ -75,7 +75,7 @@ impl Selection {
         &mut self,
         candidates: &Candidates,
         may_go: impl Fn(&Transfer) -> bool,
-        parent: &Fragment,
+        parent: &Paths,
         rules: Rules,
     ) -> Vec<Transfer> {
         let Touched { keys, places } = &candidates.touched;
@@ -136,7 +136,7 @@ mod tests {
     use crate::testing::{pay, state};
 
     /// In two slices.
-    fn select(candidates: &[Transfer], parent: &Fragment, rules: Rules) -> Vec<Transfer> {
+    fn select(candidates: &[Transfer], parent: &Paths, rules: Rules) -> Vec<Transfer> {
         let (mut selection, (a, b)) =
             (Selection::default(), candidates.split_at(candidates.len() / 2));
         [a, b]
@@ -146,7 +146,7 @@ mod tests {
 
     #[test]
     fn passes_over_what_the_parent_holds_and_takes_the_rival_that_applies() {
-        let parent = state([(1, 100, 2)]);
+        let parent = state([(1, 100, 2)]).into();
         let candidates = [(5, 1), (101, 2), (60, 2), (30, 2), (40, 3), (1, 4)]
             .map(|(amount, nonce)| pay(1, 2, amount, nonce).1);
         assert_eq!(select(&candidates, &parent, FREE), [candidates[2], candidates[4]]);
@@ -164,7 +164,7 @@ mod tests {
                 picks.iter().map(|&(from, to, amount, nonce)| pay(from, to, amount, nonce).1).collect();
             let known = keys(&candidates[..revealed.min(candidates.len())]);
             let parent = state((0..35).map(|index| (index, if index < 30 { 100 } else { 0 }, 0)));
-            let parent = parent.prove(Position::ROOT, &known).unwrap();
+            let parent = Paths::from(parent.prove(Position::ROOT, &known).unwrap());
             let rules = fees.in_block(protocol, 1);
             let chosen = select(&candidates, &parent, rules);
             prop_assert!(execute(parent, &chosen, rules).is_ok());

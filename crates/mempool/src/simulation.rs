@@ -223,8 +223,12 @@ fn run(case: Case) -> Figures {
                     let (leader, (picking, selection, chosen)) = (leader(round), &mut *draft);
                     let pool = &mut nodes[leader].pool;
                     let slice = in_order(pool.take(picking, (limit - chosen.len()).min(limit / 3)));
-                    let selected =
-                        selection.select(&slice.clone().into(), |_| true, &accounts, FREE);
+                    let selected = selection.select(
+                        &slice.clone().into(),
+                        |_| true,
+                        &(&accounts).into(),
+                        FREE,
+                    );
                     pool.inbox.refuse(&picking.on_selected(&slice, &selected));
                     chosen.extend(selected);
                     let left = (1000 * (halt + height)).saturating_sub(ms);

@@ -169,7 +169,7 @@ impl Choosing<'_> {
         let parent = self.parent.clone().await?;
         let accounts = self.state.syncer.in_memory(&parent, candidates.keys()).await;
         let (draft, rules) = (self.draft.clone(), self.slot.rules);
-        Ok(blocking(move || draft.select(&candidates, &accounts.to_fragment(), rules)).await)
+        Ok(blocking(move || draft.select(&candidates, &accounts, rules)).await)
     }
 
     /// Those that apply whatever the parent's execution finds, and the others.
@@ -180,7 +180,7 @@ impl Choosing<'_> {
             return (Vec::new(), candidates.to_vec());
         };
         let accounts = self.state.syncer.in_memory(&head, candidates.keys()).await;
-        blocking(move || draft.select_early(&candidates, &accounts.to_fragment(), rules)).await
+        blocking(move || draft.select_early(&candidates, &accounts, rules)).await
     }
 
     /// That for all that has been taken.

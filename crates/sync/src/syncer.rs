@@ -149,7 +149,9 @@ impl Syncer {
         let recall = move || {
             keys.sort_unstable();
             keys.dedup();
-            Fragment::gather_or_miss(root, &keys, &earlier)
+            let earlier = Vec::from_iter(earlier.into_iter().map(Paths::from));
+            let (held, rest) = Paths::gather(root.hash, &keys, &earlier);
+            (held.to_fragment(), rest)
         };
         let (held, rest) = pool.run(recall).await;
         if rest.is_empty() {

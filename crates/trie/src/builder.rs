@@ -1,7 +1,7 @@
 //! Assembling a fragment, children first.
 
 use crate::leaf::split;
-use crate::node::{Slot, Slots};
+use crate::node::Slot;
 use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View};
 
 /// A stack of subtrees, from which [`Builder::join_as`] makes branches until one is left.
@@ -33,7 +33,7 @@ impl Builder {
         if node.node_count() == 1 && node.leaves.is_empty() {
             return self.slots.push(*node.slot());
         }
-        node.each_array(&mut |slots| self.slots.extend_from_slice(slots));
+        self.slots.extend_from_slice(node.slots);
         self.leaves.extend_from_slice(node.leaves);
     }
 
@@ -100,8 +100,7 @@ impl Builder {
     pub fn finish(self) -> Fragment {
         let top = self.slots.last().map(|slot| slot.nodes as usize);
         assert_eq!(top, Some(self.slots.len()), "a fragment has one top node");
-        let slots = Slots { own: self.slots, sides: None };
-        Fragment { position: self.position, slots, leaves: self.leaves }
+        Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
     }
 
     #[inline]

@@ -81,7 +81,7 @@ impl Node<'_> {
         let (mut end, mut leaves) = (most, self.leaves.iter().rev());
         let (mut levels, mut top) = ([0; Position::MAX_DEPTH + 4], 1);
         let mut index = self.node_count();
-        self.all_slots().rev().for_each(|slot| {
+        self.slots.iter().rev().for_each(|slot| {
             index -= 1;
             let (level, is_branch) = (levels[top], slot.nodes > 1);
             levels[top..top + 2].fill(level + 1u16);

@@ -14,7 +14,7 @@ mod bundles;
 use std::sync::Mutex;
 
 use crate::leaf::split;
-use crate::node::{self, Slots};
+use crate::node;
 use crate::pairs::{Pair, Slot, Unhashed, hash_in, set_hash, side_of};
 use crate::scratch::{Reusable, Scratch};
 use crate::{Builder, Fragment, Fringe, Hash, Key, Leaf, NodeId, PathsBuilder, Position};
@@ -208,7 +208,7 @@ impl Nodes {
                 (own[place as usize], places[pair(node)]) = (slot, place);
             }
         }
-        Fragment { position, slots: Slots { own, sides: None }, leaves: self.leaves.clone() }
+        Fragment { position, slots: own, leaves: self.leaves.clone() }
     }
 
     fn push_top(&self, builder: &mut Builder, node: Slot, levels: usize) {

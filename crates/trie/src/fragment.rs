@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::node::{Slot, Slots};
+use crate::node::Slot;
 use crate::{Hash, Leaf, Node, NodeId, Position, Side, View};
 
 /// An immutable piece of a trie, hanging from one position.
@@ -10,10 +10,10 @@ use crate::{Hash, Leaf, Node, NodeId, Position, Side, View};
 /// Every revealed node hashes to the hash that it carries, since only this crate computes those.
 /// Bytes become a fragment through [`Fragment::verify`] alone, so to hold one is to hold verified
 /// or self-computed nodes under [`Fragment::id`].
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Fragment {
     pub(crate) position: Position,
-    pub(crate) slots: Slots,
+    pub(crate) slots: Vec<Slot>,
     pub(crate) leaves: Vec<Leaf>,
 }
 
@@ -36,7 +36,7 @@ impl Fragment {
     /// A cursor at its top node.
     #[inline]
     pub fn root(&self) -> Node<'_> {
-        self.slots.node(&self.leaves)
+        Node { slots: &self.slots, leaves: &self.leaves }
     }
 
     /// The leaves that it reveals, in key order.
@@ -82,16 +82,6 @@ impl Fragment {
         self.slots.capacity() * size_of::<Slot>() + self.leaves.capacity() * size_of::<Leaf>()
     }
 }
-
-/// However their nodes are divided between arrays.
-impl PartialEq for Fragment {
-    fn eq(&self, other: &Self) -> bool {
-        (self.position, &self.leaves) == (other.position, &other.leaves)
-            && self.root().all_slots().eq(other.root().all_slots())
-    }
-}
-
-impl Eq for Fragment {}
 
 impl fmt::Debug for Fragment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -2,7 +2,7 @@
 //!
 //! A fragment is two flat arrays: its nodes in post-order, and its leaves in key order. Every
 //! subtree is then one slice of each, so a cursor is two slices and copying a subtree is two
-//! `memcpy`s. A large one has its nodes in [several arrays](crate::parts), by ranges of keys.
+//! `memcpy`s.
 
 use std::hint::select_unpredictable;
 
@@ -23,12 +23,6 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
-    /// Whether it is a stub or empty.
-    #[inline]
-    pub fn is_bare(&self) -> bool {
-        self.nodes == 1 && self.leaves == 0
-    }
-
     #[inline]
     pub fn branch(hash: Hash, left: &Self, right: &Self) -> Self {
         Self {
@@ -40,37 +34,11 @@ impl Slot {
     }
 }
 
-/// The nodes of a subtree.
-#[derive(Clone)]
-pub(crate) struct Slots {
-    /// In post-order. If it has `sides`, this is only the branch above those.
-    pub own: Vec<Slot>,
-    pub sides: Option<Box<[Slots; 2]>>,
-}
-
-impl Slots {
-    #[inline]
-    pub fn node<'a>(&'a self, leaves: &'a [Leaf]) -> Node<'a> {
-        Node { slots: &self.own, sides: self.sides.as_deref(), leaves }
-    }
-
-    #[inline]
-    pub fn top(&self) -> &Slot {
-        &self.own[self.own.len() - 1]
-    }
-
-    pub fn capacity(&self) -> usize {
-        self.own.capacity()
-            + self.sides.iter().flat_map(|it| &**it).map(Self::capacity).sum::<usize>()
-    }
-}
-
 /// A cursor at one node of a [`Fragment`](crate::Fragment).
 #[derive(Clone, Copy)]
 pub struct Node<'a> {
-    /// As in [`Slots`]: never empty, with this node last.
+    /// In post-order: never empty, with this node last.
     pub(crate) slots: &'a [Slot],
-    pub(crate) sides: Option<&'a [Slots; 2]>,
     pub(crate) leaves: &'a [Leaf],
 }
 
@@ -109,54 +77,25 @@ impl<'a> Node<'a> {
                 let (left_leaves, right_leaves) =
                     leaves.split_at(leaves.len() - right.leaves as usize);
                 View::Branch(
-                    Node { slots: left_slots, sides: None, leaves: left_leaves },
-                    Node { slots: right_slots, sides: None, leaves: right_leaves },
+                    Node { slots: left_slots, leaves: left_leaves },
+                    Node { slots: right_slots, leaves: right_leaves },
                 )
             }
-            (_, leaves) => match (self.sides, leaves) {
-                (Some([left, right]), _) => {
-                    let leaves = leaves.split_at(left.top().leaves as usize);
-                    View::Branch(left.node(leaves.0), right.node(leaves.1))
-                }
-                (_, [leaf]) => View::Leaf(leaf),
-                (_, []) if self.is_whole() => View::Empty,
-                _ => View::Stub,
-            },
+            (_, [leaf]) => View::Leaf(leaf),
+            (_, []) if self.is_whole() => View::Empty,
+            _ => View::Stub,
         }
     }
 
-    /// Calls `visit` with the stretches that make up the subtree's nodes in post-order.
-    pub(crate) fn each_array(&self, visit: &mut impl FnMut(&'a [Slot])) {
-        self.sides.into_iter().flatten().for_each(|side| side.node(&[]).each_array(visit));
-        visit(self.slots);
-    }
-
-    /// The subtree's nodes in post-order.
-    pub(crate) fn all_slots(&self) -> impl DoubleEndedIterator<Item = &'a Slot> {
-        let mut below = Vec::new();
-        for side in self.sides.into_iter().flatten() {
-            side.node(&[]).each_array(&mut |slots| below.push(slots));
-        }
-        below.into_iter().flatten().chain(self.slots)
-    }
-
-    /// One step down, if this is a branch.
+    /// One step down, if this is a branch. It takes no turn that the processor would have to guess.
     #[inline]
     pub fn child(&self, side: Side) -> Option<Self> {
-        self.turn(side).map(|(child, _)| child)
-    }
-
-    /// The same with the top of the other child. It takes no turn that the processor would have to guess.
-    #[inline(always)]
-    pub(crate) fn turn(&self, side: Side) -> Option<(Self, &'a Slot)> {
         let View::Branch(left, right) = self.view() else { return None };
         let is_left = side == Side::Left;
-        let child = Node {
+        Some(Node {
             slots: select_unpredictable(is_left, left.slots, right.slots),
-            sides: select_unpredictable(is_left, left.sides, right.sides),
             leaves: select_unpredictable(is_left, left.leaves, right.leaves),
-        };
-        Some((child, select_unpredictable(is_left, right.slot(), left.slot())))
+        })
     }
 
     /// The leaves revealed below it, in key order.

@@ -4,13 +4,11 @@
 /// 40,000 keys among billions.
 pub const MAX_NODES: usize = 1 << 22;
 /// About how many nodes a key adds to a large proof.
-pub(crate) const NODES_A_KEY: usize = 42;
+const NODES_A_KEY: usize = 42;
 const _: () = assert!(MAX_NODES >= 2 * 40_000 * NODES_A_KEY);
 
-/// A large fragment is built in parts of at most so many keys, which stay in the processor's cache.
-pub(crate) const KEYS_A_PART: usize = 320;
-/// Fewer keys visit too little of a subtree for all of it to be fetched from memory.
-pub(crate) const KEYS_WORTH_LOOKING_AHEAD: usize = 3;
+/// Paths are made in parts of so many keys, which stay in the processor's cache.
+pub(crate) const KEYS_A_PART: usize = 256;
 /// Fewer keys are not worth a thread.
 pub(crate) const KEYS_A_THREAD: usize = 1500;
 

@@ -120,7 +120,7 @@ impl Node<'_> {
     /// Whether there is one key, and this node at `depth` settles it and reveals no more. Most of a
     /// large proof is such paths, which can be copied whole.
     #[inline]
-    pub fn is_path(self, depth: usize, keys: &[Key]) -> bool {
+    fn is_path(self, depth: usize, keys: &[Key]) -> bool {
         let [key] = keys else { return false };
         self.prefetch_if_small();
         let (end, bottom) = self.follow(key, depth);

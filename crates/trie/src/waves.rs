@@ -9,7 +9,7 @@ use crate::hash::{Preimage, hash_each};
 use crate::leaf::split;
 use crate::node::Slot;
 use crate::params::MAX_WAITING_BRANCHES;
-use crate::{Builder, Checked, Fragment, Hash, Leaf, Node, Position, Side};
+use crate::{Builder, Checked, Fragment, Hash, Leaf, Node, Position};
 
 /// A subtree's hash is known once so many waves are done.
 #[derive(Clone, Copy)]
@@ -28,11 +28,6 @@ impl Waves {
     pub fn new(position: Position, nodes: usize, leaves: usize) -> Self {
         let builder = Builder::with_capacity(position, nodes, leaves);
         Self { builder, leaves: Vec::new(), branches: Vec::new() }
-    }
-
-    pub fn reserve(&mut self, nodes: usize, leaves: usize) {
-        self.builder.slots.reserve(nodes);
-        self.builder.leaves.reserve(leaves);
     }
 
     #[inline]
@@ -79,30 +74,6 @@ impl Waves {
         }
         self.hash();
         Wave(0)
-    }
-
-    /// Begins a branch that has the next subtree on one `side`, and on the other only a hash.
-    #[inline]
-    pub fn turn(&mut self, side: Side, other: Hash) {
-        self.builder.push_hash_if(side == Side::Right, other);
-    }
-
-    /// Ends such a branch, whose subtree has been pushed and has this `wave`.
-    #[inline]
-    pub fn join_turn(&mut self, side: Side, other: Hash, wave: Wave) -> Wave {
-        self.builder.push_hash_if(side == Side::Left, other);
-        self.join(wave, Wave(0))
-    }
-
-    /// How many leaves and stubs the top subtree has.
-    #[inline]
-    pub fn top(&self) -> Option<(u32, u32)> {
-        self.builder.slots.last().map(|slot| (slot.leaves, slot.stubs))
-    }
-
-    /// How many nodes and leaves have been pushed.
-    pub fn size(&self) -> (usize, usize) {
-        (self.builder.slots.len(), self.builder.leaves.len())
     }
 
     pub fn finish(mut self) -> Builder {

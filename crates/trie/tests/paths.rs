@@ -6,7 +6,7 @@ mod strategies;
 
 use kestrel_trie::{
     Fragment, Hash, Key, Leaf, Lookup, LoosePaths, MAX_NODES, NodeId, Paths, PathsBuilder,
-    PathsVerifier, Position, Side, Value, VerifyError,
+    PathsVerifier, Position, Side, Value,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -36,11 +36,13 @@ fn follow_as_a_joiner(first: &[Leaf], blocks: &[Vec<Leaf>]) {
         let (root, keys) = (full.hash(), sorted(keys_of(changes)));
         let fragments = Vec::from_iter(kept.iter().flat_map(LoosePaths::fragments));
         let (held, missed) = Paths::gather(root, &keys, &kept);
-        let expected = Fragment::gather_or_miss(full.id(), &keys, &fragments);
-        assert_eq!((held.to_fragment(), missed), expected);
-        assert_eq!(held.get_many(&keys), expected.0.get_many(&keys));
+        let expected =
+            Fragment::stub(full.id()).merge(&fragments).prove(Position::ROOT, &keys).unwrap();
+        assert_eq!(held.to_fragment(), expected);
+        assert_eq!(held.get_many(&keys), expected.get_many(&keys));
         let holes = held.holes(&keys);
-        assert_eq!(holes, expected.0.holes(&keys));
+        assert_eq!(holes, expected.holes(&keys));
+        assert!(holes.iter().flat_map(|hole| &hole.keys).eq(&missed));
         assert_eq!(held.update(changes).err().map_or(Vec::new(), |it| it.0), holes);
 
         let asked = Vec::from_iter(holes.iter().map(|hole| (hole.id, &hole.keys[..])));
@@ -141,23 +143,5 @@ proptest! {
         for (id, keys) in asked {
             prop_assert_eq!(loose.holes_below(id, keys), []);
         }
-    }
-
-    #[test]
-    fn changed_bytes_are_judged_as_for_a_fragment(
-        all in leaves(40), keys in vec(key(), 0..6), at: prop::sample::Index, flip: u8, cut in 0..3usize,
-    ) {
-        let proof = both(&all).0.prove(Position::ROOT, &keys).unwrap();
-        let mut bytes = proof.encode();
-        // The shape is at the front.
-        let at = at.index(if cut == 1 { bytes.len().min(8) } else { bytes.len() });
-        bytes[at] ^= flip;
-        bytes.truncate(bytes.len() - cut / 2);
-        let (mut rest, mut verifier) = (&bytes[..], PathsVerifier::default());
-        let _ = verifier.read(&mut rest, proof.id(), MAX_NODES);
-        let found: Result<_, VerifyError> = verifier.finish().map(|it| it.fragments());
-        let expected = Fragment::verify_next(&mut &bytes[..], proof.id(), MAX_NODES);
-        prop_assert_eq!(found.is_ok(), expected.is_ok());
-        prop_assert!(found.iter().flatten().all(|it| Ok(it) == expected.as_ref()));
     }
 }

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use kestrel_trie::stream::{self, Unsorted};
 use kestrel_trie::{
-    Fragment, Fringe, Hash, Key, Leaf, Lookup, NodeId, PathVerifier, Position, Value, Verifier,
-    VerifyError, View,
+    Fragment, Fringe, Hash, Key, Leaf, Lookup, LoosePaths, NodeId, Paths, PathsVerifier, Position,
+    Value, Verifier, VerifyError, View,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -51,7 +51,11 @@ fn a_trie_too_large_to_be_hashed_at_once_has_the_same_root() {
     let (keys, halves) = (keys_of(&changes), changes.chunks(5000).map(keys_of));
     let halves: Vec<_> = halves.filter_map(|keys| full.prove(Position::ROOT, &keys)).collect();
     assert_eq!(
-        Some(Fragment::gather(full.id(), &keys, &halves)),
+        Some(
+            Paths::gather(full.hash(), &keys, &Vec::from_iter(halves.iter().map(LoosePaths::from)))
+                .0
+                .to_fragment()
+        ),
         full.prove(Position::ROOT, &keys)
     );
     assert_eq!(full.update(&changes).unwrap().after().hash().0, reference::root(&map));
@@ -170,9 +174,9 @@ proptest! {
         pieces.extend(new.prove(Position::ROOT, &keys_of(&changes)));
         let keys = [keys, sets.iter().flat_map(|set| set.2.iter().step_by(2).copied()).collect()].concat();
         let merged = Fragment::stub(new.id()).merge(&pieces);
-        let (proof, missed) = Fragment::gather_or_miss(new.id(), &keys, &pieces);
+        let (proof, missed) = Paths::gather(new.hash(), &keys, &Vec::from_iter(pieces.iter().map(LoosePaths::from)));
         prop_assert_eq!(missed, Vec::from_iter(proof.holes(&keys).into_iter().flat_map(|hole| hole.keys)));
-        prop_assert_eq!(Some(proof), merged.prove(Position::ROOT, &keys));
+        prop_assert_eq!(Some(proof.to_fragment()), merged.prove(Position::ROOT, &keys));
     }
 
     #[test]
@@ -271,7 +275,7 @@ fn an_update_large_enough_for_several_threads_is_the_same_update() {
 }
 
 #[test]
-fn a_fragment_in_parts_is_like_any_other_also_where_keys_crowd() {
+fn paths_in_parts_are_like_a_fragment_also_where_keys_crowd() {
     // A third of the keys share their first 40 bits, so some parts are deep and many are empty.
     let leaf = |number: u32, value: u8| {
         let mut key = Key::of(&number.to_be_bytes());
@@ -285,19 +289,20 @@ fn a_fragment_in_parts_is_like_any_other_also_where_keys_crowd() {
     let mut pieces = Vec::from_iter(top.stubs().iter().filter_map(|id| flat.subtree(id.position)));
     pieces.push(top);
 
-    let parted = Fragment::gather(full.id(), &keys, &pieces);
-    assert_eq!((&parted, parted.encode(), parted.stubs()), (&flat, flat.encode(), flat.stubs()));
-    assert_eq!(parted.subtree(Position::ROOT).as_ref(), Some(&flat));
+    let mut pieces = Vec::from_iter(pieces.iter().map(LoosePaths::from));
+    let parted = Paths::gather(full.hash(), &keys, &pieces).0;
+    let mut bytes = Vec::new();
+    parted.encode_into(&mut bytes);
+    assert_eq!((&parted.to_fragment(), bytes), (&flat, flat.encode()));
     assert_eq!(parted.get_many(&keys), Vec::from_iter(keys.iter().map(|it| expected(&map, it))));
-    assert_eq!(parted.merge(&[&full]), full);
     extend(&mut map, &changes);
-    let after = parted.updated(&changes).unwrap();
+    let after = parted.update(&changes).unwrap().after().to_fragment();
     assert_eq!(over_the_wire(&after).hash().0, reference::root(&map));
 
-    let lost = pieces.remove(2).position();
+    let lost = pieces.remove(2).fragments()[0].position();
     let mut missed = Vec::from_iter(keys.iter().copied().filter(|key| lost.covers(key)));
     missed.sort_unstable();
-    assert_eq!(Fragment::gather_or_miss(full.id(), &keys, &pieces).1, missed);
+    assert_eq!(Paths::gather(full.hash(), &keys, &pieces).1, missed);
 }
 
 #[test]
@@ -307,13 +312,13 @@ fn paths_that_are_verified_together_fail_for_any_wrong_one() {
     let path = |leaf: &Leaf| full.prove(Position::of(&leaf.key, 2), &[leaf.key]).unwrap();
     let paths = Vec::from_iter(full.leaves().iter().step_by(5).map(path));
     let verified = |wrong: Option<usize>| {
-        let mut verifier = PathVerifier::default();
+        let mut verifier = PathsVerifier::default();
         for (number, path) in paths.iter().enumerate() {
             let hash = if wrong == Some(number) { full.hash() } else { path.hash() };
             let trusted = NodeId { hash, ..path.id() };
-            verifier = verifier.read(&mut &path.encode()[..], trusted, 100)?;
+            verifier.read(&mut &path.encode()[..], trusted, 100)?;
         }
-        verifier.finish()
+        verifier.finish().map(|paths| paths.fragments())
     };
     assert_eq!(verified(None).as_ref(), Ok(&paths));
     for wrong in (0..paths.len()).step_by(19) {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kestrel_ledger::{Block, Rules, Transfer};
-use kestrel_trie::Fragment;
+use kestrel_trie::Paths;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::Mempool;
@@ -77,7 +77,7 @@ impl Draft {
     pub fn select_early(
         &self,
         candidates: &Candidates,
-        earlier: &Fragment,
+        earlier: &Paths,
         rules: Rules,
     ) -> (Vec<Transfer>, Vec<Transfer>) {
         let is_apart = |it: &Transfer| !self.pending.touches(it);
@@ -90,12 +90,7 @@ impl Draft {
 
     /// Those of `candidates` that apply to `parent` after all that was selected before, and
     /// [hide no cost](Rules::hides_cost).
-    pub fn select(
-        &self,
-        candidates: &Candidates,
-        parent: &Fragment,
-        rules: Rules,
-    ) -> Vec<Transfer> {
+    pub fn select(&self, candidates: &Candidates, parent: &Paths, rules: Rules) -> Vec<Transfer> {
         let (selection, unhindered) = &mut *self.selections.lock();
         let is_plain = |it: &Transfer| !rules.hides_cost(it, |key| parent.get(key));
         if !candidates.iter().all(is_plain) {
@@ -148,7 +143,7 @@ mod tests {
         let to_empty = Vec::from_iter((0..1000).map(|nonce| pay(1, 2, 1, nonce)));
         pool.lock().add_relayed(payer, (round, 1000), &to_empty);
 
-        let (draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]));
+        let (draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]).into());
         let (taken, rules) = (draft.take(1000), Fees { transfer: 0, account: 5 }.in_block(1, 1));
         assert_eq!((taken.len(), draft.select(&taken, &parent, rules).len()), (1000, 0));
         let room = pool.lock().credit(other, 1000).room();
@@ -169,7 +164,7 @@ mod tests {
             let sent = Vec::from_iter((0..200).map(|nonce| pay(4, 3, 1, nonce)));
             mempool.0.pool.lock().add_relayed(other, turn, &sent);
 
-            let parent = state([(1, balance, 0), (2, 0, 0), (3, 9000, 0), (4, 9000, 0)]);
+            let parent = state([(1, balance, 0), (2, 0, 0), (3, 9000, 0), (4, 9000, 0)]).into();
             let (draft, rules) =
                 (mempool.draft(&[]), Fees { transfer: 0, account: 5 }.in_block(1, 1));
             let taken = draft.take(200);
@@ -182,7 +177,8 @@ mod tests {
     /// Drafts a block of protocol 1 from a valid payment of 1 to an empty account, with an account fee of 5.
     fn assert_pays_an_empty_account(balance: u64, height: u64) {
         let fees = Fees { transfer: 0, account: 5 };
-        let (parent, paid) = (state([(1, balance, 0), (2, 0, 0)]), [pay(1, 2, 1, 0).1]);
+        let (parent, paid) =
+            (Paths::from(state([(1, balance, 0), (2, 0, 0)])), [pay(1, 2, 1, 0).1]);
         let rules = fees.in_block(1, height);
         assert!(execute(parent.clone(), &paid, rules).is_ok());
         let genesis = Committee::new(4, 100, Hash::EMPTY).genesis().clone().with_fees(fees);
@@ -221,11 +217,11 @@ mod tests {
             [(1, 4, 0), (2, 1, 0), (5, 4, 0), (3, 4, 0), (1, 4, 1)]
                 .map(|(from, to, nonce)| pay(from, to, 50, nonce).1);
 
-        let before = state([(1, 1000, 0), (2, 1000, 0), (5, 1000, 0)]);
+        let before = state([(1, 1000, 0), (2, 1000, 0), (5, 1000, 0)]).into();
         let (early, rest) =
             draft.select_early(&vec![rival, to_sender, apart, funded, next].into(), &before, FREE);
         assert_eq!(early, [apart]);
-        let after = state([(1, 100, 1), (2, 1000, 0), (3, 900, 0), (5, 1000, 0)]);
+        let after = state([(1, 100, 1), (2, 1000, 0), (3, 900, 0), (5, 1000, 0)]).into();
         assert_eq!(
             draft.select(&[rest, early].concat().into(), &after, FREE),
             [to_sender, funded, next]

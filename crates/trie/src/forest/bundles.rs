@@ -5,7 +5,7 @@
 //! shows as a stub. A lookup in it searches those leaves.
 
 use super::{Forest, Nodes};
-use crate::node::{Slot, Slots};
+use crate::node::Slot;
 use crate::{Fragment, Fringe, NodeId, Position};
 
 impl Fragment {
@@ -19,12 +19,12 @@ impl Fragment {
         let (Forest(nodes), mut own) = (Forest::of_one(position, fringe)?, Vec::new());
         let shown = Fringe { leaves: &nodes.leaves, ..fringe };
         nodes.add_bundled(&mut own, 0, position, shown, &mut is_bundle);
-        Some(Self { position, slots: Slots { own, sides: None }, leaves: nodes.leaves.clone() })
+        Some(Self { position, slots: own, leaves: nodes.leaves.clone() })
     }
 
     /// Whether any of its nodes is a bundle.
     pub fn has_bundles(&self) -> bool {
-        self.root().all_slots().any(|slot| slot.nodes == 1 && slot.leaves > 1)
+        self.slots.iter().any(|slot| slot.nodes == 1 && slot.leaves > 1)
     }
 }
 

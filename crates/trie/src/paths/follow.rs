@@ -57,6 +57,12 @@ impl<'a> Source<'a> {
         Self { parts, at: 0, start: parts.first().map_or(u64::MAX, |part| part.starts[0]) }
     }
 
+    /// Whether it may have a key whose start is from `least` to `most`.
+    pub fn meets(&self, least: u64, most: u64) -> bool {
+        let last = self.parts.last().and_then(|part| part.starts.last());
+        self.start <= most && last.is_some_and(|last| *last >= least)
+    }
+
     /// Moves to the first record at or after the position at `depth` on the path of `key`.
     #[inline]
     pub fn seek(&mut self, key: &Key, depth: usize) {

@@ -51,9 +51,13 @@ pub(super) fn in_parts<'a, T: Send>(
     let firsts = Vec::from_iter((0..keys.len()).step_by(KEYS_A_PART));
     shared_out(&firsts, threads_for(keys.len()), |&first| {
         let before = first.checked_sub(1).map(|at| keys[at].as_ref());
-        let mut follower = Follower::new(sources.iter().copied(), 0, root);
+        let range = first..keys.len().min(first + KEYS_A_PART);
+        // The others can have only branches near the top, and are tried last.
+        let [least, most] = [first, range.end - 1].map(|at| keys[at].as_ref().start());
+        let that = |meet| sources.iter().filter(move |it| it.meets(least, most) == meet).copied();
+        let mut follower = Follower::new(that(true).chain(that(false)), 0, root);
         before.into_iter().for_each(|key| _ = follower.follow(key));
-        work(follower, first..keys.len().min(first + KEYS_A_PART))
+        work(follower, range)
     })
 }
 
