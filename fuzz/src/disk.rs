@@ -42,6 +42,10 @@ pub fn targets() -> Vec<Target> {
             store::seal(bytes).is_some()
         })
         .with_earned(|bytes| 2 * BATCH_BYTES + 8 * NODE_BYTES * bytes.len()),
+        Target::new("store_paths", vec![store::paths_of(&fixture::proof())], |bytes| {
+            store::paths(bytes).is_some()
+        })
+        .with_earned(|bytes| BATCH_BYTES + 4 * NODE_BYTES * bytes.len()),
         damaged_store(),
         damaged_archive(),
         Target::canonical("vote_record", consensus::vote_records(), consensus::vote_record),

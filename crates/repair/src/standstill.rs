@@ -71,8 +71,8 @@ pub(crate) async fn roll_at_standstills(shared: &Shared) -> Infallible {
         tips[0] = shared.blocks.synced_height();
         tips.rotate_left(1);
         let now = Instant::now();
-        // A fill that waits for room says nothing about what peers have.
-        let is_filling = config.fill && !shared.syncer.room().is_used_up();
+        // A fill that waits for room or for duty says nothing about what peers have.
+        let is_filling = config.fill && !shared.syncer.is_fill_waiting();
         if !is_filling || store.is_opening() || store.is_complete() || store.head().is_none() {
             pace = Pace::new(now, store.progress());
             *shared.look_for_newer.lock() = LOOK_FOR_NEWER;

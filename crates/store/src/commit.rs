@@ -44,6 +44,8 @@ pub(crate) struct Writer {
     retention: Retention,
     /// The most that any head has lacked since the last sync began. A power cut may leave any.
     pub most_missing: Share,
+    /// No more than this is missing of what the cells and the log of paths have together.
+    pub backed: Option<Share>,
     pub has_stale_state: bool,
     /// The newest frame in which this process has given a crown, or would have if there were one.
     crowned: u64,
@@ -67,6 +69,7 @@ impl Writer {
             merges: Schedule::default(),
             retention: Retention::default(),
             most_missing: Share::ALL,
+            backed: None,
             has_stale_state: false,
             crowned: 0,
             rooted: 0,
@@ -79,7 +82,7 @@ impl Writer {
     /// Writes the frame that makes the head this height and root, if one is needed. If that fails nothing
     /// has changed.
     ///
-    /// `announce` is told how much that head will lack, before a power cut could leave it.
+    /// `announce` is told how much that head will lack, and [`Self::backed`], before a power cut could leave it.
     pub fn commit(
         &mut self,
         files: &Files,
@@ -87,12 +90,13 @@ impl Writer {
         target: Target<'_>,
         draft: Draft,
         cores: Cores,
-        announce: impl FnOnce(Share),
+        announce: impl FnOnce(Share, Option<Share>),
     ) -> Result<Option<Frame>> {
         if self.is_poisoned {
             return Err(Error::Poisoned);
         }
-        let (Draft { records, extents, is_block, .. }, root) = (draft, target.root);
+        let (Draft { records, extents, is_block, is_backed, has_all_paths, .. }, root) =
+            (draft, target.root);
         let (sequence, top) = (*self.stored.sequence + 1, self.stored.top.clone());
         if self.is_head(height, root) && records.all().is_empty() && !self.has_stale_header() {
             return Ok(None);
@@ -101,12 +105,18 @@ impl Writer {
         let oldest = self.still_restorable(height, root).next().filter(|_| !drops_older);
         let oldest = oldest.map(|it| &it.snapshot);
         let restore = oldest.map_or(sequence, |oldest| *oldest.sequence);
-        let is_jump = top.hash != root && !is_block;
+        let is_jump = top.hash != root && !is_block && !has_all_paths;
         // A block leaves a complete state complete, and there the walk would cost the most.
         let missing = match is_block && top.missing == Share::NONE {
             true => Share::NONE,
             false => missing_after(Some(self.stored.root()), 0, records.all(), cores),
         };
+        let backed = match self.backed {
+            _ if missing == Share::NONE || is_jump => None,
+            _ if is_backed => Some(self.missing()).filter(|it| *it != Share::NONE),
+            backed => backed.filter(|backed| *backed < missing),
+        };
+        let missing = missing.at_most(backed);
         let header = Header {
             sequence,
             synced: self.log.synced,
@@ -126,7 +136,7 @@ impl Writer {
         let is_crowned = top.hash != root || ends_a_fill || is_due;
         let levels = if is_crowned { self.config.crown_levels(top.sizes.bases) } else { 0 };
         let (crown, file_bytes) = (target.crown(&self.stored, levels), self.config.file_bytes);
-        announce(missing);
+        announce(missing, backed);
         self.log.append(files, header, records.all(), &extents, &crown, file_bytes)?;
         if is_crowned {
             // A crown goes no deeper than the tree before its frame, which a fill's last may divide.
@@ -150,6 +160,7 @@ impl Writer {
             self.merges.spend(top.sizes.bases.saturating_sub(before), &self.config);
         }
         self.restorable.retain(|_| !drops_older);
+        self.backed = backed;
         self.advance(&header, top);
         assert_eq!(self.stored.top.hash, root, "the records do not give the root");
         Ok(Some(frame))
@@ -181,7 +192,7 @@ impl Writer {
         let Header { sequence, height, root, .. } = *header;
         self.restorable = self.still_restorable(height, root).cloned().collect();
         self.has_stale_state = header.has_stale_state && top.missing != Share::NONE;
-        self.most_missing = self.most_missing.max(top.missing);
+        self.most_missing = self.most_missing.max(top.missing.at_most(self.backed));
         self.restart_at(sequence, top);
         if self.stored.top.hash == root {
             self.restorable.push_back(Restorable { height, snapshot: self.stored.clone() });
@@ -203,7 +214,9 @@ impl Writer {
 
     /// How much of the head is missing.
     pub fn missing(&self) -> Share {
-        self.restorable.back().map_or(Share::ALL, |head| head.snapshot.top.missing)
+        self.restorable
+            .back()
+            .map_or(Share::ALL, |head| head.snapshot.top.missing.at_most(self.backed))
     }
 
     fn is_head(&self, height: u64, root: Hash) -> bool {

@@ -27,7 +27,7 @@ use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::params::{LEAST_CHUNK_BYTES, MAX_STRIPE_LEVELS};
 
-/// A run or a heap. While a clone of its `Arc` lives, it stays on the disk.
+/// A run, a heap or a part of the log of paths. While a clone of its `Arc` lives, it stays on the disk.
 pub(crate) struct CellFile {
     pub name: Name,
     pub handle: Arc<dyn File>,
@@ -92,11 +92,20 @@ pub(crate) enum Lifetime {
     Long,
 }
 
-/// Cells that were written to a heap together.
+/// Cells that were written to a heap together, or a record of the log of paths.
 #[derive(Clone)]
 pub(crate) struct Extent {
     pub heap: Arc<CellFile>,
     pub span: Span,
+}
+
+impl Extent {
+    fn new(heap: Arc<CellFile>, offset: u64, bytes: &[u8]) -> Self {
+        let end = u32::try_from(offset + bytes.len() as u64).expect("such a file has under 4 GB");
+        let (length, checksum) = (bytes.len() as u32, XxHash3_64::oneshot(bytes));
+        let span = Span { heap: heap.name.number(), offset: end - length, length, checksum };
+        Self { heap, span }
+    }
 }
 
 /// What the log says of an extent.
@@ -112,7 +121,8 @@ impl Span {
     /// Its heap, if the cells reached the device. A power cut may keep a frame and lose them.
     pub fn intact_in(&self, files: &Files) -> Option<Arc<CellFile>> {
         let end = u64::from(self.offset) + u64::from(self.length);
-        let heap = files.get(Name::Heap(self.heap)).filter(|heap| end <= heap.bytes())?;
+        let heap = files.get(Name::Heap(self.heap)).or_else(|| files.get(Name::Paths(self.heap)));
+        let heap = heap.filter(|heap| end <= heap.bytes())?;
         let on_device = files.disk.open_on_device(&heap.name.to_string()).ok()?;
         let mut cells = vec![0; self.length as usize];
         on_device.read_what_is_left(self.offset.into(), &mut cells);
@@ -153,7 +163,7 @@ impl Files {
         for text in listed {
             let (name, seal) = (Name::parse(text), SealName::parse(text));
             match name {
-                Some(name @ (Name::Run { .. } | Name::Heap(_))) => {
+                Some(name @ (Name::Run { .. } | Name::Heap(_) | Name::Paths(_))) => {
                     list.add(name, or_unopened(disk.open(text)));
                 }
                 Some(name @ Name::Synced(_)) => list.synced.push(name),
@@ -169,7 +179,8 @@ impl Files {
     /// The runs and heaps whose numbers are lower.
     pub fn before(&self, number: u32) -> Vec<Arc<CellFile>> {
         let list = self.list.lock();
-        list.files.values().filter(|file| file.name.number() < number).cloned().collect()
+        let of_cells = list.files.range(..Name::Paths(0)).map(|(_, file)| file);
+        of_cells.filter(|file| file.name.number() < number).cloned().collect()
     }
 
     pub fn next_number(&self) -> u32 {
@@ -228,15 +239,14 @@ impl Files {
         }
         let with_room = |number: &u32| {
             let heap = list.files.get(&Name::Heap(*number))?;
-            (heap.bytes() < config.heap_bytes() && !heap.is_rotten())
-                .then(|| (*number, heap.clone()))
+            (heap.bytes() < config.heap_bytes() && !heap.is_rotten()).then(|| heap.clone())
         };
-        let (number, heap) = match list.open_heaps.get(&stripe).and_then(with_room) {
+        let heap = match list.open_heaps.get(&stripe).and_then(with_room) {
             Some(open) => open,
             None => {
                 let number = list.next_number();
                 list.open_heaps.insert(stripe, number);
-                (number, list.add(Name::Heap(number), self.create(Name::Heap(number))?))
+                list.add(Name::Heap(number), self.create(Name::Heap(number))?)
             }
         };
         let offset = heap.bytes.fetch_add(cells.len() as u64, Relaxed);
@@ -254,9 +264,22 @@ impl Files {
             }
             written => written?,
         }
-        let end = u32::try_from(offset + cells.len() as u64).expect("a heap has under 4 GB");
-        let (length, checksum) = (cells.len() as u32, XxHash3_64::oneshot(cells));
-        Ok(Extent { heap, span: Span { heap: number, offset: end - length, length, checksum } })
+        Ok(Extent::new(heap, offset, cells))
+    }
+
+    /// An empty file for the log of paths.
+    pub fn begin_paths(&self) -> Result<Arc<CellFile>> {
+        let name = Name::Paths(self.next_number());
+        let handle = self.create(name)?;
+        Ok(self.list.lock().add(name, handle))
+    }
+
+    /// Writes to the end of such a file.
+    pub fn extend(&self, file: Arc<CellFile>, bytes: &[u8]) -> Result<Extent> {
+        let offset = file.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.list.lock().bytes += bytes.len() as u64;
+        self.write(&*file.handle, offset, bytes)?;
+        Ok(Extent::new(file, offset, bytes))
     }
 
     /// The next cells go to new heaps, so that the present ones can be deleted once they are merged.

@@ -12,6 +12,8 @@ use crate::files::{Files, Name, SealName, Trust};
 use crate::keys::{Keys, below};
 use crate::log::frame::{Frame, Header};
 use crate::log::record::{Batch, Change, Path};
+use crate::path_log::PathLog;
+use crate::path_log::record::{Entry, Head, encode_id};
 use crate::read::audit::{Report, audit};
 use crate::read::cells::Cells;
 use crate::run::{Outline, Run};
@@ -107,10 +109,31 @@ pub fn levels(mut records: &[u8]) -> Option<usize> {
 /// The records that import the fragment into an empty store.
 pub fn records_of(fragment: &Fragment) -> Option<Vec<u8>> {
     let empty = Snapshot { sequence: Arc::new(0), top: Top::empty() };
-    let target = Target { root: fragment.hash(), pieces: &[fragment], update: None };
+    let target = Target { pieces: &[fragment], ..Target::bare(fragment.hash()) };
     let (files, cells) = (&Files::new(Arc::new(MemoryDisk::new()), &[]), &Cells::new(0));
     let draft = Drafter { config: &CONFIG, files, cells, cores: Cores::ONE }.draft(&empty, target);
     Some(draft.ok()?.records.all().encoded().flatten().copied().collect())
+}
+
+/// A record of the log of paths with one slice, without the checksum of its head. Each fragment is verified.
+pub fn paths(bytes: &[u8]) -> Option<()> {
+    let (head, slice) = bytes.split_at_checked(Head::bytes_for(1) - 8)?;
+    let record = [head, &XxHash3_64::oneshot(head).to_le_bytes(), slice].concat();
+    let (name, disk) = (Name::Paths(1), MemoryDisk::new());
+    disk.create(&name.to_string()).ok()?.write(0, &record).ok()?;
+    let files = Files::new(Arc::new(disk), &[name.to_string()]);
+    let (log, _) = PathLog::open(&files, &[name], u64::MAX, u64::MAX);
+    log.batch(log.oldest()?, u64::MAX)?.read().1.then_some(())
+}
+
+/// The record of the fragment, in that form.
+pub fn paths_of(fragment: &Fragment) -> Vec<u8> {
+    let mut slice = Vec::new();
+    encode_id(fragment.id(), &mut slice);
+    fragment.encode_into(&mut slice);
+    let entry = Entry { slot: 0, follows: true, length: slice.len() as u32, hash: fragment.hash() };
+    let head = Head::Paths { height: 1, entries: vec![entry] }.encode();
+    [&head[..head.len() - 8], &slice].concat()
 }
 
 /// A run without its last checksum. Every cell is then read.

@@ -200,9 +200,9 @@ impl<T: Transport> Driver<T> {
         for action in self.lookups.poll(now, &mut self.peers) {
             self.do_lookup(action);
         }
-        let lacks_room = self.shared.room.is_used_up();
+        let must_wait = self.shared.fill_must_wait();
         let actions = match &mut self.fill {
-            Some(_) if !is_complete && lacks_room => Vec::new(),
+            Some(_) if !is_complete && must_wait => Vec::new(),
             Some(fill) if !is_complete => fill.poll(now, self.shared.room.left(), &mut self.peers),
             Some(fill) => {
                 fill.on_complete();
@@ -226,7 +226,7 @@ impl<T: Transport> Driver<T> {
             });
         }
         let tick = now + if is_complete { COMPLETE_TICK } else { INCOMPLETE_TICK };
-        let fill = self.fill.as_ref().filter(|_| !is_complete && !lacks_room);
+        let fill = self.fill.as_ref().filter(|_| !is_complete && !must_wait);
         let fill = fill.and_then(|fill| fill.due(now));
         [self.lookups.due(now), fill].into_iter().flatten().fold(tick, Instant::min)
     }
@@ -281,7 +281,7 @@ impl<T: Transport> Driver<T> {
                 let store = &self.shared.store;
                 let is_held = store.is_complete() || store.saved().complete;
                 if !is_stored_later && priority != Priority::Ahead && !is_held {
-                    self.shared.imports.push(pieces);
+                    self.shared.imports.push(pieces, priority == Priority::Witness);
                 }
             }
         }
@@ -290,14 +290,17 @@ impl<T: Transport> Driver<T> {
     fn do_fill(&mut self, action: fill::Action) {
         match action {
             fill::Action::Size => self.estimate_size(),
-            fill::Action::Scan { from, pass, limit } => self.on_worker(SCANS, move |store| {
-                let scan = tasks::scan(store, from, pass, limit);
-                let scan = scan.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
-                Event::Scanned(scan.ok().flatten())
-            }),
-            fill::Action::ScanOffers { from, offered, depth, limit } => {
+            fill::Action::Scan { from, pass, limit, ahead } => {
                 self.on_worker(SCANS, move |store| {
-                    let scan = tasks::scan_offers(store, from, offered, depth, limit);
+                    let scan = tasks::scan(store, from, pass, limit, &ahead);
+                    let scan =
+                        scan.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
+                    Event::Scanned(scan.ok().flatten())
+                })
+            }
+            fill::Action::ScanOffers { from, offered, depth, limit, ahead } => {
+                self.on_worker(SCANS, move |store| {
+                    let scan = tasks::scan_offers(store, from, offered, depth, limit, &ahead);
                     let scan =
                         scan.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
                     Event::ScannedOffers(scan.ok().flatten())

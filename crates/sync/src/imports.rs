@@ -6,13 +6,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use kestrel_store::{Error, Store};
-use kestrel_trie::LoosePaths;
+use kestrel_trie::{Fragment, LoosePaths};
 use parking_lot::Mutex;
 
 use crate::Asker;
 use crate::params::queries::{BYTES_A_WRITE, MAX_UNSTORED_BYTES, MAX_WAITING, STORE_EVERY};
 
-type Batch = Vec<LoosePaths>;
+type Keep = fn(&Store, &[Fragment]) -> Result<(), Error>;
+
+struct Batch {
+    pieces: Vec<LoosePaths>,
+    is_witness: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Imports {
@@ -31,12 +36,12 @@ struct Queue {
 }
 
 impl Imports {
-    pub fn push(&self, pieces: Batch) {
+    pub fn push(&self, pieces: Vec<LoosePaths>, is_witness: bool) {
         if !pieces.is_empty() {
             let (bytes, mut queue) =
                 (pieces.iter().map(LoosePaths::heap_bytes).sum(), self.queue.lock());
             queue.bytes += bytes;
-            queue.waiting.push_back((pieces, bytes));
+            queue.waiting.push_back((Batch { pieces, is_witness }, bytes));
         }
     }
 
@@ -84,8 +89,16 @@ impl Imports {
             *keys > 0
         });
         drop(queue);
-        let pieces: Vec<_> = batches.iter().flatten().flat_map(LoosePaths::fragments).collect();
-        Ok(!pieces.is_empty() && store.import(&pieces).map(|()| true)?)
+        for (is_witness, keep) in [(true, Store::keep_witness as Keep), (false, Store::keep_paths)]
+        {
+            let all =
+                batches.iter().filter(|it| it.is_witness == is_witness).flat_map(|it| &it.pieces);
+            let pieces = Vec::from_iter(all.flat_map(LoosePaths::fragments));
+            if !pieces.is_empty() {
+                keep(store, &pieces)?;
+            }
+        }
+        Ok(!batches.is_empty())
     }
 }
 

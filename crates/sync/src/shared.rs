@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use kestrel_store::Store;
 use kestrel_work::{Background, Job, Room, Urgency};
@@ -31,6 +32,7 @@ pub(crate) struct Shared {
     pub imports: Imports,
     pub lists: Lists,
     pub room: Room,
+    pub is_released: AtomicBool,
     pub stats: Mutex<Stats>,
     pub allowances: Allowances,
 }
@@ -51,9 +53,14 @@ impl Shared {
             imports: Imports::default(),
             lists: Lists::default(),
             room: Room::default(),
+            is_released: false.into(),
             stats: Mutex::default(),
             allowances: Allowances::new(config.cold_queries_a_second),
         })
+    }
+
+    pub fn fill_must_wait(&self) -> bool {
+        self.room.is_used_up() || (!self.is_released.load(Relaxed) && self.store.is_logging_paths())
     }
 
     /// Counts so many keys against the asker's share of `allowance`, unless that is used up or

@@ -243,10 +243,17 @@ impl Syncer {
         self.shared.local.sources.lock().was_late(Instant::now().into_std())
     }
 
-    /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, so
-    /// that it cannot delay what the node starts with. Call it once the node votes and answers.
+    /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, and
+    /// wholly so beside large blocks, so that it cannot delay what the node starts with.
+    /// Call it once the node votes and answers.
     pub fn release_fill(&self) {
+        self.shared.is_released.store(true, Relaxed);
         let _ = self.commands.send(Command::Release);
+    }
+
+    /// Whether the fill asks for nothing, since it lacks [room](Self::room) or awaits its release.
+    pub fn is_fill_waiting(&self) -> bool {
+        self.shared.fill_must_wait()
     }
 
     /// What the fill receives is spent from this. While that is used up it asks for nothing more, and loads go on.

@@ -106,7 +106,7 @@ impl State {
         {
             if let Ok(paths) = self.paths_since(skipped.height(), skipped).await {
                 let store = self.store.clone();
-                match blocking(move || store.import(&paths)).await {
+                match blocking(move || store.keep_paths(&paths)).await {
                     Ok(()) => return,
                     Err(error) => debug!(%error, "cannot keep the paths of a skipped block yet"),
                 }

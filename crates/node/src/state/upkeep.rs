@@ -1,4 +1,4 @@
-//! Gives the store the time to sync, merge and look for rot, as background work.
+//! Gives the store the time to sync, merge, fold and look for rot, as background work.
 
 use std::convert::Infallible;
 

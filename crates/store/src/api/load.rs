@@ -98,7 +98,8 @@ impl Store {
         let before = std::mem::replace(&mut writer.stored.top, top);
         writer.is_suspect = false;
         let target = Target::bare(head.root());
-        let committed = writer.commit(&self.0.files, height, target, nothing, Cores::ONE, |_| ());
+        let committed =
+            writer.commit(&self.0.files, height, target, nothing, Cores::ONE, |_, _| ());
         committed.inspect_err(|_| writer.stored.top = before)?;
         head.store(writer.stored.clone());
         self.0.catalog.write().advance(head.clone(), config.retain);

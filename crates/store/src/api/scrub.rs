@@ -244,6 +244,7 @@ impl Store {
             let Some(head) = self.head() else { break };
             if !collides(&draft.records, &watch.frames()) {
                 let target = Target::bare(head.root());
+                writer.backed = None;
                 self.write_frame(&mut writer, head.height(), target, draft, Cores::ONE)?;
                 self.publish_head(&writer);
                 cells.damaged.lock().retain(|position| !damaged.contains(position));

@@ -11,11 +11,10 @@ use crate::config::Config;
 use crate::log::record::{self, Batch, Content};
 use crate::params::{MAX_PART_LEVELS, MOST_PREFETCHED_KEYS};
 use crate::share::Share;
+use crate::slots::{SLOT_DEPTH, Slots};
 use crate::tree::{CellAt, Cursor, Reach, Shape, Snapshot};
 
-/// The depth at which fragments leave out the complete subtrees.
-const CUT_DEPTH: usize = 8;
-const _: () = assert!(CUT_DEPTH >= MAX_PART_LEVELS);
+const _: () = assert!(SLOT_DEPTH >= MAX_PART_LEVELS);
 
 /// Whether the subtree at `cursor` is complete, and is what the `update` began with.
 pub(super) fn takes_edits(cursor: Cursor<'_>, update: &Update) -> bool {
@@ -23,14 +22,16 @@ pub(super) fn takes_edits(cursor: Cursor<'_>, update: &Update) -> bool {
         && update.before().hash_at(cursor.position) == Some(cursor.hash())
 }
 
-/// The paths before the `update` and after it, without most of those that `old` [takes as edits](takes_edits).
-pub(super) fn fragments(update: &Update, old: &Snapshot) -> [Fragment; 2] {
+/// The paths before the `update` and after it, without most of those that `old` [takes as edits](takes_edits),
+/// and with only the top branch of each `logged` slot.
+pub(super) fn fragments(update: &Update, old: &Snapshot, logged: Slots) -> [Fragment; 2] {
     let is_needed = |position: Position| {
         let is_edited = &mut |it: Cursor<'_>| it.position == position && takes_edits(it, update);
-        position.depth() < CUT_DEPTH
-            || old.root().seek(position, Reach::Stale, is_edited) != Some(true)
+        !logged.any_from(position.ancestor(SLOT_DEPTH))
+            && old.root().seek(position, Reach::Stale, is_edited) != Some(true)
     };
-    [update.before(), update.after()].map(|paths| paths.cut(CUT_DEPTH, is_needed))
+    let depth = SLOT_DEPTH + usize::from(!logged.is_empty());
+    [update.before(), update.after()].map(|paths| paths.cut(depth, is_needed))
 }
 
 pub(super) struct Edits<'a, F> {

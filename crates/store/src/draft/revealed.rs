@@ -34,6 +34,13 @@ impl<'a> Revealed<'a> {
         revealed
     }
 
+    /// At `position`, from which all of the sorted `pieces` hang, or from below it.
+    pub fn at(position: Position, pieces: &'a [&'a Fragment]) -> Self {
+        let mut revealed = Self { below: pieces, ..Self::default() };
+        revealed.take_pieces_at(position);
+        revealed
+    }
+
     /// Where the node before the block would tell nothing.
     pub fn only_after(after: Node<'a>) -> Self {
         Self { after: unless_stub(after), ..Self::default() }

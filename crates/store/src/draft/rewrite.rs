@@ -34,12 +34,15 @@ use crate::files::{Extent, Files, Lifetime};
 use crate::log::record::{Address, Batch, Change, Content};
 use crate::params::{LEAF_BYTES, LEAVES_WORTH_FINDING};
 use crate::share::Share;
+use crate::slots::Slots;
 
 /// Complete cells that an earlier draft of the same change has put in a heap already.
 pub(super) type WrittenCells = BTreeMap<NodeId, Content<'static>>;
 
 pub(super) struct Rewriter<'a> {
     config: &'a Config,
+    /// The top of each of these is to be a branch of the tree, and not to lie in a cell.
+    logged: Slots,
     written: &'a WrittenCells,
     records: Batch,
     /// The new cells, back to back.
@@ -53,9 +56,14 @@ pub(super) struct Rewriter<'a> {
 
 impl<'a> Rewriter<'a> {
     /// It adds to `records`.
-    pub fn new(config: &'a Config, records: Batch, written: &'a WrittenCells) -> Self {
+    pub fn new(
+        config: &'a Config,
+        logged: Slots,
+        records: Batch,
+        written: &'a WrittenCells,
+    ) -> Self {
         let (bytes, complete_bytes, new, edits) = Default::default();
-        Self { config, written, records, bytes, complete_bytes, new, edits }
+        Self { config, logged, written, records, bytes, complete_bytes, new, edits }
     }
 
     /// `old` is the stored cell, unless it is damaged or not needed.
@@ -122,7 +130,8 @@ impl<'a> Rewriter<'a> {
     fn divide(&mut self, id: NodeId, fringe: Fringe<'_>, revealed: &Revealed<'_>) {
         let NodeId { position, hash } = id;
         let is_stub = fringe.uncover(position).0.is_some();
-        if is_stub || self.config.fits_cell(fringe, position.depth()) {
+        let is_above_slot = self.logged.any_from(position) && !fringe.stubs.is_empty();
+        if is_stub || (!is_above_slot && self.config.fits_cell(fringe, position.depth())) {
             return self.write(id, fringe);
         }
         let (positions, fringes) = (<[_; 2]>::from(position.children()), fringe.split(position));

@@ -49,6 +49,7 @@ use super::revealed::{BeforeAndAfter, Revealed};
 use crate::config::Config;
 use crate::log::record::{Batch, Change};
 use crate::share::Share;
+use crate::slots::Slots;
 use crate::tree::{CellAt, CellRef, Cursor, Shape};
 
 /// A stored subtree, and what it is to become.
@@ -132,6 +133,8 @@ impl<'a> Before<'a> {
 
 pub(super) struct Walk<'a, 'u> {
     config: Config,
+    /// A block's paths cannot be followed into these.
+    logged: Slots,
     /// If given, the walk only divides the change into parts, and goes no deeper than this.
     part_depth: Option<usize>,
     update: Option<&'u Update>,
@@ -143,9 +146,15 @@ pub(super) struct Walk<'a, 'u> {
 }
 
 impl<'a, 'u> Walk<'a, 'u> {
-    pub fn new(config: Config, part_depth: Option<usize>, update: Option<&'u Update>) -> Self {
+    pub fn new(
+        config: Config,
+        logged: Slots,
+        part_depth: Option<usize>,
+        update: Option<&'u Update>,
+    ) -> Self {
         Self {
             config,
+            logged,
             part_depth,
             update,
             found: Found::default(),
@@ -171,6 +180,7 @@ impl<'a, 'u> Walk<'a, 'u> {
         }
         if goal.revealed.is_only_block()
             && !only_divides
+            && !self.logged.any_from(position)
             && let Some(block) = goal.revealed.block_between(stored, wanted)
         {
             let before = Before { position, node: block.before };
@@ -183,6 +193,32 @@ impl<'a, 'u> Walk<'a, 'u> {
             Shape::Cell(_) if only_divides => self.found.parts.push(goal),
             Shape::Cell(cell) => self.list_cell(&cell, goal),
             Shape::Branch { children, masked } => self.visit_branch(&goal, children, masked),
+        });
+    }
+
+    /// The same for the children of the branch at `top` alone, which keeps its hash. `cursor` is at that
+    /// branch, or else at a cell around it, which can only have its holes filled.
+    pub fn visit_below(
+        &mut self,
+        cursor: Cursor<'_>,
+        top: Position,
+        wanted: Hash,
+        revealed: Revealed<'a>,
+    ) {
+        let stored = cursor.hash();
+        cursor.open(|cursor, shape| match shape {
+            Shape::Branch { children, masked } if stored != wanted => {
+                let Some(hashes) = wanted_children(stored, wanted, &revealed, children, masked)
+                else {
+                    return;
+                };
+                // Also if it has that mask, so that a change to the branch collides with this one.
+                self.found.records.push(top, Change::Mask(Some(stored)));
+                for (side, revealed) in revealed.split(top).into_iter().enumerate() {
+                    self.visit(children[side], hashes[side], revealed);
+                }
+            }
+            _ => self.visit(cursor, stored, revealed),
         });
     }
 

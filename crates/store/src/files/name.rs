@@ -17,6 +17,8 @@ pub(crate) enum Name {
         number: u32,
     },
     Heap(u32),
+    /// A part of the log of paths.
+    Paths(u32),
     /// A run that is not finished.
     Draft(u32),
     /// A seal that is not finished, or a test of the device.
@@ -35,6 +37,7 @@ impl Name {
             ("log", None) => Self::Segment(sequence(stem)?),
             ("run", Some((a, b))) => Self::Run { sequence: sequence(a)?, number: number(b)? },
             ("heap", None) => Self::Heap(number(stem)?),
+            ("paths", None) => Self::Paths(number(stem)?),
             ("draft", None) => Self::Draft(number(stem)?),
             ("scratch", None) => Self::Scratch(number(stem)?),
             ("synced", None) => Self::Synced(sequence(stem)?),
@@ -43,10 +46,10 @@ impl Name {
         (parsed.to_string() == name).then_some(parsed)
     }
 
-    /// Files of cells, drafts and seals are numbered from 1, in the order in which they are begun.
+    /// Files of cells or paths, drafts and seals are numbered from 1, in the order in which they are begun.
     pub fn number(self) -> u32 {
         match self {
-            Self::Run { number, .. } | Self::Heap(number) => number,
+            Self::Run { number, .. } | Self::Heap(number) | Self::Paths(number) => number,
             Self::Draft(number) | Self::Scratch(number) => number,
             Self::Format(_) | Self::Segment(_) | Self::Synced(_) => 0,
         }
@@ -60,6 +63,7 @@ impl fmt::Display for Name {
             Self::Segment(first) => write!(f, "{first:016x}.log"),
             Self::Run { sequence, number } => write!(f, "{sequence:016x}-{number:08x}.run"),
             Self::Heap(number) => write!(f, "{number:08x}.heap"),
+            Self::Paths(number) => write!(f, "{number:08x}.paths"),
             Self::Draft(number) => write!(f, "{number:08x}.draft"),
             Self::Scratch(number) => write!(f, "{number:08x}.scratch"),
             Self::Synced(sequence) => write!(f, "{sequence:016x}.synced"),

@@ -39,7 +39,8 @@ pub(crate) struct Header {
     pub start: u64,
     pub height: u64,
     pub root: Hash,
-    /// So much of the head is missing, not counting damage that this frame's block met.
+    /// So much of the head is missing, not counting damage that this frame's block met, nor what
+    /// was held until the log of paths hid it.
     pub missing: Share,
     /// Whether stale state from before a jump may be kept.
     pub has_stale_state: bool,
@@ -64,7 +65,8 @@ impl Frame {
         let (bytes, starts) = records.into_parts();
         let mut frame =
             Self { header, crown: Bytes::new(), bytes: bytes.into(), starts, heaps: Vec::new() };
-        extents.iter().for_each(|extent| frame.use_heap(extent.heap.clone()));
+        let heaps = extents.iter().filter(|extent| matches!(extent.heap.name, Name::Heap(_)));
+        heaps.for_each(|extent| frame.use_heap(extent.heap.clone()));
         frame
     }
 

@@ -42,15 +42,7 @@ impl Region {
 
     /// An estimate of the share of it that is stored, whether stale or not, from eight of its cells.
     pub fn stored(&self) -> f64 {
-        let mut samples = vec![self.position];
-        for _ in 0..3.min(Position::MAX_DEPTH - self.position.depth()) {
-            samples = samples.iter().flat_map(|part| <[_; 2]>::from(part.children())).collect();
-        }
-        let held = samples.iter().filter_map(|part| {
-            let deepest = Position::of(&part.first_key(), Position::MAX_DEPTH);
-            self.snapshot.root().seek(deepest, Reach::Stale, &mut |cell| cell.missing().held())
-        });
-        held.sum::<f64>() / samples.len() as f64
+        stored_share(&self.snapshot, self.position)
     }
 
     /// Divides it into its cells, or into subtrees where those lie more than `levels` down. Each
@@ -115,6 +107,19 @@ impl Region {
         });
         Ok((leaves.len() <= most).then_some(leaves))
     }
+}
+
+/// [`Region::stored`].
+pub(crate) fn stored_share(snapshot: &Snapshot, position: Position) -> f64 {
+    let mut samples = vec![position];
+    for _ in 0..3.min(Position::MAX_DEPTH - position.depth()) {
+        samples = samples.iter().flat_map(|part| <[_; 2]>::from(part.children())).collect();
+    }
+    let held = samples.iter().filter_map(|part| {
+        let deepest = Position::of(&part.first_key(), Position::MAX_DEPTH);
+        snapshot.root().seek(deepest, Reach::Stale, &mut |cell| cell.missing().held())
+    });
+    held.sum::<f64>() / samples.len() as f64
 }
 
 /// Calls `visit` with each node that is one of `parts` or is a cell around some, with those parts,

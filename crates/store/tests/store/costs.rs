@@ -193,6 +193,7 @@ fn listing_some_holes_reads_far_fewer_cells_than_it_lists() {
     let (full, joiner) = (loaded(100_000), blank());
     joiner.jump(0, full.head().unwrap().root()).unwrap();
     finalize_in_all(&[&full, &joiner], &random_changes(100_000, 8000, 1));
+    while joiner.fold().unwrap() {}
     let reads = [1000, usize::MAX].map(|limit| {
         let before = joiner.stats().reads;
         assert!(

@@ -121,7 +121,9 @@ fn a_block_large_enough_for_several_cores_is_stored_whole() {
         assert_eq!(parent.prove(&keys).ok(), truth.prove(Position::ROOT, &keys));
         truth = truth.updated(&changes).unwrap();
         commit(&full, 17_000);
-        assert_eq!(execute(&joiner, &parent, 17_000).holes(&keys).unwrap(), []);
+        let head = execute(&joiner, &parent, 17_000);
+        while joiner.fold().unwrap() {}
+        assert_eq!(head.holes(&keys).unwrap(), []);
     }
     assert_eq!(full.head().unwrap().subtree(Position::ROOT, ALL).unwrap(), Some(truth));
     assert!(full.check().unwrap().is_sound() && joiner.check().unwrap().is_sound());

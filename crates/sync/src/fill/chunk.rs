@@ -6,7 +6,7 @@ use kestrel_trie::{NodeId, Position};
 
 use super::messages::Want;
 use super::plan::Plan;
-use crate::wire::Target;
+use crate::wire::{HeldMap, Target};
 
 pub(super) struct Chunk {
     pub target: Target,
@@ -29,6 +29,11 @@ impl Chunk {
             Want::Leaves => plan.bytes(self.id.position, 0.0),
             Want::Changes => plan.bytes(self.id.position, self.stored),
         }
+    }
+
+    /// Whether it is the top of one part.
+    pub fn is_top(&self) -> bool {
+        matches!(self.want, Want::Levels(_)) && self.id.position.depth() == HeldMap::DEPTH
     }
 
     /// Whether asking for `position` as well would fetch something twice. A larger chunk of the sweep

@@ -12,14 +12,21 @@ pub(crate) enum Action {
     /// Estimate the size of the state, for `Fill::on_size`, which must be told within a second.
     Size,
     /// List the next incomplete subtrees, for `Fill::on_scan`.
-    Scan { from: Position, pass: Pass, limit: usize },
+    Scan { from: Position, pass: Pass, limit: usize, ahead: Ahead },
     /// The same within the parts that are `offered`, for `Fill::on_offers`.
-    ScanOffers { from: Position, offered: HeldMap, depth: usize, limit: usize },
+    ScanOffers { from: Position, offered: HeldMap, depth: usize, limit: usize, ahead: Ahead },
     /// Fetch, check and store a chunk. Tell `Fill::on_call` of each request, `Fill::on_arrival` of
     /// each reply with state, and then in any case `Fill::on_done`.
     Fetch(Fetch),
     /// Time a probe of this peer, for `Fill::on_probe`.
     Probe(PeerId, Queue),
+}
+
+/// The parts whose tops a scan is to look at as well, and how deep those should go.
+#[derive(Default)]
+pub(crate) struct Ahead {
+    pub parts: Vec<u8>,
+    pub down_to: usize,
 }
 
 /// The link whose queue a probe is to measure.
@@ -55,6 +62,8 @@ pub(crate) struct Scan {
     pub target: Target,
     /// Each with the share of it that is stored, whether stale or not.
     pub missing: Vec<(NodeId, f64)>,
+    /// Each part ahead, with its top node unless it has enough below that.
+    pub tops: Vec<(u8, Option<NodeId>)>,
     /// Where to go on, unless it reached the end of the key space.
     pub next: Option<Position>,
     /// Whether the store has leaves from before a jump.

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use kestrel_trie::{Key, Position};
 
-use super::{Action, Chunk, PAUSE};
+use super::{Chunk, PAUSE};
 use crate::params::fill::LOOK_FOR;
 use crate::wire::HeldMap;
 
@@ -37,21 +37,14 @@ impl Offers {
         self.looks_until = Some(now + LOOK_FOR);
     }
 
-    /// A scan for chunks at `depth`, if fewer than `wanted` are queued.
-    pub fn question(
-        &mut self,
-        now: Instant,
-        depth: usize,
-        wanted: usize,
-        offered: impl FnOnce() -> HeldMap,
-    ) -> Option<Action> {
+    /// Where to scan now, if fewer chunks than `wanted` are queued.
+    pub fn next_scan(&self, now: Instant, wanted: usize) -> Option<Position> {
         let is_due = !self.asking && self.ask_after <= Some(now) && self.looks_until > Some(now);
-        if !is_due || self.queue.len() >= wanted {
-            return None;
-        }
-        let offered = Some(offered()).filter(|offered| *offered != HeldMap::default())?;
+        (is_due && self.queue.len() < wanted).then_some(self.cursor)
+    }
+
+    pub fn on_asking(&mut self) {
         self.asking = true;
-        Some(Action::ScanOffers { from: self.cursor, offered, depth, limit: 4 + wanted / 2 })
     }
 
     /// A scan has covered all before `next`, or the rest of the key space.

@@ -1,13 +1,13 @@
-//! The order of the fill: the top of the trie down to the chunks, and then their leaves, each as a sweep round the
-//! key space from this node's own starting place.
+//! The order of the fill: the top of the trie, and then the chunks below it, each as a sweep round the key space from
+//! this node's own starting place. A store that has little leaves most of the top to the [window](super::window).
 
 use kestrel_trie::{Fragment, Key, Position, Side, View};
 
 use crate::params::fill::{
     CHUNK_LEVELS, FIRST_REPAIR_SHARE, HASH_BYTES, LEAF_BYTES, MAX_CHUNK_DEPTH, MOST_LEVELS_HIGHER,
-    TOP_BELOW_CHUNKS, WORTH_A_DIGEST,
+    MOST_STORED, TOP_BELOW_CHUNKS, WORTH_A_DIGEST,
 };
-use crate::wire::MAX_LEVELS;
+use crate::wire::{HeldMap, MAX_LEVELS};
 
 /// The size to plan for until it is known, which it may never be if no peer is complete. For a blank
 /// store it is low, since chunks that turn out too large merely come in several replies. But those
@@ -48,6 +48,8 @@ pub(super) struct Plan {
     chunk_depth: usize,
     /// How deep the top is fetched before any leaves.
     top_depth: usize,
+    /// Those of the store's cells, when it began.
+    stored_bytes: u64,
     pub pass: Pass,
     start: Key,
     /// Where the next scan begins, or `None` once the sweep is done.
@@ -58,11 +60,14 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn new(log_size: f64, start: Key) -> Self {
-        let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(MAX_CHUNK_DEPTH);
+    pub fn new(log_size: f64, stored_bytes: u64, start: Key) -> Self {
+        let has_most = stored_bytes as f64 >= MOST_STORED * LEAF_BYTES * log_size.exp2();
+        // One request gives the top of a part.
+        let deepest = if has_most { MAX_CHUNK_DEPTH } else { HeldMap::DEPTH + MAX_LEVELS };
+        let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(deepest);
         // A pass of its own would cost more time than the levels save.
-        let top_depth =
-            (chunk_depth + TOP_BELOW_CHUNKS).min(chunk_depth.next_multiple_of(MAX_LEVELS));
+        let most = if has_most { chunk_depth.next_multiple_of(MAX_LEVELS) } else { HeldMap::DEPTH };
+        let top_depth = (chunk_depth + TOP_BELOW_CHUNKS).min(most);
         let first = top_depth.saturating_sub(1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
         Self {
@@ -70,6 +75,7 @@ impl Plan {
             repair_share: FIRST_REPAIR_SHARE,
             chunk_depth,
             top_depth,
+            stored_bytes,
             pass,
             start,
             cursor: Some(Position::ROOT),
@@ -80,8 +86,9 @@ impl Plan {
 
     /// Begins again from the top, unless a state of this size has the same chunks.
     pub fn resize(&mut self, log_size: f64) {
-        let resized = Self::new(log_size, self.start);
-        if resized.chunk_depth != self.chunk_depth {
+        let resized = Self::new(log_size, self.stored_bytes, self.start);
+        let shape = |it: &Self| (it.chunk_depth, it.top_depth < it.chunk_depth);
+        if shape(&resized) != shape(self) {
             *self = resized;
         }
         self.log_size = log_size;
@@ -110,13 +117,25 @@ impl Plan {
     /// How many levels to ask of a hole that this pass found at `position`, or `None` for leaves.
     pub fn levels(&self, position: Position) -> Option<usize> {
         let depth = position.depth();
-        let down_to = self.pass.down_to.or((depth < self.pass.depth).then_some(self.chunk_depth))?;
+        let bottom = if depth < self.top_depth {
+            self.top_depth.min(self.chunk_depth)
+        } else {
+            self.chunk_depth
+        };
+        let down_to = self.pass.down_to.or((depth < self.pass.depth).then_some(bottom))?;
         Some(down_to.saturating_sub(depth).clamp(1, MAX_LEVELS))
     }
 
     /// The store has an older state, which will count again sooner than more of the top could help.
     pub fn on_stale_state(&mut self) {
-        self.top_depth = self.chunk_depth;
+        self.top_depth = self.top_depth.min(self.chunk_depth);
+    }
+
+    /// For how many parts from the sweep on the top is to be fetched, so that it leads by so many `bytes`.
+    /// `None` if this pass has no window.
+    pub fn window(&self, bytes: f64) -> Option<usize> {
+        let has_one = self.pass.down_to.is_none() && self.pass.depth > self.top_depth;
+        has_one.then(|| 1 + (bytes / self.bytes(HeldMap::position(0), 0.0)).ceil() as usize)
     }
 
     /// The chunk at `position` had so many leaves in cells that had changed. The next chunks are

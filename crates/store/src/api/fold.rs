@@ -1,0 +1,285 @@
+//! Sending paths to the [log of paths](crate::path_log), and folding that into the cells.
+
+use std::borrow::Borrow;
+
+use kestrel_trie::{Fragment, Position};
+use parking_lot::Mutex;
+
+use super::{Shared, Store};
+use crate::commit::Writer;
+use crate::cores::Cores;
+use crate::cut::{BySlot, cut, top_from};
+use crate::draft::{Target, collides};
+use crate::error::{Error, Result};
+use crate::files::Name;
+use crate::merge::Caller;
+use crate::params::{DRAFTS_A_FOLD, SPARSE_CELL_SHARE, TURNS_WITHOUT_PATHS};
+use crate::path_log::{PathLog, Written};
+use crate::read::extract;
+use crate::read::region::stored_share;
+use crate::selection::Limit;
+use crate::share::Share;
+use crate::slots::{SLOT_DEPTH, SLOTS, Slots, each_top, slots_at, top_of};
+use crate::tree::{Cursor, Reach, Snapshot};
+
+/// The log, and all that decides what goes into it.
+pub(super) struct Logged {
+    /// Whoever holds this may close a slot, and holds it until the frame that does so is written.
+    pub log: Mutex<Held>,
+    roles: Mutex<Roles>,
+    /// Whoever holds one of these may fold that slot.
+    folding: Vec<Mutex<()>>,
+}
+
+/// No slot has both.
+#[derive(Clone, Copy, Default)]
+struct Roles {
+    /// An import has opened them for good.
+    claimed: Slots,
+    /// They are closed, or a change under way may be closing them.
+    closing: Slots,
+}
+
+#[derive(Default)]
+pub(super) struct Held {
+    pub log: PathLog,
+    /// For how many idle turns folding may yet be put off, unless another large change comes.
+    patience: u32,
+    /// Kept from record to record, since fresh memory costs more than to fill it.
+    buffer: Vec<u8>,
+}
+
+impl Default for Logged {
+    fn default() -> Self {
+        let (log, roles) = Default::default();
+        Self { log, roles, folding: (0..SLOTS).map(|_| Mutex::default()).collect() }
+    }
+}
+
+/// What is left of a change for the cells, once the rest is written to the log.
+pub(super) struct Cut {
+    pub pieces: Vec<Fragment>,
+    pub logged: Slots,
+    pub written: Written,
+}
+
+impl Store {
+    /// [`Self::import`] for the paths of queries, which has no effect on later blocks. Where the log of paths
+    /// has others they go there too, and then count only once they are [folded](Self::fold).
+    pub fn keep_paths<P: Borrow<Fragment>>(&self, pieces: &[P]) -> Result<()> {
+        self.keep(pieces, false)
+    }
+
+    /// The same for those of a block that was not executed. If they are many, they are logged like any block's.
+    pub fn keep_witness<P: Borrow<Fragment>>(&self, pieces: &[P]) -> Result<()> {
+        self.keep(pieces, true)
+    }
+
+    fn keep<P: Borrow<Fragment>>(&self, pieces: &[P], may_close: bool) -> Result<()> {
+        let pieces: Vec<&Fragment> = pieces.iter().map(Borrow::borrow).collect();
+        if self.defer(&pieces) {
+            return Ok(());
+        }
+        self.make_room(Caller::Import)?;
+        loop {
+            let mut held = self.0.logged.log.lock();
+            let Some(head) = self.head() else { return Ok(()) };
+            let target = Target { pieces: &pieces, ..Target::bare(head.root()) };
+            let mut logged = Slots::default();
+            if let Some(cut) = self.log_paths(&mut held, head.height(), target, may_close)? {
+                self.0.writer.lock().log.sync_too(&cut.written.extent.heap.handle);
+                self.add_paths(&mut held, cut.written);
+                drop(held);
+                logged = cut.logged;
+                self.add_to_head(&Vec::from_iter(&cut.pieces), logged)?;
+            } else {
+                drop(held);
+                self.add_to_head(&pieces, logged)?;
+            }
+            // A block may have closed a slot meanwhile, and so have hidden the holes that these fill.
+            let closed = self.0.logged.log.lock().log.closed();
+            let was_missed = |slot| closed.contains(slot) && !logged.contains(slot);
+            if !BySlot::new(target).touched().iter().any(was_missed) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Whether every block's paths below `position` go into cells, since an import has been there or
+    /// some of it is stored.
+    pub fn keeps(&self, position: Position) -> bool {
+        let claimed = self.0.logged.roles.lock().claimed;
+        self.snapshot().is_some_and(|head| slots_at(position).any(|it| is_kept(&head, claimed, it)))
+    }
+
+    /// Moves the oldest paths from their log into cells, for up to about 0.1 s, and returns whether there may
+    /// be more. [`Self::maintain`] does that while the log is long, and once large changes have stopped.
+    pub fn fold(&self) -> Result<bool> {
+        let Some(slot) = self.0.logged.log.lock().log.oldest() else { return Ok(false) };
+        if self.is_opening() || self.head().is_none() {
+            return Ok(false);
+        }
+        match self.make_room(Caller::Import).and_then(|()| self.fold_slot(slot)) {
+            Err(Error::DiskAway) => Ok(false),
+            folded => folded,
+        }
+    }
+
+    /// Counts a turn of maintenance that had nothing else to do.
+    pub(super) fn is_folding_due(&self) -> bool {
+        let stored = self.snapshot().map_or(0, |head| head.top.sizes.bases);
+        let Held { log, patience, .. } = &mut *self.0.logged.log.lock();
+        let is_due = *patience == 0 || log.bytes() > self.0.config.most_logged_bytes(stored);
+        *patience -= u32::from(!is_due);
+        is_due
+    }
+
+    /// Reads the log, for a store whose `writer` has just been recovered.
+    pub(super) fn open_paths(&self, names: &[Name], writer: &mut Writer) {
+        let (files, last) = (&self.0.files, writer.log.last);
+        let (sequence, height) = (*writer.stored.sequence, last.map_or(u64::MAX, |it| it.height));
+        let (mut log, has_void_note) = PathLog::open(files, names, sequence, height);
+        // A process that was killed may not have synced them.
+        log.files().for_each(|file| writer.log.sync_too(&file.handle));
+        // That frame's number will be used again.
+        if has_void_note && let Err(error) = log.note(files, sequence).map(|it| it.handle.sync()) {
+            tracing::warn!(%error, "cannot write to the log of paths");
+        }
+        // Cells are newer than the log if a note is lost, or a build without this log has run since.
+        for slot in log.closed().iter() {
+            let top = &mut |it: Cursor<'_>| (it.id(), it.missing());
+            if let Some((id, missing)) =
+                writer.stored.root().seek(top_of(slot), Reach::Current, top)
+                && missing != Share::ALL
+                && Some(id.hash) != log.newest_hash(slot)
+            {
+                log.redirect(slot, id.hash);
+            }
+        }
+        let reported = last.map(|last| last.missing).filter(|it| *it != Share::NONE);
+        let is_hidden = |it: &Share| *it < writer.stored.top.missing && !writer.is_suspect;
+        writer.backed = reported.filter(is_hidden);
+        let mut status = self.0.status.lock();
+        (status.backed, status.path_bytes) = (writer.backed, log.bytes());
+        drop(status);
+        self.0.logged.roles.lock().closing = log.closed();
+        *self.0.logged.log.lock() = Held { log, patience: TURNS_WITHOUT_PATHS, buffer: Vec::new() };
+    }
+
+    /// Writes to the log those paths of a change that belong there. `None` if the cells are to get all.
+    pub(super) fn log_paths(
+        &self,
+        held: &mut Held,
+        height: u64,
+        target: Target<'_>,
+        may_close: bool,
+    ) -> Result<Option<Cut>> {
+        let Shared { config, files, cells, .. } = &*self.0;
+        let (old, Held { log, patience, buffer }) = (self.stored(), held);
+        if target.update.is_some() && old.top.missing == Share::NONE {
+            return Ok(None);
+        }
+        let by_slot = BySlot::new(target);
+        let (closed, claimed) = (log.closed(), self.0.logged.roles.lock().claimed);
+        let (logged, is_small) =
+            by_slot.to_log(closed, |slot| !may_close || is_kept(&old, claimed, slot));
+        let mut roles = self.0.logged.roles.lock();
+        let logged = Slots::from_iter(logged.iter().filter(|slot| !roles.claimed.contains(*slot)));
+        roles.closing = closed.iter().chain(logged.iter()).collect();
+        drop(roles);
+        if !is_small {
+            *patience = TURNS_WITHOUT_PATHS;
+        }
+        if logged.is_empty() {
+            return Ok(None);
+        }
+        let stored = extract::subtree(cells, &old, Position::ROOT, Limit::Levels(SLOT_DEPTH));
+        let after = target.update.map(|update| update.after().cut(SLOT_DEPTH, |_| false));
+        let pieces =
+            target.pieces.iter().copied().chain(&after).chain(stored.iter().map(|it| &it.0));
+        let entries = by_slot.encode(logged, &top_from(target.root, pieces), log, buffer);
+        let written = log.write(files, height, entries, buffer, config.file_bytes)?;
+        let pieces = target.pieces.iter().filter_map(|piece| cut(piece, logged)).collect();
+        Ok(Some(Cut { pieces, logged, written }))
+    }
+
+    /// The record counts from now on.
+    pub(super) fn add_paths(&self, held: &mut Held, written: Written) {
+        held.log.add(written);
+        self.0.status.lock().path_bytes = held.log.bytes();
+    }
+
+    /// Opens for good each slot in which the `pieces` reveal anything, and first folds what it has.
+    pub(super) fn claim(&self, pieces: &[&Fragment]) -> Result<()> {
+        let (Logged { log, roles, .. }, mut wanted) = (&self.0.logged, Slots::default());
+        for piece in pieces {
+            each_top(piece, &mut |at, _| slots_at(at).for_each(|slot| wanted.insert(slot)));
+        }
+        let try_to_claim = |slot| {
+            let Roles { claimed, closing } = &mut *roles.lock();
+            (!closing.contains(slot)).then(|| claimed.insert(slot)).is_some()
+        };
+        for slot in wanted.iter() {
+            while !try_to_claim(slot) {
+                self.fold_slot(slot)?;
+                let held = log.lock();
+                roles.lock().closing = held.log.closed();
+            }
+        }
+        Ok(())
+    }
+
+    /// Folds the oldest slices of `slot`, and returns whether it had any.
+    fn fold_slot(&self, slot: u8) -> Result<bool> {
+        let Shared { config, files, logged, watches, .. } = &*self.0;
+        let _folding = logged.folding[usize::from(slot)].lock();
+        let Some(batch) = logged.log.lock().log.batch(slot, config.fold_bytes()) else {
+            return Ok(false);
+        };
+        let (pieces, is_whole) = batch.read();
+        if !is_whole && files.is_away() {
+            return Err(Error::DiskAway);
+        }
+        let (pieces, drafter) = (Vec::from_iter(&pieces), self.drafter(Cores::ONE));
+        let draft = |old: &Snapshot| drafter.fold(old, top_of(slot), batch.hash, &pieces);
+
+        // Each block changes the slot's top. This thread may be slow, so blocks wait only for its last try.
+        let mut tries = 1..DRAFTS_A_FOLD;
+        let (mut held, mut writer, draft) = loop {
+            let watch = watches.begin(|| self.0.writer.lock().stored.clone());
+            let drafted = tries.next().map(|_| draft(&watch.snapshot)).transpose()?;
+            let (held, writer) = (logged.log.lock(), self.0.writer.lock());
+            match drafted {
+                Some(it) if collides(&it.records, &watch.frames()) => {}
+                Some(it) => break (held, writer, it),
+                None => {
+                    let drafted = draft(&writer.stored)?;
+                    break (held, writer, drafted);
+                }
+            }
+        };
+        let head = self.head().expect("a store never loses its head");
+        self.write_frame(&mut writer, head.height(), Target::bare(head.root()), draft, Cores::ONE)?;
+        held.log.remove(&batch);
+        if !is_whole {
+            tracing::warn!(slot, "some logged paths are damaged, and will be fetched again");
+            writer.backed = None;
+        }
+        if held.log.is_empty() {
+            held.buffer = Vec::new();
+        }
+        let noted = held.log.note(files, *writer.stored.sequence);
+        self.publish_head(&writer);
+        self.0.status.lock().path_bytes = held.log.bytes();
+        writer.log.sync_too(&noted?.handle);
+        Ok(true)
+    }
+}
+
+fn is_kept(head: &Snapshot, claimed: Slots, slot: u8) -> bool {
+    let held = || head.root().seek(top_of(slot), Reach::Stale, &mut |it| it.missing().held());
+    let is_stored = || {
+        held() >= Some(SPARSE_CELL_SHARE) || stored_share(head, top_of(slot)) >= SPARSE_CELL_SHARE
+    };
+    claimed.contains(slot) || !head.top.is_bare() && is_stored()
+}

@@ -1,0 +1,250 @@
+//! The log of paths: what a partial store has verified, and has not yet put into cells.
+//!
+//! To store a scattered path is to read, hash and write a cell, and to log it is to copy its bytes.
+//! So a large change stores only the top of each [slot](crate::slots) that holds next to nothing, and
+//! appends the rest here, as one *slice* for each slot. The head then has holes there. *Folding* brings
+//! the stale state below those holes up to date, oldest slice first, until it counts again.
+//!
+//! A slot is *closed* while it has slices. Nothing but folding writes below its top then, so what its
+//! cells have is never newer than they are.
+
+pub(crate) mod record;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kestrel_trie::{Fragment, Hash};
+
+use self::record::{Entry, Head, MAX_HEAD_BYTES, verify_slice};
+use crate::error::{Error, Result};
+use crate::files::{CellFile, Extent, Files, Name};
+use crate::slots::{SLOTS, Slots};
+
+/// The paths that one change brought in one slot.
+#[derive(Clone, Copy)]
+pub(crate) struct Slice {
+    /// Its file's number, and in the low half its offset.
+    address: u64,
+    pub entry: Entry,
+}
+
+/// A slot's oldest slices, of which each follows the one before.
+pub(crate) struct Batch {
+    slices: Vec<(Arc<CellFile>, Slice)>,
+    /// The slot's hash after the last.
+    pub hash: Hash,
+}
+
+impl Batch {
+    /// Its fragments, newest first, and whether that is all. A slice that is damaged gives none.
+    pub fn read(&self) -> (Vec<Fragment>, bool) {
+        let (mut pieces, mut is_whole, mut bytes) = (Vec::new(), true, Vec::new());
+        for (file, Slice { address, entry }) in self.slices.iter().rev() {
+            bytes.resize(entry.length as usize, 0);
+            let is_read = file.handle.is_read((*address as u32).into(), &mut bytes);
+            match is_read.then(|| verify_slice(&bytes)).flatten() {
+                Some(more) => pieces.extend(more),
+                None => is_whole = false,
+            }
+        }
+        (pieces, is_whole)
+    }
+}
+
+/// A record that is in its file, and does not count until it is [added](PathLog::add).
+pub(crate) struct Written {
+    pub extent: Extent,
+    entries: Vec<Entry>,
+}
+
+pub(crate) struct PathLog {
+    /// Oldest first. A file is deleted once it has left this list, and the frames so far are synced.
+    files: VecDeque<Arc<CellFile>>,
+    /// Whether this process began the last, and may add to it.
+    is_open: bool,
+    /// For each slot, the slices that have not been folded, oldest first.
+    slots: Vec<VecDeque<Slice>>,
+    /// For each slot, the address below which all have been.
+    folded: Vec<u64>,
+}
+
+impl Default for PathLog {
+    fn default() -> Self {
+        let (slots, folded) = (vec![VecDeque::new(); SLOTS], vec![0; SLOTS]);
+        Self { files: VecDeque::new(), is_open: false, slots, folded }
+    }
+}
+
+impl PathLog {
+    /// Reads the heads in the files among the sorted `names`, for a store that has recovered this frame
+    /// and height. Also returns whether a note told of a later frame, and so must be overruled.
+    pub fn open(files: &Files, names: &[Name], sequence: u64, height: u64) -> (Self, bool) {
+        let (mut log, mut has_void_note) = (Self::default(), false);
+        let names = names.iter().filter(|name| matches!(name, Name::Paths(_)));
+        for file in names.filter_map(|name| files.get(*name)) {
+            each_head(&file, |head, offset| match head {
+                Head::Paths { height: at, entries } if at <= height => {
+                    log.index(&file, offset, &entries)
+                }
+                Head::Paths { .. } => {}
+                Head::Note { sequence: at, folded } if at <= sequence => {
+                    (log.folded, has_void_note) = (folded, false)
+                }
+                Head::Note { .. } => has_void_note = true,
+            });
+            log.files.push_back(file);
+        }
+        for (slices, folded) in log.slots.iter_mut().zip(&log.folded) {
+            slices.retain(|slice| slice.address >= *folded);
+        }
+        log.release_files();
+        (log, has_void_note)
+    }
+
+    pub fn closed(&self) -> Slots {
+        (0..=u8::MAX).filter(|slot| self.newest_hash(*slot).is_some()).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.iter().all(VecDeque::is_empty)
+    }
+
+    /// The hash of `slot` after its last slice, if it is closed.
+    pub fn newest_hash(&self, slot: u8) -> Option<Hash> {
+        Some(self.slots[usize::from(slot)].back()?.entry.hash)
+    }
+
+    /// The slot with the oldest slice.
+    pub fn oldest(&self) -> Option<u8> {
+        let first = self.slots.iter().filter_map(VecDeque::front).min_by_key(|it| it.address);
+        first.map(|slice| slice.entry.slot)
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &Arc<CellFile>> {
+        self.files.iter()
+    }
+
+    /// The size of its files.
+    pub fn bytes(&self) -> u64 {
+        self.files().map(|file| file.bytes()).sum()
+    }
+
+    /// Writes a record whose slices are in `bytes`, after [room for its head](Head::bytes_for).
+    pub fn write(
+        &mut self,
+        files: &Files,
+        height: u64,
+        entries: Vec<Entry>,
+        bytes: &mut [u8],
+        file_bytes: u64,
+    ) -> Result<Written> {
+        let head = Head::Paths { height, entries: entries.clone() }.encode();
+        bytes[..head.len()].copy_from_slice(&head);
+        self.is_open &= self.files.back().is_some_and(|file| file.bytes() < file_bytes);
+        Ok(Written { extent: self.append(files, bytes)?, entries })
+    }
+
+    pub fn add(&mut self, Written { extent, entries }: Written) {
+        let offset = u64::from(extent.span.offset) + Head::bytes_for(entries.len()) as u64;
+        self.index(&extent.heap, offset, &entries);
+    }
+
+    /// About `most_bytes` of the oldest slices of `slot`, and at least one. `None` unless it is closed.
+    pub fn batch(&self, slot: u8, most_bytes: u64) -> Option<Batch> {
+        let (mut slices, mut bytes) = (Vec::new(), 0);
+        for slice in &self.slots[usize::from(slot)] {
+            if !slices.is_empty() && (bytes >= most_bytes || !slice.entry.follows) {
+                break;
+            }
+            let at = self.files.partition_point(|file| start_of(file) <= slice.address) - 1;
+            slices.push((self.files[at].clone(), *slice));
+            bytes += u64::from(slice.entry.length);
+        }
+        Some(Batch { hash: slices.last()?.1.entry.hash, slices })
+    }
+
+    /// Takes a `batch` off the log, once a frame has it.
+    pub fn remove(&mut self, batch: &Batch) {
+        for (_, Slice { address, entry }) in &batch.slices {
+            self.slots[usize::from(entry.slot)].pop_front();
+            self.folded[usize::from(entry.slot)] = address + 1;
+        }
+    }
+
+    /// Has the slices of `slot` folded as mere additions to the state that has this `hash`.
+    pub fn redirect(&mut self, slot: u8, hash: Hash) {
+        for Slice { entry, .. } in &mut self.slots[usize::from(slot)] {
+            (entry.hash, entry.follows) = (hash, true);
+        }
+    }
+
+    /// Writes down what has been folded up to the frame `sequence`, and returns the file to sync.
+    pub fn note(&mut self, files: &Files, sequence: u64) -> Result<Arc<CellFile>> {
+        let note = Head::Note { sequence, folded: self.folded.clone() }.encode();
+        let written = self.append(files, &note);
+        self.release_files();
+        Ok(written?.heap)
+    }
+
+    fn append(&mut self, files: &Files, bytes: &[u8]) -> Result<Extent> {
+        let open = self.files.back().filter(|_| self.is_open).cloned();
+        let file = open.clone().map_or_else(|| files.begin_paths(), Ok)?;
+        self.is_open = false;
+        let extent = match files.extend(file, bytes) {
+            // Nothing can be added to a sector that cannot be read.
+            Err(Error::Io(_)) if open.is_some() => return self.append(files, bytes),
+            written => written?,
+        };
+        self.files.extend(open.is_none().then(|| extent.heap.clone()));
+        self.is_open = true;
+        Ok(extent)
+    }
+
+    /// The slices lie back to back from `offset` on. Any that the file is too short for are lost.
+    fn index(&mut self, file: &CellFile, mut offset: u64, entries: &[Entry]) {
+        for &entry in entries {
+            let address = start_of(file) + offset;
+            offset += u64::from(entry.length);
+            if offset <= length_of(file) {
+                self.slots[usize::from(entry.slot)].push_back(Slice { address, entry });
+            }
+        }
+    }
+
+    /// Only from the front, since a note lies in a later file than the slices that it tells of.
+    fn release_files(&mut self) {
+        let needed = self.slots.iter().filter_map(VecDeque::front).map(|it| it.address >> 32).min();
+        let needed = needed.unwrap_or(u64::MAX);
+        self.files.retain(|file| u64::from(file.name.number()) >= needed);
+    }
+}
+
+fn start_of(file: &CellFile) -> u64 {
+    u64::from(file.name.number()) << 32
+}
+
+/// Damage can add terabytes, and no record ends beyond this.
+fn length_of(file: &CellFile) -> u64 {
+    file.bytes().min(u32::MAX.into())
+}
+
+/// Calls `visit` with each sound head, and the offset at which it ends.
+fn each_head(file: &CellFile, mut visit: impl FnMut(Head, u64)) {
+    let (mut offset, mut bytes) = (0, Vec::new());
+    while offset < length_of(file) {
+        bytes.resize(MAX_HEAD_BYTES.min((length_of(file) - offset) as usize), 0);
+        file.handle.read_what_is_left(offset, &mut bytes);
+        let Some((head, length)) = Head::decode(&bytes) else {
+            offset += Head::next_in(&bytes) as u64;
+            continue;
+        };
+        let end = offset + length as u64;
+        offset = match &head {
+            Head::Paths { entries, .. } => {
+                entries.iter().fold(end, |end, entry| end + u64::from(entry.length))
+            }
+            Head::Note { .. } => end,
+        };
+        visit(head, end);
+    }
+}
