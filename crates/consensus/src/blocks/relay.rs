@@ -142,7 +142,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         *coming = None;
     }
 
-    /// The stream of `round`, which lasts while it is recent or held.
+    /// The stream of `round`, which lasts while it is coming, recent or held.
     pub fn open(&self, roster: &Roster, round: Round) -> Arc<Stream> {
         let now = self.progress.current().map_or(round, |(_, now)| now);
         let new = || {
@@ -339,7 +339,12 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         let Some((_, now)) = self.progress.current() else { return };
         let streams: Vec<_> = {
             let mut streams = self.streams.lock();
-            streams.retain(|&round, it| self.is_recent(round, now) || Arc::strong_count(it) > 1);
+            // Nothing holds one of the coming epoch once it has been executed ahead, and nobody could send it again.
+            streams.retain(|&round, it| {
+                round.epoch() > now.epoch()
+                    || self.is_recent(round, now)
+                    || Arc::strong_count(it) > 1
+            });
             streams.values().cloned().collect()
         };
         for stream in streams {

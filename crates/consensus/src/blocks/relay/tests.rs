@@ -176,6 +176,32 @@ async fn at_an_epochs_end_only_pieces_of_the_next_epoch_are_excused() {
     assert_eq!([0, 1].map(convicts), [true, false]);
 }
 
+/// An epoch begins only once the last block is final, and by then a quick node has executed the next one.
+#[tokio::test]
+async fn slices_that_came_ahead_of_their_epoch_are_still_there_when_it_begins() {
+    let (bench, first) = (Bench::among(SIZE), round(1, 1));
+    let next = Roster::new(first.epoch(), bench.roster.set.clone(), &node_key(0).mesh_key());
+    bench.relay.expect(&next).unwrap();
+    let (slice, leader) = (bench.transfers(1), next.leader(first));
+    let Loads { size, root, mut each } = Loads::of(&slice, shard_counts(&next.set), &Sequential);
+    let key = (0..).map(node_key).find(|key| key.mesh().public_key() == *leader).unwrap();
+    let label = Label { round: first, number: 0, size, root };
+    let signature = label.sign(key.mesh(), &bench.relay.genesis);
+    let piece = Piece { label, signature, load: each.remove(0) };
+    bench.relay.receive(leader, Message::Piece(piece.into(), None).encode()).unwrap();
+    let stream = Arc::downgrade(&bench.relay.open(&next, first));
+    // Until only the relay holds it.
+    while stream.strong_count() > 1 {
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    bench.relay.tick();
+    bench.relay.begin(&next);
+    bench.relay.progress.begin(&next);
+    bench.relay.tick();
+    assert_eq!(Vec::from_iter(bench.relay.open(&next, first).slices()), [&slice]);
+}
+
 /// Whether a node that expects its set to stay blocks the first leader that the next epoch would have among
 /// more validators, for a piece that this one has signed or has `forged`.
 fn blocks_a_leader_of_another_set(forged: bool) -> bool {
