@@ -61,7 +61,7 @@ pub(crate) struct Schedule {
     /// The mean time to code and sync a block of its own, in which the last counts for half.
     sealing: Duration,
     /// For each transfer of its last three large blocks, the time from the last take until they were sealed.
-    finishing: [Duration; 3],
+    finishing: Option<[Duration; 3]>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,8 +75,7 @@ struct Sighting {
 impl Schedule {
     pub fn new(block_time: Duration) -> Self {
         let sealing = block_time.mul_f64(FIRST_SEALING);
-        let finishing = [block_time / FIRST_FINISHED; 3];
-        Self { block_time, newest: None, executions: Default::default(), sealing, finishing }
+        Self { block_time, newest: None, executions: Default::default(), sealing, finishing: None }
     }
 
     /// Records when a proposal at `height` was first seen.
@@ -126,8 +125,12 @@ impl Schedule {
         let (block, fifth) = (self.block_time, self.block_time / 5);
         let worthwhile = due.min(began + block * 55 / 100);
         let latest = (due - fifth).max(worthwhile).max(began + fifth).max(self.cut(began, due));
-        let (sealed, a_transfer) = (due.max(began + block * 3 / 4), median(self.finishing));
-        Deadline { bounds: [began + fifth, latest], sealed, a_transfer }
+        let a_transfer = self.finishing.map_or(block / FIRST_FINISHED, median);
+        Deadline {
+            bounds: [began + fifth, latest],
+            sealed: due.max(began + block * 3 / 4),
+            a_transfer,
+        }
     }
 
     /// How long before its time a block's transfers should be chosen.
@@ -153,7 +156,10 @@ impl Schedule {
     /// Records how long its own block of so many `transfers` took, from its last take until it was sealed.
     pub fn finished_in(&mut self, took: Duration, transfers: usize) {
         if transfers >= TELLING {
-            self.finishing = [took / transfers as u32, self.finishing[0], self.finishing[1]];
+            // The first counts at once, since the next turn may be minutes away.
+            let each = took / transfers as u32;
+            let [last, before, _] = self.finishing.unwrap_or([each; 3]);
+            self.finishing = Some([each, last, before]);
         }
     }
 }
@@ -235,7 +241,9 @@ mod tests {
     #[test]
     fn one_stall_and_any_number_of_small_blocks_do_not_shorten_a_turn() {
         let (mut pace, now) = (Schedule::new(SECOND), Instant::now());
+        pace.finished_in(SECOND / 2, 60_000);
         let before = pace.deadline(now, now + SECOND).at(60_000);
+        assert!(before < now + SECOND * 6 / 10, "the first large block counts at once");
         pace.finished_in(3 * SECOND, 5000);
         (0..9).for_each(|_| pace.finished_in(SECOND, 100));
         assert_eq!(pace.deadline(now, now + SECOND).at(60_000), before);
