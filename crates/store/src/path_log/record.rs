@@ -9,7 +9,7 @@
 //! checksum, since every fragment is verified again.
 
 use bytes::{Buf, BufMut};
-use kestrel_trie::{Fragment, Hash, MAX_NODES, NodeId, PathVerifier, Position};
+use kestrel_trie::{Fragment, Hash, MAX_NODES, NodeId, Position};
 use twox_hash::XxHash3_64;
 
 use crate::slots::SLOTS;
@@ -109,12 +109,12 @@ pub(crate) fn encode_id(NodeId { position, hash }: NodeId, out: &mut Vec<u8>) {
 
 /// The fragments of a slice. `None` unless each has the hash that it is filed under.
 pub(crate) fn verify_slice(mut bytes: &[u8]) -> Option<Vec<Fragment>> {
-    let mut verifier = PathVerifier::default();
+    let mut pieces = Vec::new();
     while !bytes.is_empty() {
         let depth = usize::from(bytes.try_get_u16_le().ok()?);
         let position = Position::from_prefix(bytes.split_off(..depth.div_ceil(8))?, depth)?;
         let hash = Hash(bytes.split_off(..size_of::<Hash>())?.try_into().ok()?);
-        verifier = verifier.read(&mut bytes, NodeId { position, hash }, MAX_NODES).ok()?;
+        pieces.push(Fragment::verify_next(&mut bytes, NodeId { position, hash }, MAX_NODES).ok()?);
     }
-    verifier.finish().ok()
+    Some(pieces)
 }
