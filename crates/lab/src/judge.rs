@@ -3,6 +3,7 @@
 
 mod additions;
 mod backlog;
+mod breakdown;
 mod cost;
 mod duty;
 mod facts;
@@ -25,6 +26,7 @@ mod votes;
 mod window;
 
 pub use self::{
+    breakdown::{Breakdown, Machine, Trace},
     duty::{MAX_BLOCKS_BEHIND, Progress},
     facts::Facts,
     report::Report,

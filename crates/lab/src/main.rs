@@ -4,7 +4,7 @@
 //! A run flows one way. [`scenario`] says what to do, and [`run`] plays it, on [`local`] processes
 //! joined by emulated [`links`] or on someone else's. Meanwhile [`load`] sends transfers and
 //! [`watch`] asks questions. All of them write into the [`record`], and the [`judge`] sees nothing
-//! else. [`attack`] and [`mod@bench`] are tools of their own.
+//! else. [`attack`], [`mod@bench`] and [`sample`] are tools of their own.
 
 mod accounts;
 mod attack;
@@ -17,6 +17,7 @@ mod local;
 mod open_files;
 mod record;
 mod run;
+mod sample;
 mod scenario;
 mod watch;
 
@@ -48,6 +49,13 @@ enum Command {
         /// That run's --out
         folder: PathBuf,
     },
+    /// Sample this machine and the node on it until killed, for `table`.
+    Sample(sample::Args),
+    /// Show where the time of an earlier run's first join went, from its record and its samples.
+    Table {
+        /// That run's --out
+        folder: PathBuf,
+    },
     /// Measure one part by itself.
     #[command(subcommand)]
     Bench(bench::Bench),
@@ -65,6 +73,8 @@ fn main() -> ExitCode {
         Command::Suite(args) => args.run(),
         Command::Plan(args) => args.print().map(|()| true),
         Command::Judge { folder } => run::judge_again(&folder),
+        Command::Sample(args) => args.run().map(|()| true),
+        Command::Table { folder } => run::tabulate(&folder).map(|()| true),
         Command::Bench(bench) => bench.run().map(|()| true),
         Command::Attack(args) => args.run().map(|()| true),
         Command::Confine(confine) => confine.run().map(|()| true),

@@ -22,7 +22,7 @@ use kestrel_ledger::Population;
 use kestrel_node::home::{GENESIS_FILE, read_json};
 use parking_lot::RwLock;
 
-pub use self::results::judge_again;
+pub use self::results::{judge_again, tabulate};
 use self::{
     attach::{Outside, Planned},
     plan::Plan,

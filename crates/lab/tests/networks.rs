@@ -160,13 +160,18 @@ fn nodes_that_are_shown_a_small_machine_read_their_state_from_the_disk() {
 
 #[test]
 fn blank_nodes_join_and_become_complete() {
-    let run = run("join");
+    let run = run_with("join", &["--sample"]);
     run.assert_audited(2);
 
     let first = fs::read(run.out.join("report.json")).unwrap();
     let mut judge = Command::new(env!("CARGO_BIN_EXE_kestrel-lab"));
     assert!(judge.arg("judge").arg(&run.out).output().unwrap().status.success());
     assert!(first == fs::read(run.out.join("report.json")).unwrap(), "the record holds it all");
+
+    let mut table = Command::new(env!("CARGO_BIN_EXE_kestrel-lab"));
+    let table = String::from_utf8(table.arg("table").arg(&run.out).output().unwrap().stdout);
+    let table = table.unwrap();
+    assert!(table.contains(": joiners |") && table.contains("| starting | "), "{table}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The judge on made-up records: a flawless join, then the same with one thing planted.
 
 mod backlog;
+mod breakdown;
 mod cost;
 
 use kestrel_client::{AccountAnswer, ApiError, Event, Stage, Stages, Status, Step as Vote};
@@ -162,7 +163,11 @@ impl Story {
         })
     }
 
-    fn judge(mut self) -> Report {
+    fn judge(self) -> Report {
+        Report::of(&self.facts())
+    }
+
+    fn facts(mut self) -> Facts {
         let mut facts = Facts::new(Run {
             format: FORMAT,
             name: "story".into(),
@@ -184,7 +189,7 @@ impl Story {
             // Through JSON, as `kestrel-lab judge` gets it.
             facts.absorb(serde_json::from_str(&serde_json::to_string(&line).unwrap()).unwrap());
         }
-        Report::of(&facts)
+        facts
     }
 
     #[track_caller]

@@ -117,7 +117,7 @@ impl Processes {
         Some(status.to_string())
     }
 
-    fn process(&self, node: Node) -> Option<Process> {
+    pub fn process(&self, node: Node) -> Option<Process> {
         Process::new(self.0[node].lock().as_ref()?.id() as i32).ok()
     }
 }
