@@ -93,9 +93,9 @@ Such a machine's longest stage was `hints`, the wait for its own reading ahead, 
 
 **With all 300 up, leaders left a third of the room unused.** 300,000 transfers waited and 99 votes were spare, yet 30 blocks held 20,400 on average, of 32,000.
 Ten of them ended on a whole batch, at 254 to 21,751. Those leaders were 2 to 11% idle in their turn, and their threads for reading ahead queued for 50 to 70% of the cores' time.
-Most were still voting on the parent, and five had lost under 7%. So that is the leader's work, and not only the machines'.
+Most were still voting on the parent, and six had lost under 7%. So that is the leader's work, and not only the machines'.
 
-**Then blocks were held at about 500 transfers for 26 s,** for joiners whose votes nobody needed. The backlog grew from 270,000 to 800,000. `86020066` has since deleted that rule.
+**Then blocks were held at about 500 transfers for 26 s,** for joiners whose votes nobody needed. The backlog grew from 270,000 to 800,000, with the second burst. `86020066` has since deleted that rule.
 It also flatters the table: the last joiners came on duty only once blocks were tiny. **On the 30 blocks before, only 26 of 99 joiners were never late.** 26 were on duty within 5 s, 44 within 10 s and 77 within 30 s.
 
 | Late votes on those 30 blocks | Joiners | Full nodes |
@@ -107,7 +107,7 @@ It also flatters the table: the last joiners came on duty only once blocks were 
 | CPU time for a transfer on the median machine, µs | 104, with its fill | 83, with serving |
 
 So joiners were hardly worse than full nodes on the same machines. The servers shared the work evenly: the median sent 32 MB a second, and the busiest 39.
-We suspect that a late `witness` came from a starved server, but the record does not say who served it. 93 times a full node that was short of cores took its disk for too slow, and asked its peers.
+We suspect that a late `witness` came from a starved server, but the record does not say who served it. 65 full nodes, which read no disk at all, at times took it for too slow, and asked their peers.
 
 **No joiner voted before 4 s.** The view that was open at their start lacked two starved full nodes. 65 joiners abstained from it, since an earlier process might have voted there, and so it ran out after 3 s.
 
@@ -126,15 +126,15 @@ After the crash, blocks were held at 21,000 to 25,000 while half of the full nod
 
 ## Wrong guesses
 
-- We expected 99 joiners to load the servers or their links. Serving took 5% of a server's cores, and a fifth of its link.
-- We expected the tail to be the joiners'. Most of the backlog at the join had built up before, behind three full nodes.
+- We expected 99 joiners to load the servers or their links. Until 90% were on duty, the threads that serve took 4% of a server's cores, and it used a fifth of its link.
+- We expected the tail to be the joiners'. Over half of the backlog at the join had built up before, behind three full nodes.
 - The first table gave a machine's lost time over the whole run. A joiner that held up the chain showed 20% that way, and had lost 60% whenever it was last. The table now gives it for those moments.
 
 ## What to do first at this size
 
-1. **Give the slowest needed machine less to do.** With exactly a quorum, the chain carries what a machine with under two real cores does, and no rule of coordination changes that. That needs about half of today's 83 µs a transfer, starting with reading ahead.
+1. **Give the slowest needed machine less to do.** With exactly a quorum, the chain carries what a machine with under two real cores does, and no rule of coordination changes that. We reckon that it needs half of today's 83 µs a transfer to vote in time, starting with reading ahead.
    A node whose own votes are late should also serve no fill, and store later.
-2. **Let a leader fill its block while it votes on the parent.** That would have drained the backlog at 17,000 a second in place of 4,000, and it is the one large loss on healthy machines.
+2. **Let a leader fill its block while it votes on the parent.** Full blocks would have drained the backlog at 17,000 a second in place of 4,000, and it is the one large loss on healthy machines.
 3. **Never hold blocks back for a vote that is not needed, and keep the coming epoch's slices.** Both are plain faults. Expect the next table's duty to be *worse* for the first of them, unless the joiner has become cheaper.
 4. **Make a joiner's vote on a full block independent of its slowest server,** and of fresh pages. A fifth of those votes were late.
 5. **Let a new validator vote in the view that is open at its start,** where it can know that it has not. That was 3 s of every first vote here, in a run where the chain needed it.
