@@ -61,15 +61,23 @@ fn what_no_running_node_was_offered_is_no_backlog_and_nor_is_what_follows_it() {
 fn a_joiner_is_held_to_naming_its_link_and_to_the_end_of_the_backlog() {
     let limits = Limits { slow_link_s: Some(1.0), ..Limits::default() };
     let silent = || Story { limits: limits.clone(), ..Story::flawless() };
-    silent().fails_with("slow_link_s has no figure");
+    // A missed limit fails the run, but unlike a gate it leaves the time to duty.
+    let misses = |story: Story, words: &str| {
+        let report = story.judge();
+        assert!(
+            !report.passed && report.failures.iter().any(|why| why.contains(words)),
+            "{report}"
+        );
+    };
+    misses(silent(), "slow_link_s has no figure");
     let warning = kestrel_client::HostWarning { code: "slow_link".into(), message: String::new() };
     let late = silent().edit(JOINS_AT + 1.95, JOINS_AT + 3.0, |line| {
         if let Entry::Status { status, .. } = &mut line.entry {
             status.host_warnings.push(warning.clone());
         }
     });
-    late.fails_with("slow_link_s is 2.000");
+    misses(late, "slow_link_s is 2.000");
 
     let limits = Limits { duty_after_drain_s: Some(10.0), ..Limits::default() };
-    Story { limits, ..Story::flawless() }.fails_with("duty_after_drain_s has no figure");
+    misses(Story { limits, ..Story::flawless() }, "duty_after_drain_s has no figure");
 }
