@@ -112,7 +112,7 @@ We suspect that a late `witness` came from a starved server, but the record does
 **No joiner voted before 4 s.** The view that was open at their start lacked two starved full nodes. 65 joiners abstained from it, since an earlier process might have voted there, and so it ran out after 3 s.
 
 **An epoch's first block was lost, for a gap of 5.0 s.** Its leader had sent it 0.8 s ahead, and 195 of 201 validators then said that it did not arrive. The five that had it were among the slowest machines.
-By the code, `Relay::tick` dropped the slices of the coming epoch as soon as a node had finished executing them ahead.
+By the code, `Relay::tick` dropped the slices of the coming epoch as soon as a node had finished executing them ahead. `28aaf6ce` keeps them.
 
 **The first block came after 32 s,** since one machine took 30 s to read its state. The median took 7. So the load began on a cold chain, nearly at its full rate.
 
