@@ -19,4 +19,6 @@ A slow node looks like a dead connection, so spares must not add to an overload.
 The first request is never given up for a spare that has no reply yet. In Rust each spare also begins with a name's next address, which is otherwise tried only after the kernel gives up the first.
 HTTP/2 queries have one connection, so a spare does not help them.
 
+With spares, in one run of the same script on a busy machine, none of the 48 commands failed, and the worst took 2.0 s for `balance` and 5.0 s for `send`.
+
 The manifest also has a Service of ready pods now, as the clients' first URL.

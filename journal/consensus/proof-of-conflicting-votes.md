@@ -11,5 +11,5 @@ The engine reports such pairs, and the adapter dropped them, as an independent t
 
 ## What it does not catch
 
-Only a node that gets both votes has proof. A liar that tells each node one thing leaves none, and the engine releases a view's votes once that has a certificate (`track_historical_votes` is off; its cost was not measured).
+Only a node that gets both votes has proof. A liar that tells each node one thing leaves none: the first test used such a one (`conflicting_votes`), and no node had proof after two minutes. The test now uses `double_votes`. And the engine releases a view's votes once that has a certificate (`track_historical_votes` is off; its cost was not measured).
 After a fork the two certificates name those who signed both, but a node that sees them keeps only their digests. Keeping both certificates is the next step.

@@ -14,6 +14,8 @@ With 4,200 clients behind one address, 40 of 40 probes from there failed, while 
 | A second port, if it is set | **Built.** Prometheus then needs no access to the API. Alone it would leave the default wrong |
 | A reserve on the API's port | **Built.** A connection that would be refused gets one of 64 places for a second. If it begins with `/health/` or `/metrics`, it gets one answer |
 
+The manifest's probes go to the second port. A pod's home from `728ee5cb` has none, and its liveness probe would have ended it every minute, so `init --if-missing` adds that one setting.
+
 The two share one piece of code, and neither counts against the clients' CPU time. A probe that gets an ordinary place still shares its address's CPU time, and both ports share the API's threads.
 
 `/health/ready` says whether the next machine may be replaced, so no route said just "send clients here". `/health/serving` does, and fails from the first moment of a stop, while the node still answers.
@@ -40,7 +42,7 @@ read zeros in silence. So only `kestrel_build_info` has the label, and the rules
 
 ## Quotas under the unit
 
-The unit forbade `quotactl` and hid the device that it needs, so the warning of a full quota was void. The node now calls `quotactl_fd`, which the unit allows, and falls back on the device before Linux 5.14.
+The unit forbade `quotactl` and hid the device that it needs, so the warning of a full quota was void. The node now calls `quotactl_fd`, which the unit allows, and falls back on the device before Linux 5.14. The test has a stand-in for the kernel, since the one at hand had no quotas on any file system.
 
 ## Peers were forgotten
 

@@ -23,6 +23,19 @@ Six nodes at `e7d7796b` shared two cores of a busy machine, with 2 million accou
 So 120 old versions took about 160 MB, which is more than twice the whole setting, and the allocator's huge pages about 110. The run without those fell 8% behind its load, since tests ran beside it.
 The first guess was that merges, which a small budget makes frequent, leave old ranges pinned. The node with the default memory was no smaller, so that was wrong.
 
+`heaptrack` on a validator with 64 MB gave the rest. That was a build for tests with this bound, between two changes to the paths of blocks. Its live heap peaked at 390 MiB in 80 s:
+
+| Part | MiB | Bounded by |
+|---|--:|---|
+| Paths of recent and coming blocks | 187 | A quarter of `memory_mb` but **at least 128**, and the blocks under way |
+| Queues of the mesh, and QUIC's buffers | 80 | Constants |
+| The mempool's memory of final transfers and good signatures | 31 | Constants |
+| **The store:** tree, old versions, edits | **30** | `memory_mb` |
+| Blocks, and all else | 62 | |
+
+The same build with its usual allocator had 725 MB resident. By elimination, the difference is huge pages and the freed memory that the allocator keeps for 10 s (`keep_freed_memory`). Both buy time on the way to a vote, so they stay.
+The nodes with 2 or 120 versions were level from 160 s on, so nothing showed a leak.
+
 ## Options
 
 | Option | Why, or why not |

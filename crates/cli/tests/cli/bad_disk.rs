@@ -103,6 +103,30 @@ fn a_node_warns_before_its_quota_is_used_up() {
     eventually(|| shell.read("net/node0.log").contains("or the node stops free_mb=52 "));
 }
 
+/// The shipped unit hides the device, and refuses the call that takes one.
+#[test]
+fn a_node_reads_its_quota_by_the_one_call_that_its_unit_allows() {
+    const BY_DESCRIPTOR: &str = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <sys/quota.h>
+        #include <sys/syscall.h>
+        long syscall(long number, long a, long b, long c, long d, long e, long f) {
+            static long (*real)(long, ...);
+            if (!real) real = dlsym(RTLD_NEXT, "syscall");
+            if (number != SYS_quotactl_fd || (int)b != QCMD(Q_GETQUOTA, USRQUOTA)) return real(number, a, b, c, d, e, f);
+            *(struct dqblk *)d = (struct dqblk){.dqb_bhardlimit = 1000 << 10, .dqb_curspace = 950 << 20};
+            return 0;
+        }"#;
+    let mut shell = Shell::with_testnet("");
+    let _node = start_with(&mut shell, BY_DESCRIPTOR, HOME, "");
+    eventually(|| shell.read("net/node0.log").contains("or the node stops free_mb=52 "));
+    let unit = include_str!("../../../../deploy/kestrel.service");
+    assert!(
+        unit.split_once("~@privileged").unwrap().1.contains("\nSystemCallFilter=quotactl_fd\n")
+    );
+}
+
 #[test]
 fn a_node_whose_disk_refuses_the_mark_of_a_violation_ends_only_once_it_has_made_it() {
     const REFUSE: &str = r#"

@@ -51,9 +51,6 @@ fn seven_validators_are_replaced_under_load_gated_only_by_the_probes_and_nothing
     let port = shell.base_port;
     shell.ok(&format!("testnet net --validators {PODS} --accounts 500000 --base-port {port}"));
     for pod in 0..PODS {
-        let (config, operators) = (format!("{}/config.toml", home(pod)), port + 3 * (PODS + pod));
-        let setting = format!("[listen]\noperators = \"127.0.0.1:{operators}\"");
-        shell.write(&config, shell.read(&config).replace("[listen]", &setting));
         let secret = shell.path(&format!("kestrel-{pod}"));
         fs::copy(shell.path(&format!("{}/node.key", home(pod))), &secret).unwrap();
         // Only root can make a file as Kubernetes mounts it.
