@@ -17,6 +17,7 @@ Kubernetes goes on giving connections to a dead machine's pod if its Service pub
 
 A slow node looks like a dead connection, so spares must not add to an overload. Hence one at a time, a longer wait for a larger body, and no heed to a spare that is refused as busy.
 The first request is never given up for a spare that has no reply yet. In Rust each spare also begins with a name's next address, which is otherwise tried only after the kernel gives up the first.
+The first TypeScript version broke two older tests: it repeated requests that a proxy was only holding, and went past that client's 12 places. At a proxy it now leaves overtaken requests to the older rule, and sends no spare beside eight or more.
 HTTP/2 queries have one connection, so a spare does not help them.
 
 With spares, in one run of the same script on a busy machine, none of the 48 commands failed, and the worst took 2.0 s for `balance` and 5.0 s for `send`.

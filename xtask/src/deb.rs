@@ -42,7 +42,8 @@ pub fn build() -> Result<()> {
         fs::create_dir_all(path.parent().unwrap_or(path)).and_then(|()| fs::write(path, contents))
     };
     for (file, place) in FILES {
-        let text = fs::read_to_string(file)?.replace("/usr/local/bin/", "/usr/bin/");
+        let text =
+            fs::read_to_string(file)?.replace("ExecStart=/usr/local/bin/", "ExecStart=/usr/bin/");
         put(&root.join(place), text.as_bytes())?;
     }
     let completions = output(Command::new(&program).args(["completions", "bash"]))?;
