@@ -15,6 +15,10 @@ An independent tester (a model) found that a build 322 commits older, and one th
 `cargo-deb` would be one more tool to compile, for ten files. `dpkg-deb` and `dpkg-shlibdeps` do the work.
 Debian's custom is to restart a service on an upgrade. Unattended upgrades would then stop many validators at one hour, so the package restarts nothing. Nothing is signed yet.
 
+The package was installed with `dpkg -i` over an overlay of a Debian 12 system, with no systemd running. As its user, outside the checkout, a blank validator joined three others and voted. A purge left the key.
+That trial found that the script which rewrites `/usr/local/bin` in the units did so in `postinst` too, which then told the operator to remove the package's own program.
+`cargo install --locked --git URL kestrel-cli` needs the package's name, since the workspace has four programs.
+
 ## Dependencies
 
 `lru` went from 0.16.4 to 0.19.4, for RUSTSEC-2026-0253. **The engine stays at 2026.10.0.** The registry has later releases of its helpers, but none of `commonware-consensus`, and they work only together.

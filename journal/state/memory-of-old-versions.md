@@ -46,3 +46,16 @@ The nodes with 2 or 120 versions were level from 160 s on, so nothing showed a l
 
 The writer counts 144 bytes for each record of a frame, and the nodes and edits of each range that a merge replaces. To measure in place of counting would take a walk over 4,096 ranges for each of 120 versions.
 The 16 that a restart brings back always stay, since peers' witnesses need them. By calculation the default of 7 GB keeps all 120 up to 50,000 transfers a second.
+
+## With the bound
+
+The same run at `3e993f31`, which also has the flat paths. After 160 s and after 280 s:
+
+| Node | Before | With the bound |
+|---|--:|--:|
+| Validator, 64 MB | 667, 648 | 552, 592 |
+| The same, 86,400 versions | 665, 807 | 540, 577 |
+| The same, 2 versions, which the bound does not touch | 495, 498 | 521, 539 |
+| Follower, 64 MB | 508, 492 | 417, 403 |
+
+The setting of 86,400 no longer stands out.
