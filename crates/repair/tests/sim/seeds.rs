@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use tracing::debug;
 
 use crate::cases::FOUR;
@@ -109,7 +110,18 @@ async fn disaster(run: &mut Run, rng: &mut ChaCha8Rng) {
     }
 }
 
+/// A store loads and opens on all cores. The numbers of its files, and which of its reads fail, would then
+/// depend on the order of the threads.
 fn run_seed(seed: u64) -> Outcome {
+    let (all, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one.set(sched_getcpu());
+    sched_setaffinity(None, &one).unwrap();
+    let outcome = storm_and_settle(seed);
+    sched_setaffinity(None, &all).unwrap();
+    outcome
+}
+
+fn storm_and_settle(seed: u64) -> Outcome {
     simulate(async {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let setup = draw_setup(seed, rng);
