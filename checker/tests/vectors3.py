@@ -17,6 +17,9 @@ import model3 as m
 CHAIN = m.H(b"chain")
 KEYS = [m.Key(f"p{i}") for i in range(17)]
 SEEDS = {key.address: m.H(f"p{i}".encode()) for i, key in enumerate(KEYS)}
+SORTED = sorted(KEYS[:3], key=lambda it: it.address)
+# Its rows are such that false statements add up.
+SAVER = KEYS[16]
 IDENTITY = (1).to_bytes(32, "little")
 
 
@@ -32,6 +35,11 @@ class Anyone:
         return [m.Record(self.address, to, amount, nonce, self.seal(b""))]
 
 
+class Nobody:
+    def seal(self, _):
+        return bytes(64)
+
+
 def odd_policy(change):
     policy = m.Policy(2, KEYS[:3], KEYS[:2])
     change(policy)
@@ -42,7 +50,7 @@ def odd_policy(change):
 
 def with_keys(threshold, order):
     def change(it):
-        keys = sorted(KEYS[:3], key=lambda key: key.address)
+        keys = SORTED
         it.policy = bytes([threshold]) + m.u16(3) + b"".join(keys[at].address for at in order)
         it.signers, it.bitmap = [keys[at] for at in order[:threshold]], 2**threshold - 1
 
@@ -59,6 +67,8 @@ OUTLAWS = [
     odd_policy(with_keys(2, [1, 0, 2])),
     odd_policy(lambda it: vars(it).update(signers=it.signers[:1], bitmap=it.bitmap & -it.bitmap)),
     odd_policy(lambda it: vars(it).update(bitmap=it.bitmap & -it.bitmap | 8)),
+    odd_policy(lambda it: vars(it).update(bitmap=7, signers=SORTED[:2])),
+    odd_policy(lambda it: vars(it).update(bitmap=1, signers=[SORTED[0], Nobody()])),
     odd_policy(lambda it: vars(it).update(vars(m.Policy(2, KEYS[:3], KEYS[:3])))),
 ]
 
@@ -82,6 +92,7 @@ def flawed(payer, rich, nonce):
         sealed(first, retailed(last, 24, bytes([seals + 1])), spare=bytes(64)),
         sealed(first, last, spare=b"\1"),
         sealed(first, last, signer=rich),
+        sealed(first, last, signer=m.Policy(2, KEYS[13:16], KEYS[13:15])),
         sealed(first, last._replace(nonce=nonce + 2)),
         sealed(first, last._replace(sender=rich.address)),
         sealed(first, last._replace(amount=0)),
@@ -187,6 +198,13 @@ class Writer:
             elif height == 2 or (seed > 0 and height % 8 == 0):
                 for payer in people[6], people[11]:
                     odd += flawed(payer, people[7], nonce_of(payer))
+            if height in (1, 3):
+                # The first fails at its second transfer, and must leave no trace.
+                payer, rows = people[8], [(SAVER.address, 2, b"")] * 2
+                lists = [[rows[0], (SAVER.address, 9999, b"")], rows]
+                candidates[:0] = [m.bundle(CHAIN, payer, nonce_of(payer), it) for it in lists]
+            elif height == 2:
+                candidates.append(SAVER.pay(CHAIN, people[8].address, 1, 0))
             before = dict(state)
             body = m.build(CHAIN, state, odd + candidates, height, timestamp)
             others = [with_best_trailer(before, it, height, timestamp) for it in odd]
@@ -208,7 +226,9 @@ class Writer:
             )
             states.append(dict(state))
             bodies.append(body)
-        said = [it for who in people for it in statements(rng, who.address, states, bodies)]
+        said = [
+            it for who in [*people, SAVER] for it in statements(rng, who.address, states, bodies)
+        ]
         first = {key.hex(): value.hex() for key, value in states[0].items()}
         return {"state": first, "blocks": out, "statements": said}
 
@@ -228,12 +248,15 @@ class Writer:
 
 def statements(rng, address, states, bodies):
     """The true one between two heights, and some whose rows are dropped, repeated or replaced."""
-    start, end = sorted(rng.sample(range(len(states)), 2))
+    start, end = (0, 2) if address == SAVER.address else sorted(rng.sample(range(len(states)), 2))
     places = [(height, at, it) for height, body in enumerate(bodies) for at, it in enumerate(body)]
     every = [(height, at) for height, at, it in places if address in it[:2]]
     own = [it for it in every if start < it[0] <= end]
     anchors = [(it, states[it].get(m.H(address))) for it in (start, end)]
     lists = [own]
+    if address == SAVER.address:
+        # A debit is hidden with a credit. A credit is dropped, or gives way to a later or a repeat.
+        lists += [own[:1], own[1:], own[1:] + every[3:4], own[:1] * 2 + own[2:]]
     for _ in range(2):
         with contextlib.suppress(ValueError):
             kept = rng.sample(own, len(own) - rng.randrange(2))

@@ -34,14 +34,19 @@ Only the last was built. The others' figures are by calculation.
 
 The test `statements_among_many_transfers` asks a real chain and API over loopback, in a test build, on two cores of a busy machine. Blocks have 15,000 transfers among 100 million accounts, of which the busiest has a thirtieth of all rows. Each figure is of 20 accounts, in one run.
 
-| Median and worst, in ms | 50 million transfers, in memory |
-|---|--:|
-| Last 50 of a busy account | 2.1, 11 |
-| Last 50, spread over all blocks | 2.8, 3.7 |
-| An account without rows | 0.2, 0.6 |
-| 1,000 rows, spread over all blocks | 51, 101 |
+| Median and worst, in ms | 50 million transfers, files in memory | 6 million on disk, page cache dropped before each |
+|---|--:|--:|
+| Last 50 of a busy account | 2.2, 9.4 | 8.1, 13 |
+| Last 50, spread over all blocks | 2.9, 14 | 16, 20 |
+| An account without rows | 0.5, 2.4 | 1.7, 2.6 |
+| 1,000 rows of a busy account | 30, 47 | 171, 906 |
+| 1,000 rows, spread over all blocks | 45, 58 | 283, 370 |
 
-The index had 1.23 GB in 7 files, beside 7.20 GB of blocks. The rows are not verified, which the target of 5 s for 1,000 will include.
+The targets are 200 ms for 50, and 5 s for 1,000 that are verified. These are not verified yet, and the disk had no room for 50 million. The index of those had 1.23 GB in 8 files, beside 7.20 GB of blocks.
+It took 63 s to make, one block at a time. So by calculation a month at 15,000 a second takes 14 hours, during which the newest rows are served.
+A first run had a worst of 101 ms for 1,000 rows. In it, four other nodes of the test were each fetching a copy of the blocks.
+
+`kestrel statement` also takes a poll for the present balance, which is about half a second.
 
 ## Statements without receipts
 

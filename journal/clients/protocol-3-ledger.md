@@ -68,6 +68,7 @@ A plain transfer takes the same steps as before. Its execution shares `Account::
 - The model wrote 300 chains of 40 blocks: 166,249 records, 131,929 receipts and 11,872 statements, of which 5,455 are false. The ledger made the same bodies from the same candidates, and gave every verdict, change and receipt alike.
   Of 149,250 other bodies, both refused the same 134,954. The reviewer's unchanged model gave the same chains, without the two bundles above.
 - [One short chain](../../clients/vectors/README.md) is committed, for CI and for the other clients.
+- 23 rules were switched off in turn. At first eight went unnoticed, among them that a bundle has one sender: its vector also had a wrong nonce. The test now demands a refusal without the state where the model needs none, and each rule has a vector that only it refuses.
 - The fuzz targets `ledger_body`, `ledger_receipt` and `ledger_receipt_check` assert that no money is made or lost, and that nothing false is proven.
 
 No node has run these rules, and nobody but their author has attacked the Rust.

@@ -67,11 +67,15 @@ fn execute(body: &Body<'_>, state: &State) -> Result<Vec<Leaf>, BodyFault> {
     body.execute(|keys| Ok(keys.iter().map(|key| state.get(key).copied()).collect()))
 }
 
+/// All that needs no state.
+fn check(body: &[Transfer], height: u64, timestamp: u64) -> Option<Body<'_>> {
+    let body = Body::read(body, rules(height), timestamp).ok()?;
+    units_signed(&VECTORS.chain, body.units().iter().copied()).then_some(body)
+}
+
 /// A voter's work.
 fn judge(state: &State, body: &[Transfer], height: u64, timestamp: u64) -> Option<Vec<Leaf>> {
-    let body = Body::read(body, rules(height), timestamp).ok()?;
-    units_signed(&VECTORS.chain, body.units().iter().copied())
-        .then(|| execute(&body, state).ok())?
+    execute(&check(body, height, timestamp)?, state).ok()
 }
 
 /// An honest leader's work, on accounts that a refused unit must leave as they were.
@@ -127,6 +131,13 @@ fn replay(chain: &Json) -> (Vec<State>, BTreeMap<[usize; 2], Proven>) {
             let changes = leaves
                 .map(|it| hash(it.iter().map(|it| [&it.key.0, it.value.as_bytes()].concat())));
             assert_eq!(changes, case.get("changes").map(bytes), "{height}: {case}");
+            let is_plain = |why: &Json| ["nonce", "funds", "trailer"].iter().all(|it| why != it);
+            if case.get("invalid").is_some_and(is_plain) {
+                assert!(
+                    check(&records(&case["body"]), height, timestamp).is_none(),
+                    "{height}: {case}"
+                );
+            }
         }
         let (body, candidates) =
             (records(&block["body"]), Vec::from_iter(list(&block["candidates"]).map(records)));
@@ -258,7 +269,8 @@ fn no_changed_bit_of_a_receipt_proves_a_falsehood() {
             assert_eq!((bit / 8, proven[&[1, row.place.into()]]), (51, row));
         }
     }
-    let seal = receipts(&records(&chain["blocks"][0]["body"]), 1, 16..17);
+    let body = records(&chain["blocks"][0]["body"]);
+    let seal = receipts(&body, 1, body.iter().position(Transfer::is_note).into_iter());
     assert_eq!(verify(&seal[0], state), Err(ReceiptError::Note));
 }
 
