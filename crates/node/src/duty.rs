@@ -17,7 +17,7 @@ use crate::params::{BLOCK_DEADLINE, MANY_UNWRITTEN, USUAL_WAIT, VOTE_DEADLINE};
 use crate::state::State;
 
 /// So many votes in a row with time to spare show that the node has settled, and can bear the fill.
-const PROMPT_VOTES: u32 = 3;
+const PROMPT_VOTES: u32 = 2;
 /// A node that has just started abstains for reasons that have nothing to do with load.
 const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
