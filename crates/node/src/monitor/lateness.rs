@@ -10,12 +10,13 @@ use std::{
 
 use kestrel_client::{Event, HostWarning, Stage, Stages, Step};
 
-use super::host::warning;
 use crate::params::VOTE_DEADLINE;
 
 /// It is late if it has missed most of so many proposals of others, which is more than faulty leaders often cause.
 const PROPOSALS: usize = 7;
 const MISSED: usize = 4;
+/// Or so many in a row. A missed one is known only after two seconds, and a short backlog is soon over.
+const IN_A_ROW: usize = 3;
 /// A process that uses this share of its cores is waiting for those, also while it seems to wait for its peers.
 const BUSY: f64 = 0.75;
 /// A proposal says nothing of the present after so long.
@@ -60,7 +61,8 @@ impl Lateness {
         let link = ms(&[Stage::Pieces, Stage::Witness, Stage::Hints]);
         let cores = ms(&[Stage::Gathering, Stage::Hashing, Stage::Signatures]);
         let other = ms(&[Stage::Reads, Stage::Disk, Stage::Signing]);
-        if missed.len() < MISSED || other >= link.max(cores) {
+        let in_a_row = recent.iter().take_while(|it| it.missed.is_some()).count();
+        if (missed.len() < MISSED && in_a_row < IN_A_ROW) || other >= link.max(cores) {
             return None;
         }
         let (last, first) = (recent.first()?, recent.last()?);
@@ -74,7 +76,7 @@ impl Lateness {
             "the node misses its votes, since {cause} in time: give it {remedy}, lower the chain's \
              limit on blocks, or wait for the load to fall"
         );
-        Some(warning(code, message))
+        Some(HostWarning { code: code.into(), message })
     }
 }
 
@@ -101,7 +103,7 @@ mod tests {
 
     #[test]
     fn a_node_that_waits_for_its_peers_names_its_link_unless_its_cores_are_full() {
-        assert_eq!(code_after(&[THIN; 4], 400).as_deref(), Some("slow_link"));
+        assert_eq!(code_after(&[THIN; 3], 400).as_deref(), Some("slow_link"));
         assert_eq!(code_after(&[THIN; 4], 950).as_deref(), Some("slow_cores"));
         let starved = [(Stage::Hashing, 900), (Stage::Witness, 300)];
         assert_eq!(code_after(&[&starved[..]; 4], 200).as_deref(), Some("slow_cores"));

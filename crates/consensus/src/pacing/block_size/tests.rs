@@ -254,3 +254,13 @@ fn the_block_that_waited_out_a_halt_leaves_room_for_its_backlog() {
     size.record(round(0, 5), 31_000, Some(TIMING.block * 60), false);
     assert_eq!(size.limit(), usize::MAX);
 }
+
+#[test]
+fn each_late_proposal_is_a_step_down_from_twice_the_largest_block() {
+    let mut size = in_time();
+    let after = |view| {
+        size.record(round(0, view), 30_000, Some(TIMING.block), true);
+        size.limit()
+    };
+    assert_eq!([5, 6].map(after), [54_545, 49_586]);
+}
