@@ -8,6 +8,7 @@
 - [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
 - [A joiner behind a backlog works on the newest block](behind-a-backlog.md). An incomplete node weighs a jump again at each new tip, by the witnesses that its lag would take.
 - [A blank validator skips the blocks that it is too late for](behind-a-burst.md). A blank node jumps over the large blocks that were on their way when it started.
+- [A joiner votes without executing the parent, and skips what it does not sign](certified-parent.md). An incomplete validator executes a block from its parent's certified root if its own work on that parent is not done.
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
 - [The fill as flat leaves](fill-as-flat-leaves.md). A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
 - [The fill's pace](fill-pace.md). The fill, a joiner's background download of the state, has no fixed rate.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::params::{MAX_STAGED_VERSIONS, VERSIONS_WITH_WITNESSES};
+use crate::params::{LARGE_WITNESS_BYTES, MAX_STAGED_VERSIONS, VERSIONS_WITH_WITNESSES};
 use crate::version::Version;
 
 #[derive(Default)]
@@ -37,9 +37,12 @@ impl Catalog {
         let keep = if follows { retain.min(self.kept.len()) } else { 0 };
         let mut gone: Vec<_> = self.kept.drain(..self.kept.len() - keep).collect();
         gone.extend(self.staged.extract_if(.., |staged| !staged.descends_from(&head)));
+        if head.holds_little() {
+            self.kept.back().iter().for_each(|parent| parent.forget_witnesses(LARGE_WITNESS_BYTES));
+        }
         self.kept.push_back(head);
         if let Some(old) = self.kept.iter().nth_back(VERSIONS_WITH_WITNESSES + 1) {
-            old.forget_witnesses();
+            old.forget_witnesses(0);
         }
         gone
     }

@@ -233,8 +233,16 @@ impl Version {
         drop(old);
     }
 
-    pub(crate) fn forget_witnesses(&self) {
-        drop(std::mem::take(&mut *self.0.witnesses.lock()));
+    /// Whether it is stored, with under half of its keys.
+    pub(crate) fn holds_little(&self) -> bool {
+        self.snapshot().is_some_and(|stored| stored.top.missing.held() < 0.5)
+    }
+
+    /// Those of at least so many `bytes`.
+    pub(crate) fn forget_witnesses(&self, bytes: usize) {
+        let is_large = |witness: &mut Paths| witness.heap_bytes() >= bytes;
+        let gone = Vec::from_iter(self.0.witnesses.lock().extract_if(.., is_large));
+        drop(gone);
     }
 
     /// Whether finalizing its ancestors, from the child of `head` on, could lead to it.

@@ -209,7 +209,7 @@ impl Syncer {
     pub fn to_read_ahead(&self, version: &Version, mut keys: Vec<Key>) -> Vec<Key> {
         keys.sort_unstable();
         let recent = self.shared.local.recent.lock().clone();
-        recent.lacking_soon(Target::of(version), &keys, !self.shared.store.is_complete())
+        recent.lacking_soon(Target::of(version), &keys)
     }
 
     /// Those of the sorted `keys` that [`Self::in_memory`] would probably not settle. It blocks.

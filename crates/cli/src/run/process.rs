@@ -32,6 +32,27 @@ pub fn keep_freed_memory() {
     option_set(sys::mi_option_remap_threshold, LARGEST_KEPT_KIB);
 }
 
+/// For a node with no state. Each thread and each large buffer touches a little of many huge pages, and the
+/// kernel would clear 110 MB more before the first block. On a machine that has just booted that takes
+/// 0.3 s. Huge pages pay for the state's tree, so they come back if the node `will_fill`.
+pub fn begin_with_small_pages(will_fill: bool) {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::thread::{
+            disable_transparent_huge_pages as disable, transparent_huge_pages_are_disabled,
+        };
+        const UNTIL_THE_FILL: std::time::Duration = std::time::Duration::from_secs(5);
+        if transparent_huge_pages_are_disabled() == Ok(false) && disable(true).is_ok() && will_fill
+        {
+            tokio::spawn(async {
+                tokio::time::sleep(UNTIL_THE_FILL).await;
+                let _ = disable(false);
+            });
+        }
+    }
+    let _ = will_fill;
+}
+
 /// Hundreds of hollow nodes share one machine's memory.
 #[cfg(feature = "hollow")]
 pub fn return_freed_memory() {

@@ -18,7 +18,8 @@ use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
-use super::apply::{Stuck, keys_of};
+use super::apply::keys_of;
+use super::head::Stuck;
 use super::params::{
     BARE_LAG, BEYOND_A_CRASH, KEYS_A_LOAD, LATE_PATHS_BLOCKS, LOAD_TIME, PATIENCE, REPLAY_BATCH,
     REPLAY_TIME, RESUME_TIME, RETRY,

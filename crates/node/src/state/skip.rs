@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 
-use super::apply::Stuck;
+use super::head::Stuck;
 use super::params::{AWAIT_VOTE, BARE_LAG, LOOK_AGAIN, MANY_TRANSFERS, PATIENCE, SKIPS_BELOW};
 use super::{Failure, State};
 

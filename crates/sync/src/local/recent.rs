@@ -44,15 +44,21 @@ pub(crate) struct Recent {
     reads: VecDeque<Read>,
     blocks: VecDeque<Block>,
     most_bytes: usize,
+    /// As of the last block.
+    is_filling: bool,
 }
 
 impl Recent {
     pub fn new(most_bytes: usize) -> Self {
-        Self { reads: VecDeque::new(), blocks: VecDeque::new(), most_bytes }
+        Self { reads: VecDeque::new(), blocks: VecDeque::new(), most_bytes, is_filling: false }
     }
 
-    /// `paths` settle `keys` under the version at `height`.
+    /// `paths` settle `keys` under the version at `height`. They replace older ones of those keys alone.
     pub fn add_paths(&mut self, height: u64, keys: Prefixes, paths: Paths) {
+        self.reads.retain(|read| read.height > height || !read.keys.is_subset(&keys));
+        if self.is_filling {
+            self.forget_replaced(height + 1);
+        }
         self.reads.push_back(Read { height, keys, paths });
         self.make_room(height);
     }
@@ -68,19 +74,14 @@ impl Recent {
     /// peers. It keeps only the blocks that give the top of the trie, or lead to paths that it has read.
     pub fn add_block(&mut self, height: u64, keys: Prefixes, update: &Update, is_filling: bool) {
         let (before, after) = (update.before().clone(), update.after().clone());
+        self.is_filling = is_filling;
         let target = Target { height, root: after.hash() };
         self.reads.retain(|read| !read.keys.is_subset(&keys));
         self.blocks.retain(|block| block.target != target);
-        let (oldest_read, replaced_heights) = match is_filling {
-            true => (self.reads.iter().map(|it| it.height).min().unwrap_or(u64::MAX), 0),
-            false => (0, REPLACED_HEIGHTS),
-        };
-        let is_needed = |at| at + TOP_BLOCKS > height || at > oldest_read;
+        let oldest_read = self.reads.iter().map(|it| it.height).min().unwrap_or(u64::MAX);
+        let is_needed = |at| !is_filling || at + TOP_BLOCKS > height || at > oldest_read;
         self.blocks.retain(|block| is_needed(block.target.height));
-        let is_old = |block: &&mut Block| block.target.height + replaced_heights < height;
-        for before in self.blocks.iter_mut().filter(is_old).flat_map(|it| &mut it.before) {
-            *before = Paths::stub(before.hash());
-        }
+        self.forget_replaced(height.saturating_sub(if is_filling { 0 } else { REPLACED_HEIGHTS }));
         self.blocks.push_back(Block { target, keys, after: Some(after), before: Some(before) });
         self.make_room(height);
     }
@@ -111,6 +112,12 @@ impl Recent {
         }
     }
 
+    /// Of the blocks below `height`.
+    fn forget_replaced(&mut self, height: u64) {
+        let old = self.blocks.iter_mut().filter(|block| block.target.height < height);
+        old.flat_map(|it| &mut it.before).for_each(|paths| *paths = Paths::stub(paths.hash()));
+    }
+
     fn forget_below(&mut self, height: u64) {
         self.reads.retain(|read| read.height >= height);
         self.blocks.retain(|block| block.target.height >= height);
@@ -122,10 +129,11 @@ impl Recent {
     }
 
     /// Those of the sorted `keys` that may not be in memory a few blocks after `target`.
-    pub fn lacking_soon(mut self, target: Target, keys: &[Key], is_filling: bool) -> Vec<Key> {
+    pub fn lacking_soon(mut self, target: Target, keys: &[Key]) -> Vec<Key> {
         self.forget_below((target.height + AHEAD_HEIGHTS).saturating_sub(KEPT_HEIGHTS));
-        let is_short_lived = |it: &&mut Block| is_filling && it.target.height <= target.height;
-        self.blocks.iter_mut().filter(is_short_lived).for_each(|it| it.keys = Prefixes::default());
+        if self.is_filling {
+            self.blocks.iter_mut().for_each(|block| block.keys = Prefixes::default());
+        }
         self.cover(target, keys).rest
     }
 
@@ -133,8 +141,7 @@ impl Recent {
     /// were only read are not stored, so nothing that `is_to_be_stored` may hang from them.
     pub fn tops(&self, target: Target, is_to_be_stored: bool) -> Vec<LoosePaths> {
         let made = self.ancestors(target).take(TOP_BLOCKS as usize).flat_map(|it| &it.after);
-        let children = self.blocks.iter().flat_map(|block| &block.before);
-        let mut tops = Vec::from_iter(children.filter(|it| it.hash() == target.root).chain(made));
+        let mut tops = Vec::from_iter(made);
         tops.retain(|paths| !paths.as_ref().is_empty());
         if tops.is_empty() && !is_to_be_stored {
             tops.extend(
