@@ -51,7 +51,7 @@ impl Process {
             SYS_newfstatat => self.describe(id()?, third, false)?,
             SYS_statx => self.describe(id()?, fifth, true)?,
             SYS_statfs | SYS_fstatfs => self.describe_disk(second)?,
-            SYS_name_to_handle_at => return Err(Errno::OPNOTSUPP),
+            SYS_name_to_handle_at | SYS_quotactl_fd => return Err(Errno::OPNOTSUPP),
             _ => panic!("the simulator lacks the system call {number}"),
         }
         Ok(0)
