@@ -2,6 +2,8 @@
 //!
 //! Nothing else in this crate makes nodes of a reply.
 
+use std::collections::BTreeSet;
+
 use kestrel_store::verify_export_by;
 use kestrel_trie::{Fragment, Fringe, Hole, Leaf, LoosePaths, NodeId, PathsVerifier, Position};
 
@@ -61,17 +63,14 @@ pub(crate) fn paths(
         verifier.read(&mut bytes, hole.id, limit).map_err(|_| Failure::Lie)?;
     }
     let paths = verifier.finish().ok().filter(|_| bytes.is_empty()).ok_or(Failure::Lie)?;
-    let (mut rest, mut short) = (Vec::new(), false);
-    for hole in holes {
-        for mut left in paths.holes_below(hole.id, &hole.keys) {
-            let depth = left.id.position.depth();
-            left.keys.retain(|key| extent == Extent::Whole || end_of(key) > depth);
-            if !left.keys.is_empty() {
-                short |= depth <= bits.unwrap_or(0).max(hole.id.position.depth());
-                rest.push(left);
-            }
-        }
-    }
+    let mut rest = paths.holes_below(holes);
+    rest.retain_mut(|left| {
+        left.keys.retain(|key| extent == Extent::Whole || end_of(key) > left.id.position.depth());
+        !left.keys.is_empty()
+    });
+    let asked = BTreeSet::from_iter(holes.iter().filter(|_| !rest.is_empty()).map(|it| it.id));
+    let short = (rest.iter())
+        .any(|left| left.id.position.depth() <= bits.unwrap_or(0) || asked.contains(&left.id));
     rest.sort_by_key(|hole| hole.id.position);
     Ok(Found { paths, rest, short })
 }

@@ -24,6 +24,9 @@ const BARE: u32 = 0;
 /// Added there to the number of a leaf.
 const LEAF: u32 = 1 << 31;
 
+/// Nearly every end adds fewer branches.
+const FEW: usize = 8;
+
 /// Verifies many small fragments at once, in a third of the time that each would take alone.
 #[derive(Default)]
 pub struct Verifier(Scratch<Nodes>);
@@ -43,7 +46,8 @@ struct Nodes {
     unhashed: Unhashed,
     /// What each subtree should be, and its top.
     trees: Vec<(NodeId, Slot)>,
-    /// For each depth, the slot that the next end has if it parts from the last one just above.
+    /// For each depth, the slot that the next end has if it parts from the last one just above, less twice
+    /// that depth. So it is the same along the branches of one end.
     parted: Vec<Slot>,
 }
 
@@ -78,10 +82,10 @@ impl Verifier {
     pub fn read(&mut self, fringe: Fringe<'_>, trusted: NodeId) -> Option<usize> {
         fringe.is_valid_at(trusted.position).then_some(())?;
         let nodes = &mut *self.0;
-        let (mut from, top) = (trusted.position.depth(), 2 * nodes.below.len() as u32);
-        nodes.below.push([BARE; 2]);
-        nodes.parted.resize(Position::MAX_DEPTH + 1, 0);
-        nodes.parted[from] = top;
+        nodes.parted.resize(Position::MAX_DEPTH + 1 + FEW, 0);
+        let (mut from, top) = (trusted.position.depth(), 2 * nodes.unhashed.count as u32);
+        nodes.unhashed.skip(1);
+        nodes.parted[from] = top.wrapping_sub(2 * from as u32);
         let (mut leaves, mut stubs) = (fringe.leaves, fringe.stubs);
         while let [NodeId { position, hash }, later @ ..] = stubs {
             let before = leaves.iter().take_while(|it| it.key < position.bits).count();
@@ -104,9 +108,13 @@ impl Verifier {
     /// Hashes all that was read.
     pub fn finish(mut self) -> Forest {
         let Nodes { pairs, below, leaves, stubs, unhashed, .. } = &mut *self.0;
-        pairs.resize(below.len(), Pair::EMPTY);
+        pairs.resize(unhashed.count, Pair::EMPTY);
         stubs.iter().for_each(|(slot, hash)| set_hash(pairs, *slot, *hash));
         unhashed.hash(pairs, leaves);
+        below.resize(pairs.len(), [BARE; 2]);
+        let below = below.as_flattened_mut();
+        unhashed.leaves.iter().for_each(|(leaf, slot)| below[*slot as usize] = LEAF + leaf);
+        unhashed.branches().iter().for_each(|(pair, slot)| below[*slot as usize] = *pair);
         Forest(self.0)
     }
 }
@@ -141,7 +149,6 @@ impl Nodes {
             let apart = apart(key, leaves.get(at + 1).map(|it| &it.key).or(next));
             let (slot, number) = (self.add_path(key, from, apart), (self.leaves.len() + at) as u32);
             self.unhashed.leaves.push((number, slot));
-            self.below.as_flattened_mut()[slot as usize] = LEAF + number;
             from = apart;
         }
         self.leaves.extend_from_slice(leaves);
@@ -151,13 +158,14 @@ impl Nodes {
     /// Adds any branches that an end has from one depth to the other, and returns its slot.
     #[inline(always)]
     fn add_path(&mut self, key: &Key, from: usize, to: usize) -> Slot {
-        let Self { below, unhashed, parted, .. } = self;
-        let (first, top) = (below.len() as u32, parted[from]);
-        unhashed.add_path(key, from..to.max(from), first, top, |depth, pair, slot| {
-            below.push([BARE; 2]);
-            below.as_flattened_mut()[slot as usize] = pair;
-            parted[depth + 1] = 2 * pair + 1;
-        })
+        let (top, branches) =
+            (self.parted[from].wrapping_add(2 * from as u32), to.saturating_sub(from));
+        let right = (2 * self.unhashed.count as u32 + 1).wrapping_sub(2 * (from as u32 + 1));
+        self.parted[from + 1..][..FEW].fill(right);
+        if branches > FEW {
+            self.parted[from + 1..=to].fill(right);
+        }
+        self.unhashed.add_path(key, from, branches, top)
     }
 
     #[inline]
@@ -227,6 +235,7 @@ impl Nodes {
         let Some((first, last)) = keys.first().zip(keys.last()) else {
             return builder.push_hash(self.hash(node));
         };
+        let (top, hash) = (builder.depth(), self.hash(node));
         while let Some([left, right]) = self.children(node) {
             let depth = builder.depth();
             if first.side(depth) != last.side(depth) {
@@ -236,10 +245,10 @@ impl Nodes {
                 return self.push_paths(builder, right, keys.1);
             }
             node = left + side_of(first, depth) as u32;
-            builder.push_turn(first.side(depth), self.hash(node ^ 1));
+            builder.push_pair(first.side(depth), &self.pairs[left as usize / 2]);
         }
         match self.leaf(node) {
-            Some(leaf) => builder.push_leaf(leaf),
+            Some(leaf) => builder.push_hashed_leaf(leaf, top, hash),
             None => builder.push_hash(self.hash(node)),
         }
     }

@@ -117,6 +117,12 @@ impl Position {
         self.depth <= other.depth && self.covers(&other.first_key())
     }
 
+    /// Whether all of its keys are less than all of `other`.
+    #[inline]
+    pub fn is_before(&self, other: &Self) -> bool {
+        self < other && !self.contains(other)
+    }
+
     /// The part of `sorted` that this position covers.
     pub fn select<'a, T: AsRef<Key>>(&self, sorted: &'a [T]) -> &'a [T] {
         let rest = &sorted[sorted.partition_point(|item| *item.as_ref() < self.bits)..];

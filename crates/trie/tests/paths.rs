@@ -5,7 +5,7 @@ mod reference;
 mod strategies;
 
 use kestrel_trie::{
-    Fragment, Hash, Key, Leaf, Lookup, LoosePaths, MAX_NODES, NodeId, Paths, PathsBuilder,
+    Fragment, Hash, Hole, Key, Leaf, Lookup, LoosePaths, MAX_NODES, NodeId, Paths, PathsBuilder,
     PathsVerifier, Position, Side, Value,
 };
 use proptest::collection::vec;
@@ -140,8 +140,8 @@ proptest! {
         };
         let asked = Vec::from_iter(asked.iter().filter_map(|it| Some((id(it)?, std::slice::from_ref(&it.0)))));
         let loose = fetched(&Paths::from(&full), &asked);
-        for (id, keys) in asked {
-            prop_assert_eq!(loose.holes_below(id, keys), []);
-        }
+        let holes = Vec::from_iter(asked.iter().map(|(id, keys)| Hole { id: *id, keys: keys.to_vec() }));
+        prop_assert_eq!(loose.holes_below(&holes), []);
+        prop_assert_eq!(LoosePaths::default().holes_below(&holes), Vec::from_iter(holes.into_iter().filter(|it| it.id.hash != Hash::EMPTY)));
     }
 }

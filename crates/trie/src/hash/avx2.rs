@@ -28,7 +28,7 @@ pub(super) fn hash(lanes: &[Preimage<'_>; AT_ONCE], hashes: &mut [Hash; AT_ONCE]
 }
 
 #[target_feature(enable = "avx2")]
-fn compress(state: [__m256i; 8], w: [__m256i; 16]) -> [__m256i; 8] {
+fn compress(state: [__m256i; 8], mut w: [__m256i; 16]) -> [__m256i; 8] {
     let add = |a, b| _mm256_add_epi32(a, b);
     let differ = |a, b| _mm256_xor_si256(a, b);
     let shift = |a, bits| _mm256_srlv_epi32(a, splat(bits));
@@ -36,8 +36,7 @@ fn compress(state: [__m256i; 8], w: [__m256i; 16]) -> [__m256i; 8] {
     let xor = |a, b, c| differ(differ(a, b), c);
     let choose = |a, b, c| differ(_mm256_and_si256(a, differ(b, c)), c);
     let majority = |a, b, c| choose(differ(a, b), c, b);
-    let (states, mut w) = ([state], [w]);
-    compress!((add, rotate, shift, xor, choose, majority), states, w)[0]
+    compress!((add, rotate, shift, xor, choose, majority), state, w)
 }
 
 #[inline]

@@ -1,4 +1,4 @@
-//! SHA-256 (FIPS 180-4) of sixteen nodes at once, one in each lane of an AVX-512 vector, or of twice as many.
+//! SHA-256 (FIPS 180-4) of sixteen nodes at once, one in each lane of an AVX-512 vector.
 //!
 //! That takes under half the time of one hash after another with the processor's SHA instructions.
 //! It is written here because the library that we had it from brings over a hundred other crates.
@@ -6,9 +6,7 @@
 use std::arch::x86_64::*;
 
 use super::standard::*;
-use super::{Hash, LEAF_DOMAIN, Preimage};
-
-pub(super) const AT_ONCE: usize = 16;
+use super::{Hash, LANES, LEAF_DOMAIN, Preimage};
 
 /// One 32-bit word of each of the sixteen hashes.
 type Words = __m512i;
@@ -22,126 +20,90 @@ pub(super) fn is_supported() -> bool {
     is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
 }
 
-/// [`hash_each`](super::hash_each) for a `group` that fills at most so many `SETS` of vectors.
+/// [`hash_each`](super::hash_each) for a `group` of at most [`LANES`].
 #[target_feature(enable = "avx512f,avx512bw")]
-pub(super) fn hash<const SETS: usize, I, N: ?Sized>(
+pub(super) fn hash<I, N: ?Sized>(
     group: &[I],
     nodes: &mut N,
     get: &impl for<'a> Fn(&'a N, &'a I) -> Preimage<'a>,
     put: &impl Fn(&mut N, &I, Hash),
 ) {
     let Some(last) = group.len().checked_sub(1) else { return };
-    let item = |set: usize, lane: usize| &group[last.min(set * AT_ONCE + lane)];
-    let (mut blocks, mut ends, mut used) =
-        ([[splat(0); 16]; SETS], [splat(0); SETS], [[0; AT_ONCE]; SETS]);
-    let domain = get(nodes, &group[0]).domain;
-    for (set, block) in blocks.iter_mut().enumerate() {
-        let mut rows = [splat(0); AT_ONCE];
-        for (lane, row) in rows.iter_mut().enumerate() {
-            let node = get(nodes, item(set, lane));
-            let first = _mm512_castsi256_si512(bytemuck::cast(*node.first));
-            *row = swap_bytes(_mm512_inserti64x4::<1>(first, bytemuck::cast(*node.second)));
-            used[set][lane] = node.used;
-        }
-        // The domain comes first, and moves every other byte along.
-        ends[set] = splat(u32::from(domain) << 24);
-        for (moved, word) in block.iter_mut().zip(transpose(rows)) {
-            *moved = _mm512_or_si512(ends[set], _mm512_srli_epi32::<8>(word));
-            ends[set] = _mm512_slli_epi32::<24>(word);
-        }
+    let (mut rows, mut used) = ([splat(0); LANES], [0; LANES]);
+    for (lane, row) in rows.iter_mut().enumerate() {
+        let node = get(nodes, &group[lane.min(last)]);
+        let first = _mm512_castsi256_si512(bytemuck::cast(*node.first));
+        *row = swap_bytes(_mm512_inserti64x4::<1>(first, bytemuck::cast(*node.second)));
+        used[lane] = node.used;
     }
-    let states = if domain == LEAF_DOMAIN {
-        leaves(&mut blocks, ends, used)
+    // The domain comes first, and moves every other byte along.
+    let (mut block, domain) = (transpose(rows), get(nodes, &group[0]).domain);
+    let mut carried = splat(u32::from(domain) << 24);
+    for word in &mut block {
+        let moved = _mm512_or_si512(carried, _mm512_srli_epi32::<8>(*word));
+        (carried, *word) = (_mm512_slli_epi32::<24>(*word), moved);
+    }
+    let state = if domain == LEAF_DOMAIN {
+        leaves(block, carried, used)
     } else {
-        branches(&blocks, ends)
+        let end = _mm512_or_si512(carried, splat(u32::from(END_MARK) << 16));
+        second_block(&compress(&INITIAL_STATE.map(|word| splat(word)), &block), end, splat(8 * 65))
     };
-    for (set, state) in states.into_iter().enumerate() {
-        // Each vector now gets the eight words of two hashes.
-        for (pair, words) in transpose(state).into_iter().enumerate() {
-            let [one, other]: [[u8; 32]; 2] = bytemuck::cast(swap_bytes(words));
-            put(nodes, item(set, 2 * pair), Hash(one));
-            put(nodes, item(set, 2 * pair + 1), Hash(other));
-        }
+    // Each vector now gets the eight words of two hashes.
+    for (pair, words) in transpose(state).into_iter().enumerate() {
+        let [one, other]: [[u8; 32]; 2] = bytemuck::cast(swap_bytes(words));
+        put(nodes, &group[last.min(2 * pair)], Hash(one));
+        put(nodes, &group[last.min(2 * pair + 1)], Hash(other));
     }
 }
 
-/// The `ends` have the byte that the `blocks` had no room for.
+/// `carried` is the byte that the `block` had no room for.
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw")]
-fn branches<const N: usize>(blocks: &[[Words; 16]; N], mut ends: [Words; N]) -> [[Words; 8]; N] {
-    ends.iter_mut().for_each(|end| *end = _mm512_or_si512(*end, splat(u32::from(END_MARK) << 16)));
-    second_blocks(first_blocks(blocks), ends, [splat(8 * 65); N])
-}
-
-#[inline]
-#[target_feature(enable = "avx512f,avx512bw")]
-fn leaves<const N: usize>(
-    blocks: &mut [[Words; 16]; N],
-    mut ends: [Words; N],
-    used: [[u8; AT_ONCE]; N],
-) -> [[Words; 8]; N] {
-    let (mut are_long, mut bit_lengths) = ([0; N], [splat(0); N]);
-    for (at, block) in blocks.iter_mut().enumerate() {
-        let used = bytemuck::cast(used[at]);
-        let lengths = _mm512_add_epi32(_mm512_cvtepu8_epi32(used), splat(33));
-        bit_lengths[at] = _mm512_slli_epi32::<3>(lengths);
-        are_long[at] = _mm512_cmpgt_epi32_mask(lengths, splat(MAX_BYTES_IN_ONE_BLOCK as u32));
-        let mark = _mm512_rorv_epi32(splat(u32::from(END_MARK) << 24), bit_lengths[at]);
-        let marked = |word, number| {
-            let ends_here = _mm512_cmpeq_epi32_mask(_mm512_srli_epi32::<2>(lengths), splat(number));
-            _mm512_mask_or_epi32(word, ends_here, word, mark)
-        };
-        ends[at] = marked(ends[at], 16);
-        (8..16).for_each(|number| block[number] = marked(block[number], number as u32));
-        // A message's last block ends with its length in bits. A long one goes on into a second block.
-        block[15] = _mm512_mask_blend_epi32(are_long[at], bit_lengths[at], block[15]);
-    }
-    let mut states = first_blocks(blocks);
-    if are_long != [0; N] {
-        let long = second_blocks(states, ends, bit_lengths);
-        for (at, number) in (0..N).flat_map(|at| (0..8).map(move |number| (at, number))) {
-            let word = &mut states[at][number];
-            *word = _mm512_mask_blend_epi32(are_long[at], *word, long[at][number]);
+fn leaves(mut block: [Words; 16], carried: Words, used: [u8; LANES]) -> [Words; 8] {
+    let lengths = _mm512_add_epi32(_mm512_cvtepu8_epi32(bytemuck::cast(used)), splat(33));
+    let bit_lengths = _mm512_slli_epi32::<3>(lengths);
+    let is_long = _mm512_cmpgt_epi32_mask(lengths, splat(MAX_BYTES_IN_ONE_BLOCK as u32));
+    let mark = _mm512_rorv_epi32(splat(u32::from(END_MARK) << 24), bit_lengths);
+    let marked = |word, number| {
+        let ends_here = _mm512_cmpeq_epi32_mask(_mm512_srli_epi32::<2>(lengths), splat(number));
+        _mm512_mask_or_epi32(word, ends_here, word, mark)
+    };
+    (8..16).for_each(|number| block[number] = marked(block[number], number as u32));
+    // A message's last block ends with its length in bits. A long one goes on into a second block.
+    block[15] = _mm512_mask_blend_epi32(is_long, bit_lengths, block[15]);
+    let mut state = compress(&INITIAL_STATE.map(|word| splat(word)), &block);
+    if is_long != 0 {
+        let long = second_block(&state, marked(carried, 16), bit_lengths);
+        for (word, long) in state.iter_mut().zip(long) {
+            *word = _mm512_mask_blend_epi32(is_long, *word, long);
         }
     }
-    states
+    state
 }
 
+/// It has only a first word and a length.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn first_blocks<const N: usize>(blocks: &[[Words; 16]; N]) -> [[Words; 8]; N] {
-    compress(&[INITIAL_STATE.map(|word| splat(word)); N], blocks)
-}
-
-/// These have only a first word and a length.
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn second_blocks<const N: usize>(
-    states: [[Words; 8]; N],
-    first: [Words; N],
-    bit_lengths: [Words; N],
-) -> [[Words; 8]; N] {
-    let mut blocks = [[splat(0); 16]; N];
-    (0..N).for_each(|at| (blocks[at][0], blocks[at][15]) = (first[at], bit_lengths[at]));
-    compress(&states, &blocks)
+fn second_block(state: &[Words; 8], first: Words, bit_lengths: Words) -> [Words; 8] {
+    let mut block = [splat(0); 16];
+    (block[0], block[15]) = (first, bit_lengths);
+    compress(state, &block)
 }
 
 /// One copy serves all blocks. Copies that knew more of theirs would together outgrow the processor's
 /// cache of decoded instructions.
 #[inline(never)]
 #[target_feature(enable = "avx512f")]
-fn compress<const N: usize>(
-    states: &[[Words; 8]; N],
-    blocks: &[[Words; 16]; N],
-) -> [[Words; 8]; N] {
+fn compress(state: &[Words; 8], block: &[Words; 16]) -> [Words; 8] {
     let add = |a, b| _mm512_add_epi32(a, b);
     let rotate = |a, bits| _mm512_rorv_epi32(a, splat(bits));
     let shift = |a, bits| _mm512_srlv_epi32(a, splat(bits));
     let xor = |a, b, c| _mm512_ternarylogic_epi32::<XOR>(a, b, c);
     let choose = |a, b, c| _mm512_ternarylogic_epi32::<CHOOSE>(a, b, c);
     let majority = |a, b, c| _mm512_ternarylogic_epi32::<MAJORITY>(a, b, c);
-    let (states, mut w) = (*states, *blocks);
-    compress!((add, rotate, shift, xor, choose, majority), states, w)
+    let (state, mut w) = (*state, *block);
+    compress!((add, rotate, shift, xor, choose, majority), state, w)
 }
 
 /// Takes `N` rows of 16 words, where `N` is a power of two, and gives their words column by column.

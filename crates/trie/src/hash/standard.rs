@@ -33,40 +33,37 @@ pub(super) const MAX_BYTES_IN_ONE_BLOCK: usize = 64 - 9;
 
 /// The compression function on vectors that have one word of each of several hashes, with the standard's
 /// names. `w` holds the last 16 words of the schedule. The operations are those of the kernel that uses it.
-///
-/// `states` and `w` are arrays, for as many sets of vectors. Their rounds take turns, since each round of one
-/// set waits for the round before it.
 macro_rules! compress {
-    ($operations:expr, $states:ident, $w:ident) => {{
-        let mut next = $states;
+    ($operations:expr, $state:ident, $w:ident) => {{
+        let mut next = $state;
         compress!($operations, next, $w, ROUND_CONSTANTS[0], false);
         for constants in &ROUND_CONSTANTS[1..] {
             compress!($operations, next, $w, constants, true);
         }
-        for (word, before) in next.as_flattened_mut().iter_mut().zip($states.as_flattened()) {
-            *word = $operations.0(*word, *before);
+        for (word, before) in next.iter_mut().zip($state) {
+            *word = $operations.0(*word, before);
         }
         next
     }};
     // Sixteen rounds are written out, so that `w` stays in registers.
-    ($operations:expr, $states:ident, $w:ident, $constants:expr, $extends:literal) => {
-        compress!($operations, $states, $w, $constants, $extends, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
+    ($operations:expr, $state:ident, $w:ident, $constants:expr, $extends:literal) => {
+        compress!($operations, $state, $w, $constants, $extends, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
     };
-    ($operations:expr, $states:ident, $w:ident, $constants:expr, $extends:literal, $($t:literal)+) => {{
+    ($operations:expr, $state:ident, $w:ident, $constants:expr, $extends:literal, $($t:literal)+) => {{
         let (add, rotate, shift, xor, choose, majority) = $operations;
-        $(for (state, w) in $states.iter_mut().zip(&mut $w) {
+        $(
             if $extends {
-                let (x, y) = (w[($t + 1) % 16], w[($t + 14) % 16]);
+                let (x, y) = ($w[($t + 1) % 16], $w[($t + 14) % 16]);
                 let s0 = xor(rotate(x, 7), rotate(x, 18), shift(x, 3));
                 let s1 = xor(rotate(y, 17), rotate(y, 19), shift(y, 10));
-                w[$t] = add(add(w[$t], s0), add(w[($t + 9) % 16], s1));
+                $w[$t] = add(add($w[$t], s0), add($w[($t + 9) % 16], s1));
             }
-            let [a, b, c, d, e, f, g, h] = *state;
-            let t1 = add(add(h, add(w[$t], splat($constants[$t]))), choose(e, f, g));
+            let [a, b, c, d, e, f, g, h] = $state;
+            let t1 = add(add(h, add($w[$t], splat($constants[$t]))), choose(e, f, g));
             let t1 = add(t1, xor(rotate(e, 6), rotate(e, 11), rotate(e, 25)));
             let t2 = add(majority(a, b, c), xor(rotate(a, 2), rotate(a, 13), rotate(a, 22)));
-            *state = [add(t1, t2), a, b, c, add(d, t1), e, f, g];
-        })+
+            $state = [add(t1, t2), a, b, c, add(d, t1), e, f, g];
+        )+
     }};
 }
 pub(super) use compress;

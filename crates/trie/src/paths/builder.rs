@@ -75,9 +75,13 @@ impl PathsBuilder {
     /// A branch that has the next subtree on one `side`, and on the other only a hash.
     #[inline]
     pub fn push_turn(&mut self, side: Side, other: &Hash) {
-        let pair = self.writer.pairs.len() as u32;
-        self.writer.pairs.push(Pair([*other; 2]));
-        self.go_down(self.depth, pair, side);
+        self.push_pair(side, &Pair([*other; 2]));
+    }
+
+    #[inline]
+    pub(crate) fn push_pair(&mut self, side: Side, pair: &Pair) {
+        self.go_down(self.depth, self.writer.pairs.len() as u32, side);
+        self.writer.pairs.push(*pair);
     }
 
     /// The branch of the next two subtrees.
@@ -114,6 +118,14 @@ impl PathsBuilder {
         assert!(leaf.key.shared_bits(&self.way) >= self.depth, "a leaf is off its key's path");
         self.end_record(leaf, End::Leaf);
         self.go_up();
+    }
+
+    /// [`Self::push_leaf`], where the pairs from the depth `top` down came with both of their hashes, and
+    /// make this `hash`. They need not be hashed again.
+    #[inline]
+    pub(crate) fn push_hashed_leaf(&mut self, leaf: &Leaf, top: usize, hash: &Hash) {
+        self.push_leaf(leaf);
+        self.writer.mark_hashed(top, hash);
     }
 
     #[inline]

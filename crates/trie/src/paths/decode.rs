@@ -55,7 +55,7 @@ impl PathsVerifier {
         max_nodes: usize,
     ) -> Result<(), VerifyError> {
         let (nodes, _) = measure(bytes, max_nodes.min(MAX_NODES))?;
-        let follows = self.last.is_none_or(|last| last < position && !last.contains(&position));
+        let follows = self.last.is_none_or(|last| last.is_before(&position));
         if !follows || self.builder.writer.pairs.len() >= PAIRS_A_PART {
             let is_empty = self.builder.writer.records.is_empty();
             self.end_part()?;

@@ -58,7 +58,7 @@ impl<'a> Source<'a> {
     }
 
     /// Whether it may have a key whose start is from `least` to `most`.
-    pub fn meets(&self, least: u64, most: u64) -> bool {
+    fn meets(&self, [least, most]: [u64; 2]) -> bool {
         let last = self.parts.last().and_then(|part| part.starts.last());
         self.start <= most && last.is_some_and(|last| *last >= least)
     }
@@ -172,6 +172,9 @@ pub(super) struct Step<'a, 'f> {
 
 pub(super) struct Follower<'a> {
     sources: SmallVec<[Source<'a>; 1]>,
+    /// Only so many of the first have any key whose start is in this span.
+    near: usize,
+    span: [u64; 2],
     /// The last key, and its path.
     key: Option<Key>,
     path: SmallVec<[Stretch<'a>; 8]>,
@@ -186,7 +189,20 @@ impl<'a> Follower<'a> {
         hash: &'a Hash,
     ) -> Self {
         let bottom = Bottom { depth, hash, leaf: None };
-        Self { sources: sources.into_iter().collect(), key: None, path: SmallVec::new(), bottom }
+        let (sources, path) = (SmallVec::from_iter(sources), SmallVec::new());
+        Self { near: sources.len(), span: [0, u64::MAX], sources, key: None, path, bottom }
+    }
+
+    /// The same from the root, for keys whose starts are mostly in this `span`.
+    pub fn within(sources: &[Source<'a>], root: &'a Hash, span: [u64; 2]) -> Self {
+        let that = |meet| sources.iter().filter(move |it| it.meets(span) == meet).copied();
+        Self { near: that(true).count(), span, ..Self::new(that(true).chain(that(false)), 0, root) }
+    }
+
+    /// The next keys pass through this node, which comes after all that it has been to.
+    pub fn restart(&mut self, depth: usize, hash: &'a Hash) {
+        (self.key, self.bottom) = (None, Bottom { depth, hash, leaf: None });
+        self.path.clear();
     }
 
     /// Moves to the end of the path of the next key. `None` if it is there already.
@@ -230,6 +246,9 @@ impl<'a> Follower<'a> {
         let reveals = |it: &Found<'_>| {
             (depth < it.record.depth.into() || it.record.leaf().is_some()) && it.hash(depth) == hash
         };
-        self.sources.iter_mut().find_map(|source| source.find(key, depth).filter(reveals))
+        let is_inside = self.span[0] <= key.start() & !below(depth)
+            && key.start() | below(depth) <= self.span[1];
+        let count = if is_inside { self.near } else { self.sources.len() };
+        self.sources[..count].iter_mut().find_map(|source| source.find(key, depth).filter(reveals))
     }
 }

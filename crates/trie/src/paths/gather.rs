@@ -52,10 +52,8 @@ pub(super) fn in_parts<'a, T: Send>(
     shared_out(&firsts, threads_for(keys.len()), |&first| {
         let before = first.checked_sub(1).map(|at| keys[at].as_ref());
         let range = first..keys.len().min(first + KEYS_A_PART);
-        // The others can have only branches near the top, and are tried last.
-        let [least, most] = [first, range.end - 1].map(|at| keys[at].as_ref().start());
-        let that = |meet| sources.iter().filter(move |it| it.meets(least, most) == meet).copied();
-        let mut follower = Follower::new(that(true).chain(that(false)), 0, root);
+        let span = [first, range.end - 1].map(|at| keys[at].as_ref().start());
+        let mut follower = Follower::within(sources, root, span);
         before.into_iter().for_each(|key| _ = follower.follow(key));
         work(follower, range)
     })

@@ -37,7 +37,9 @@ impl Paths {
 
     /// All the stubs that hide any of `keys`, in order.
     pub fn holes(&self, keys: &[Key]) -> Vec<Hole> {
-        self.records.holes_below(NodeId::root(self.root), keys)
+        let mut holes = Vec::new();
+        self.follower().add_holes(&in_key_order(keys), &mut holes);
+        holes
     }
 
     /// The leaves that they reveal, in key order.
@@ -78,16 +80,28 @@ impl Paths {
 }
 
 impl LoosePaths {
-    /// The stubs at which those of `keys` that pass through the node `id` end, if they are followed from
-    /// there.
-    pub fn holes_below(&self, id: NodeId, keys: &[Key]) -> Vec<Hole> {
-        let mut follower = Follower::new(self.sources(), id.position.depth(), &id.hash);
-        let mut holes = Vec::<Hole>::new();
-        for key in id.position.select(&in_key_order(keys)) {
-            let is_new = follower.follow(key).is_some();
-            let Bottom { depth, hash, .. } = follower.bottom;
+    /// What they leave of some `holes`: the stubs at which the keys of each end, if they are followed from it.
+    pub fn holes_below(&self, holes: &[Hole]) -> Vec<Hole> {
+        let start = || Follower::new(self.sources(), 0, &Hash::EMPTY);
+        let (mut follower, mut left, mut last) = (start(), Vec::new(), None::<Position>);
+        for Hole { id: NodeId { position, hash }, keys } in holes {
+            if last.replace(*position).is_some_and(|last| !last.is_before(position)) {
+                follower = start();
+            }
+            follower.restart(position.depth(), hash);
+            follower.add_holes(position.select(&in_key_order(keys)), &mut left);
+        }
+        left
+    }
+}
+
+impl Follower<'_> {
+    fn add_holes(&mut self, keys: &[Key], holes: &mut Vec<Hole>) {
+        for key in keys {
+            let is_new = self.follow(key).is_some();
+            let Bottom { depth, hash, .. } = self.bottom;
             match holes.last_mut() {
-                _ if !follower.bottom.is_stub() => {}
+                _ if !self.bottom.is_stub() => {}
                 Some(hole) if !is_new => hole.keys.push(*key),
                 _ => {
                     let id = NodeId { position: Position::of(key, depth), hash: *hash };
@@ -95,6 +109,5 @@ impl LoosePaths {
                 }
             }
         }
-        holes
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use super::part::{End, Part, Record};
-use crate::pairs::{Pair, Slot, Unhashed};
+use crate::pairs::{Pair, Slot, Unhashed, set_hash};
 use crate::scratch::{Reusable, Scratch};
 use crate::{Hash, Leaf};
 
@@ -17,6 +17,8 @@ pub(super) struct Lists {
     /// The records that make up the last path.
     path: Vec<u32>,
     unhashed: Unhashed,
+    /// For some records, the depth from which their hashes are right.
+    hashed: Vec<(u32, u16)>,
 }
 
 impl Reusable for Lists {
@@ -30,6 +32,7 @@ impl Reusable for Lists {
         self.records.clear();
         self.starts.clear();
         self.path.clear();
+        self.hashed.clear();
         self.pairs.capacity() * size_of::<Pair>()
     }
 }
@@ -64,13 +67,27 @@ impl Lists {
         self.records.push(Record { leaf, end, is_root, from, depth, first, top });
     }
 
-    /// Computes the hash of every leaf and branch, a level at a time.
+    /// The last record's node at `depth` has this hash, and all below it has been hashed.
+    #[inline]
+    pub fn mark_hashed(&mut self, depth: usize, hash: &Hash) {
+        let number = self.records.len() - 1;
+        set_hash(&mut self.pairs, self.records[number].slot(depth), *hash);
+        self.hashed.push((number as u32, depth as u16));
+    }
+
+    /// Computes the hash of every other leaf and branch, a level at a time.
     pub fn hash(&mut self) {
-        let Self { pairs, records, unhashed, .. } = self;
+        let Self { pairs, records, unhashed, hashed, .. } = self;
+        let mut hashed = hashed.iter().peekable();
+        unhashed.clear();
         for (Record { leaf, end, from, depth, first, top, .. }, number) in records.iter().zip(0..) {
-            let depths = usize::from(*from)..usize::from(*depth);
-            let slot = unhashed.add_path(&leaf.key, depths, *first, *top, |_, _, _| ());
-            unhashed.leaves.extend((*end != End::Bare).then_some((number, slot)));
+            let hashed = hashed.next_if(|it| it.0 == number).map(|it| it.1);
+            unhashed.skip(*first as usize - unhashed.count);
+            let branches = hashed.unwrap_or(*depth) - from;
+            let slot = unhashed.add_path(&leaf.key, (*from).into(), branches.into(), *top);
+            unhashed
+                .leaves
+                .extend((*end != End::Bare && hashed.is_none()).then_some((number, slot)));
         }
         unhashed.hash(pairs, records);
     }
