@@ -1,6 +1,6 @@
 # The ledger's side of protocol 3, and what is left to wire
 
-**The ledger can read, judge, execute and prove the bodies of [protocol 3](protocol-3.md), and agrees with an independent model on 12,000 random blocks and 149,250 bodies near them.** Nothing calls that code yet, so the new records are invalid on every chain.
+**The ledger can read, judge, execute and prove the bodies of [protocol 3](protocol-3.md), and agrees with an independent model on 12,000 random blocks and 154,780 bodies near them.** Nothing calls that code yet, so the new records are invalid on every chain.
 Building it found one hole in the model, through which money vanished, and two gaps in the design.
 
 ## The problem
@@ -65,8 +65,8 @@ A plain transfer takes the same steps as before. Its execution shares `Account::
 
 ## How it was checked
 
-- The model wrote 300 chains of 40 blocks: 166,249 records, 131,929 receipts and 11,872 statements, of which 5,455 are false. The ledger made the same bodies from the same candidates, and gave every verdict, change and receipt alike.
-  Of 149,250 other bodies, both refused the same 134,954. The reviewer's unchanged model gave the same chains, without the two bundles above.
+- The model wrote 300 chains of 40 blocks: 168,032 records, 133,126 receipts and 13,680 statements, of which 6,783 are false. The ledger made the same bodies from the same candidates, and gave every verdict, change and receipt alike.
+  Of 154,780 other bodies, both refused the same 140,182. The ledger also agreed with the reviewer's unchanged model on 300 chains, which left out the two bundles above.
 - [One short chain](../../clients/vectors/README.md) is committed, for CI and for the other clients.
 - 23 rules were switched off in turn. At first eight went unnoticed, among them that a bundle has one sender: its vector also had a wrong nonce. The test now demands a refusal without the state where the model needs none, and each rule has a vector that only it refuses.
 - The fuzz targets `ledger_body`, `ledger_receipt` and `ledger_receipt_check` assert that no money is made or lost, and that nothing false is proven.
