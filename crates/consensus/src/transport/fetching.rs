@@ -6,7 +6,7 @@
 //!
 //! - those to a peer that is in the middle of a long message, behind which replies would pile up;
 //! - most others while long messages crowd a jammed link. The node gets final blocks by itself too;
-//! - all repeats, while a reply is coming as fast as the link allows;
+//! - all repeats while a reply is coming as fast as the link allows, and all others once it is half overdue;
 //! - once a late reply is here, those to other peers. The repeat to its sender is answered with it,
 //!   so the engine checks it as usual and blames the right peer.
 
@@ -106,7 +106,8 @@ impl Requests {
     fn judge(&mut self, to: &PublicKey, subject: &[u8]) -> Verdict {
         let is_busy = self.flows.of(to).is_some_and(|flow| flow.is_arriving())
             || (self.last_sent.is_some_and(|at| at.elapsed() < CROWDED_SPACING)
-                && self.flows.is_crowded());
+                && self.flows.is_crowded())
+            || self.is_link_taken();
         let mut verdict = if is_busy { Verdict::Refuse } else { Verdict::Send };
         for earlier in self.by_subject.get_mut(subject).into_iter().flatten() {
             let Some(flow) = self.flows.of(&earlier.peer) else { continue };
@@ -120,6 +121,17 @@ impl Requests {
             }
         }
         verdict
+    }
+
+    /// The engine asks for one block by its round, its commitment and its height, and each reply is all of it.
+    fn is_link_taken(&self) -> bool {
+        let now = Instant::now();
+        let mut overdue =
+            self.by_subject.values().flatten().filter(|it| now - it.at >= self.timeout / 2);
+        overdue.any(|it| {
+            let flow = self.flows.of(&it.peer).filter(|flow| flow.bytes() < it.due_by_byte);
+            flow.is_some_and(|flow| flow.keeps_pace(now.into_std()))
+        })
     }
 
     fn sent(&mut self, id: Id, peer: PublicKey, subject: &[u8]) {
@@ -230,5 +242,31 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Hearing<R> {
 
     fn capacity(&self) -> NonZeroUsize {
         self.inlet.capacity()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+    use kestrel_ledger::testing::node_key;
+    use kestrel_limit::Downlink;
+
+    use super::*;
+
+    #[test]
+    fn nothing_else_is_asked_for_while_an_overdue_reply_fills_the_link() {
+        let [first, second] = [0, 1].map(|it| node_key(it).mesh().public_key());
+        let (link, mut requests) = (Downlink::default(), Requests::default());
+        let flow = link.flow();
+        requests
+            .flows
+            .0
+            .lock()
+            .extend([(first.clone(), flow.clone()), (second.clone(), link.flow())]);
+        requests.sent([0; 8], first, b"by round");
+        assert!(matches!(requests.judge(&second, b"by height"), Verdict::Send));
+        let _arriving = flow.arriving();
+        flow.received(Instant::now().into_std(), MAX_MESSAGE - 1);
+        assert!(matches!(requests.judge(&second, b"by height"), Verdict::Refuse));
     }
 }
