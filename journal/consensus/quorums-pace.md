@@ -62,6 +62,38 @@ The model is kind to reports: each validator knows its own cost exactly. It is k
 
 The table is of the commit with both rules, but for one later change to the steps: a small block in time raises the size only as the fourth in a row.
 
+## On real processes
+
+All of these ran on five cores of a busy machine, once each unless it says otherwise, so small differences mean nothing. *First steps* is the rule before a leader timed its own proposals.
+
+| Case | Reports | First steps | Steps |
+|---|--:|--:|--:|
+| `model/starved.toml` with 9 of 13 hollow validators: blocks; transfers a second | 0.84; 9,200 | 0.89; 8,300 | 0.90; 9,800 |
+| Its sizes, thousands, without the starved leader's | 11.5 to 12.2 | 2.9 to 23 | 6.4 to 19 |
+| `join-needed-thin.toml`: drained a second; largest gap at the crash, and later, s | 12,300; 4.1; 1.5 | 12,100; 5.2; 2.3 | 11,600; 4.3; 1.8 |
+
+The reports' run had one gap of 4.3 s, without which it would have carried about 10,000. So the starved machine's capacity is about that. In the last run the host added 12% to the nodes' work, where the model allows 10%. The model of 300 was not run.
+
+- **Liars,** two of seven, behind a backlog at a limit of 3,000. With them absent the chain carried 2,996 a second. When they asked for empty blocks and voted late it carried 2,995. When they also sent their own blocks late, honest blocks held about 2,960, and theirs 256.
+- **Beside `728ee5cb`.** With an old joiner on 15 Mbit/s, old leaders held their blocks at 1,105. Each leader that was upgraded went to the limit of 4,000, but for a few turns after a restart.
+- **The reviewer's reproduction,** a healthy joiner just after the load has risen to 10,000 a second, now has blocks of 9,625 to 10,500.
+
+### The scenarios that asked for holding
+
+`join-behind-a-backlog` and `join-overloaded` asked that a joiner come on duty on a link that does not carry the blocks, which only slowing the chain can do. Each is now two, and `join-needed-thin` makes the thin link's vote needed.
+
+| Scenario | Result | Limit |
+|---|---|---|
+| `join-behind-a-backlog`, 1 Gbit/s | Duty after 1.8 s | 3 s, where it was 15 |
+| `join-overloaded`, 1 Gbit/s and a limit of 8,000 | Duty after 2.6 s, with every block full | 3 s, where it was 300 |
+| `join-behind-a-backlog-thin`, four runs | Duty **16.2**, 6.5, 7.6 and 7.4 s after the backlog's end. `slow_link` after 8.1, 9.1, **10.1** and 9.1 s. 1.14 to 1.17 blocks a second | 10 s; 10 s; 0.98 |
+| `join-overloaded-thin` | On duty before the backlog's end, and `slow_link` after 9.3 s. 1.00 blocks a second | 10 s; 15 s; 0.98 |
+
+- **A first `join-overloaded` gave only the joiner a gigabit, and took 38 s.** Its paths then came over the others' links of 25 Mbit/s, which the blocks had filled, and full nodes were late too. So that chain is now overloaded by its limit.
+- **In the run of 16.2 s the joiner received 64 MB for 14 MB of blocks.** The engine asks for one block by its round, its commitment and its height, and the node fetches it too. Consensus now asks for nothing else while an overdue reply fills the link.
+  The fourth run has that, and its consensus fetched 10 MB of whole blocks, against about 28 in the first. It was no quicker than the two good runs, so the gain is not shown. About 35 MB still go to the paths of blocks that the joiner is too late for.
+- After the third run, three missed votes in a row raise the warning too, and not only four of seven.
+
 ## Why steps
 
 **Reports are the better rule while every report is there and true, and they fail badly otherwise.** They give steadier sizes, and know a slow validator before it is needed. But a validator can time only its own work,
