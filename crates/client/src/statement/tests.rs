@@ -62,7 +62,8 @@ fn no_balance_is_given_before_a_fee_that_is_unknown() {
 
 #[test]
 fn a_page_that_cannot_be_true_is_refused() {
-    let lies: [fn(&mut Vec<AccountPayment>); 9] = [
+    let lies: [fn(&mut Vec<AccountPayment>); 10] = [
+        |rows| rows[1] = row(6, [OWN, OWN], 7, 0, Some(1)),
         |rows| _ = rows.remove(1),
         |rows| rows.insert(0, rows[0]),
         |rows| rows.swap(0, 1),
