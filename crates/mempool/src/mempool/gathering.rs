@@ -1,27 +1,18 @@
 //! Gathers the small batches that clients send at the same time, so that their signatures are checked as one.
 //!
-//! A signature costs several times more alone than among dozens. But nobody waits for company that is not
-//! coming: a request joins a group only while another is being worked on, and a group closes as soon as nothing arrives.
+//! A signature costs several times more alone than among dozens. But nobody waits for company: a group forms
+//! only while all workers are busy, and closes as soon as one is free for it. So the busier a node, the larger its groups.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use kestrel_ledger::Transfer;
 use parking_lot::Mutex;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::sync::{Semaphore, watch};
 
-use crate::params::{GATHER_PAUSE, GATHERED, LONGEST_GATHERING};
+use crate::params::GATHERED;
 
 #[derive(Default)]
-pub(super) struct Gathering {
-    present: AtomicUsize,
-    open: Arc<Mutex<Option<Group>>>,
-}
+pub(super) struct Gathering(Arc<Mutex<Option<Group>>>);
 
 struct Group {
     transfers: Vec<Transfer>,
@@ -29,110 +20,81 @@ struct Group {
     checked: watch::Receiver<()>,
 }
 
-/// A request that is being worked on.
-pub(super) struct Present<'a>(&'a Gathering);
-
 impl Gathering {
-    pub fn enter(&self) -> Present<'_> {
-        self.present.fetch_add(1, Relaxed);
-        Present(self)
-    }
-}
-
-impl Present<'_> {
     /// Returns once some request's `check` has had these transfers, or at once if they are better checked alone.
-    pub async fn join<F: Future<Output = ()> + Send>(
+    pub async fn join(
         &self,
+        workers: &Arc<Semaphore>,
         transfers: &[Transfer],
-        check: impl FnOnce(Vec<Transfer>) -> F + Send + 'static,
+        check: impl FnOnce(&[Transfer]) + Send + 'static,
     ) {
-        let Gathering { present, open } = self.0;
-        if present.load(Relaxed) == 1 || !(1..GATHERED / 8).contains(&transfers.len()) {
+        if workers.available_permits() > 0 || !(1..GATHERED / 8).contains(&transfers.len()) {
             return;
         }
         let mut checked = {
-            let mut group = open.lock();
-            let group = group.get_or_insert_with(|| {
-                let (done, checked) = watch::channel(());
-                let closed = close(open.clone(), transfers.len());
-                // A task of its own, since this request may be given up.
-                tokio::spawn(async move {
-                    check(closed.await).await;
-                    drop(done);
-                });
-                Group { transfers: Vec::new(), checked }
-            });
+            let mut open = self.0.lock();
+            let group = open.get_or_insert_with(|| self.open(workers.clone(), check));
+            if group.transfers.len() >= GATHERED {
+                return;
+            }
             group.transfers.extend(transfers);
             group.checked.clone()
         };
         let _ = checked.changed().await;
     }
-}
 
-impl Drop for Present<'_> {
-    fn drop(&mut self) {
-        self.0.present.fetch_sub(1, Relaxed);
-    }
-}
-
-/// Waits while the `open` group grows beyond its `size`, and takes it.
-async fn close(open: Arc<Mutex<Option<Group>>>, mut size: usize) -> Vec<Transfer> {
-    let latest = Instant::now() + LONGEST_GATHERING;
-    loop {
-        sleep(GATHER_PAUSE).await;
-        let is_done = |group: &mut Group| {
-            let before = std::mem::replace(&mut size, group.transfers.len());
-            size == before || size >= GATHERED || Instant::now() >= latest
-        };
-        if let Some(group) = open.lock().take_if(is_done) {
-            return group.transfers;
-        }
+    /// The group has a task of its own, since the request that opens it may be given up.
+    fn open(
+        &self,
+        workers: Arc<Semaphore>,
+        check: impl FnOnce(&[Transfer]) + Send + 'static,
+    ) -> Group {
+        let (open, (done, checked)) = (self.0.clone(), watch::channel(()));
+        tokio::spawn(async move {
+            let _worker = workers.acquire().await;
+            let group = open.lock().take().map_or(Vec::new(), |it| it.transfers);
+            kestrel_work::blocking(move || check(&group)).await;
+            drop(done);
+        });
+        Group { transfers: Vec::new(), checked }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use futures::{FutureExt, future::join_all};
 
     use super::*;
     use crate::testing::pay;
 
-    /// The sizes of the groups, and the longest wait, if so many requests of one `size` come `apart`.
-    async fn gather(
-        count: u32,
-        size: usize,
-        apart: Duration,
-        is_busy: bool,
-    ) -> (Vec<usize>, Duration) {
+    /// How many of `count` requests of one `size` wait, and the groups that are checked once a worker is free.
+    async fn gather(count: usize, size: usize, free_workers: usize) -> (usize, Vec<usize>) {
         let (gathering, groups) = (Gathering::default(), Arc::<Mutex<Vec<usize>>>::default());
-        let _other = is_busy.then(|| gathering.enter());
-        let request = async |number| {
-            sleep(apart * number).await;
-            let (began, groups) = (Instant::now(), groups.clone());
-            let check = |all: Vec<Transfer>| async move { groups.lock().push(all.len()) };
-            gathering.enter().join(&vec![pay(1, 2, 1, 0).1; size], check).await;
-            began.elapsed()
+        let (workers, sent) =
+            (Arc::new(Semaphore::new(free_workers)), vec![pay(1, 2, 1, 0).1; size]);
+        let request = |_| {
+            let groups = groups.clone();
+            gathering.join(&workers, &sent, move |all| groups.lock().push(all.len())).boxed()
         };
-        let waits = futures::future::join_all((0..count).map(request)).await;
-        (groups.lock().clone(), waits.into_iter().max().unwrap())
+        let mut waiting = Vec::from_iter((0..count).map(request));
+        waiting.retain_mut(|it| it.now_or_never().is_none());
+        let waited = waiting.len();
+        // The request that has opened the group is given up.
+        waiting.drain(..waited.min(1));
+        workers.add_permits(1);
+        join_all(waiting).await;
+        (waited, groups.lock().clone())
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn neither_a_lone_payment_nor_a_large_batch_waits() {
-        assert_eq!(gather(50, 1, GATHER_PAUSE, false).await, (Vec::new(), Duration::ZERO));
-        assert_eq!(gather(50, GATHERED, GATHER_PAUSE, true).await, (Vec::new(), Duration::ZERO));
+    #[tokio::test]
+    async fn nothing_waits_while_a_worker_is_free_and_a_large_batch_never_does() {
+        assert_eq!(gather(50, 1, 1).await, (0, Vec::new()));
+        assert_eq!(gather(50, GATHERED / 8, 0).await, (0, Vec::new()));
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_group_closes_as_soon_as_nothing_arrives() {
-        assert_eq!(gather(30, 1, Duration::ZERO, true).await, (vec![30], 2 * GATHER_PAUSE));
-        assert_eq!(gather(2, 1, 50 * GATHER_PAUSE, true).await, (vec![1, 1], GATHER_PAUSE));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_steady_stream_is_checked_in_groups_and_none_waits_long() {
-        let (groups, wait) = gather(1000, 1, GATHER_PAUSE / 4, true).await;
-        assert!(groups.len() <= 30 && groups.iter().sum::<usize>() == 1000, "{groups:?}");
-        assert!(wait <= LONGEST_GATHERING, "{wait:?}");
+    #[tokio::test]
+    async fn payments_that_wait_for_a_worker_are_checked_as_one_bounded_group() {
+        assert_eq!(gather(50, 2, 0).await, (50, vec![100]));
+        assert_eq!(gather(2 * GATHERED, 1, 0).await, (GATHERED, vec![GATHERED]));
     }
 }

@@ -32,7 +32,7 @@ const A_BLOCK: Duration = Duration::from_secs(1);
 /// One way into the pool. Clients and peers each have their own, so that a flood from one side does
 /// not hold up the other, and each may use half of the cores, or two threads.
 pub(crate) struct Ingress {
-    workers: Arc<Semaphore>,
+    pub workers: Arc<Semaphore>,
     /// For transfers that seem useless, with its clock.
     waste: Mutex<(Allowance<Origin>, Instant)>,
     /// Whose forgeries have gone beyond that allowance since the last final block.
