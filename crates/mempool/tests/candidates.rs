@@ -23,6 +23,6 @@ async fn transfers_in_a_pending_parent_take_no_place_in_its_child() {
     let parent = Block::seal(genesis.block().header().clone(), mempool.candidates(10));
     assert_eq!(parent.records(), &transfers[..10]);
     let draft = mempool.draft(&[Arc::new(parent)]);
-    assert_eq!(*draft.take(10), transfers[10..20]);
-    assert_eq!(*draft.take(99), transfers[20..]);
+    assert_eq!(draft.take(10), transfers[10..20]);
+    assert_eq!(draft.take(99), transfers[20..]);
 }

@@ -53,6 +53,9 @@ async fn cost_of_a_block() {
             let draft = mempool.draft(&pending);
             let slices = Vec::from_iter((0..10).map(|_| draft.take(size / 10)));
             note("take, in ten slices", began);
+            let began = Instant::now();
+            let slices = Vec::from_iter(slices.into_iter().map(Candidates::from));
+            note("keys", began);
             let prove = |it: &Candidates| state.prove(Position::ROOT, it.keys()).unwrap().into();
             let parents = Vec::from_iter(slices.iter().map(prove));
             let began = Instant::now();

@@ -34,8 +34,8 @@ const LARGEST_BATCH: usize = 8192;
 /// How many batches may be being read at once.
 const MOST_READS: usize = 3;
 
-/// Candidates, and the reading of their accounts.
-type Batch = (Candidates, Shared<BoxFuture<'static, ()>>);
+/// Candidates, once their accounts have been read.
+type Batch = Shared<BoxFuture<'static, Arc<Candidates>>>;
 
 struct Choosing<'a> {
     state: &'a Arc<State>,
@@ -79,8 +79,9 @@ pub async fn choose(
         let mut chosen = choosing.select(candidates_of(slot.sent.clone()).await).await?;
         let limit = chosen.len() + slot.limit;
         let too_late = choosing.time_is_up(None).then(|()| sleep(CUT_GRACE)).shared();
-        let in_time = |(candidates, reading): Batch| {
-            select(reading, too_late.clone()).map(|it| matches!(it, Left(_)).then_some(candidates))
+        let in_time = |batch: Batch| {
+            select(batch, too_late.clone())
+                .map(|it| if let Left((read, _)) = it { Some(read) } else { None })
         };
         let mut read = pin!(stream::poll_fn(|it| batches.poll_recv(it)).filter_map(in_time));
         let mut send = |applied: Vec<Transfer>| {
@@ -111,8 +112,10 @@ pub async fn choose(
     }
 }
 
-async fn candidates_of(transfers: Vec<Transfer>) -> Candidates {
-    if transfers.is_empty() { transfers.into() } else { blocking(move || transfers.into()).await }
+async fn candidates_of(transfers: Vec<Transfer>) -> Arc<Candidates> {
+    let is_empty = transfers.is_empty();
+    let hash = move || Arc::new(transfers.into());
+    if is_empty { hash() } else { blocking(hash).await }
 }
 
 impl Choosing<'_> {
@@ -121,7 +124,7 @@ impl Choosing<'_> {
         let Slot { cut, limit, allowed, .. } = self.slot;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (readers, mut size) = (Arc::new(Semaphore::new(MOST_READS)), FIRST_BATCH);
-        let mut before = std::future::ready(()).boxed().shared();
+        let mut before = candidates_of(Vec::new()).boxed().shared();
         loop {
             let reader = tokio::select! {
                 biased;
@@ -135,18 +138,20 @@ impl Choosing<'_> {
             let most = size.min(room).min(allowed().saturating_sub(limit - room));
             let waits_for_link = most < size.min(room);
             let (draft, state) = (self.draft.clone(), self.state.clone());
-            let candidates = blocking(move || draft.take(most)).await;
-            let keys = candidates.keys().to_vec();
-            let has_more = room > 0 && candidates.len() == most;
+            let transfers = blocking(move || draft.take(most)).await;
+            let count = transfers.len();
+            let has_more = room > 0 && count == most;
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
-                state.read_ahead(keys).await;
+                let candidates = candidates_of(transfers).await;
+                state.read_ahead(candidates.keys().to_vec()).await;
                 drop(reader);
+                candidates
             });
             let reading = finished(read).boxed().shared();
-            if !candidates.is_empty() {
-                self.room.fetch_sub(candidates.len(), Relaxed);
-                let _ = taken.send((candidates, reading.clone()));
+            if count > 0 {
+                self.room.fetch_sub(count, Relaxed);
+                let _ = taken.send(reading.clone());
             }
             if is_over || (is_cut && !has_more) {
                 return;
@@ -154,7 +159,7 @@ impl Choosing<'_> {
             size = (GROWTH * size).min(cores * BATCH_A_CORE).min(LARGEST_BATCH);
             tokio::select! {
                 () = sleep_until(began + TAKE_INTERVAL) => {}
-                () = std::mem::replace(&mut before, reading), if has_more && !waits_for_link => {}
+                _ = std::mem::replace(&mut before, reading), if has_more && !waits_for_link => {}
                 () = sleep(TAKE_INTERVAL / 8), if has_more && waits_for_link => {}
                 () = self.time_is_up(Some(*cut).filter(|_| !is_cut)) => {}
             }
@@ -162,7 +167,7 @@ impl Choosing<'_> {
     }
 
     /// Those of `candidates` that have been read, and apply after all that were chosen before.
-    async fn select(&self, candidates: Candidates) -> Result<Vec<Transfer>, Failure> {
+    async fn select(&self, candidates: Arc<Candidates>) -> Result<Vec<Transfer>, Failure> {
         if candidates.is_empty() {
             return Ok(Vec::new());
         }
@@ -173,7 +178,7 @@ impl Choosing<'_> {
     }
 
     /// Those that apply whatever the parent's execution finds, and the others.
-    async fn select_early(&self, candidates: Candidates) -> (Vec<Transfer>, Vec<Transfer>) {
+    async fn select_early(&self, candidates: Arc<Candidates>) -> (Vec<Transfer>, Vec<Transfer>) {
         // Under protocol 1 a recipient's account decides whether a transfer may go in.
         let (draft, rules) = (self.draft.clone(), self.slot.rules);
         let Some(head) = self.state.head().filter(|_| !rules.spares_empty()) else {

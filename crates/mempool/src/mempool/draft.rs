@@ -64,11 +64,11 @@ impl Mempool {
 impl Draft {
     /// The next candidates, `most` at most. They include what has arrived since the last call, and
     /// those that were refused only for a nonce that has been selected since.
-    pub fn take(&self, most: usize) -> Candidates {
+    pub fn take(&self, most: usize) -> Vec<Transfer> {
         let mut picking = self.picking.lock();
         let taken = self.mempool.pool_for(self.serial).map(|mut it| it.take(&mut picking, most));
         drop(picking);
-        in_order(taken.unwrap_or_default()).into()
+        in_order(taken.unwrap_or_default())
     }
 
     /// Those of `candidates` that are sure to apply, going by an `earlier` state that only pending blocks
@@ -145,7 +145,10 @@ mod tests {
 
         let (draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]).into());
         let (taken, rules) = (draft.take(1000), Fees { transfer: 0, account: 5 }.in_block(1, 1));
-        assert_eq!((taken.len(), draft.select(&taken, &parent, rules).len()), (1000, 0));
+        assert_eq!(
+            (taken.len(), draft.select(&taken.clone().into(), &parent, rules).len()),
+            (1000, 0)
+        );
         let room = pool.lock().credit(other, 1000).room();
         assert!(room > 500, "{room}");
     }
@@ -168,7 +171,7 @@ mod tests {
             let (draft, rules) =
                 (mempool.draft(&[]), Fees { transfer: 0, account: 5 }.in_block(1, 1));
             let taken = draft.take(200);
-            assert_eq!(draft.select(&taken, &parent, rules).len(), 100);
+            assert_eq!(draft.select(&taken.into(), &parent, rules).len(), 100);
             let next = draft.take(100);
             assert_eq!(next.iter().filter(|it| it.from == sent[0].1.to).count(), due);
         }
