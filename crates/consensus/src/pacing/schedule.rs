@@ -23,7 +23,7 @@ const FIRST_SEALING: f64 = 0.05;
 /// The share of a block time after which a block is due whose parent's time is not known.
 const AFTER_UNSEEN: f64 = 0.45;
 /// The time for finishing is learnt only from blocks of so many transfers. That of others is mostly the disk's.
-const TELLING: usize = 4096;
+const TELLING: usize = 2048;
 /// Until then, so many transfers are taken to need a block time for it.
 const FIRST_FINISHED: u32 = 250_000;
 
@@ -47,6 +47,10 @@ impl Deadline {
     /// That for a block of so many transfers.
     pub fn at(&self, transfers: usize) -> Instant {
         let [earliest, latest] = self.bounds;
+        // A turn that is cut short must teach its leader better, or one stall would shorten all later ones.
+        if transfers < 2 * TELLING {
+            return latest;
+        }
         let needed = self.a_transfer.saturating_mul(transfers as u32);
         self.sealed.checked_sub(needed).map_or(earliest, |at| at.clamp(earliest, latest))
     }
@@ -247,6 +251,16 @@ mod tests {
         pace.finished_in(3 * SECOND, 5000);
         (0..9).for_each(|_| pace.finished_in(SECOND, 100));
         assert_eq!(pace.deadline(now, now + SECOND).at(60_000), before);
+    }
+
+    #[test]
+    fn a_stall_in_the_first_large_block_shortens_only_turns_that_can_correct_it() {
+        let (mut pace, now) = (Schedule::new(SECOND), Instant::now());
+        let whole = pace.deadline(now, now + SECOND).at(0);
+        pace.finished_in(3 * SECOND, 5000);
+        assert_eq!(pace.deadline(now, now + SECOND).at(TELLING), whole);
+        (0..2).for_each(|_| pace.finished_in(SECOND / 100, TELLING));
+        assert_eq!(pace.deadline(now, now + SECOND).at(15_000), whole);
     }
 
     #[test]
