@@ -11,7 +11,9 @@
 - [Votes to collectors, blocks through relays](collectors.md). In a set of over 20 validators, each vote goes to three collectors, who send the certificate to everyone.
 - [Consensus, laid out by job](consensus-layout.md). `consensus` has one folder for each job, and each imports only those below it.
 - [Never signing twice after an empty or an old disk](double-signing.md). Every start of a validator assumes that an earlier process cast votes of which the disk knows nothing.
+- [More than 65,535 transfers a second](early-blocks.md). On a chain whose limit is 65,535, a block that is full is proposed as soon as it is sealed, from 0.5 s after its parent.
 - [Epochs, and following the tip](epochs.md). Consensus watches one input, the node's tip, which is the newest final block that it has verified.
+- [A leader's turn behind a backlog](leaders-turn.md). The mempool notes a final block in parts, so a leader goes on choosing meanwhile.
 - [What a leader sends, and is sent, on a thin link](leaders-window.md). A leader's window begins at twice the others' blocks.
 - [A mark in memory, and a chain that waits after a reboot](mark-in-memory.md). A validator also notes its votes on a tmpfs, which no image of a disk has.
 - [A model check of the signing rule](model-check.md). The rules for when a restarted node may sign and answer are one crate without I/O, `crates/safety`.
@@ -20,6 +22,7 @@
 - [One block a second](pacing.md). Each validator keeps its own schedule of one block a second, from when it first saw each height.
 - [Proof of conflicting votes](proof-of-conflicting-votes.md). A node verifies two votes of one validator that contradict each other, and keeps them in its home.
 - [Blocks follow the quorum's pace, and nobody's word](quorums-pace.md). A block's size falls by a tenth after each proposal that took the quorum over 0.85 s, and rises after each other.
+- [An incomplete validator rests in a small set too](resting-in-a-small-set.md). In a set of up to 20, an incomplete validator lets its turns go while 2f others are complete and signing, and a quorum signs without it.
 - [A node notices that its data is a copy](restored-data.md). Each start records the birth time of a new file beside the blocks, and of one beside the votes.
 - [A second reading of the relays, the early review and the store's deltas](second-reading.md). A reviewer who had written none of it read the code of collectors and relays, witnesses by name, the first store's deltas and the rate limits.
 - [One guard for every signature](signing-guard.md). The rule for signing sits where the key is.
@@ -81,6 +84,7 @@
 - [A peer that restarted gave a second lease](bug-restarted-peer-forgot-its-lease.md). A validator forgot its leases at a restart, and at once helped another process with that key to tenure.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
 - [After three failovers at once, nothing said why the chain stood](bug-silent-halt-after-failovers.md). The halt was right, but the warning by which the runbook finds its recipe never came.
+- [Bug: the first block of an epoch was dropped before its proposal](bug-slices-dropped-before-their-epoch.md). A relay keeps the slices of a coming epoch, whether or not anything holds them.
 - [A slow disk under the home slowed the chain in silence](bug-slow-home-unwarned.md). Since votes wait for their note, the home's disk matters too, and nothing timed it.
 - [A validator was slow to return to a long halt](bug-slow-return-to-a-halt.md). It fetched each missed view's certificate in a message of its own, at 16 a second from each peer.
 - [A disk that kept a validator from voting raised no warning](bug-slow-syncs-unwarned.md). The warning `slow_sync` took a vote to wait for one sync, and it waits for five or six.

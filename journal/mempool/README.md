@@ -7,6 +7,7 @@
 - [Telling a leader the backlog before sending it](announcing-backlogs.md). A validator tells each coming leader how many transfers it has waiting, some turns before it sends any.
 - [Credit, lanes and a queue for each client](credit-and-lanes.md). A node feeds one leader at a time, against that leader's credit, from one queue for each client's address.
 - [Fees](fees.md). Genesis fixes two fees: one for every transfer, and one more for a transfer that creates an account.
+- [Checking simultaneous payments as one batch](gathering-signatures.md). Clients' batches of under 64 share one check of their signatures, but only while all workers are busy.
 - [A leader is sent one block, also behind a backlog](halves.md). Behind a backlog, the leader after next is sent one block's worth from one half of all senders, and the halves alternate by height.
 - [A node keeps no payment that it cannot pass on](handing-on.md). A node that is not current and reaches no validator refuses payments.
 - [Transfers that never apply](mempool-junk.md). Junk is transfers that will never apply.
