@@ -259,7 +259,7 @@ mod tests {
         let whole = pace.deadline(now, now + SECOND).at(0);
         pace.finished_in(3 * SECOND, 5000);
         assert_eq!(pace.deadline(now, now + SECOND).at(TELLING), whole);
-        (0..2).for_each(|_| pace.finished_in(SECOND / 100, TELLING));
+        (0..2).for_each(|_| pace.finished_in(SECOND / 500, TELLING));
         assert_eq!(pace.deadline(now, now + SECOND).at(15_000), whole);
     }
 
