@@ -16,7 +16,7 @@ in a thousand is invalid, so many of those batches are checked twice. The gain i
 ## Options
 
 1. **Always wait 10 ms.** Not built. One client that waits for each answer would make 100 payments a second.
-2. **Wait while another request is present,** until none has come for 1 ms, and at most 10. Built first, in the commit "check the signatures of clients' simultaneous payments as one batch".
+2. **Wait while another request is present,** until none has come for 1 ms, and at most 10. Built first, in commit `09234454`.
 3. **Wait only for a worker.** A group forms while the request would stand in line anyway, and closes when it has a worker. Chosen.
 
 Either way the group's check only fills the memory of good signatures, and each request then goes on as before. So a forgery in a group refuses nobody else, and a
