@@ -1,5 +1,7 @@
 # With a third of the validators down, the slowest lowers the load
 
+> **In part replaced.** With [the later rule](quorums-pace.md#what-is-left), blocks still fall, and then grow again once the delay has been learnt.
+
 **Blocks then shrink to what the slowest validator votes for in a block time, even if smaller blocks make it no quicker.** This is open. Four other rules for the size each did more harm.
 
 **Who found it.** It was among the known issues, with no attempt. A review of the code found that its expected failure could never have ended.

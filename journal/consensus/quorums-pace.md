@@ -60,7 +60,7 @@ The model is kind to reports: each validator knows its own cost exactly. It is k
 † The share of that machine's capacity that is carried; blocks a second; the share of views that fail.
 ‡ What honest leaders carry beside 33 liars of 100, over what they do when those are absent.
 
-The table is of the commit with both rules, but for one later change to the steps: a small block in time raises the size only as the fourth in a row.
+The table is of the commit with both rules, but for one later change to the steps: a small block in time raises the size only as the fourth in a row. The excuse for one late block came after it.
 
 ## On real processes
 
@@ -120,10 +120,12 @@ In the model, on the starved machine among 300 unless it says otherwise.
 - **Jumping to what a quick block suggests.** Reading ahead hides a block's cost until the slowest member has a queue, so the jump overshot: 0.74 blocks a second, and 0.39 beside stalls.
 - **Larger steps down than up.** Twice as large for a block that was half again too late gave 0.86 and 0.71, but a third of late leaders then left 16 to 23% of the throughput. The steps must be equal wherever a liar may be leading.
 - **Leaving out a leader's own proposals,** as the old rule did. The model could not show that. On real processes, one of three leaders saw only the others' small blocks, and grew its own to 29,000, which took 2.5 s.
+- **Stepping down at the first late block.** Just after a halt one block of 3,000 was late, and the next held 5,538, which is twice that less a step, with 50,000 waiting. One late block of the usual size now sets no size. That change met only the suite, and no real processes.
 - **A wrong guess: that the rule must scale by the spacing of blocks.** A view opens only when its parent is notarized, so a quorum that is the limit sets the spacing itself.
 
 ## What is left
 
+- The rule's cost at the peak on real processes is not measured. Behind a halt at the real size, one leader of three made blocks of 10,000 beside others of 38,000, and it is not known whether this rule or its link's window did that. `RUST_LOG=kestrel_node::validator=debug` shows each block's `limit`.
 - A needed machine whose cost varies by a factor of 2.2 from block to block gives 0.74 blocks a second. Test: `so_does_one_that_stalls_at_random`.
 - Liars whose full blocks fail take a quarter of a needed starved machine's throughput, beyond their turns. No candidate kept 95%. Test: `nor_do_their_failed_blocks_beside_a_starved_machine`.
 - A needed validator that is the limit votes after about 0.85 s, so it is in every certificate and yet seldom has 30 votes in a row within a second.

@@ -109,11 +109,17 @@ impl BlockSize {
         }
         let (took, overdue) = (took.unwrap_or(self.timing.silence()), self.timing.block * 2);
         let aim = self.timing.block.mul_f64(AIM).max(self.delay.mul_f64(OVER_DELAY)).min(overdue);
-        // One block of the usual size that is overdue means an outage, behind which blocks must be free to grow.
-        let is_outage = took > overdue && self.overdue.0 == 0 && is_usual;
+        // An outage or a stall makes a block of the usual size late, and behind it blocks must be free to grow.
+        let is_first = if took > overdue { self.overdue.0 == 0 } else { self.timely >= RUN };
+        let is_excused = self.size.is_infinite() && (transfers <= SMALL || (is_first && is_usual));
         if took <= aim {
             self.rise(transfers, aim);
-        } else if self.size.is_finite() || (transfers > SMALL && !is_outage) {
+        } else if is_excused {
+            // The block after an outage is often late too, so it keeps its excuse.
+            if took <= overdue {
+                self.timely = 0;
+            }
+        } else {
             let step = if took > overdue && !to_spare { 1.5 } else { STEP };
             self.fall(transfers * aim.div_duration_f64(took), step);
         }

@@ -249,18 +249,19 @@ fn neither_three_failed_proposals_nor_many_of_one_turn_shrink_the_next_block() {
 }
 
 #[test]
-fn the_block_that_waited_out_a_halt_leaves_room_for_its_backlog() {
+fn the_block_that_waited_out_a_halt_and_a_late_one_after_it_leave_room_for_the_backlog() {
     let mut size = in_time();
     size.record(round(0, 5), 31_000, Some(TIMING.block * 60), false);
+    size.record(round(0, 6), 31_000, Some(TIMING.block), false);
     assert_eq!(size.limit(), usize::MAX);
 }
 
 #[test]
-fn each_late_proposal_is_a_step_down_from_twice_the_largest_block() {
+fn each_further_late_proposal_is_a_step_down_from_twice_the_largest_block() {
     let mut size = in_time();
     let after = |view| {
         size.record(round(0, view), 30_000, Some(TIMING.block), true);
         size.limit()
     };
-    assert_eq!([5, 6].map(after), [54_545, 49_586]);
+    assert_eq!([5, 6, 7].map(after), [usize::MAX, 54_545, 49_586]);
 }
