@@ -35,6 +35,8 @@ pub(crate) struct History {
     entries: VecDeque<Entry>,
     /// Entries are numbered from 1, and so many have been forgotten.
     forgotten: u32,
+    /// The sequence of the newest frame. Nearly every walk needs no more, and finds it beside the lock.
+    newest: u64,
     /// Counts the frames, and wraps.
     clock: u8,
 }
@@ -70,7 +72,7 @@ impl Later {
 impl History {
     /// Call it before a frame changes anything.
     pub(super) fn begin(&mut self, sequence: u64, root: Node) {
-        self.clock = self.clock.wrapping_add(1);
+        (self.clock, self.newest) = (self.clock.wrapping_add(1), sequence);
         let frame = Frame { sequence, entries_before: self.last_number(), root };
         push(&mut self.frames, frame);
     }
@@ -100,7 +102,7 @@ impl History {
 
     /// The frames after `sequence` and the top of the range before them, if there are any.
     pub(super) fn after(&self, sequence: u64) -> Option<(Later, &Node)> {
-        self.frames.back().filter(|newest| newest.sequence > sequence)?;
+        (self.newest > sequence && !self.frames.is_empty()).then_some(())?;
         let first = self.frames.partition_point(|frame| frame.sequence <= sequence);
         let Frame { entries_before, root, .. } = &self.frames[first];
         let frames = (self.frames.len() - first) as u32;
