@@ -46,15 +46,22 @@ pub(super) struct Edits<'a, F> {
 impl<F: FnMut(&CellAt<'_>)> Edits<'_, F> {
     /// Records the edits of a subtree that [takes them](takes_edits).
     pub fn record(&mut self, cursor: Cursor<'_>) {
-        self.follow(cursor, &Vec::from_iter(self.update.changes(cursor.position)), false);
+        let changes = Vec::from_iter(self.update.changes(cursor.position));
+        let Some(first) = changes.first() else { return };
+        let leaf = Position::of(&first.leaf.key, first.depth);
+        // Most cells have the depth of the first.
+        let depth = cursor.seek(leaf, Reach::Current, &mut |cell| cell.position.depth());
+        changes.iter().for_each(|change| change.prefetch(depth.unwrap_or(0)));
+        self.follow(cursor, &changes, false);
     }
 
-    fn follow(&mut self, cursor: Cursor<'_>, changes: &[Change<'_>], is_prefetched: bool) {
+    fn follow(&mut self, cursor: Cursor<'_>, changes: &[Change<'_>], mut is_prefetched: bool) {
         if changes.is_empty() {
             return;
         }
-        let is_prefetched =
-            is_prefetched || (changes.len() <= MOST_PREFETCHED_KEYS && cursor.prefetch(changes));
+        if !is_prefetched && changes.len() <= MOST_PREFETCHED_KEYS {
+            is_prefetched = cursor.prefetch(changes);
+        }
         cursor.follow(changes, |_, _| ()).open(|cursor, shape| match shape {
             Shape::Cell(cell) => self.edit(&cell, changes),
             Shape::Branch { children: [left, right], .. } => {

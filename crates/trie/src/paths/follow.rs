@@ -15,6 +15,9 @@ use crate::{Hash, Key, Leaf, Position};
 /// About how many branches a key has to itself, among the keys of a block.
 const PAIRS_A_PATH: usize = 20;
 
+/// A walk meets most records of a source that has at most so many for each of its keys.
+const DENSE: usize = 2;
+
 /// A place among records in pre-order, which moves only forward.
 #[derive(Clone, Copy)]
 pub(super) struct Source<'a> {
@@ -38,6 +41,13 @@ impl<'a> Found<'a> {
         hash_in(self.pairs, self.record.slot(depth))
     }
 
+    /// Asks memory for so many of its pairs, from `depth` on if it begins higher.
+    #[inline]
+    pub fn prefetch(self, depth: usize, pairs: usize) {
+        let first = self.record.pair(depth.max(self.record.from.into()));
+        (first..first + pairs).for_each(|at| prefetch_index(self.pairs, at));
+    }
+
     /// Its branch at `depth`, unless it ends there.
     #[inline]
     pub fn branch(self, depth: usize) -> Option<&'a Pair> {
@@ -57,10 +67,14 @@ impl<'a> Source<'a> {
         Self { parts, at: 0, start: parts.first().map_or(u64::MAX, |part| part.starts[0]) }
     }
 
-    /// Whether it may have a key whose start is from `least` to `most`.
-    fn meets(&self, [least, most]: [u64; 2]) -> bool {
-        let last = self.parts.last().and_then(|part| part.starts.last());
-        self.start <= most && last.is_some_and(|last| *last >= least)
+    /// How many records it has whose starts are from `least` to `most`.
+    fn count_within(self, [least, most]: [u64; 2]) -> usize {
+        let parts = &self.parts[self.parts.partition_point(|it| it.starts.last() < Some(&least))..];
+        let count = |Part { starts, .. }: &Part| {
+            (0..starts.len()).step_by(8).for_each(|at| prefetch_index(&**starts, at));
+            starts.partition_point(|it| *it <= most) - starts.partition_point(|it| *it < least)
+        };
+        parts.iter().take_while(|part| part.starts[0] <= most).map(count).sum()
     }
 
     /// Moves to the first record at or after the position at `depth` on the path of `key`.
@@ -95,11 +109,27 @@ impl<'a> Source<'a> {
             left -= half;
         }
         self.start = part.starts[self.at];
-        // A walk waits mostly for the first pair of each record, which it compares.
-        (4..7).for_each(|ahead| prefetch_index(&*part.records, self.at + ahead));
-        for record in part.records.iter().skip(self.at + 1).take(2) {
-            (0..2).for_each(|at| prefetch_index(&*part.pairs, record.first as usize + at));
+    }
+
+    /// Asks memory for what a walk along the sorted `keys` will compare, if they are much fewer than its
+    /// records. The walk itself would wait for one line after another.
+    fn look_ahead(mut self, keys: &[impl AsRef<Key>]) {
+        // A key meets the first record below where it leaves the key before, and its own neighbours.
+        let mut met = Vec::with_capacity(3 * keys.len());
+        for pair in keys.windows(2) {
+            let [before, key] = [0, 1].map(|at| pair[at].as_ref());
+            let from = (before.shared_bits(key) + 1).min(64);
+            for (depth, back) in [(from, 0), (64, 1)] {
+                self.seek(key, depth);
+                let Some(part) = self.parts.first() else { break };
+                for at in self.at.saturating_sub(back)..=self.at {
+                    prefetch_index(&*part.records, at);
+                    prefetch_index(&*part.records, at + 1);
+                    met.push((Found { record: &part.records[at], pairs: &part.pairs }, from));
+                }
+            }
         }
+        met.into_iter().for_each(|(it, from)| it.prefetch(from - 1, 4));
     }
 
     /// The record that has the node at `depth` on the path of `key`.
@@ -193,10 +223,24 @@ impl<'a> Follower<'a> {
         Self { near: sources.len(), span: [0, u64::MAX], sources, key: None, path, bottom }
     }
 
-    /// The same from the root, for keys whose starts are mostly in this `span`.
-    pub fn within(sources: &[Source<'a>], root: &'a Hash, span: [u64; 2]) -> Self {
-        let that = |meet| sources.iter().filter(move |it| it.meets(span) == meet).copied();
-        Self { near: that(true).count(), span, ..Self::new(that(true).chain(that(false)), 0, root) }
+    /// The same from the root, mostly for these sorted `keys`.
+    pub fn within(sources: &[Source<'a>], root: &'a Hash, keys: &[impl AsRef<Key>]) -> Self {
+        let span = [0, keys.len() - 1].map(|at| keys[at].as_ref().start());
+        let mut counted = Vec::from_iter(sources.iter().map(|it| (it.count_within(span), *it)));
+        let is_large = |count: usize| count > DENSE * keys.len();
+        // A large source is slow to search, and not needed where a small one has the same nodes.
+        counted.sort_by_key(|(count, _)| (*count == 0, is_large(*count)));
+        let near = counted.partition_point(|(count, _)| *count > 0);
+        let small: usize = counted.iter().map(|it| it.0).filter(|it| !is_large(*it)).sum();
+        for &(count, mut source) in &counted[..near] {
+            if !is_large(count) {
+                source.seek(keys[0].as_ref(), 64);
+                source.take(count).for_each(|it| it.prefetch(0, 3));
+            } else if 2 * small < keys.len() {
+                source.look_ahead(keys);
+            }
+        }
+        Self { near, span, ..Self::new(counted.into_iter().map(|it| it.1), 0, root) }
     }
 
     /// The next keys pass through this node, which comes after all that it has been to.

@@ -52,8 +52,7 @@ pub(super) fn in_parts<'a, T: Send>(
     shared_out(&firsts, threads_for(keys.len()), |&first| {
         let before = first.checked_sub(1).map(|at| keys[at].as_ref());
         let range = first..keys.len().min(first + KEYS_A_PART);
-        let span = [first, range.end - 1].map(|at| keys[at].as_ref().start());
-        let mut follower = Follower::within(sources, root, span);
+        let mut follower = Follower::within(sources, root, &keys[range.clone()]);
         before.into_iter().for_each(|key| _ = follower.follow(key));
         work(follower, range)
     })

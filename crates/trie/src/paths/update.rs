@@ -34,6 +34,12 @@ pub struct Change<'a> {
 }
 
 impl Change<'_> {
+    /// Asks memory for [`Self::hash_at`] about that depth.
+    #[inline]
+    pub fn prefetch(&self, depth: usize) {
+        self.found.prefetch(depth.saturating_sub(1), 1);
+    }
+
     /// The new hash at `depth` on its path, unless that node is also on the path of an earlier leaf.
     #[inline]
     pub fn hash_at(&self, depth: usize) -> Option<Hash> {
