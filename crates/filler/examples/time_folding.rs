@@ -1,4 +1,5 @@
 //! Times what a blank store spends on keeping the paths of blocks, with no fill, and weighs its disk.
+//! Its folder is in `TMPDIR`.
 //!
 //!     cargo run --release -p kestrel-filler --example time_folding -- --help
 
@@ -42,8 +43,7 @@ fn timed<T>(sum: &mut f64, work: impl FnOnce() -> T) -> T {
 fn main() -> anyhow::Result<()> {
     let Options { state, transfers, blocks, busy, direct } = Options::parse();
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 10_000);
-    let beside = || tempfile::tempdir_in(state.join(".."));
-    let (copy, blank) = (beside()?, beside()?);
+    let (copy, blank) = (tempfile::tempdir_in(state.join(".."))?, tempfile::tempdir()?);
     for file in fs::read_dir(&state)? {
         let file = file?;
         fs::hard_link(file.path(), copy.path().join(file.file_name()))?;

@@ -123,7 +123,7 @@ pub fn paths(bytes: &[u8]) -> Option<()> {
     disk.create(&name.to_string()).ok()?.write(0, &record).ok()?;
     let files = Files::new(Arc::new(disk), &[name.to_string()]);
     let (log, _) = PathLog::open(&files, &[name], u64::MAX, u64::MAX);
-    log.batch(log.oldest()?, u64::MAX)?.read().1.then_some(())
+    log.batch(log.oldest(0..=u8::MAX)?, u64::MAX)?.read().1.then_some(())
 }
 
 /// The record of the fragment, in that form.

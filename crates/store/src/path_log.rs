@@ -114,9 +114,10 @@ impl PathLog {
         Some(self.slots[usize::from(slot)].back()?.entry.hash)
     }
 
-    /// The slot with the oldest slice.
-    pub fn oldest(&self) -> Option<u8> {
-        let first = self.slots.iter().filter_map(VecDeque::front).min_by_key(|it| it.address);
+    /// That one of these `slots` which has the oldest slice.
+    pub fn oldest(&self, slots: impl Iterator<Item = u8>) -> Option<u8> {
+        let fronts = slots.filter_map(|slot| self.slots[usize::from(slot)].front());
+        let first = fronts.min_by_key(|it| it.address);
         first.map(|slice| slice.entry.slot)
     }
 

@@ -89,7 +89,8 @@ impl Load {
         if !keys.is_empty() {
             let settled = keys.iter().filter(|key| unsettled.binary_search(key).is_err());
             let (settled, [lacking, awaited, stale]) = (Prefixes::of(settled), counts);
-            local.recent.lock().add_paths(target.height, settled, paths.clone());
+            let is_fetched = !local.store.is_complete() && !local.store.saved().complete;
+            local.recent.lock().add_paths(target.height, settled, paths.clone(), is_fetched);
             tracing::debug!(
                 height = target.height, priority = ?self.priority, keys = keys.len(),
                 lacking, awaited, stale, again, ?obtained, took = ?began.elapsed(), "loaded paths"

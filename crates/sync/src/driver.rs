@@ -216,11 +216,12 @@ impl<T: Transport> Driver<T> {
         // A store that is opening would only keep them in memory, where nothing counts them.
         if !self.is_importing
             && !self.shared.store.is_opening()
-            && self.shared.imports.begin_write(now)
+            && (self.shared.imports.begin_write(now)
+                || !self.shared.local.recent.lock().leftovers.is_empty())
         {
             self.is_importing = true;
             let shared = self.shared.clone();
-            self.on_worker(Purpose::Fill, move |store| match shared.imports.write(store) {
+            self.on_worker(Purpose::Fill, move |_| match shared.write_imports() {
                 Ok(_) => Event::Imported,
                 Err(error) => Event::CannotStore(None, error),
             });
@@ -275,13 +276,14 @@ impl<T: Transport> Driver<T> {
             lookup::Action::Deliver { waiter, priority, pieces, whole } => {
                 let delivery = Delivery { pieces: pieces.clone(), whole };
                 let taken = waiter.is_some_and(|waiter| waiter.send(delivery).is_ok());
-                // A whole witness that reached its caller is stored with its block.
-                let is_stored_later = priority == Priority::Witness && whole && taken;
+                // What reached a block's loader is stored with the block, or else when it leaves memory.
+                let is_stored_later = taken
+                    && (priority == Priority::Ahead || priority == Priority::Witness && whole);
                 // A store that is opening may have all of it on its disk, and just not have read it.
                 let store = &self.shared.store;
                 let is_held = store.is_complete() || store.saved().complete;
-                if !is_stored_later && priority != Priority::Ahead && !is_held {
-                    self.shared.imports.push(pieces, priority == Priority::Witness);
+                if !is_stored_later && !is_held {
+                    self.shared.imports.push(pieces, priority != Priority::Query);
                 }
             }
         }

@@ -73,9 +73,15 @@ impl Imports {
         due
     }
 
-    /// Stores the oldest pieces, and returns whether there were any. It blocks.
-    pub fn write(&self, store: &Store) -> Result<bool, Error> {
-        let (_writing, mut queue) = (self.writing.lock(), self.queue.lock());
+    /// Adds the `leftovers` of blocks, stores the oldest pieces, and returns whether there were any. It blocks.
+    pub fn write(
+        &self,
+        store: &Store,
+        leftovers: impl FnOnce() -> Vec<LoosePaths>,
+    ) -> Result<bool, Error> {
+        let _writing = self.writing.lock();
+        self.push(leftovers(), true);
+        let mut queue = self.queue.lock();
         let (mut batches, before) = (Vec::new(), queue.bytes);
         while before - queue.bytes < BYTES_A_WRITE
             && let Some((batch, bytes)) = queue.waiting.pop_front()

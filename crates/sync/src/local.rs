@@ -190,7 +190,7 @@ impl Local {
             && self.recent.lock().has_room_to_spare()
         {
             let keys = Prefixes::of(keys.iter());
-            self.recent.lock().add_paths(version.height(), keys, paths.clone());
+            self.recent.lock().add_paths(version.height(), keys, paths.clone(), false);
         }
         paths
     }

@@ -63,6 +63,12 @@ impl Shared {
         self.room.is_used_up() || (!self.is_released.load(Relaxed) && self.store.is_logging_paths())
     }
 
+    /// Stores the oldest of the paths that wait for it, and returns whether there were any. It blocks.
+    pub fn write_imports(&self) -> Result<bool, kestrel_store::Error> {
+        let leftovers = || std::mem::take(&mut self.local.recent.lock().leftovers);
+        self.imports.write(&self.store, || leftovers().iter().filter_map(|it| it.paths()).collect())
+    }
+
     /// Counts so many keys against the asker's share of `allowance`, unless that is used up or
     /// there is no room to store what they would fetch.
     pub fn admit_cold(

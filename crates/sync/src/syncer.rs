@@ -52,7 +52,7 @@ impl Syncer {
     /// What recent loads and blocks have left in memory is used first. What the store holds is
     /// read from it, whatever the deadline, or taken from peers if the disk is too slow. The rest is
     /// asked of peers in one round trip, and verified. If the deadline passes or the future is
-    /// dropped, whatever still arrives is stored, unless it was loaded ahead. Only a query's deadline
+    /// dropped, whatever still arrives is stored. Only a query's deadline
     /// passes while replies are coming [as fast as the link allows](Transport::flow).
     ///
     /// A key may be the first 8 bytes of one, padded with zeros. Its path is the whole key's.
@@ -283,7 +283,8 @@ impl Syncer {
 
     /// Stores all that has been verified, and makes it survive a power cut. It blocks.
     pub fn flush(&self) -> Result<(), kestrel_store::Error> {
-        while self.shared.imports.write(&self.shared.store)? {}
+        self.shared.local.recent.lock().leave_all();
+        while self.shared.write_imports()? {}
         self.shared.store.flush()
     }
 

@@ -105,17 +105,22 @@ impl Store {
         }
     }
 
-    /// Whether every block's paths below `position` go into cells, since an import has been there or
-    /// some of it is stored.
-    pub fn keeps(&self, position: Position) -> bool {
-        let claimed = self.0.logged.roles.lock().claimed;
-        self.snapshot().is_some_and(|head| slots_at(position).any(|it| is_kept(&head, claimed, it)))
-    }
-
     /// Moves the oldest paths from their log into cells, for up to about 0.1 s, and returns whether there may
     /// be more. [`Self::maintain`] does that while the log is long, and once large changes have stopped.
     pub fn fold(&self) -> Result<bool> {
-        let Some(slot) = self.0.logged.log.lock().log.oldest() else { return Ok(false) };
+        self.fold_at(Position::ROOT)
+    }
+
+    /// Whether the log may have paths below `position`. It never waits.
+    pub fn is_logging_paths_at(&self, position: Position) -> bool {
+        let closing = self.0.logged.roles.lock().closing;
+        slots_at(position).any(|slot| closing.contains(slot))
+    }
+
+    /// [`Self::fold`] for the 256ths of the keys that reach below `position`.
+    pub fn fold_at(&self, position: Position) -> Result<bool> {
+        let oldest = self.0.logged.log.lock().log.oldest(slots_at(position));
+        let Some(slot) = oldest else { return Ok(false) };
         if self.is_opening() || self.head().is_none() {
             return Ok(false);
         }
@@ -221,9 +226,11 @@ impl Store {
         };
         for slot in wanted.iter() {
             while !try_to_claim(slot) {
-                self.fold_slot(slot)?;
-                let held = log.lock();
-                roles.lock().closing = held.log.closed();
+                if !self.fold_slot(slot)? {
+                    // The change that was closing it has failed.
+                    let held = log.lock();
+                    roles.lock().closing = held.log.closed();
+                }
             }
         }
         Ok(())
@@ -261,6 +268,7 @@ impl Store {
         let head = self.head().expect("a store never loses its head");
         self.write_frame(&mut writer, head.height(), Target::bare(head.root()), draft, Cores::ONE)?;
         held.log.remove(&batch);
+        logged.roles.lock().closing = held.log.closed();
         if !is_whole {
             tracing::warn!(slot, "some logged paths are damaged, and will be fetched again");
             writer.backed = None;

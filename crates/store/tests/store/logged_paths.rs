@@ -134,7 +134,7 @@ fn small_blocks_and_the_range_of_an_import_are_stored_at_once() {
     let top = rig.full.head().unwrap().subtree(quarter, Limit::Levels(7)).unwrap().unwrap();
     rig.store.import(&[top]).unwrap();
     rig.block(2 * LARGE);
-    assert!(rig.store.keeps(quarter) && rig.lost() > LARGE);
+    assert!(!rig.store.is_logging_paths_at(quarter) && rig.lost() > LARGE);
     rig.keys.retain(|key| quarter.covers(key));
     assert_eq!(rig.lost(), 0);
 }
@@ -265,16 +265,15 @@ fn a_full_disk_and_an_outage_drop_nothing() {
 
 #[test]
 fn accounts_that_recur_do_not_make_the_disk_grow() {
-    let (mut rig, mut most) = (Rig::new(7), [0; 2]);
+    let (mut rig, mut most) = (Rig::new(7), 0);
     rig.busy = 2000;
-    for _ in 0..40 {
+    for _ in 0..80 {
         rig.block(2000);
-        for (store, most) in [&rig.store, &rig.direct].into_iter().zip(&mut most) {
-            maintain(store);
-            *most = store.stats().disk_bytes.max(*most);
-        }
+        maintain(&rig.store);
+        most = rig.store.stats().disk_bytes.max(most);
     }
-    assert!(most[0] < 2 * most[1], "{most:?}");
+    let written = rig.store.stats().written_bytes;
+    assert!(most < 48 * CONFIG.file_bytes && 2 * most < written, "{most} of {written}");
 }
 
 #[test]

@@ -22,8 +22,8 @@ use crate::check::{self, Failure, Old};
 use crate::fill::{Arrival, Fetch, Stored, Want};
 use crate::params::fill::{LEAST_FOR_A_DIGEST, LEAST_TO_COMPARE};
 use crate::wire::{
-    Body, Digest, Fingerprints, MAX_LEAVES, MAX_LEVELS, Parts, Purpose, Reply, Request, Shape,
-    Target,
+    Body, Digest, Fingerprints, HeldMap, MAX_LEAVES, MAX_LEVELS, Parts, Purpose, Reply, Request,
+    Shape, Target,
 };
 use crate::{Lane, Transport};
 
@@ -67,6 +67,15 @@ impl<T: Transport> Remote<T> {
 impl<T: Transport> Job<T> {
     async fn run(&mut self) -> Result<Result<Stored, kestrel_store::Error>, Failure> {
         let id = self.fetch.id;
+        // The import would fold these in one piece, which can take seconds.
+        let is_in_part = id.position.depth() >= HeldMap::DEPTH;
+        while is_in_part && self.remote.shared.store.is_logging_paths_at(id.position) {
+            match self.on_worker(cpu_time, move |store| store.fold_at(id.position)).await {
+                Ok(true) => {}
+                Ok(false) => break,
+                Err(error) => return Ok(Err(error)),
+            }
+        }
         if self.fetch.only_holes {
             return self.fill_holes(id).await;
         }

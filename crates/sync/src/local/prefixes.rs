@@ -36,6 +36,16 @@ impl Prefixes {
         self.sorted.len()
     }
 
+    /// In order, each padded with zeros.
+    pub fn keys(&self) -> Vec<Key> {
+        let padded = |prefix: &u64| {
+            let mut key = Key([0; 32]);
+            key.0[..8].copy_from_slice(&prefix.to_be_bytes());
+            key
+        };
+        self.sorted.iter().map(padded).collect()
+    }
+
     pub fn is_subset(&self, other: &Self) -> bool {
         let mut has = other.finder();
         self.sorted.iter().all(|prefix| has(*prefix))

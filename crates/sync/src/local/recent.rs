@@ -24,6 +24,26 @@ struct Read {
     height: u64,
     keys: Prefixes,
     paths: Paths,
+    /// Whether the store may lack some of them.
+    is_fetched: bool,
+}
+
+/// Paths that were fetched for a block, and leave memory without one that has stored all of them.
+#[derive(Clone)]
+pub(crate) struct Leftover {
+    read: Read,
+    /// The keys of the blocks since.
+    changed: Vec<Prefixes>,
+}
+
+impl Leftover {
+    /// Those that no block has overtaken. It blocks.
+    pub fn paths(&self) -> Option<LoosePaths> {
+        let (Read { keys, paths, .. }, changed) = (&self.read, &self.changed);
+        let mut keys = keys.keys();
+        changed.iter().for_each(|block| drop(block.take_from(&mut keys)));
+        (!keys.is_empty()).then(|| Paths::gather(paths.hash(), &keys, &[paths]).0.into())
+    }
 }
 
 #[derive(Clone)]
@@ -43,6 +63,8 @@ pub(crate) struct Recent {
     /// Both have the oldest first.
     reads: VecDeque<Read>,
     blocks: VecDeque<Block>,
+    /// They wait to be stored.
+    pub leftovers: Vec<Leftover>,
     most_bytes: usize,
     /// As of the last block.
     is_filling: bool,
@@ -50,16 +72,17 @@ pub(crate) struct Recent {
 
 impl Recent {
     pub fn new(most_bytes: usize) -> Self {
-        Self { reads: VecDeque::new(), blocks: VecDeque::new(), most_bytes, is_filling: false }
+        let (reads, blocks, leftovers) = Default::default();
+        Self { reads, blocks, leftovers, most_bytes, is_filling: false }
     }
 
     /// `paths` settle `keys` under the version at `height`. They replace older ones of those keys alone.
-    pub fn add_paths(&mut self, height: u64, keys: Prefixes, paths: Paths) {
+    pub fn add_paths(&mut self, height: u64, keys: Prefixes, paths: Paths, is_fetched: bool) {
         self.reads.retain(|read| read.height > height || !read.keys.is_subset(&keys));
         if self.is_filling {
             self.forget_replaced(height + 1);
         }
-        self.reads.push_back(Read { height, keys, paths });
+        self.reads.push_back(Read { height, keys, paths, is_fetched });
         self.make_room(height);
     }
 
@@ -106,10 +129,23 @@ impl Recent {
         self.forget_below(newest.saturating_sub(KEPT_HEIGHTS));
         while self.bytes() > self.most_bytes {
             let block = self.blocks.front().map_or(u64::MAX, |block| block.target.height);
-            if self.reads.pop_front_if(|read| read.height < block).is_none() {
-                self.blocks.pop_front();
+            match self.reads.pop_front_if(|read| read.height < block) {
+                Some(read) => self.leave(read),
+                None => drop(self.blocks.pop_front()),
             }
         }
+    }
+
+    /// Has all that was fetched stored, as before a stop. It stays in memory too.
+    pub fn leave_all(&mut self) {
+        self.reads.clone().into_iter().for_each(|read| self.leave(read));
+        self.reads.iter_mut().for_each(|read| read.is_fetched = false);
+    }
+
+    fn leave(&mut self, read: Read) {
+        let since = self.blocks.iter().filter(|block| block.target.height > read.height);
+        let changed = since.map(|block| block.keys.clone()).collect();
+        self.leftovers.extend(read.is_fetched.then_some(Leftover { read, changed }));
     }
 
     /// Of the blocks below `height`.
@@ -119,7 +155,9 @@ impl Recent {
     }
 
     fn forget_below(&mut self, height: u64) {
-        self.reads.retain(|read| read.height >= height);
+        let (old, reads) = self.reads.drain(..).partition(|read| read.height < height);
+        self.reads = reads;
+        VecDeque::into_iter(old).for_each(|read| self.leave(read));
         self.blocks.retain(|block| block.target.height >= height);
     }
 

@@ -50,6 +50,25 @@ fn a_block_that_was_hinted_three_blocks_before_needs_no_peer() {
 }
 
 #[test]
+fn paths_that_were_hinted_and_came_in_no_block_are_kept() {
+    simulate(async {
+        let world = world();
+        let joiner = world.join(config(1, false));
+        let [expired, last] = [(); 2].map(|()| [(); 50].map(|()| world.chain.random_key()));
+        let holes = |keys: &[Key]| joiner.store.head().unwrap().holes(keys).unwrap().len();
+        hint(&joiner, &expired).await;
+        for _ in 0..7 {
+            joiner.execute(&world.chain.grow(20)).await.unwrap();
+        }
+        hint(&joiner, &last).await;
+        sleep(SECOND).await;
+        assert_eq!(holes(&expired), 0);
+        joiner.syncer.flush().unwrap();
+        assert_eq!(holes(&last), 0);
+    });
+}
+
+#[test]
 fn keys_that_no_hint_named_are_fetched_alone_and_a_hint_on_its_way_is_not_fetched_again() {
     simulate(async {
         let world = world();

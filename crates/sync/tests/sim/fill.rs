@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_store::{Limit, MemoryDisk};
 use kestrel_sync::{ServerConfig, Spoil};
-use kestrel_trie::Position;
+use kestrel_trie::{Key, Position};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::chain::{self, Chain};
@@ -93,6 +93,38 @@ fn the_fill_waits_at_40_mb_and_then_uses_the_link_without_filling_its_queue() {
         let rate = (fill_bytes(&joiner) - before) as f64 / started.elapsed().as_secs_f64();
         assert!(rate > 20e6, "{rate} bytes a second");
         assert!(slowest < millis(50 + 80), "a query took {slowest:?}");
+    });
+}
+
+#[test]
+fn the_top_is_fetched_and_paths_are_stored_only_just_ahead_of_the_fill() {
+    simulate(async {
+        const LINK: u32 = 10_000_000;
+        let world = world(3_500_000, 3);
+        let joiner = world.join(config(1, true));
+        world.net.host(joiner.host, |host| host.bytes_a_second = LINK);
+        let block = async || {
+            let next = Instant::now() + SECOND;
+            joiner.execute(&world.chain.grow(1500)).await.unwrap();
+            tokio::time::sleep_until(next).await;
+        };
+        for _ in 0..5 {
+            block().await;
+        }
+        assert_eq!(fill_bytes(&joiner), 0, "it waits beside large blocks");
+
+        joiner.syncer.release_fill();
+        let started = Instant::now();
+        while !joiner.store.is_complete() {
+            let parts = (0..=u8::MAX).map(|part| Position::of(&Key([part; 32]), 8));
+            let kept = parts.filter(|part| !joiner.store.is_logging_paths_at(*part)).count() as f64
+                / 256.0;
+            assert!(kept < joiner.store.progress() + 0.3, "{kept} after {:?}", started.elapsed());
+            block().await;
+        }
+        let least = SECOND.mul_f64(size(&world) as f64 / f64::from(LINK));
+        assert!(started.elapsed() < least * 3 / 2, "{:?} for {least:?}", started.elapsed());
+        assert!(fill_bytes(&joiner) < size(&world) * 102 / 100);
     });
 }
 

@@ -120,6 +120,22 @@ fn a_herd_that_gets_little_from_servers_takes_the_rest_from_itself() {
     assert!(outcome.copies < 6.0 && outcome.slowest < 70 * SECOND, "{outcome:?}");
 }
 
+/// The state is so large that each has only the top of the parts near its own sweep.
+#[test]
+fn a_herd_takes_from_itself_the_parts_whose_tops_it_lacks() {
+    let herd = Herd {
+        leaves: 1_600_000,
+        servers: 1,
+        joiners: 4,
+        knows: (1, 3),
+        budget: 3_000_000,
+        ..FOLLOWERS
+    };
+    let outcome = simulate(herd.run(1));
+    println!("{outcome:?}");
+    assert!(outcome.copies < 2.0, "{outcome:?}");
+}
+
 #[test]
 fn a_crowd_uses_the_link_of_its_only_source_without_filling_its_queue() {
     simulate(async {
