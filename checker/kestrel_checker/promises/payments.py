@@ -3,6 +3,7 @@
 from functools import cache
 
 from ..evidence import Evidence, who
+from ..population import Payment
 from ..verdict import Verdict
 from ..wire import sha256
 
@@ -11,12 +12,21 @@ def streams_miss_nothing(evidence: Evidence, verdict: Verdict) -> None:
     """A stream has every final block in turn, each with just its transfers of those accounts."""
     record, replay = evidence.record, evidence.replay
     watched = record.run["scenario"]["watch"].get("payments", 0)
+    fees = evidence.chain.genesis.fees
+
+    def row_of(place: int, payment: Payment, is_bare: bool) -> dict:
+        row = _as_json(replay.population.content(payment))
+        if is_bare:
+            return row
+        shows_fee = not fees.account or payment[0] == payment[1]
+        return row | {"place": place} | ({"fee": str(fees.transfer)} if shows_fee else {})
 
     @cache
-    def event_of(height: int) -> dict:
+    def event_of(height: int, is_bare: bool) -> dict:
+        """The rows of a node of 728ee5cb are bare: they have no place and no fee."""
         header = evidence.chain.headers[height]
-        payments = (payment for payment in replay.blocks[height] if min(payment[:2]) < watched)
-        transfers = [_as_json(replay.population.content(payment)) for payment in payments]
+        payments = enumerate(replay.blocks[height])
+        transfers = [row_of(at, it, is_bare) for at, it in payments if min(it[:2]) < watched]
         said = {"height": height, "hash": header.digest.hex(), "timestamp": header.timestamp}
         return {**said, "transfers": transfers}
 
@@ -37,7 +47,7 @@ def streams_miss_nothing(evidence: Evidence, verdict: Verdict) -> None:
             elif height <= replay.height:
                 verdict.count("blocks streamed")
                 verdict.count("payments streamed", len(event["transfers"]))
-                if event != event_of(height):
+                if event != event_of(height, False) and event != event_of(height, True):
                     how = f"gave something else than the payments of block {height}"
             elif line["t"] < record.finish:
                 how = f"gave a block {height} that is not final"
