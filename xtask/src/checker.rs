@@ -19,6 +19,7 @@ pub fn lint() -> Result<()> {
         "-m ruff format --check",
         "-m ruff check",
         "-m mypy --config-file=checker/pyproject.toml checker/kestrel_checker checker/faults",
+        "-m mypy --config-file=checker/pyproject.toml scenarios/machines",
     ];
     checks.iter().try_for_each(|line| python(&Vec::from_iter(line.split(' '))))
 }

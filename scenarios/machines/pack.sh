@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# pack.sh PROGRAMS TO VALIDATORS BLANK [SCENARIO [the lab's changes...]]
+# Fills the folder TO with all that machine.py needs, and draws a seed for the load. PROGRAMS has release
+# builds: kestrel, kestrel-lab, and kestrel-filler with the feature filler. This machine needs perf.
+# The scenario may start, kill and wipe nodes, and its second such step is the join. Its testnet_args
+# are not read: set STATE for another state, or to add --block-limit.
+set -euo pipefail
+programs=$1 to=$2 all=$3 blank=$4 scenario=${5:-herd-300-main-job.toml}
+state=${STATE:---accounts 7000000 --spenders 6000000 --filler 1493000000 --retain-blocks 120}
+here=$(dirname "$(realpath "$0")")
+(((all - blank) % 3 == 0)) || { echo "the full validators take three equal sites" >&2; exit 2; }
+
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+mkdir -p "$scratch/bin/perf" "$to"
+cp "$programs"/kestrel{,-filler,-lab} "$here/../../deploy/90-kestrel.conf" "$scratch/bin/"
+cp -r "$here/.." "$scratch/bin/scenarios"
+cp -L /usr/bin/perf $(ldd /usr/bin/perf | grep -o '/[^ ]*') "$scratch/bin/perf/"
+tar c -C "$scratch" --sort=name bin | xz -T1 --lzma2=preset=1,dict=64MiB >"$to/programs.tar.xz"
+cp "$here/machine.py" "$to/"
+
+seed=$(openssl rand -hex 4)
+changes=(--validators "$all" --blank "$blank" "${@:6}")
+"$programs/kestrel-lab" plan "$here/../$scenario" --seed "$seed" "${changes[@]}" >"$to/plan.tsv"
+join_s=$(sed -n 2p "$to/plan.tsv" | cut -f1)
+python3 - "$all" "$blank" "$scenario" "$seed" "$state" "$join_s" "${changes[@]}" >"$to/run.json" <<'PY'
+import json, sys
+n, blank, scenario, seed, state, join_s, *changes = sys.argv[1:]
+n, full = int(n), int(n) - int(blank)
+profile = sorted({0, 1, full // 2, full - 1, (full + n) // 2, n - 1, *range(full, n, 16)})
+print(json.dumps(dict(validators=n, blank=int(blank), scenario=scenario, seed=seed, changes=changes,
+                      state=state, join_s=float(join_s), profile=profile)))
+PY
+cat "$to/run.json"
