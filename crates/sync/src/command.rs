@@ -1,6 +1,6 @@
 //! What a syncer's handles ask of its driver, and what they get back.
 
-use kestrel_trie::LoosePaths;
+use kestrel_trie::{LoosePaths, Position};
 use tokio::sync::oneshot;
 
 use crate::lookup::Load;
@@ -8,7 +8,16 @@ use crate::lookup::Load;
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
+    /// The head is to move to `height` without a block's paths, until that has `ended`.
+    Skip {
+        height: u64,
+        reply: oneshot::Sender<Reach>,
+        ended: oneshot::Receiver<()>,
+    },
 }
+
+/// The subtrees that the fill has set out to fetch, each with the depth down to which it does.
+pub(crate) type Reach = Vec<(Position, usize)>;
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;
 

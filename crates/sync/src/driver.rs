@@ -8,15 +8,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::FutureExt;
 use kestrel_trie::{Key, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use self::tasks::Remote;
 use crate::check::{Failure, Found};
-use crate::command::{Command, Delivery, Waiter};
+use crate::command::{Command, Delivery, Reach, Waiter};
 use crate::fill::{self, Arrival, Fill, Scan, Stored};
 use crate::load::Load;
 use crate::lookup::{self, CallId, Lookups};
@@ -46,6 +47,7 @@ enum Event {
     Arrived(Position, Arrival),
     Fetched(Position, Result<Stored, Failure>),
     Imported,
+    SkipEnded,
     /// Of a chunk, or else of the waiting pieces.
     CannotStore(Option<Position>, kestrel_store::Error),
 }
@@ -66,6 +68,12 @@ struct Driver<T: Transport> {
     lookups: Lookups<Waiter>,
     fill: Option<Fill>,
     is_importing: bool,
+    /// How many skips are under way. The fill then scans for nothing, and what queries fetched waits.
+    skips: usize,
+    /// Those that are told the fill's reach once no scan or import is under way.
+    untold: Vec<oneshot::Sender<Reach>>,
+    /// The height of the last. Nothing leads from there to an older version.
+    skipped_to: u64,
     rng: ChaCha8Rng,
 }
 
@@ -131,6 +139,9 @@ impl<T: Transport> Driver<T> {
             lookups: Lookups::new(by_hash),
             fill: config.fill.then(|| Fill::new(now(), Key(rng.random()), job)),
             is_importing: false,
+            skips: 0,
+            untold: Vec::new(),
+            skipped_to: 0,
             rng,
         }
     }
@@ -145,6 +156,11 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_load(now, load, &mut self.peers);
             }
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
+            Command::Skip { height, reply, ended } => {
+                (self.skips, self.skipped_to) = (self.skips + 1, height);
+                self.untold.push(reply);
+                self.spawn(ended.map(|_| Event::SkipEnded));
+            }
         }
     }
 
@@ -164,6 +180,7 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_reply(now, call, outcome, peers);
             }
             (Event::Imported | Event::CannotStore(None, _), _) => self.is_importing = false,
+            (Event::SkipEnded, _) => self.skips -= 1,
             (Event::Timed(peer, queue, Some(probe)), Some(fill)) => {
                 fill.on_probe(now, peer, queue, &probe)
             }
@@ -201,6 +218,7 @@ impl<T: Transport> Driver<T> {
             self.do_lookup(action);
         }
         let must_wait = self.shared.fill_must_wait();
+        self.fill.iter_mut().for_each(|fill| fill.may_scan = self.skips == 0);
         let actions = match &mut self.fill {
             Some(_) if !is_complete && must_wait => Vec::new(),
             Some(fill) if !is_complete => fill.poll(now, self.shared.room.left(), &mut self.peers),
@@ -215,6 +233,7 @@ impl<T: Transport> Driver<T> {
         }
         // A store that is opening would only keep them in memory, where nothing counts them.
         if !self.is_importing
+            && self.skips == 0
             && !self.shared.store.is_opening()
             && (self.shared.imports.begin_write(now)
                 || !self.shared.local.recent.lock().leftovers.is_empty())
@@ -225,6 +244,12 @@ impl<T: Transport> Driver<T> {
                 Ok(_) => Event::Imported,
                 Err(error) => Event::CannotStore(None, error),
             });
+        }
+        if !self.untold.is_empty()
+            && !self.is_importing
+            && let Some(reach) = self.fill.as_ref().map_or(Some(Reach::new()), Fill::reach)
+        {
+            self.untold.drain(..).for_each(|skip| _ = skip.send(reach.clone()));
         }
         let tick = now + if is_complete { COMPLETE_TICK } else { INCOMPLETE_TICK };
         let fill = self.fill.as_ref().filter(|_| !is_complete && !must_wait);
@@ -301,8 +326,10 @@ impl<T: Transport> Driver<T> {
                 })
             }
             fill::Action::ScanOffers { from, offered, depth, limit, ahead } => {
+                let oldest = self.skipped_to;
                 self.on_worker(SCANS, move |store| {
-                    let scan = tasks::scan_offers(store, from, offered, depth, limit, &ahead);
+                    let scan =
+                        tasks::scan_offers(store, from, offered, depth, limit, &ahead, oldest);
                     let scan =
                         scan.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
                     Event::ScannedOffers(scan.ok().flatten())

@@ -43,6 +43,7 @@
 
 mod allowances;
 mod blocks;
+mod changes;
 mod check;
 mod command;
 mod config;
@@ -71,6 +72,7 @@ pub mod wire;
 mod workers;
 
 pub use allowances::Asker;
+pub use changes::Skipping;
 pub use config::Config;
 pub use kestrel_limit::{Downlink, Flow};
 pub use load::Phase;

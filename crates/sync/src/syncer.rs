@@ -5,22 +5,22 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use kestrel_store::{Store, Version};
-use kestrel_trie::{Fragment, Hash, Key, LoosePaths, NodeId, Paths, Update};
+use kestrel_trie::{Fragment, Hash, Key, NodeId, Paths, Update};
 use kestrel_work::Pause;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use crate::allowances::{Asker, ColdKeys};
+use crate::changes::Skipping;
 use crate::command::Command;
 use crate::driver;
 use crate::load::{Load, Phase};
 use crate::local::prefixes::Prefixes;
 use crate::local::reading::Read;
-use crate::params::load::HELD_RANGE_DEPTH;
 use crate::params::queries::SHORT_LIST;
 use crate::priority::Priority;
 use crate::shared::Shared;
-use crate::wire::{Extent, Purpose, Target, top_of};
+use crate::wire::{Purpose, Target};
 use crate::{Config, Stats, Transport, Unavailable};
 
 /// Loads proofs from the store and from peers, and fills the store. It stops with its last clone.
@@ -99,37 +99,15 @@ impl Syncer {
     }
 
     /// The least with which the head can [jump](Store::jump_with) to its `child` and lose nothing, given the
-    /// sorted `keys` that this changed. That is the new paths of those that the store holds,
-    /// and the new hashes of the holes that hide the others.
+    /// sorted `keys` that this changed.
     pub async fn changes(
         &self,
         child: &Version,
         keys: Vec<Key>,
         deadline: Instant,
-    ) -> Result<Vec<Arc<Fragment>>, Unavailable> {
-        let (store, root) = (self.shared.store.clone(), child.root());
-        let sort_out = move || {
-            let (mut whole, mut tops) = (Vec::new(), Vec::new());
-            let head = store.head().unwrap_or_else(|| store.bare(0, root));
-            for keys in keys.chunk_by(|a, b| a.shared_bits(b) >= HELD_RANGE_DEPTH) {
-                let holes = head.holes(keys)?;
-                let mut hidden = holes.iter().flat_map(|hole| &hole.keys).peekable();
-                whole.extend(keys.iter().filter(|key| hidden.next_if_eq(key).is_none()));
-                tops.extend(holes.iter().map(|it| (it.keys[0], it.id.position.depth())));
-            }
-            let tops = tops.iter().filter(|it| it.1 > 0).map(|(key, end)| top_of(key, *end));
-            Ok::<_, kestrel_store::Error>((whole, Vec::from_iter(tops)))
-        };
-        let (whole, tops) = self.shared.reader.run(Priority::Witness, sort_out).await?;
+    ) -> Result<(Vec<Arc<Fragment>>, Skipping), Unavailable> {
         let load = self.prepare(child.clone(), Priority::Witness, deadline);
-        let (whole, tops) = tokio::join!(
-            load.whole(Paths::stub(root).holes(&whole), Extent::Whole),
-            load.whole(Paths::stub(root).holes(&tops), Extent::Tops)
-        );
-        let pieces = whole.zip(tops).map(<[_; 2]>::from).ok_or_else(|| late(child, 1))?.concat();
-        let fragments =
-            move || pieces.iter().flat_map(LoosePaths::fragments).map(Arc::new).collect();
-        Ok(self.shared.pool(Priority::Witness).run(fragments).await)
+        load.changes(keys).await?.ok_or_else(|| late(child, 1))
     }
 
     /// [`Self::load`] as a query. The keys that must be asked of peers count against the asker's share.

@@ -111,7 +111,8 @@ impl State {
         };
         let (keys, child) = (blocking(prepare).await?, self.store.bare(height, root));
         let paths = self.syncer.changes(&child, keys, Instant::now() + PATIENCE).await;
-        self.move_head(&block, paths.map_err(Failure::from)?, on_final).await?;
+        let (paths, _skipping) = paths.map_err(Failure::from)?;
+        self.move_head(&block, paths, on_final).await?;
         debug!(height, took = ?began.elapsed(), "skipped a block");
         Ok(())
     }

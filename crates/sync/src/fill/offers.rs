@@ -16,7 +16,7 @@ use crate::wire::HeldMap;
 pub(super) struct Offers {
     pub queue: VecDeque<Chunk>,
     cursor: Position,
-    asking: bool,
+    pub asking: bool,
     ask_after: Option<Instant>,
     looks_until: Option<Instant>,
 }

@@ -1,5 +1,7 @@
 //! Blocks that a node does not execute: voting on their children, and moving the head over them.
 
+use std::time::Duration;
+
 use kestrel_sync::Priority;
 use kestrel_trie::{Key, Paths, Update};
 use tokio::time::{Instant, sleep, timeout};
@@ -89,8 +91,11 @@ fn a_child_stops_waiting_for_peers_once_its_parent_is_executed_here() {
 
 async fn skip(node: &Joiner, block: &Block) {
     let child = node.store.bare(block.height, block.root);
-    let paths = node.syncer.changes(&child, sorted(block), Instant::now() + SECOND).await.unwrap();
+    let changes = node.syncer.changes(&child, sorted(block), Instant::now() + 2 * SECOND);
+    let (paths, _skipping) = changes.await.unwrap();
+    let held = node.store.progress();
     node.store.jump_with(block.height, block.root, paths).unwrap();
+    assert!(node.store.progress() >= held, "a skip lost what was held");
     chain::maintain(&node.store);
 }
 
@@ -115,6 +120,58 @@ fn a_skipped_block_costs_only_the_part_that_is_held_and_all_of_that_still_counts
 
         joiner.execute(&world.chain.grow(2000)).await.unwrap();
         assert!(skipped / 3 < (received(&joiner) - skipped) / 8);
+    });
+}
+
+/// The time and the bytes that a fill takes beside a block a second.
+fn fill_beside(skips: bool, leaves: usize, keys: usize, rate: u32, delay: u64) -> (Duration, u64) {
+    simulate(async {
+        let world = World::new(1, Chain::new(1, leaves, 20, 0.0));
+        (0..3).for_each(|_| _ = world.honest(millis(delay)));
+        let (joiner, began) = (world.join(config(1, true)), Instant::now());
+        world.net.host(joiner.host, |host| host.bytes_a_second = rate);
+        joiner.syncer.release_fill();
+        while !joiner.store.is_complete() {
+            assert!(began.elapsed() < 200 * SECOND, "the fill never ends");
+            let (block, next) = (world.chain.grow(keys), sleep(SECOND));
+            if skips && joiner.store.progress() < 0.5 {
+                skip(&joiner, &block).await;
+            } else {
+                while joiner.execute(&block).await.is_err() {}
+            }
+            next.await;
+        }
+        joiner.audit();
+        (began.elapsed(), joiner.syncer.stats().fill.received)
+    })
+}
+
+#[test]
+fn a_fill_beside_skipped_blocks_fetches_nothing_twice() {
+    let [executing, skipping] =
+        [false, true].map(|it| fill_beside(it, 200_000, 400, 1_000_000, 300));
+    assert!(skipping.1 < executing.1 * 21 / 20, "{skipping:?} against {executing:?}");
+    assert!(skipping.0 < executing.0 * 5 / 4, "{skipping:?} against {executing:?}");
+}
+
+#[test]
+fn what_queries_fetch_during_a_skip_is_not_first_counted_and_then_lost() {
+    simulate(async {
+        let world = world(50_000, 0.0);
+        let joiner = world.join(config(1, false));
+        let (asker, chain) = (joiner.clone(), world.chain.clone());
+        tokio::spawn(async move {
+            loop {
+                let (asker, key) = (asker.clone(), chain.random_key());
+                tokio::spawn(async move { asker.query(key).await });
+                sleep(millis(20)).await;
+            }
+        });
+        for _ in 0..20 {
+            sleep(millis(930)).await;
+            skip(&joiner, &world.chain.grow(500)).await;
+        }
+        assert!(joiner.store.progress() > 0.0);
     });
 }
 

@@ -1,0 +1,75 @@
+//! What the head needs to move over a block that is not executed, and to lose nothing.
+//!
+//! That is the new paths of the keys that the store holds, and the new hashes of the holes that hide the others.
+//! What the fill has set out to fetch counts as held: it comes as it was before the block, and fits the new
+//! head only below those paths. The fill sets out for nothing more until the head has moved.
+
+use std::sync::Arc;
+
+use kestrel_store::{Error, Version};
+use kestrel_trie::{Fragment, Key, LoosePaths, Paths, Position};
+use tokio::sync::oneshot;
+use tokio::time::timeout_at;
+
+use crate::command::{Command, Reach};
+use crate::load::Load;
+use crate::params::load::HELD_RANGE_DEPTH;
+use crate::priority::Priority;
+use crate::wire::{Extent, top_of};
+
+/// Keep it until the head has moved. Until then nothing is stored that its paths do not lead to.
+#[must_use = "the fill goes on when this is dropped"]
+pub struct Skipping(#[expect(dead_code, reason = "its drop is the signal")] oneshot::Sender<()>);
+
+impl Load {
+    /// For a version that is the head's child by a change of the sorted `keys`. `None` unless peers deliver all.
+    pub async fn changes(
+        &self,
+        keys: Vec<Key>,
+    ) -> Result<Option<(Vec<Arc<Fragment>>, Skipping)>, Error> {
+        let ((reply, reach), (skipping, ended)) = (oneshot::channel(), oneshot::channel());
+        let _ = self.commands.send(Command::Skip { height: self.version.height(), reply, ended });
+        let Ok(Ok(reach)) = timeout_at(self.deadline, reach).await else { return Ok(None) };
+        let (store, root) = (self.shared.store.clone(), self.version.root());
+        let head = move || store.head().unwrap_or_else(|| store.bare(0, root));
+        let sorted = move || sort_out(&head(), &keys, &reach);
+        let [whole, tops] = self.shared.reader.run(Priority::Witness, sorted).await?;
+        let (whole, tops) = tokio::join!(
+            self.whole(Paths::stub(root).holes(&whole), Extent::Whole),
+            self.whole(Paths::stub(root).holes(&tops), Extent::Tops)
+        );
+        let Some(pieces) = whole.zip(tops).map(<[_; 2]>::from) else { return Ok(None) };
+        let fragments =
+            move || pieces.iter().flatten().flat_map(LoosePaths::fragments).map(Arc::new).collect();
+        Ok(Some((self.shared.pool(Priority::Witness).run(fragments).await, Skipping(skipping))))
+    }
+}
+
+/// The keys whose whole paths are needed, and the [tops](top_of) that do for the others.
+fn sort_out(head: &Version, keys: &[Key], reach: &Reach) -> Result<[Vec<Key>; 2], Error> {
+    let mut ends = vec![Position::MAX_DEPTH; keys.len()];
+    let first_at = |position: Position| keys.partition_point(|key| *key < position.first_key());
+    for part in keys.chunk_by(|a, b| a.shared_bits(b) >= HELD_RANGE_DEPTH) {
+        for hole in head.holes(part)? {
+            let first = keys.partition_point(|key| *key < hole.keys[0]);
+            ends[first..][..hole.keys.len()].fill(hole.id.position.depth());
+        }
+    }
+    for &(position, bottom) in reach {
+        let below = &mut ends[first_at(position)..][..position.select(keys).len()];
+        below.iter_mut().for_each(|end| *end = bottom.max(*end));
+    }
+    let (mut whole, mut tops) = (Vec::new(), Vec::new());
+    for (key, end) in keys.iter().zip(ends) {
+        match end {
+            0 => {}
+            1..=DEEPEST_TOP => tops.push(top_of(&Position::of(key, end).first_key(), end)),
+            _ => whole.push(*key),
+        }
+    }
+    tops.dedup();
+    Ok([whole, tops])
+}
+
+/// A [top](top_of) can name no deeper end.
+const DEEPEST_TOP: usize = 64;
