@@ -45,6 +45,8 @@ pub(super) struct Held {
     pub log: PathLog,
     /// For how many idle turns folding may yet be put off, unless another large change comes.
     patience: u32,
+    /// Whether anything has been folded since the head last moved.
+    pub has_folded: bool,
     /// Kept from record to record, since fresh memory costs more than to fill it.
     buffer: Vec<u8>,
 }
@@ -168,7 +170,7 @@ impl Store {
         (status.backed, status.path_bytes) = (writer.backed, log.bytes());
         drop(status);
         self.0.logged.roles.lock().closing = log.closed();
-        *self.0.logged.log.lock() = Held { log, patience: TURNS_WITHOUT_PATHS, buffer: Vec::new() };
+        *self.0.logged.log.lock() = Held { log, patience: TURNS_WITHOUT_PATHS, ..Held::default() };
     }
 
     /// Writes to the log those paths of a change that belong there. `None` if the cells are to get all.
@@ -180,7 +182,7 @@ impl Store {
         may_close: bool,
     ) -> Result<Option<Cut>> {
         let Shared { config, files, cells, .. } = &*self.0;
-        let (old, Held { log, patience, buffer }) = (self.stored(), held);
+        let (old, Held { log, patience, buffer, .. }) = (self.stored(), held);
         if target.update.is_some() && old.top.missing == Share::NONE {
             return Ok(None);
         }
@@ -268,6 +270,7 @@ impl Store {
         let head = self.head().expect("a store never loses its head");
         self.write_frame(&mut writer, head.height(), Target::bare(head.root()), draft, Cores::ONE)?;
         held.log.remove(&batch);
+        held.has_folded = true;
         logged.roles.lock().closing = held.log.closed();
         if !is_whole {
             tracing::warn!(slot, "some logged paths are damaged, and will be fetched again");

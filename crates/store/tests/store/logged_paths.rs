@@ -207,6 +207,21 @@ fn a_crash_at_any_write_keeps_the_paths_of_every_block_up_to_the_head() {
 }
 
 #[test]
+fn a_skip_that_a_fold_has_overtaken_lowers_no_report() {
+    let mut rig = Rig::new(9);
+    rig.block(LARGE);
+    let changes = rig.changes(100);
+    apply(&rig.full, &changes);
+    let head = rig.full.head().unwrap();
+    let top = head.subtree(Position::ROOT, Limit::Levels(9)).unwrap().unwrap();
+    rig.fold();
+    let held = rig.store.progress();
+    rig.store.jump_with(head.height(), head.root(), vec![top.into()]).unwrap();
+    let holes = rig.store.head().unwrap().holes(&rig.keys).unwrap();
+    assert!(!holes.is_empty() && rig.store.progress() == held);
+}
+
+#[test]
 fn a_power_cut_that_takes_a_blocks_paths_takes_the_block() {
     let mut rig = Rig::new(4);
     rig.block(LARGE);
