@@ -24,6 +24,7 @@ mod fragments;
 mod gather;
 mod part;
 mod read;
+mod source;
 mod update;
 mod writer;
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::follow::{Found, Source};
 use super::part::End;
+use super::source::{Found, Source};
 use super::writer::{Lists, Writer};
 use super::{LoosePaths, Paths};
 use crate::pairs::{Pair, Slot};

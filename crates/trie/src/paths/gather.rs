@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use super::follow::{Follower, Source, Step};
+use super::follow::{Follower, Step};
 use super::part::End;
+use super::source::Source;
 use super::writer::{Lists, Writer};
 use super::{LoosePaths, Paths};
 use crate::cores::{shared_out, threads_for};

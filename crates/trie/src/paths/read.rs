@@ -1,6 +1,7 @@
 //! Asking paths about keys and positions.
 
-use super::follow::{Bottom, Follower, Found, Source};
+use super::follow::{Bottom, Follower};
+use super::source::{Found, Source};
 use super::{LoosePaths, Paths};
 use crate::leaf::in_key_order;
 use crate::pairs::side_of;

@@ -1,8 +1,9 @@
 //! Setting many keys: their paths are copied, given the new leaves, and hashed level by level.
 
-use super::follow::{Follower, Found};
+use super::follow::Follower;
 use super::gather::in_parts;
 use super::part::{End, Part};
+use super::source::Found;
 use super::writer::{Lists, Writer};
 use super::{LoosePaths, Paths};
 use crate::leaf::in_key_order;
