@@ -2,6 +2,7 @@
 //!
 //! A staged version is the paths that its updates touched, laid over the nearest stored ancestor.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -78,11 +79,12 @@ impl Version {
 
     /// The same, with stubs for the cells that are not to be read.
     pub fn prove_with(&self, keys: &[Key], reads: Reads) -> Fragment {
-        self.paths(&sorted(keys), reads).to_fragment()
+        self.paths(keys, reads).to_fragment()
     }
 
-    /// The same for the sorted `keys` of a block, in the form in which it is executed.
+    /// The same in the form in which a block is executed.
     pub fn paths(&self, keys: &[Key], reads: Reads) -> Paths {
+        let keys = &*sorted(keys);
         let Some(first) = keys.first() else { return Paths::stub(self.root()) };
         let mut witnesses = self.0.witnesses.lock().clone();
         witnesses.retain(|witness| witness.get(first) != Lookup::Missing);
@@ -252,11 +254,14 @@ impl Version {
     }
 }
 
-fn sorted(keys: &[Key]) -> Vec<Key> {
+fn sorted(keys: &[Key]) -> Cow<'_, [Key]> {
+    if keys.is_sorted_by(|a, b| a < b) {
+        return keys.into();
+    }
     let mut keys = keys.to_vec();
     keys.sort_unstable();
     keys.dedup();
-    keys
+    keys.into()
 }
 
 /// Versions of the same height and root are the same state, however each was come by.

@@ -2,8 +2,6 @@
 
 use std::hint::select_unpredictable;
 
-use smallvec::SmallVec;
-
 use super::Paths;
 use super::follow::{Bottom, Follower};
 use crate::codec::{BRANCH, EMPTY, LEAF, STUB, shift};
@@ -67,7 +65,7 @@ impl Paths {
 fn encode<'k>(mut follower: Follower<'_>, keys: impl Iterator<Item = &'k Key>, out: &mut Vec<u8>) {
     let (mut encoder, top) = (Encoder::new(out), follower.bottom.hash);
     // The right side of each branch at which the last path went left, and its depth.
-    let mut awaited = SmallVec::<[(usize, &Hash); 64]>::new();
+    let mut awaited = Vec::<(usize, &Hash)>::with_capacity(32);
     for key in keys {
         let Some(step) = follower.follow(key) else { continue };
         while let Some((_, hash)) = awaited.pop().filter(|(depth, _)| *depth > step.from) {
@@ -97,14 +95,14 @@ struct Encoder<'a> {
     out: &'a mut Vec<u8>,
     start: usize,
     /// The whole bytes of the shape, the byte after them, and how many tags there are in all.
-    tags: SmallVec<[u8; 64]>,
+    tags: Vec<u8>,
     last: u8,
     count: usize,
 }
 
 impl<'a> Encoder<'a> {
     fn new(out: &'a mut Vec<u8>) -> Self {
-        Self { start: out.len(), out, tags: SmallVec::new(), last: 0, count: 0 }
+        Self { start: out.len(), out, tags: Vec::with_capacity(32), last: 0, count: 0 }
     }
 
     /// Puts the shape in front of the hashes and leaves.

@@ -7,7 +7,6 @@
 use std::cmp::Reverse;
 
 use prefetch_index::prefetch_index;
-use smallvec::SmallVec;
 
 use super::source::{Found, Source, below};
 use crate::pairs::{Pair, side_of};
@@ -47,7 +46,7 @@ pub(super) struct Step<'a, 'f> {
 }
 
 pub(super) struct Follower<'a> {
-    sources: SmallVec<[Source<'a>; 1]>,
+    sources: Vec<Source<'a>>,
     /// Only so many of the first have any key whose start is in this span.
     near: usize,
     span: [u64; 2],
@@ -56,7 +55,7 @@ pub(super) struct Follower<'a> {
     own: Vec<(u64, Found<'a>)>,
     /// The last key, and its path.
     key: Option<Key>,
-    path: SmallVec<[Stretch<'a>; 8]>,
+    path: Vec<Stretch<'a>>,
     pub bottom: Bottom<'a>,
 }
 
@@ -68,7 +67,7 @@ impl<'a> Follower<'a> {
         hash: &'a Hash,
     ) -> Self {
         let bottom = Bottom { depth, hash, leaf: None };
-        let (sources, path) = (SmallVec::from_iter(sources), SmallVec::new());
+        let (sources, path) = (Vec::from_iter(sources), Vec::new());
         Self {
             near: sources.len(),
             span: [0, u64::MAX],
