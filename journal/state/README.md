@@ -10,6 +10,7 @@
 - [A cheaper block, and why cells keep no hashes of their eighths](eighths-and-lone-paths.md). A transfer costs a full node's state layer 31 µs of CPU time, down from 37, and a blank joiner's 32, down from 45.
 - [The filler behind the disk](filler.md). To test a state that is too large for the machine, we put a special disk, the filler, under the store.
 - [Making the first accounts](first-accounts.md). A test network's accounts follow from a seed, and only those that spend get a key.
+- [Blocks are read, executed and stored as flat paths](flat-paths.md). A key's path is one record of pairs of hashes.
 - [Old versions are bounded in bytes, and what else a node's memory holds](memory-of-old-versions.md). Beyond 16, the store keeps only as many old versions as fit a quarter of `memory_mb`.
 - [Old versions at a bounded cost](old-versions.md). The store keeps 120 old versions of the state.
 - [Paths are kept in memory, and a proof is gathered from them](paths-in-memory.md). The trie paths that a node reads or fetches stay in memory for five blocks.

@@ -1,5 +1,7 @@
 # What a block costs the state layer
 
+> **Partly replaced.** A block's paths are now [flat](flat-paths.md).
+
 A block's proof is built in small parts by key range, cells are hashed from the bottom up without making their nodes, and no format has changed.
 
 A transfer costs a full node's state layer 38 µs of CPU time, down from 65, and a blank joiner's 48, down from 61. The filler is about 7 µs of the 38, and was 16 of the 65.

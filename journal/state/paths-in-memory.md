@@ -1,5 +1,7 @@
 # Paths are kept in memory, and a proof is gathered from them
 
+> **Partly replaced.** A block's paths are now [flat](flat-paths.md).
+
 - **Decision.** The trie paths that a node reads or fetches stay in memory for five blocks. A block's proof, or a reply
   to a peer, is put together (*gathered*) from those in one walk.
 - **Main figure.** For 30,000 keys among 1.5 billion accounts, gathering takes 34 ms of one core. Merging the pieces and

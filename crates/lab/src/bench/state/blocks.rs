@@ -3,8 +3,8 @@
 use std::{path::Path, thread};
 
 use anyhow::{Context, ensure};
-use kestrel_store::{Store, Version};
-use kestrel_trie::{Fragment, Key, Leaf, NodeId};
+use kestrel_store::{Reads, Store, Version};
+use kestrel_trie::{Fragment, Key, Leaf, MAX_NODES, NodeId, Paths, PathsVerifier};
 use procfs::process::Process;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -74,7 +74,9 @@ pub fn age_and_measure(
 
         let bytes = parent.prove(&keys)?.encode();
         let (root, cost) = timed(|| {
-            let witness = Fragment::verify(&bytes, NodeId::root(parent.root()))?;
+            let mut verifier = PathsVerifier::default();
+            verifier.read(&mut &bytes[..], NodeId::root(parent.root()), MAX_NODES)?;
+            let witness = Paths::gather(parent.root(), &keys, &[verifier.finish()?]).0;
             Ok(witness.update(&changes)?.after().hash())
         })?;
         ensure!(root == head(store)?.root(), "the stateless root differs from the store's");
@@ -122,9 +124,9 @@ pub fn commit(
 ) -> anyhow::Result<[Cost; 2]> {
     let (next, executing) = timed(|| {
         let parent = head(store)?;
-        let mut before = parent.prove(&keys(changes))?;
+        let mut before = parent.paths(&keys(changes), Reads::All);
         if let Some(witness) = witness {
-            before = before.merge(&[witness]);
+            before = Paths::gather(parent.root(), &keys(changes), &[before, witness.into()]).0;
         }
         Ok(store.stage(&parent, before.update(changes)?)?)
     })?;
