@@ -46,6 +46,8 @@ pub(crate) struct Writer {
     pub most_missing: Share,
     /// No more than this is missing of what the cells and the log of paths have together.
     pub backed: Option<Share>,
+    /// Whether that log has slices.
+    pub has_paths: bool,
     pub has_stale_state: bool,
     /// The newest frame in which this process has given a crown, or would have if there were one.
     crowned: u64,
@@ -70,6 +72,7 @@ impl Writer {
             retention: Retention::default(),
             most_missing: Share::ALL,
             backed: None,
+            has_paths: false,
             has_stale_state: false,
             crowned: 0,
             rooted: 0,
@@ -127,6 +130,7 @@ impl Writer {
             missing,
             has_stale_state: self.has_stale_state || (is_jump && !top.is_bare()),
             suspect: self.is_suspect,
+            heeds_paths: self.has_paths || !target.logged.is_empty(),
         };
         // A recovery must find the head's crown, but a fill writes too many frames for each to have it.
         let ends_a_fill = missing == Share::NONE && top.missing != Share::NONE;
@@ -160,7 +164,7 @@ impl Writer {
             self.merges.spend(top.sizes.bases.saturating_sub(before), &self.config);
         }
         self.restorable.retain(|_| !drops_older);
-        self.backed = backed;
+        (self.backed, self.has_paths) = (backed, header.heeds_paths);
         self.advance(&header, top);
         assert_eq!(self.stored.top.hash, root, "the records do not give the root");
         Ok(Some(frame))

@@ -103,7 +103,8 @@ impl Extent {
     fn new(heap: Arc<CellFile>, offset: u64, bytes: &[u8]) -> Self {
         let end = u32::try_from(offset + bytes.len() as u64).expect("such a file has under 4 GB");
         let (length, checksum) = (bytes.len() as u32, XxHash3_64::oneshot(bytes));
-        let span = Span { heap: heap.name.number(), offset: end - length, length, checksum };
+        let number = if let Name::Paths(number) = heap.name { !number } else { heap.name.number() };
+        let span = Span { heap: number, offset: end - length, length, checksum };
         Self { heap, span }
     }
 }
@@ -111,6 +112,8 @@ impl Extent {
 /// What the log says of an extent.
 #[derive(Clone, Copy)]
 pub(crate) struct Span {
+    /// For a file of paths, its number inverted. That file may go before the frame does, and a heap
+    /// may then get its number.
     pub heap: u32,
     pub offset: u32,
     pub length: u32,
@@ -121,7 +124,7 @@ impl Span {
     /// Its heap, if the cells reached the device. A power cut may keep a frame and lose them.
     pub fn intact_in(&self, files: &Files) -> Option<Arc<CellFile>> {
         let end = u64::from(self.offset) + u64::from(self.length);
-        let heap = files.get(Name::Heap(self.heap)).or_else(|| files.get(Name::Paths(self.heap)));
+        let heap = files.get(Name::Heap(self.heap)).or_else(|| files.get(Name::Paths(!self.heap)));
         let heap = heap.filter(|heap| end <= heap.bytes())?;
         let on_device = files.disk.open_on_device(&heap.name.to_string()).ok()?;
         let mut cells = vec![0; self.length as usize];

@@ -87,6 +87,7 @@ pub fn records(mut records: &[u8]) -> Option<()> {
             missing: Share::ALL,
             has_stale_state: false,
             suspect: false,
+            heeds_paths: false,
         };
         let (frame, mode) = (Frame::new(header, batch.clone(), &[]), Mode::Live { floor: 0 });
         top = top.apply(0, &[(&frame, frame.records())], mode, &CONFIG, Cores::ONE);

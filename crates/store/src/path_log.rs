@@ -25,6 +25,7 @@ use crate::slots::{SLOTS, Slots};
 pub(crate) struct Slice {
     /// Its file's number, and in the low half its offset.
     address: u64,
+    height: u64,
     pub entry: Entry,
 }
 
@@ -39,10 +40,10 @@ impl Batch {
     /// Its fragments, newest first, and whether that is all. A slice that is damaged gives none.
     pub fn read(&self) -> (Vec<Fragment>, bool) {
         let (mut pieces, mut is_whole, mut bytes) = (Vec::new(), true, Vec::new());
-        for (file, Slice { address, entry }) in self.slices.iter().rev() {
+        for (file, Slice { address, entry, .. }) in self.slices.iter().rev() {
             bytes.resize(entry.length as usize, 0);
-            let is_read = file.handle.is_read((*address as u32).into(), &mut bytes);
-            match is_read.then(|| verify_slice(&bytes)).flatten() {
+            file.handle.read_what_is_left((*address as u32).into(), &mut bytes);
+            match verify_slice(&bytes) {
                 Some(more) => pieces.extend(more),
                 None => is_whole = false,
             }
@@ -54,7 +55,17 @@ impl Batch {
 /// A record that is in its file, and does not count until it is [added](PathLog::add).
 pub(crate) struct Written {
     pub extent: Extent,
+    height: u64,
     entries: Vec<Entry>,
+}
+
+/// What an opening has met besides the slices that count.
+#[derive(Default)]
+pub(crate) struct Flaws {
+    /// A note or a slice tells of a frame that was lost, and must be overruled.
+    pub has_void_record: bool,
+    /// A part of a file is missing for now, or was torn.
+    pub has_gap: bool,
 }
 
 pub(crate) struct PathLog {
@@ -77,16 +88,17 @@ impl Default for PathLog {
 
 impl PathLog {
     /// Reads the heads in the files among the sorted `names`, for a store that has recovered this frame
-    /// and height. Also returns whether a note told of a later frame, and so must be overruled.
-    pub fn open(files: &Files, names: &[Name], sequence: u64, height: u64) -> (Self, bool) {
-        let (mut log, mut has_void_note) = (Self::default(), false);
+    /// and height.
+    pub fn open(files: &Files, names: &[Name], sequence: u64, height: u64) -> (Self, Flaws) {
+        let (mut log, mut has_void_note, mut has_gap) = (Self::default(), false, false);
         let names = names.iter().filter(|name| matches!(name, Name::Paths(_)));
         for file in names.filter_map(|name| files.get(*name)) {
-            each_head(&file, |head, offset| match head {
-                Head::Paths { height: at, entries } if at <= height => {
-                    log.index(&file, offset, &entries)
+            has_gap |= !each_head(&file, |head, offset| match head {
+                Head::Paths { height, entries } => log.index(&file, offset, height, &entries),
+                Head::Opening { height, entries } => {
+                    log.drop_above(height);
+                    entries.iter().for_each(|entry| log.redirect(entry.slot, entry.hash));
                 }
-                Head::Paths { .. } => {}
                 Head::Note { sequence: at, folded } if at <= sequence => {
                     (log.folded, has_void_note) = (folded, false)
                 }
@@ -97,8 +109,25 @@ impl PathLog {
         for (slices, folded) in log.slots.iter_mut().zip(&log.folded) {
             slices.retain(|slice| slice.address >= *folded);
         }
+        let has_void_record = log.drop_above(height) | has_void_note;
         log.release_files();
-        (log, has_void_note)
+        (log, Flaws { has_void_record, has_gap })
+    }
+
+    /// Notes for all later openings what this one has found: that no record counts which is beyond this frame
+    /// and height, and that the cells of the `newer` slots are newer than their slices, and have these hashes.
+    pub fn overrule(
+        &mut self,
+        files: &Files,
+        (sequence, height): (u64, u64),
+        newer: &[(u8, Hash)],
+    ) -> Result<()> {
+        newer.iter().for_each(|&(slot, hash)| self.redirect(slot, hash));
+        let entry = |&(slot, hash): &(u8, Hash)| Entry { slot, follows: true, length: 0, hash };
+        let entries = newer.iter().map(entry).collect();
+        let first = self.append(files, &Head::Opening { height, entries }.encode())?.heap;
+        [first, self.note(files, sequence)?].iter().try_for_each(|file| file.handle.sync())?;
+        files.sync_names()
     }
 
     pub fn closed(&self) -> Slots {
@@ -142,12 +171,12 @@ impl PathLog {
         let head = Head::Paths { height, entries: entries.clone() }.encode();
         bytes[..head.len()].copy_from_slice(&head);
         self.is_open &= self.files.back().is_some_and(|file| file.bytes() < file_bytes);
-        Ok(Written { extent: self.append(files, bytes)?, entries })
+        Ok(Written { extent: self.append(files, bytes)?, height, entries })
     }
 
-    pub fn add(&mut self, Written { extent, entries }: Written) {
+    pub fn add(&mut self, Written { extent, height, entries }: Written) {
         let offset = u64::from(extent.span.offset) + Head::bytes_for(entries.len()) as u64;
-        self.index(&extent.heap, offset, &entries);
+        self.index(&extent.heap, offset, height, &entries);
     }
 
     /// About `most_bytes` of the oldest slices of `slot`, and at least one. `None` unless it is closed.
@@ -164,19 +193,38 @@ impl PathLog {
         Some(Batch { hash: slices.last()?.1.entry.hash, slices })
     }
 
+    /// Whether the slices of a `batch` still wait to be folded.
+    pub fn has(&self, batch: &Batch) -> bool {
+        batch.slices.iter().all(|(_, it)| it.address >= self.folded[usize::from(it.entry.slot)])
+    }
+
+    /// Has the slices of a slot that lacks nothing count as folded.
+    pub fn forget(&mut self, slot: u8) {
+        if let Some(last) = std::mem::take(&mut self.slots[usize::from(slot)]).back() {
+            self.folded[usize::from(slot)] = last.address + 1;
+        }
+    }
+
     /// Takes a `batch` off the log, once a frame has it.
     pub fn remove(&mut self, batch: &Batch) {
-        for (_, Slice { address, entry }) in &batch.slices {
+        for (_, Slice { address, entry, .. }) in &batch.slices {
             self.slots[usize::from(entry.slot)].pop_front();
             self.folded[usize::from(entry.slot)] = address + 1;
         }
     }
 
     /// Has the slices of `slot` folded as mere additions to the state that has this `hash`.
-    pub fn redirect(&mut self, slot: u8, hash: Hash) {
+    fn redirect(&mut self, slot: u8, hash: Hash) {
         for Slice { entry, .. } in &mut self.slots[usize::from(slot)] {
             (entry.hash, entry.follows) = (hash, true);
         }
+    }
+
+    /// Returns whether there were slices of a greater height.
+    fn drop_above(&mut self, height: u64) -> bool {
+        let had_any = self.slots.iter().flatten().any(|slice| slice.height > height);
+        self.slots.iter_mut().for_each(|slices| slices.retain(|slice| slice.height <= height));
+        had_any
     }
 
     /// Writes down what has been folded up to the frame `sequence`, and returns the file to sync.
@@ -202,12 +250,12 @@ impl PathLog {
     }
 
     /// The slices lie back to back from `offset` on. Any that the file is too short for are lost.
-    fn index(&mut self, file: &CellFile, mut offset: u64, entries: &[Entry]) {
+    fn index(&mut self, file: &CellFile, mut offset: u64, height: u64, entries: &[Entry]) {
         for &entry in entries {
             let address = start_of(file) + offset;
             offset += u64::from(entry.length);
             if offset <= length_of(file) {
-                self.slots[usize::from(entry.slot)].push_back(Slice { address, entry });
+                self.slots[usize::from(entry.slot)].push_back(Slice { address, height, entry });
             }
         }
     }
@@ -229,14 +277,14 @@ fn length_of(file: &CellFile) -> u64 {
     file.bytes().min(u32::MAX.into())
 }
 
-/// Calls `visit` with each sound head, and the offset at which it ends.
-fn each_head(file: &CellFile, mut visit: impl FnMut(Head, u64)) {
-    let (mut offset, mut bytes) = (0, Vec::new());
+/// Calls `visit` with each sound head, and the offset at which it ends. Returns whether that was all of the file.
+fn each_head(file: &CellFile, mut visit: impl FnMut(Head, u64)) -> bool {
+    let (mut offset, mut bytes, mut is_whole) = (0, Vec::new(), !file.is_rotten());
     while offset < length_of(file) {
         bytes.resize(MAX_HEAD_BYTES.min((length_of(file) - offset) as usize), 0);
         file.handle.read_what_is_left(offset, &mut bytes);
         let Some((head, length)) = Head::decode(&bytes) else {
-            offset += Head::next_in(&bytes) as u64;
+            (offset, is_whole) = (offset + Head::next_in(&bytes) as u64, false);
             continue;
         };
         let end = offset + length as u64;
@@ -244,8 +292,9 @@ fn each_head(file: &CellFile, mut visit: impl FnMut(Head, u64)) {
             Head::Paths { entries, .. } => {
                 entries.iter().fold(end, |end, entry| end + u64::from(entry.length))
             }
-            Head::Note { .. } => end,
+            Head::Note { .. } | Head::Opening { .. } => end,
         };
         visit(head, end);
     }
+    is_whole
 }

@@ -89,7 +89,10 @@ impl Store {
             let target = Target { pieces: &pieces, ..Target::bare(head.root()) };
             let mut logged = Slots::default();
             if let Some(cut) = self.log_paths(&mut held, head.height(), target, may_close)? {
-                self.0.writer.lock().log.sync_too(&cut.written.extent.heap.handle);
+                let mut writer = self.0.writer.lock();
+                writer.log.sync_too(&cut.written.extent.heap.handle);
+                writer.has_paths = true;
+                drop(writer);
                 self.add_paths(&mut held, cut.written);
                 drop(held);
                 logged = cut.logged;
@@ -142,35 +145,47 @@ impl Store {
     }
 
     /// Reads the log, for a store whose `writer` has just been recovered.
-    pub(super) fn open_paths(&self, names: &[Name], writer: &mut Writer) {
+    pub(super) fn open_paths(&self, names: &[Name], writer: &mut Writer) -> Result<()> {
         let (files, last) = (&self.0.files, writer.log.last);
         let (sequence, height) = (*writer.stored.sequence, last.map_or(u64::MAX, |it| it.height));
-        let (mut log, has_void_note) = PathLog::open(files, names, sequence, height);
+        let (mut log, flaws) = PathLog::open(files, names, sequence, height);
+        if flaws.has_gap && files.is_away() {
+            return Err(Error::DiskAway);
+        }
         // A process that was killed may not have synced them.
         log.files().for_each(|file| writer.log.sync_too(&file.handle));
-        // That frame's number will be used again.
-        if has_void_note && let Err(error) = log.note(files, sequence).map(|it| it.handle.sync()) {
-            tracing::warn!(%error, "cannot write to the log of paths");
-        }
         // Cells are newer than the log if a note is lost, or a build without this log has run since.
-        for slot in log.closed().iter() {
-            let top = &mut |it: Cursor<'_>| (it.id(), it.missing());
-            if let Some((id, missing)) =
-                writer.stored.root().seek(top_of(slot), Reach::Current, top)
-                && missing != Share::ALL
-                && Some(id.hash) != log.newest_hash(slot)
-            {
-                log.redirect(slot, id.hash);
+        let (closed, mut newer) = (log.closed(), Vec::new());
+        let was_heeded = last.is_none_or(|last| last.heeds_paths);
+        for slot in closed.iter() {
+            let (reach, top) =
+                (if was_heeded { Reach::Current } else { Reach::Stale }, &mut |it: Cursor<'_>| {
+                    (it.id(), it.missing())
+                });
+            let Some((id, missing)) = writer.stored.root().seek(top_of(slot), reach, top) else {
+                continue;
+            };
+            let is_other = Some(id.hash) != log.newest_hash(slot);
+            if missing == Share::NONE {
+                log.forget(slot);
+            } else if is_other && (missing != Share::ALL || !was_heeded) {
+                newer.push((slot, id.hash));
             }
+        }
+        if (flaws.has_void_record || !newer.is_empty() || log.closed() != closed)
+            && let Err(error) = log.overrule(files, (sequence, height), &newer)
+        {
+            tracing::warn!(%error, "cannot write to the log of paths");
         }
         let reported = last.map(|last| last.missing).filter(|it| *it != Share::NONE);
         let is_hidden = |it: &Share| *it < writer.stored.top.missing && !writer.is_suspect;
-        writer.backed = reported.filter(is_hidden);
+        (writer.backed, writer.has_paths) = (reported.filter(is_hidden), !log.is_empty());
         let mut status = self.0.status.lock();
         (status.backed, status.path_bytes) = (writer.backed, log.bytes());
         drop(status);
         self.0.logged.roles.lock().closing = log.closed();
         *self.0.logged.log.lock() = Held { log, patience: TURNS_WITHOUT_PATHS, ..Held::default() };
+        Ok(())
     }
 
     /// Writes to the log those paths of a change that belong there. `None` if the cells are to get all.
@@ -184,6 +199,12 @@ impl Store {
         let Shared { config, files, cells, .. } = &*self.0;
         let (old, Held { log, patience, buffer, .. }) = (self.stored(), held);
         if target.update.is_some() && old.top.missing == Share::NONE {
+            // The block goes into cells, and no older slice may be folded over it.
+            if !log.is_empty() {
+                log.closed().iter().for_each(|slot| log.forget(slot));
+                self.0.logged.roles.lock().closing = Slots::default();
+                self.note_folded(log, &mut self.0.writer.lock())?;
+            }
             return Ok(None);
         }
         let by_slot = BySlot::new(target);
@@ -259,6 +280,7 @@ impl Store {
             let drafted = tries.next().map(|_| draft(&watch.snapshot)).transpose()?;
             let (held, writer) = (logged.log.lock(), self.0.writer.lock());
             match drafted {
+                _ if !held.log.has(&batch) => return Ok(true),
                 Some(it) if collides(&it.records, &watch.frames()) => {}
                 Some(it) => break (held, writer, it),
                 None => {
@@ -279,11 +301,16 @@ impl Store {
         if held.log.is_empty() {
             held.buffer = Vec::new();
         }
-        let noted = held.log.note(files, *writer.stored.sequence);
         self.publish_head(&writer);
-        self.0.status.lock().path_bytes = held.log.bytes();
+        self.note_folded(&mut held.log, &mut writer).map(|()| true)
+    }
+
+    fn note_folded(&self, log: &mut PathLog, writer: &mut Writer) -> Result<()> {
+        writer.has_paths = !log.is_empty();
+        let noted = log.note(&self.0.files, *writer.stored.sequence);
+        self.0.status.lock().path_bytes = log.bytes();
         writer.log.sync_too(&noted?.handle);
-        Ok(true)
+        Ok(())
     }
 }
 

@@ -25,6 +25,7 @@ const STALE_STATE: u8 = 1;
 const SUSPECT: u8 = 2;
 /// The two bits below this one have no meaning, and may be set.
 const CROWNED: u8 = 16;
+const HEEDS_PATHS: u8 = 32;
 
 /// All that recovery needs to know, if this frame is the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,8 @@ pub(crate) struct Header {
     pub has_stale_state: bool,
     /// Whether a frame or a run was lost, and the cells have not all been hashed since.
     pub suspect: bool,
+    /// Whether its writer had slices in the log of paths. `728ee5cb` sees none, and stores cells in closed slots.
+    pub heeds_paths: bool,
 }
 
 /// A frame that is ready to be applied.
@@ -151,6 +154,7 @@ impl Slice {
         out.put_u8(
             (STALE_STATE * u8::from(header.has_stale_state))
                 | (SUSPECT * u8::from(header.suspect))
+                | (HEEDS_PATHS * u8::from(header.heeds_paths))
                 | (CROWNED * u8::from(is_crowned)),
         );
         for field in [header.missing.to_bits(), number, count, spans, body.len() as u32] {
@@ -188,6 +192,7 @@ impl Slice {
             missing: Share::from_bits(missing)?,
             has_stale_state: flags & STALE_STATE != 0,
             suspect: flags & SUSPECT != 0,
+            heeds_paths: flags & HEEDS_PATHS != 0,
         };
         let slice = Self { header, attempt: bytes.get_u64_le(), number, count, is_crowned, spans };
         Some((slice, length as usize, bytes.get_u64_le()))

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | Paths | for each slice: its slot, whether it follows the last, its length (4), the slot's hash |
 //! | Note | for each slot, the address (8) below which its slices have been folded |
+//! | Opening | as for paths, with no slices |
 //!
 //! A slice is fragments, each after its depth (2), the bits of its position and its hash. It has no
 //! checksum, since every fragment is verified again.
@@ -16,6 +17,7 @@ use crate::slots::SLOTS;
 
 const PATHS: [u8; 8] = *b"\xfekpaths1";
 const NOTE: [u8; 8] = *b"\xfekfolds1";
+const OPENING: [u8; 8] = *b"\xfekopens1";
 const START_BYTES: usize = 18;
 const ENTRY_BYTES: usize = 38;
 const CHECKSUM_BYTES: usize = 8;
@@ -37,6 +39,9 @@ pub(crate) enum Head {
     Paths { height: u64, entries: Vec<Entry> },
     /// It is true once the frame `sequence` is.
     Note { sequence: u64, folded: Vec<u64> },
+    /// The store opened at this height, so the slices before it that are of a greater one are void. The cells
+    /// of each entry's slot were newer than its slices, and had that hash.
+    Opening { height: u64, entries: Vec<Entry> },
 }
 
 impl Head {
@@ -49,16 +54,19 @@ impl Head {
         let (mark, stamp, count) = match self {
             Self::Paths { height, entries } => (PATHS, height, entries.len()),
             Self::Note { sequence, folded } => (NOTE, sequence, folded.len()),
+            Self::Opening { height, entries } => (OPENING, height, entries.len()),
         };
         let mut out = mark.to_vec();
         out.put_u64_le(*stamp);
         out.put_u16_le(count as u16);
         match self {
-            Self::Paths { entries, .. } => entries.iter().for_each(|entry| {
-                out.put_slice(&[entry.slot, entry.follows.into()]);
-                out.put_u32_le(entry.length);
-                out.put_slice(&entry.hash.0);
-            }),
+            Self::Paths { entries, .. } | Self::Opening { entries, .. } => {
+                entries.iter().for_each(|entry| {
+                    out.put_slice(&[entry.slot, entry.follows.into()]);
+                    out.put_u32_le(entry.length);
+                    out.put_slice(&entry.hash.0);
+                })
+            }
             Self::Note { folded, .. } => folded.iter().for_each(|it| out.put_u64_le(*it)),
         }
         out.put_u64_le(XxHash3_64::oneshot(&out));
@@ -70,7 +78,7 @@ impl Head {
         let (mark, mut rest) = bytes.split_first_chunk::<8>()?;
         let (stamp, count) = (rest.try_get_u64_le().ok()?, rest.try_get_u16_le().ok()?.into());
         let each = match (*mark, count) {
-            (PATHS, 1..=SLOTS) => ENTRY_BYTES,
+            (PATHS, 1..=SLOTS) | (OPENING, 0..=SLOTS) => ENTRY_BYTES,
             (NOTE, SLOTS) => size_of::<u64>(),
             _ => return None,
         };
@@ -87,14 +95,19 @@ impl Head {
                 list.copy_to_slice(&mut hash.0);
                 Entry { slot, follows, length, hash }
             };
-            Self::Paths { height: stamp, entries: (0..count).map(entry).collect() }
+            let (height, entries) = (stamp, (0..count).map(entry).collect());
+            if *mark == PATHS {
+                Self::Paths { height, entries }
+            } else {
+                Self::Opening { height, entries }
+            }
         };
         Some((head, end + CHECKSUM_BYTES))
     }
 
     /// How far on in `bytes`, which do not begin with a head, the next may begin.
     pub fn next_in(bytes: &[u8]) -> usize {
-        let is_mark = |window: &[u8]| window == PATHS || window == NOTE;
+        let is_mark = |window: &[u8]| [PATHS, NOTE, OPENING].iter().any(|mark| mark == window);
         let found = bytes.windows(PATHS.len()).skip(1).position(is_mark);
         1 + found.unwrap_or(bytes.len().saturating_sub(PATHS.len()))
     }

@@ -1,5 +1,7 @@
 //! The log of paths. A store that logs is compared with one that puts every path into cells at once.
 
+mod faults;
+
 use kestrel_store::Disk;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
