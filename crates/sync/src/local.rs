@@ -118,6 +118,9 @@ impl Local {
         // In this order, a load that ends meanwhile is seen at least once.
         let recent = self.recent.lock().clone();
         let (mut cover, mut others) = (recent.cover(target, keys), Vec::new());
+        if priority == Priority::Ahead {
+            cover.give_up_stale();
+        }
         let (mut their_groups, mut awaited) = (Vec::new(), cover.rest.clone());
         for load in under_way {
             let is_worth_it =

@@ -105,10 +105,6 @@ impl Executions {
         Some(checked(self.find(block)?, block))
     }
 
-    pub fn is_done(&mut self, block: &Block) -> bool {
-        self.find(block).is_some_and(|outcome| outcome.peek().is_some())
-    }
-
     /// An execution that lacked data does not count, so that the next caller tries again.
     fn find(&mut self, block: &Block) -> Option<Outcome> {
         let lacked_data = |it: &Execution| {

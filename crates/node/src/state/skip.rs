@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use futures::future::OptionFuture;
 use kestrel_ledger::{BLOCK_TIME, Block};
 use kestrel_work::blocking;
 use parking_lot::Mutex;
@@ -60,16 +61,20 @@ impl State {
             return Ok(Next::Executed);
         }
         under_way.send_replace(Some(height));
-        let skipped = self.skip(block, on_final).await;
+        // That ends an execution, unless it has its paths already.
+        let outcome = self.executions.lock().get(&block);
+        let skipped = match OptionFuture::from(outcome).await {
+            Some(Ok(_) | Err(Failure::Invalid(_))) => Ok(Next::Executed),
+            _ => self.skip(block, on_final).await.map(|()| Next::Skipped),
+        };
         under_way.send_replace(None);
         match skipped {
-            Ok(()) => Ok(Next::Skipped),
             Err(Stuck::Failed(reason)) => {
                 debug!(height, %reason, "cannot skip a final block");
                 failed.store(height, Relaxed);
                 Ok(Next::Open)
             }
-            Err(stuck) => Err(stuck),
+            other => other,
         }
     }
 
@@ -80,9 +85,6 @@ impl State {
         let is_too_early = self.skips.began.lock().is_some_and(|it| it.elapsed() < BLOCK_TIME)
             && block.records().len() >= MANY_TRANSFERS;
         let may_be_on_time = is_voting && !is_too_early && block.height() >= self.tip_height();
-        if !may_be_on_time {
-            return self.executions.lock().is_done(block);
-        }
         let executed = async {
             loop {
                 let outcome = self.executions.lock().get(block);
@@ -94,7 +96,7 @@ impl State {
                 sleep(LOOK_AGAIN).await;
             }
         };
-        timeout(AWAIT_VOTE, executed).await.is_ok()
+        may_be_on_time && timeout(AWAIT_VOTE, executed).await.is_ok()
     }
 
     async fn skip(

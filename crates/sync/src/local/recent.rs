@@ -99,7 +99,7 @@ impl Recent {
         let (before, after) = (update.before().clone(), update.after().clone());
         self.is_filling = is_filling;
         let target = Target { height, root: after.hash() };
-        self.reads.retain(|read| !read.keys.is_subset(&keys));
+        self.forget_reads_of(&keys);
         self.blocks.retain(|block| block.target != target);
         let oldest_read = self.reads.iter().map(|it| it.height).min().unwrap_or(u64::MAX);
         let is_needed = |at| !is_filling || at + TOP_BLOCKS > height || at > oldest_read;
@@ -115,6 +115,11 @@ impl Recent {
             self.blocks.push_back(Block { target, keys, after: None, before: None });
             self.make_room(target.height);
         }
+    }
+
+    /// Those that were for a block with these `keys` alone.
+    pub fn forget_reads_of(&mut self, keys: &Prefixes) {
+        self.reads.retain(|read| !read.keys.is_subset(keys));
     }
 
     pub fn has_block(&self, target: Target) -> bool {
@@ -266,6 +271,12 @@ impl<'a> Cover<'a> {
         let blocks = self.recent.blocks.iter().rev().filter(is_needed);
         let all = blocks.filter_map(|block| self.side_of(block)).chain(self.reads.iter().copied());
         all.map(|paths| paths.clone().into()).collect()
+    }
+
+    /// Counts the keys whose paths are stale among the rest.
+    pub fn give_up_stale(&mut self) {
+        self.rest.append(&mut self.stale);
+        self.rest.sort();
     }
 
     pub fn stale(&self) -> Stale {

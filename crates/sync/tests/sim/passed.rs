@@ -176,6 +176,19 @@ fn what_queries_fetch_during_a_skip_is_not_first_counted_and_then_lost() {
 }
 
 #[test]
+fn what_was_read_ahead_for_a_skipped_block_leaves_the_memory() {
+    simulate(async {
+        let world = world(20_000, 0.0);
+        let joiner = world.join(config(1, false));
+        let (head, block) = (joiner.store.head().unwrap(), world.chain.grow(500));
+        read_ahead(&joiner, &block).await;
+        assert_eq!(joiner.syncer.not_in_memory(&head, &sorted(&block)), []);
+        skip(&joiner, &block).await;
+        assert_eq!(joiner.syncer.not_in_memory(&head, &sorted(&block)), sorted(&block));
+    });
+}
+
+#[test]
 fn a_filling_node_keeps_the_paths_of_two_blocks_and_those_give_the_top() {
     simulate(async {
         let world = world(200_000, 0.0);
