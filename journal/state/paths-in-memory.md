@@ -6,7 +6,7 @@
   to a peer, is put together (*gathered*) from those in one walk.
 - **Main figure.** For 30,000 keys among 1.5 billion accounts, gathering takes 34 ms of one core. Merging the pieces and
   cutting the proof out took 100 ms, and reading the paths again took 480 ms.
-- **Status.** Current. It replaced [requests for a witness by its block's name](../joining/witness-by-name.md).
+- **Status.** Current. It replaced [requests for a witness by its block's name](../joining/witness-by-name.md). An incomplete node now [keeps two blocks](../joining/a-joiners-memory.md).
 
 Code: `crates/trie/src/gather.rs` and `crates/sync/src/local/`.
 

@@ -13,6 +13,7 @@ use tokio::time::timeout_at;
 
 use crate::command::{Command, Reach};
 use crate::load::Load;
+use crate::local::prefixes::Prefixes;
 use crate::params::load::HELD_RANGE_DEPTH;
 use crate::priority::Priority;
 use crate::wire::{Extent, top_of};
@@ -31,8 +32,14 @@ impl Load {
         let _ = self.commands.send(Command::Skip { height: self.version.height(), reply, ended });
         let Ok(Ok(reach)) = timeout_at(self.deadline, reach).await else { return Ok(None) };
         let (store, root) = (self.shared.store.clone(), self.version.root());
+        let local = self.shared.local.clone();
         let head = move || store.head().unwrap_or_else(|| store.bare(0, root));
-        let sorted = move || sort_out(&head(), &keys, &reach);
+        let sorted = move || {
+            // The block has overtaken all that was read ahead for it.
+            let changed = Prefixes::of(keys.iter());
+            local.recent.lock().forget_reads_of(&changed);
+            sort_out(&head(), &keys, &reach)
+        };
         let [whole, tops] = self.shared.reader.run(Priority::Witness, sorted).await?;
         let (whole, tops) = tokio::join!(
             self.whole(Paths::stub(root).holes(&whole), Extent::Whole),

@@ -145,6 +145,35 @@ async fn a_node_that_cannot_execute_in_time_still_reads_an_honest_leader_ahead()
     network.until("three blocks in a row that it has read", has_read_three_in_a_row).await;
 }
 
+/// A start may also miss that block altogether, so there are several.
+#[tokio::test]
+async fn a_filling_node_does_not_execute_the_block_that_it_may_not_vote_on() {
+    let mut network = Network::new(4, 0, 1000);
+    network.block_time = UNHURRIED;
+    network.start(0..4);
+    network.all_vote(0..4).await;
+    for _ in 0..10 {
+        network.kill([3]).await;
+        network.blocks(1).await;
+        let from = network.height();
+        network.start([3]);
+        network.handle(3).set_filling(true);
+        network.all_vote([3]).await;
+        let log = network.record.lock();
+        let is_spared = |(block, _): &(Arc<Block>, _)| {
+            let (own, header) = ((3, block.digest()), block.header());
+            let is_executed = log.executed.contains(&own)
+                || log.executed_ahead.contains(&(3, header.parent, header.body));
+            let is_past = log.voted_at(3, block.height() + 1);
+            block.height() > from && log.kept.contains(&own) && is_past && !is_executed
+        };
+        if log.finals.values().any(is_spared) {
+            return;
+        }
+    }
+    panic!("it executed every block that it had");
+}
+
 #[tokio::test]
 async fn a_joiner_is_spared_the_floods_of_a_leader_that_the_others_know() {
     let mut network = Network::new(5, 0, 1000);

@@ -239,6 +239,12 @@ impl State {
         Ok(self.store.bare(height, state_root))
     }
 
+    /// Whether `block` has not been executed, and will not be.
+    pub fn is_too_late_for(&self, block: &Block) -> bool {
+        self.executions.lock().find(block).is_none()
+            && self.overtakes(block.height()).now_or_never().is_some()
+    }
+
     /// Returns once the head has passed `height` without an execution, or is about to.
     async fn overtakes(&self, height: u64) {
         let is_passed = |head: Version| height <= head.height().min(self.tip_height());

@@ -30,15 +30,19 @@ impl From<kestrel_store::Error> for Stuck {
 }
 
 impl State {
-    /// Makes the root that `tip` names the head, without executing anything.
+    /// Were a crash to take a block that was not executed, its vote could be needed again, and that takes the
+    /// state before it.
+    pub(super) async fn archive_tip(&self) -> Result<(), Stuck> {
+        self.chain.sync_tip().await.map_err(Stuck::NotArchived)
+    }
+
+    /// Makes the root that `tip` names the head, without executing anything. [Archive](Self::archive_tip) it first.
     pub(super) async fn move_head(
         &self,
         tip: &Block,
         paths: Vec<Arc<Fragment>>,
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
-        // Were a crash to take the block, its vote could be needed again, and that takes the state before it.
-        self.chain.sync_tip().await.map_err(Stuck::NotArchived)?;
         let (store, height, root) = (self.store.clone(), tip.height(), tip.header().state_root);
         let backlog = self.backlog.clone();
         let head =

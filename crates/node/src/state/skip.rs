@@ -106,6 +106,7 @@ impl State {
     ) -> Result<(), Stuck> {
         let (began, height, root) = (Instant::now(), block.height(), block.header().state_root);
         self.upstream.skipped(height);
+        self.archive_tip().await?;
         let (state, skipped) = (self.clone(), block.clone());
         let prepare = move || {
             state.syncer.pass_over(height, root, || skipped.keys());

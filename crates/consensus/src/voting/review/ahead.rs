@@ -23,6 +23,8 @@ use crate::{
 /// for the round trips of those before them.
 const BATCH: usize = 4096;
 const READ_AT_ONCE: usize = 8;
+/// So many are read of a block on which a filling node may not vote.
+const WARM_UP: usize = 6000;
 
 impl Reviews {
     /// Follows each stream until its view ends.
@@ -64,11 +66,16 @@ impl Reviews {
         let round = stream.round;
         // Slices do not tell their height.
         let rules = stream.roster.rules(&self.genesis, 0);
-        let (mut reads, mut number) = (JoinSet::new(), 0);
+        let (mut reads, mut number, mut count) = (JoinSet::new(), 0, 0);
         while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
             for batch in Unit::batches(transfers, BATCH) {
                 if reads.len() == READ_AT_ONCE {
                     reads.join_next().await;
+                }
+                // A little of it widens the connections' windows for the next block.
+                count += batch.len();
+                if count > WARM_UP && self.is_spared(&stream.roster, round) {
+                    break;
                 }
                 let (reviews, batch) = (self.clone(), batch.to_vec());
                 let read = move || {
@@ -116,7 +123,8 @@ impl Reviews {
     async fn execute_ahead(&self, stream: &Stream, draft: Block, parent: Arc<Block>) {
         let (began, ancestors) = (Instant::now(), self.blocks.starting_with(parent));
         let rules = stream.roster.rules(&self.genesis, draft.height());
-        if rules.check(&draft).is_ok()
+        if !self.is_spared(&stream.roster, stream.round)
+            && rules.check(&draft).is_ok()
             && self.host.execute_ahead(draft.into(), rules, ancestors).await
         {
             self.schedule.lock().executed_in(began.elapsed());
