@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -182,7 +181,6 @@ impl State {
         parent: Arc<Block>,
         ancestors: Ancestors,
     ) -> Result<Version, Failure> {
-        self.skips.judged.fetch_max(block.height(), Relaxed);
         if !self.store.is_complete() && !self.backlog.is_full() {
             return self.certified(block, parent, ancestors).await;
         }

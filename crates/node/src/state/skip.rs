@@ -22,7 +22,7 @@ use super::{Failure, State};
 /// What decides whether a block is skipped.
 #[derive(Default)]
 pub(super) struct Skips {
-    /// The highest block that consensus has asked about.
+    /// About the highest block that consensus has asked about.
     pub judged: AtomicU64,
     /// When a blank node got its first head.
     pub began: Mutex<Option<Instant>>,
@@ -44,6 +44,12 @@ impl State {
     /// Whether to skip a block is cheaper than to execute it.
     pub(super) fn holds_little(&self) -> bool {
         !self.store.is_opening() && self.store.progress() < SKIPS_BELOW
+    }
+
+    /// Notes that consensus is at work on a block above the tip, which may get this node's vote. Call it before
+    /// the signatures are checked: on a slow core the block is final before that is done.
+    pub fn expect_vote(&self) {
+        self.skips.judged.fetch_max(self.tip_height() + 1, Relaxed);
     }
 
     /// Skips the final block at `height`, unless this node's vote for it may still be on time.
