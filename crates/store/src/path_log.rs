@@ -29,6 +29,15 @@ pub(crate) struct Slice {
     pub entry: Entry,
 }
 
+impl Slice {
+    /// Its fragments, unless it is damaged.
+    pub fn read(&self, file: &CellFile, buffer: &mut Vec<u8>) -> Option<Vec<Fragment>> {
+        buffer.resize(self.entry.length as usize, 0);
+        file.handle.read_what_is_left((self.address as u32).into(), buffer);
+        verify_slice(buffer)
+    }
+}
+
 /// A slot's oldest slices, of which each follows the one before.
 pub(crate) struct Batch {
     slices: Vec<(Arc<CellFile>, Slice)>,
@@ -40,10 +49,8 @@ impl Batch {
     /// Its fragments, newest first, and whether that is all. A slice that is damaged gives none.
     pub fn read(&self) -> (Vec<Fragment>, bool) {
         let (mut pieces, mut is_whole, mut bytes) = (Vec::new(), true, Vec::new());
-        for (file, Slice { address, entry, .. }) in self.slices.iter().rev() {
-            bytes.resize(entry.length as usize, 0);
-            file.handle.read_what_is_left((*address as u32).into(), &mut bytes);
-            match verify_slice(&bytes) {
+        for (file, slice) in self.slices.iter().rev() {
+            match slice.read(file, &mut bytes) {
                 Some(more) => pieces.extend(more),
                 None => is_whole = false,
             }
@@ -186,11 +193,20 @@ impl PathLog {
             if !slices.is_empty() && (bytes >= most_bytes || !slice.entry.follows) {
                 break;
             }
-            let at = self.files.partition_point(|file| start_of(file) <= slice.address) - 1;
-            slices.push((self.files[at].clone(), *slice));
+            slices.push(self.with_file(slice));
             bytes += u64::from(slice.entry.length);
         }
         Some(Batch { hash: slices.last()?.1.entry.hash, slices })
+    }
+
+    /// All that wait to be folded.
+    pub fn slices(&self) -> Vec<(Arc<CellFile>, Slice)> {
+        self.slots.iter().flatten().map(|slice| self.with_file(slice)).collect()
+    }
+
+    fn with_file(&self, slice: &Slice) -> (Arc<CellFile>, Slice) {
+        let at = self.files.partition_point(|file| start_of(file) <= slice.address) - 1;
+        (self.files[at].clone(), *slice)
     }
 
     /// Whether the slices of a `batch` still wait to be folded.

@@ -105,6 +105,7 @@ impl Store {
         for piece in self.pieces(Position::ROOT) {
             damaged.extend(self.check_if_kept(&piece)?);
         }
+        damaged.extend(self.check_logged_paths()?);
         let _maintenance = self.0.maintenance.lock();
         for file in self.needed() {
             damaged.extend((!self.check_file(&file)?).then(|| file.name()));
@@ -114,6 +115,16 @@ impl Store {
             self.0.writer.lock().hurry();
         }
         Ok(Report { damaged_files: Vec::from_iter(damaged), ..report })
+    }
+
+    /// Returns the files of the log of paths that have a damaged slice, which folding will drop.
+    fn check_logged_paths(&self) -> Result<Vec<String>> {
+        let (mut slices, mut buffer) = (self.0.logged.log.lock().log.slices(), Vec::new());
+        slices.retain(|(file, slice)| slice.read(file, &mut buffer).is_none());
+        if !slices.is_empty() && self.0.files.is_away() {
+            return Err(Error::DiskAway);
+        }
+        Ok(slices.iter().map(|(file, _)| file.name.to_string()).collect())
     }
 
     /// Cells that no piece has are checked by the checksums in their frames. Returns the heaps that fail.

@@ -118,6 +118,18 @@ fn a_heap_that_gets_the_number_of_a_deleted_log_is_not_called_damaged() {
 }
 
 #[test]
+fn a_check_finds_a_damaged_slice() {
+    let mut rig = Rig::new(17);
+    rig.block(LARGE);
+    rig.store.flush().unwrap();
+    assert!(rig.store.check().unwrap().is_sound());
+    rig.disk.rot(&rig.logs()[0], 20_000);
+    assert_eq!(rig.store.check().unwrap().damaged_files, rig.logs());
+    rig.fold();
+    assert!(rig.store.check().unwrap().is_sound());
+}
+
+#[test]
 fn an_outage_while_the_log_is_opened_drops_nothing() {
     let mut rig = Rig::new(14);
     (0..2).for_each(|_| rig.block(LARGE));
