@@ -17,6 +17,7 @@
 - [A herd of validators](herds.md). When many validators join at once (a herd), each reply says how much its server has been sending.
 - [A wiped validator keeps its checkpoint, and a new one needs one word](joining-an-old-chain.md). A node writes its own checkpoint to `trust/` as well as to `data/`, so a wipe no longer stops it on a chain that is older than the trusting period.
 - [Keeping all that was verified](keeping-verified-state.md). A node never drops verified state to save disk space or CPU time.
+- [A joiner logs scattered paths, and stores cells only where its fill has been](log-of-paths.md). In each 256th of the keys (a slot) that holds under 2% and that the fill has not reached, a large block stores only the top branch.
 - [Late votes where packets are lost](lost-packets.md). The next leader is fed as soon as its parent's transfers are known.
 - [Peers that lure](luring-peers.md). A joiner treats a peer's claim to be idle as no better than the median claim.
 - [One core, in the order of urgency](one-core.md). A node runs its work on separate threads by urgency: votes first, then answers, then storing, then background work.
