@@ -54,7 +54,7 @@ The client proves the present account, and works back from it through all later 
 
 A block of protocol 2 does not show who paid the account fee. An earlier row of the recipient would show that it was not due, but one first payment would still leave all older balances unknown. So such a fee is left out, and no balance is guessed.
 
-`GET /v1/heights` searches by the median of 11 timestamps. With single ones, one backdated block at the wrong place sends the search into the wrong half of the chain.
+`GET /v1/heights` searches by the median of 11 timestamps. With single ones, one backdated block at the wrong place sends the search into the wrong half of the chain. [A tester found](../runs/statements-operators-and-upgrades.md) that the first step lacked that guard.
 
 ## Beside it
 

@@ -31,6 +31,7 @@
 - [Two questions for separate machines](separate-machines.md). We borrow many machines only for two questions that one machine cannot answer.
 - [2,000 new seeds of the simulator, and what it cannot see](simulated-seeds.md). Outcome.
 - [The arithmetic of a machine for the real size](sizing.md). What a validator needs for 1.5 billion accounts, worked out from the runs up to `385e602`.
+- [Statements, the operators' port and an upgrade, on real processes](statements-operators-and-upgrades.md). No page, stream or total had a wrong row or sum, and no spare request paid twice.
 - [The whole test run after streaming, QUIC and the new mempool](the-gate-after-streaming.md). The last runs of `cargo xtask test` before these changes failed in one fault scenario each.
 - [Thin links, far peers and odd hosts, once more](thin-links-and-odd-hosts.md). At `c8264d46`, a far joiner was on duty within 3.8 s in ten joins, and a paused one within 8.1 s in five.
 - [The verdicts on each promise, from `59d6e77` to `385e602`](verdicts.md). The 46 promises as they were first listed, and every check of them up to `385e602`.

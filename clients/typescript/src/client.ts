@@ -346,7 +346,8 @@ export class Client {
   async heightAt(time: number, options: CallOptions = {}): Promise<number> {
     if (!Number.isSafeInteger(time) || time < 0) throw new InputError(`${time} is not a time`);
     return this.#read(options, async (node, signal) => {
-      const { height } = await node.json<{ height: number }>(`/v1/heights?at=${time}`, signal);
+      const path = `/v1/heights?at=${time}&stale=${this.#acceptsStale}`;
+      const { height } = await node.json<{ height: number }>(path, signal);
       check(Number.isSafeInteger(height) && height > 0, "not a height");
       return height;
     });

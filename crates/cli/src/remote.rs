@@ -12,7 +12,9 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::select_ok;
-use kestrel_client::{Client, Error, Nodes, Phase, Status, Validators, VerifyingClient, retry};
+use kestrel_client::{
+    Client, Error, Nodes, Overview, Phase, Status, Validators, VerifyingClient, retry,
+};
 use kestrel_ledger::{Genesis, Trust, unix_ms};
 use kestrel_node::{config::Listen, home};
 use parking_lot::Mutex;
@@ -55,6 +57,25 @@ pub struct Remote {
     /// Believe the genesis or the checkpoint although the chain's trusting period has run out
     #[arg(long)]
     accept_expired: bool,
+}
+
+/// Where one node shows its status.
+pub struct Ports {
+    pub api: Client,
+    operators: Option<Client>,
+}
+
+impl Ports {
+    /// With the port that gave it. The operators' comes first, since clients cannot fill it. It is closed while
+    /// the node runs with an earlier config.
+    pub async fn overview(&self) -> Result<(&Client, Overview)> {
+        if let Some(port) = &self.operators
+            && let Ok(overview) = port.overview().await
+        {
+            return Ok((port, overview));
+        }
+        Ok((&self.api, self.api.overview().await.map_err(|it| explain(&self.api, it))?))
+    }
 }
 
 impl Remote {
@@ -117,17 +138,27 @@ impl Remote {
         Ok(self.clients()?.swap_remove(0))
     }
 
+    /// The same with its operators' port, if a home names it.
+    pub fn ports(&self) -> Result<Ports> {
+        let is_named =
+            !self.api.is_empty() || self.setting::<String>(&None, "KESTREL_API").is_some();
+        let config =
+            self.home().filter(|_| !is_named).map(|it| home::read_config(&it)).transpose()?;
+        let operators =
+            config.and_then(|it| it.listen.operators).map(|it| Client::new(&local_url(it)));
+        Ok(Ports { api: self.client()?, operators: operators.transpose()? })
+    }
+
     /// Each of them, and the node of `$KESTREL_HOME` if only `$KESTREL_API` has put another before it. A recipe
     /// that waits for a node then acts on that home.
-    pub fn nodes_that_may_be_meant(&self) -> Result<Vec<(Client, Option<Resident>)>> {
-        let mut nodes = Vec::from_iter(self.clients()?.into_iter().map(|client| (client, None)));
+    pub fn nodes_that_may_be_meant(&self) -> Result<Vec<(Ports, Option<Resident>)>> {
+        let named = self.clients()?.into_iter().map(|api| (Ports { api, operators: None }, None));
+        let mut nodes = Vec::from_iter(named);
         let is_of_a_node = |home: &PathBuf| home.join(home::CONFIG_FILE).exists();
         if let Some(home) = self.home().filter(|it| self.api.is_empty() && is_of_a_node(it)) {
-            let client = Self::of_home(&home).client()?;
-            nodes.retain(|(other, _)| other.url() != client.url());
-            let operators = home::read_config(&home)?.listen.operators;
-            let client = operators.map_or(Ok(client), |it| Client::new(&local_url(it)))?;
-            nodes.push((client, Some(Resident::of(&home)?)));
+            let ports = Self::of_home(&home).ports()?;
+            nodes.retain(|(other, _)| other.api.url() != ports.api.url());
+            nodes.push((ports, Some(Resident::of(&home)?)));
         }
         Ok(nodes)
     }

@@ -11,7 +11,7 @@ use kestrel_net::Source;
 
 use crate::{
     params::STALLED_SECONDS,
-    remote::{Remote, ensure_supported, explain},
+    remote::{Remote, ensure_supported},
 };
 
 /// Of the map and the strip of votes, so that they fit 80 columns.
@@ -37,13 +37,13 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let client = self.remote.client()?;
+        let ports = self.remote.ports()?;
         let redraw = self.watch && !self.json && io::stdout().is_terminal();
         let clear = if redraw { CLEAR_SCREEN } else { "" };
         let gap = if self.watch { "\n" } else { "" };
         loop {
-            let overview = client.overview().await.map_err(|error| explain(&client, error));
-            match overview.and_then(|it| ensure_supported(&client, &it.status).map(|()| it)) {
+            let overview = ports.overview().await;
+            match overview.and_then(|(port, it)| ensure_supported(port, &it.status).map(|()| it)) {
                 Ok(overview) if self.json => say!("{}", serde_json::to_string(&overview.status)?),
                 Ok(overview) => say!("{clear}{}{gap}", render(&overview)),
                 // A watch outlives a restart of the node.

@@ -9,7 +9,7 @@ use kestrel_gates::Verdict;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    remote::{Remote, Resident, ensure_supported, explain},
+    remote::{Ports, Remote, Resident, ensure_supported, explain},
     setup::parse_seconds,
 };
 
@@ -61,10 +61,10 @@ impl Args {
         let (began, mut reported, mut holds_since) = (Instant::now(), Instant::now(), None);
         loop {
             let held = holds_since.map_or(Duration::ZERO, |it: Instant| it.elapsed());
-            let looks = nodes.iter().map(async |(client, resident)| {
+            let looks = nodes.iter().map(async |(ports, resident)| {
                 let name =
-                    |why| if nodes.len() > 1 { format!("{}: {why}", client.url()) } else { why };
-                anyhow::Ok(self.look(client, resident.as_ref(), began, held).await?.map_err(name))
+                    |why| if nodes.len() > 1 { format!("{}: {why}", ports.api.url()) } else { why };
+                anyhow::Ok(self.look(ports, resident.as_ref(), began, held).await?.map_err(name))
             });
             match Result::<Vec<_>, _>::from_iter(try_join_all(looks).await?) {
                 Ok(has_passed) if has_passed.iter().all(|it| *it) => return Ok(()),
@@ -87,22 +87,22 @@ impl Args {
     /// Whether the condition has `held` for long enough on one node, or else why it does not hold.
     async fn look(
         &self,
-        client: &Client,
+        ports: &Ports,
         resident: Option<&Resident>,
         began: Instant,
         held: Duration,
     ) -> Result<Result<bool, String>> {
         // A wait outlives a restart of the node.
-        let overview = client.overview().await.map_err(|it| format!("{:#}", explain(client, it)));
-        overview.iter().try_for_each(|it| ensure_supported(client, &it.status))?;
-        let status = overview.and_then(|it| {
-            resident.map_or(Ok(()), |resident| resident.has_given(&it.status))?;
-            self.judge(&it).map(|()| it.status)
-        });
-        let status = match status {
-            Ok(status) => status,
-            Err(why) => return Ok(Err(why)),
+        let (client, overview) = match ports.overview().await {
+            Ok(answer) => answer,
+            Err(error) => return Ok(Err(format!("{error:#}"))),
         };
+        let status = &overview.status;
+        ensure_supported(client, status)?;
+        let is_meant = resident.map_or(Ok(()), |resident| resident.has_given(status));
+        if let Err(why) = is_meant.and_then(|()| self.judge(&overview)) {
+            return Ok(Err(why));
+        }
         Ok(if self.is_a_gate() {
             let notice = status.report().notice();
             match self.ask_leave(client, began).await {
@@ -111,7 +111,7 @@ impl Args {
                 }
                 verdict => verdict.map(|is_granted| is_granted && held >= notice),
             }
-        } else if matches!(self.condition, Some(Condition::Voting)) && may_rely_on_others(&status) {
+        } else if matches!(self.condition, Some(Condition::Voting)) && may_rely_on_others(status) {
             check_readings(client).await.map(|()| true)
         } else {
             Ok(true)

@@ -194,9 +194,9 @@ impl Client {
         self.json(self.get(&path).query(&query)).await
     }
 
-    /// The first block of a time, in Unix milliseconds, or later.
-    pub async fn height_at(&self, time: u64) -> Result<u64, Error> {
-        let answer = self.json(self.get(&format!("/v1/heights?at={time}"))).await;
+    /// The first block of a time, in Unix milliseconds, or later. With `stale`, the node need not be current.
+    pub async fn height_at(&self, time: u64, stale: bool) -> Result<u64, Error> {
+        let answer = self.json(self.get(&format!("/v1/heights?at={time}&stale={stale}"))).await;
         answer.map(|crate::HeightAnswer { height }| height)
     }
 

@@ -30,7 +30,9 @@ impl Spares {
     /// The first reply, unless that is a spare's and only says that the node is busy.
     pub(crate) async fn send(&self, http: &Client, request: Request) -> reqwest::Result<Response> {
         let bytes = request.body().and_then(|it| it.as_bytes()).map_or(0, <[u8]>::len);
-        let patience: Duration = SPARE_AFTER + UPLOAD_BYTE * bytes as u32;
+        let wait = request.url().query_pairs().find(|(name, _)| name == "wait_ms");
+        let wait = Duration::from_millis(wait.and_then(|(_, ms)| ms.parse().ok()).unwrap_or(0));
+        let patience = SPARE_AFTER + UPLOAD_BYTE * bytes as u32 + wait;
         let Some(copy) = request.try_clone() else { return http.execute(request).await };
         let spares = async {
             let mut due = Box::pin(sleep(patience));
@@ -109,5 +111,13 @@ mod tests {
         let (client, connections) = balancer(&[(200, 4), (503, 0)]).await;
         client.ready().await.unwrap();
         assert!(connections.load(Relaxed) > 1);
+    }
+
+    #[tokio::test]
+    async fn a_request_that_asks_the_node_to_wait_gets_no_spare_meanwhile() {
+        let (client, connections) = balancer(&[(200, 3)]).await;
+        let (id, wait) = (kestrel_ledger::TransferId([0; 32]), Duration::from_secs(30));
+        client.transfer_report(&id, wait).await.expect_err("the reply is empty");
+        assert_eq!(connections.load(Relaxed), 1);
     }
 }

@@ -88,7 +88,8 @@ impl VerifyingClient {
 
     /// The first block of a time, in Unix milliseconds, or later. It is a node's word, and the leaders' clocks.
     pub async fn height_at(&self, time: u64) -> Result<u64, Error> {
-        self.nodes.ask(self.retry_timeout, |node| async move { node.height_at(time).await }).await
+        let ask = |node: Client| async move { node.height_at(time, self.accepts_stale()).await };
+        self.nodes.ask(self.retry_timeout, ask).await
     }
 }
 
@@ -137,7 +138,8 @@ impl Walk {
         while self.lines.len() < self.most && !is_over(self) {
             turn()?;
             let query = self.query();
-            let page = insist(|| node.account_payments(&self.address, query)).await?;
+            let ask = || insist(|| node.account_payments(&self.address, query));
+            let page = node.past(ErrorCode::Gone, ask).await?;
             if page.chain_id != *genesis.chain_id() {
                 return Err(Error::OtherChain(page.chain_id));
             }

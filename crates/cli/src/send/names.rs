@@ -75,12 +75,7 @@ impl Payer {
 
     /// The amount of `--all`: that of the payment which is saved under this name or in this file, or else what is left
     /// once the key's last payment is settled.
-    pub async fn whole_balance(
-        &mut self,
-        label: &Label,
-        is_path: bool,
-        to: &Address,
-    ) -> Result<u64> {
+    pub async fn whole_balance(&mut self, label: &Label, to: &Address) -> Result<u64> {
         if let Some(payment) = label.file.as_deref().map(files::load).transpose()?.flatten() {
             return Ok(payment.first.transfer.amount);
         }
@@ -88,11 +83,13 @@ impl Payer {
         if label.is_named
             && let Some(saved) = self.folder.find(&label.name, &[])?
         {
-            // A path may have been used before, in another working folder or for a file that is gone.
-            ensure!(saved.label.is_all || is_path, OtherRows::of(&label.name, &saved.payment));
-            if saved.label.is_all && (!is_path || saved.payment.first.transfer.to == *to) {
-                return Ok(saved.payment.first.transfer.amount);
-            }
+            // Payments that share a path are told apart by their amounts, which a second try would not know.
+            let first = saved.payment.first.transfer;
+            ensure!(
+                saved.label.is_all && first.to == *to,
+                OtherRows::of(&label.name, &saved.payment)
+            );
+            return Ok(first.amount);
         }
         self.clear(None).await?;
         let amount = self.client.spendable(&self.key.address(), to).await?;
@@ -113,6 +110,7 @@ impl Payer {
         files::sync_name(file)?;
         label.paid_ms = files::written_ms(file).filter(|_| is_paid(&payment));
         if let Some(held) = self.folder.place(&mut label, &payment)? {
+            ensure!(held.label.is_all || !label.is_all, OtherRows::of(&label.name, &payment));
             payment.merge(held.payment, &self.genesis);
             label = Label { file: label.file, ..held.label };
         }

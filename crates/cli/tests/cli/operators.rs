@@ -71,6 +71,20 @@ fn a_node_shows_its_build_its_payments_and_its_backup_and_gives_leave_only_to_op
 }
 
 #[test]
+fn status_and_wait_ask_whichever_of_a_homes_two_ports_answers() {
+    let shell = Shell::with_testnet("");
+    let [api, unused] = [0, 12].map(|it| format!("\"127.0.0.1:{}\"", shell.base_port + it));
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    // The restart that opens the port begins with this wait.
+    set(&shell, 0, "operators", &unused);
+    shell.ok("wait --for safe-to-stop --timeout 2m --home net/node0");
+    set(&shell, 0, "operators", &api);
+    set(&shell, 0, "api", &unused);
+    shell.ok("status --home net/node0");
+}
+
+#[test]
 fn a_follower_finds_the_chain_after_a_wipe_though_it_knows_no_live_address_from_its_config_or_genesis()
  {
     let shell = Shell::with_testnet("--followers 2");

@@ -1,12 +1,17 @@
 //! What a bank asks of its accounts: statements, the total, sweeps, and why a transfer waits.
 
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use kestrel_client::{Client, Order, PaymentsQuery, TransferFate, WaitsFor};
 use kestrel_ledger::{Address, Genesis, Population};
 use kestrel_node::home::{Secret, read_json};
 use serde_json::{Value, json};
-use tokio::runtime::Runtime;
+use tokio::{runtime::Runtime, task::block_in_place};
 
 use crate::{
     fleet::Fleet,
@@ -152,6 +157,74 @@ fn a_statement_has_each_payment_with_the_balance_and_says_what_is_not_proven() {
     });
     shell.fails(&format!("statement {shop} --api {}", liar.url), "do not fit");
     assert_eq!(statement(shell, &format!("{shop} --api {},{}", liar.url, shell.api(1))).0, all);
+}
+
+/// A month in which `address` has a payment.
+fn a_month_of(shell: &Shell, address: &str) -> String {
+    shell.ok(&format!("statement {address}")).lines().nth(1).unwrap()[..7].into()
+}
+
+/// The address of a new key, `shop.key`, that holds 100.
+fn shop(shell: &Shell) -> String {
+    let shop = shell.ok("keygen shop.key");
+    shell.ok(&format!("send --key net/spenders/0.key --to {shop} --amount 100"));
+    shop
+}
+
+#[test]
+fn a_month_to_come_has_no_payment_although_the_chain_grows_between_two_questions() {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    let fleet = network("");
+    let (shell, shop) = (&fleet.shell, shop(&fleet.shell));
+    // The question for the month's end is slow, so one that is asked beside it gets the earlier answer.
+    let growing = Proxy::inventing(|path| {
+        if path.strip_prefix("/v1/heights?at=")?.starts_with("32503680000000") {
+            block_in_place(|| sleep(Duration::from_millis(500)));
+        }
+        Some(json!({"height": NEXT.fetch_add(1000, SeqCst)}).to_string().into_bytes())
+    });
+    let line = format!("{shop} --month 2999-12 --api {},{}", growing.url, shell.api(FOLLOWER));
+    let (rows, remarks) = statement(shell, &line);
+    assert!(rows.is_empty() && remarks.contains("no block in that period"), "{remarks}");
+}
+
+#[test]
+fn the_month_in_which_a_chain_has_halted_has_a_statement_only_with_stale() {
+    let mut fleet = network("");
+    let shop = shop(&fleet.shell);
+    let month = a_month_of(&fleet.shell, &shop);
+    [2, 3].into_iter().for_each(|it| fleet.stop(it));
+    eventually(|| fleet.shell.get(0, &format!("/v1/heights?at={}", u64::MAX)).0 == 503);
+    assert_eq!(
+        statement(&fleet.shell, &format!("{shop} --month {month} --stale")).0,
+        ["100,,,100"]
+    );
+}
+
+#[test]
+fn a_statement_is_whole_although_a_node_behind_the_balancer_has_dropped_its_blocks() {
+    let fleet = network("");
+    let (shell, shop) = (&fleet.shell, shop(&fleet.shell));
+    let gone = r#"{"code":"gone","message":"dropped","retryable":false}"#;
+    let pruned = move |path: &str| path.ends_with("/payments").then_some(gone);
+    let balancer = Proxy::balancing(pruned, &shell.api(FOLLOWER));
+    assert_eq!(statement(shell, &format!("{shop} --api {}", balancer.url)).0, ["100,,,100"]);
+}
+
+#[test]
+fn a_sweep_takes_no_other_payments_file_or_path_for_its_own() {
+    let fleet = network("");
+    let (shell, shop) = (&fleet.shell, shop(&fleet.shell));
+    let send = format!("send --key shop.key --to {}", shell.ok("keygen safe.key"));
+    shell.ok(&format!("{send} --amount 9 --once part.json"));
+    shell.rejects(&format!("{send} --all --once part.json"), "holds another payment");
+    // A second try would not find a sweep that shares its name.
+    fs::remove_file(shell.path("part.json")).unwrap();
+    shell.rejects(&format!("{send} --all --once part.json"), "holds another payment");
+    for flag in ["--total 5", "--repeats part.json"] {
+        shell.rejects(&format!("{send} --all {flag}"), "cannot be used with");
+    }
+    assert_eq!(balance(shell, &shop), 91);
 }
 
 #[test]

@@ -167,6 +167,9 @@ pub struct HeightQuery {
     /// A time in Unix milliseconds.
     #[param(value_type = Number)]
     pub at: u64,
+    /// Say that no block is of that time yet even if the node is not known to be current, as on a halted chain.
+    #[serde(default)]
+    pub stale: bool,
 }
 
 /// Where a time falls in the chain.

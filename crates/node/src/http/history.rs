@@ -163,13 +163,14 @@ impl Api {
 pub(super) async fn height_at(
     State(api): State<Api>,
     sender: Sender,
-    Query(HeightQuery { at }): Query<HeightQuery>,
+    Query(HeightQuery { at, stale }): Query<HeightQuery>,
     headers: HeaderMap,
 ) -> Reply<Json<HeightAnswer>> {
     let (current, chain) = (api.current_height(&headers).await, &api.node()?.chain);
     let (top, _turn) = (tip_height(chain), sender.acquire(0.25).await);
     // The answer is above `early` and at most `late`. The steps double from the tip, as old headers come last.
-    let (mut early, mut late, mut step) = (0, top + 1, 1);
+    // The first has all its neighbours, so that the newest blocks can move the answer only among themselves.
+    let (mut early, mut late, mut step) = (0, top + 1, NEIGHBOURS + 1);
     while late - early > 1 {
         let height = late - step.min((late - early) / 2);
         let reach = NEIGHBOURS.min(height - 1).min(top - height);
@@ -179,7 +180,7 @@ pub(super) async fn height_at(
         *(if times[reach as usize] >= at { &mut late } else { &mut early }) = height;
         step = step.saturating_mul(2);
     }
-    if late > top {
+    if late > top && !stale {
         current?;
     }
     Ok(Json(HeightAnswer { height: late }))

@@ -133,11 +133,23 @@ async fn a_posted_stream_takes_many_addresses_or_all_and_ends_at_its_last_height
 }
 
 #[tokio::test]
-async fn a_time_is_found_although_a_leader_has_backdated_its_block() {
+async fn a_time_is_found_although_the_newest_five_blocks_are_backdated() {
+    let rig = backdated(26..=30).await;
+    for (time, height) in [(0, 1), (1001, 2), (10_000, 10), (20_000, 20)] {
+        assert_eq!(
+            retry(PATIENCE, || rig.client.height_at(time, false)).await.unwrap(),
+            height,
+            "{time}"
+        );
+    }
+}
+
+/// Thirty blocks a second apart, but for those `heights`.
+async fn backdated(heights: std::ops::RangeInclusive<u64>) -> Rig {
     let mut rig = Rig::running();
     for height in 1..=30 {
         let block = rig.committee.propose(rig.state.0.lock().1.id().hash, Vec::new(), Vec::new());
-        let timestamp = if height == 16 { 1 } else { 1000 * height };
+        let timestamp = if heights.contains(&height) { 1 } else { 1000 * height };
         let tip = rig
             .committee
             .finalize(Block::seal(Header { timestamp, ..block.header().clone() }, Vec::new()));
@@ -145,9 +157,19 @@ async fn a_time_is_found_although_a_leader_has_backdated_its_block() {
             chain.add(tip.block.clone(), Some(tip.certificate.clone())).await.unwrap();
         }
     }
+    rig
+}
+
+#[tokio::test]
+async fn a_time_is_found_although_a_leader_has_backdated_its_block() {
+    let rig = backdated(16..=16).await;
     for (time, height) in
         [(0, 1), (1000, 1), (1001, 2), (10_000, 10), (25_500, 26), (30_000, 30), (u64::MAX, 31)]
     {
-        assert_eq!(retry(PATIENCE, || rig.client.height_at(time)).await.unwrap(), height, "{time}");
+        assert_eq!(
+            retry(PATIENCE, || rig.client.height_at(time, false)).await.unwrap(),
+            height,
+            "{time}"
+        );
     }
 }
