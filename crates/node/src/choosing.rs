@@ -35,7 +35,7 @@ const LARGEST_BATCH: usize = 8192;
 const MOST_READS: usize = 3;
 
 /// Candidates, once their accounts have been read.
-type Batch = Shared<BoxFuture<'static, Arc<Candidates>>>;
+type Batch = BoxFuture<'static, Arc<Candidates>>;
 
 struct Choosing<'a> {
     state: &'a Arc<State>,
@@ -119,12 +119,12 @@ async fn candidates_of(transfers: Vec<Transfer>) -> Arc<Candidates> {
 }
 
 impl Choosing<'_> {
-    /// Takes a batch at intervals and at the cut, and behind a backlog so that one always waits to be read.
+    /// Takes a batch at intervals and at the cut, and behind a backlog whenever one has been read.
     async fn take(&self, taken: UnboundedSender<Batch>) {
         let Slot { cut, limit, allowed, .. } = self.slot;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (readers, mut size) = (Arc::new(Semaphore::new(MOST_READS)), FIRST_BATCH);
-        let mut before = candidates_of(Vec::new()).boxed().shared();
+        let mut has_more = false;
         loop {
             let reader = tokio::select! {
                 biased;
@@ -134,13 +134,17 @@ impl Choosing<'_> {
             let began = Instant::now();
             let [is_cut, is_over] = [*cut, self.deadline()]
                 .map(|at| self.parent.peek().is_some() && began.into_std() >= at);
+            // Behind the reads under way it would come too late, and take the cores that finish the block.
+            if is_over && has_more && readers.available_permits() < MOST_READS - 1 {
+                return;
+            }
             let room = self.room.load(Relaxed);
             let most = size.min(room).min(allowed().saturating_sub(limit - room));
             let waits_for_link = most < size.min(room);
             let (draft, state) = (self.draft.clone(), self.state.clone());
             let transfers = blocking(move || draft.take(most)).await;
             let count = transfers.len();
-            let has_more = room > 0 && count == most;
+            has_more = room > 0 && count == most;
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
                 let candidates = candidates_of(transfers).await;
@@ -148,19 +152,20 @@ impl Choosing<'_> {
                 drop(reader);
                 candidates
             });
-            let reading = finished(read).boxed().shared();
             if count > 0 {
                 self.room.fetch_sub(count, Relaxed);
-                let _ = taken.send(reading.clone());
+                let _ = taken.send(finished(read).boxed());
             }
             if is_over || (is_cut && !has_more) {
                 return;
             }
             size = (GROWTH * size).min(cores * BATCH_A_CORE).min(LARGEST_BATCH);
+            if has_more && !waits_for_link {
+                continue;
+            }
             tokio::select! {
                 () = sleep_until(began + TAKE_INTERVAL) => {}
-                _ = std::mem::replace(&mut before, reading), if has_more && !waits_for_link => {}
-                () = sleep(TAKE_INTERVAL / 8), if has_more && waits_for_link => {}
+                () = sleep(TAKE_INTERVAL / 8), if has_more => {}
                 () = self.time_is_up(Some(*cut).filter(|_| !is_cut)) => {}
             }
         }
