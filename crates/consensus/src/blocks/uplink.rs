@@ -129,8 +129,17 @@ impl Uplink {
         }
         (self.round_trip, self.busy_since) = (self.round_trip.min(took), Some(now));
         // The link may hold what it carries in a round trip, and in the time for which a slice may wait.
-        let times = (self.round_trip + self.timing.pieces()).div_duration_f64(now - sent.since);
-        let fitting = LEAST_WINDOW.max((carried as f64 * times.min(GROWTH)) as usize);
+        let held = self.round_trip + self.timing.pieces();
+        let carried_in = |time: Duration| {
+            (carried as f64 * time.div_duration_f64(now - sent.since).min(GROWTH)) as usize
+        };
+        let mut fitting = LEAST_WINDOW.max(carried_in(held));
+        // What is being read, or waits for the next slice, takes room in the window too. Without more for
+        // that, a window that binds would see only its own rate on an idle link, and never grow.
+        let has_queued = took > self.round_trip + self.timing.pieces() / 2;
+        if number > 0 && fitting >= THIN && !has_queued {
+            fitting = carried_in(held + 2 * self.timing.slices());
+        }
         // A slice that only lost a packet does not show that the link is slow.
         if took > 2 * self.timing.confirmation() {
             (self.window, self.wary_for) = (fitting, WARY_BLOCKS);
@@ -202,6 +211,56 @@ mod tests {
     fn a_fast_link_soon_carries_full_blocks_however_far_its_relays_are() {
         for round_trip in [1, 50, 150, 330] {
             assert!(turns(3, round_trip, 4)[4..].iter().all(|(sent, _)| *sent == 32_000));
+        }
+    }
+
+    /// The same for a leader that goes by its window alone. It reads 64 transfers a millisecond, and has each
+    /// 150 ms after taking it.
+    fn turns_with_reading(cost: usize, round_trip: usize) -> Vec<(usize, usize)> {
+        let (start, mut link, relays) = (Instant::now(), Uplink::new(TIMING), relays());
+        let turn = |turn: u64| {
+            let view = round(0, 4 * turn);
+            let at = |ms| start + Duration::from_millis(4000 * turn + ms as u64);
+            let (mut taken, mut sent, mut idle_at, mut confirmations) = (vec![0], 0, 0, Vec::new());
+            for now in 0..4000 {
+                for (_, number, relay) in confirmations.extract_if(.., |(due, _, _)| *due <= now) {
+                    link.confirm((view, number), relay, at(now));
+                }
+                let most = taken[now] + if now < 650 { 64 } else { 0 };
+                taken.push(link.allows(view, at(now)).clamp(taken[now], most));
+                let more = taken[now.saturating_sub(150)] - sent;
+                if now % 100 == 0 && more > 0 {
+                    let number = (now / 100) as u8;
+                    link.sent((view, number), more, relays.clone(), at(now));
+                    for relay in &relays {
+                        idle_at = idle_at.max(now) + more * cost / 3000;
+                        confirmations.push((idle_at + round_trip, number, relay));
+                    }
+                    sent += more;
+                }
+            }
+            (sent, idle_at + round_trip / 2)
+        };
+        (1..20).map(turn).collect()
+    }
+
+    #[test]
+    fn a_fast_link_soon_carries_all_that_its_leader_can_read() {
+        for round_trip in [1, 50, 100, 150] {
+            let turns = turns_with_reading(3, round_trip);
+            assert!(
+                turns[4..].iter().all(|(sent, _)| *sent == 64 * 650),
+                "{round_trip}: {turns:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn no_turn_outlasts_its_view_on_a_link_of_25_to_300_mbit_s() {
+        for cost in [138, 69, 46, 35, 23, 12] {
+            for (_, took) in [turns(cost, 50, 4), turns_with_reading(cost, 50)].concat() {
+                assert!((took as u128) < TIMING.leader().as_millis(), "{took} ms at {cost}");
+            }
         }
     }
 
