@@ -144,4 +144,33 @@ proptest! {
         prop_assert_eq!(loose.holes_below(&holes), []);
         prop_assert_eq!(LoosePaths::default().holes_below(&holes), Vec::from_iter(holes.into_iter().filter(|it| it.id.hash != Hash::EMPTY)));
     }
+
+    #[test]
+    fn a_reply_of_any_true_shape_or_with_a_flipped_bit_gives_no_wrong_path(
+        all in leaves(120), changes in leaves(20), keys in vec(key(), 0..30),
+        trees in vec((any::<bool>(), key(), prop_oneof![0..6usize, 0..=256usize], 0..4usize, vec(key(), 0..4)), 1..12),
+        flip in proptest::option::of(any::<usize>()),
+    ) {
+        let old = both(&all).0;
+        let new = old.updated(&changes).unwrap();
+        let tree = |(is_new, at, depth, levels, shown): &(bool, Key, usize, usize, Vec<Key>)| {
+            let (full, position) = (if *is_new { &new } else { &old }, Position::of(at, *depth));
+            Some(full.subtree(position)?.top(*levels).merge(&[full.prove(position, shown)?]))
+        };
+        let trees = Vec::from_iter(trees.iter().filter_map(tree));
+        let mut bytes = Vec::from_iter(trees.iter().flat_map(Fragment::encode));
+        if let Some(bit) = flip.and_then(|bit| bit.checked_rem(8 * bytes.len())) {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+        }
+        let (mut rest, mut verifier) = (&bytes[..], PathsVerifier::default());
+        trees.iter().for_each(|tree| _ = verifier.read(&mut rest, tree.id(), MAX_NODES));
+        let Ok(loose) = verifier.finish() else {
+            prop_assert!(flip.is_some());
+            return Ok(());
+        };
+        let (paths, pieces) = (Paths::gather(new.hash(), &keys, &[&loose]).0, loose.fragments());
+        let expected = Fragment::stub(new.id()).merge(if flip.is_some() { &pieces } else { &trees });
+        prop_assert_eq!(Some(paths.to_fragment()), expected.prove(Position::ROOT, &keys));
+        prop_assert_eq!(&paths.to_fragment().merge(&[&new]), &new);
+    }
 }

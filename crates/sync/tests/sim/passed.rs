@@ -176,6 +176,53 @@ fn what_queries_fetch_during_a_skip_is_not_first_counted_and_then_lost() {
 }
 
 #[test]
+fn nor_is_what_the_log_of_paths_has() {
+    simulate(async {
+        let world = world(50_000, 0.0);
+        let joiner = world.join(config(1, false));
+        joiner.execute(&world.chain.grow(4000)).await.unwrap();
+        assert!(joiner.store.is_logging_paths());
+        let block = world.chain.grow(4000);
+        let maintain = async {
+            sleep(millis(50)).await;
+            (0..1000).for_each(|_| chain::maintain(&joiner.store));
+        };
+        tokio::join!(skip(&joiner, &block), maintain);
+        (0..1000).for_each(|_| chain::maintain(&joiner.store));
+        assert!(!joiner.store.is_logging_paths());
+    });
+}
+
+#[test]
+fn what_is_held_beside_logged_paths_is_still_reported_after_a_skip_and_is_there_once_they_are_folded()
+ {
+    simulate(async {
+        let world = world(200_000, 0.0);
+        let joiner = world.join(config(1, false));
+        let mut held = Vec::new();
+        for keys in [500, 500, 500, 1100] {
+            let block = world.chain.grow(keys);
+            joiner.execute(&block).await.unwrap();
+            held.extend(block.keys().into_iter().filter(|_| keys < 1000));
+        }
+        assert!(joiner.store.is_logging_paths());
+        // The fill makes up for what the log hides.
+        let first = Vec::from_iter(world.chain.keys().into_iter().filter(|key| key.0[0] < 16));
+        for step in [2, 1] {
+            let keys = Vec::from_iter(first.iter().copied().step_by(step));
+            let paths = world.chain.store.head().unwrap().prove(&keys).unwrap();
+            joiner.store.import(&[paths]).unwrap();
+            skip(&joiner, &world.chain.grow(usize::from(step == 2))).await;
+        }
+        held.retain(|key| joiner.store.head().unwrap().holes(&[*key]).unwrap().is_empty());
+        assert!(!held.is_empty());
+        skip(&joiner, &world.chain.grow(2000)).await;
+        while joiner.store.fold().unwrap() {}
+        assert_eq!(joiner.store.head().unwrap().holes(&held).unwrap(), []);
+    });
+}
+
+#[test]
 fn what_was_read_ahead_for_a_skipped_block_leaves_the_memory() {
     simulate(async {
         let world = world(20_000, 0.0);
