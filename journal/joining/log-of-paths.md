@@ -59,10 +59,13 @@ Three details follow from the store's format, which did not change, so that a ro
 **We first guessed that earlier folding means less disk.** It means more: each lap rewrites most cells, the 120 old versions keep the replaced ones, and a merge then writes all again.
 The log alone takes 1.0. The bound counts each distinct node of any version once. Against the newest version's paths alone, the disk reached about three times those (reckoned).
 
+The higher threshold let a few accounts that recur fill 256 MB, 2.5 times the disk of a store that does not log. We loosened that test, which was wrong, and an independent tester (a model) said so.
+Now a sample of the keys tells whether a quarter recur, and the lower threshold then holds. The test has its first limit again. Below 32 MB of log there is no bound by the nodes.
+
 Folding takes a fifth of a core at 15,000 a second. In a network with the fill off and the earlier threshold, a joiner of two cores cast 88 of 88 votes on time, and its log stayed at about half of its cells for all 90 s.
 That chain carried 12,800 of the 15,000 offered, on six busy cores.
 
-**Accounts that recur are fetched again.** With 3,000 transfers a block and nine keys in ten among a million, the cells used to give 70% of a block's keys after 300 blocks. The log gives 1% at most, and takes 18 µs in place of 41.
+**Accounts that recur are fetched again.** With 3,000 transfers a block and nine keys in ten among a million, the cells used to give 70% of a block's keys after 300 blocks. The log gives 1% at most, and took 18 µs in place of 41, before it folded early for such keys.
 A slot goes back to cells at 2%, which a state of 20 million reaches in minutes. By the reviewer's table, a witness is also about half as large again without the stored top.
 
 **A joiner's logged paths serve no peer until the large blocks stop.** With 8 million accounts and the fill off, a joiner followed 34 s of blocks with a kill in between, and then lost all peers.

@@ -9,6 +9,7 @@
 //! cells have is never newer than they are.
 
 pub(crate) mod record;
+pub(crate) mod recurrence;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

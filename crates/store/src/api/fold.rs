@@ -14,6 +14,7 @@ use crate::error::{Error, Result};
 use crate::files::Name;
 use crate::merge::Caller;
 use crate::params::{DRAFTS_A_FOLD, SPARSE_CELL_SHARE, TURNS_WITHOUT_PATHS};
+use crate::path_log::recurrence::Recurrence;
 use crate::path_log::{PathLog, Written};
 use crate::read::extract;
 use crate::read::region::stored_share;
@@ -45,6 +46,7 @@ pub(super) struct Held {
     pub log: PathLog,
     /// For how many idle turns folding may yet be put off, unless another large change comes.
     patience: u32,
+    recurrence: Recurrence,
     /// Whether anything has been folded since the head last moved.
     pub has_folded: bool,
     /// Kept from record to record, since fresh memory costs more than to fill it.
@@ -138,8 +140,9 @@ impl Store {
     /// Counts a turn of maintenance that had nothing else to do.
     pub(super) fn is_folding_due(&self) -> bool {
         let stored = self.snapshot().map_or(0, |head| head.top.sizes.bases);
-        let Held { log, patience, .. } = &mut *self.0.logged.log.lock();
-        let is_due = *patience == 0 || log.bytes() > self.0.config.most_logged_bytes(stored);
+        let Held { log, patience, recurrence, .. } = &mut *self.0.logged.log.lock();
+        let is_due = *patience == 0
+            || log.bytes() > self.0.config.most_logged_bytes(stored, recurrence.is_high());
         *patience -= u32::from(!is_due);
         is_due
     }
@@ -197,7 +200,7 @@ impl Store {
         may_close: bool,
     ) -> Result<Option<Cut>> {
         let Shared { config, files, cells, .. } = &*self.0;
-        let (old, Held { log, patience, buffer, .. }) = (self.stored(), held);
+        let (old, Held { log, patience, recurrence, buffer, .. }) = (self.stored(), held);
         if target.update.is_some() && old.top.missing == Share::NONE {
             // The block goes into cells, and no older slice may be folded over it.
             if !log.is_empty() {
@@ -221,6 +224,8 @@ impl Store {
         if logged.is_empty() {
             return Ok(None);
         }
+        recurrence
+            .add(target.update.into_iter().flat_map(|it| it.after().leaves()).map(|it| &it.key));
         let stored = extract::subtree(cells, &old, Position::ROOT, Limit::Levels(SLOT_DEPTH));
         let after = target.update.map(|update| update.after().cut(SLOT_DEPTH, |_| false));
         let pieces =

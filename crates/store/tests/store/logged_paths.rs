@@ -282,15 +282,16 @@ fn a_full_disk_and_an_outage_drop_nothing() {
 
 #[test]
 fn accounts_that_recur_do_not_make_the_disk_grow() {
-    let (mut rig, mut most) = (Rig::new(7), 0);
+    let (mut rig, mut most) = (Rig::new(7), [0; 2]);
     rig.busy = 2000;
-    for _ in 0..80 {
+    for _ in 0..40 {
         rig.block(2000);
-        maintain(&rig.store);
-        most = rig.store.stats().disk_bytes.max(most);
+        for (store, most) in [&rig.store, &rig.direct].into_iter().zip(&mut most) {
+            maintain(store);
+            *most = store.stats().disk_bytes.max(*most);
+        }
     }
-    let written = rig.store.stats().written_bytes;
-    assert!(most < 48 * CONFIG.file_bytes && 2 * most < written, "{most} of {written}");
+    assert!(most[0] < 2 * most[1], "{most:?}");
 }
 
 #[test]
