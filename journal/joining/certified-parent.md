@@ -2,7 +2,7 @@
 
 - **Decision.** An incomplete validator executes a block from its parent's certified root if its own work on that parent is not done. Peers send only the
   tops of paths that the parent changed. While a node holds under half of the state, it does not execute a final block for which it signs nothing.
-- **Main figure.** On blocks of 16,000 among 1.5 billion accounts, a joiner of one core voted on time on the first block that it was allowed to, in 12 of 13 joins on a busy machine.
+- **Main figure.** On blocks of 16,000 among 1.5 billion accounts, a joiner of one core without AVX-512 voted on time from 1.7 to 2.8 s after its start, in eight joins of 8 s on a busy machine.
 - **Status.** Current. It replaced a blank node's extra jumps in its first three seconds.
 
 Code: `crates/sync/src/blocks.rs`, `crates/node/src/state/execute.rs` and `crates/node/src/state/skip.rs`.
@@ -30,7 +30,7 @@ Slices come before the parent is notarized, so their paths are read under an old
 | Fetch the whole witness again under the parent's root | 100% | It takes as long as executing the parent |
 | Read ahead under the parent's root in the first place | 0 to 22% | Servers must have executed the parent first, so every request waits, also when the joiner is on time. A half-filled store could not be read |
 | The server compares two versions, and sends changed siblings only | 5%, reckoned by the reviewer | Such a reply cannot be verified by itself, and a server that sends too little cannot be told from a stale path |
-| **The asker names a depth for each key** | **13%** | It is an ordinary fragment, and too short a reply is the server's fault |
+| **The asker names a depth for each key** | **13%**, reckoned | It is an ordinary fragment, and too short a reply is the server's fault |
 
 The asker has the parent's transfers, and so its keys. A path has changed down to where it leaves the nearest of those, and no further. The reply is the part of the trie that both blocks' keys pass through: about two hashes a key, in place of fifteen.
 These bytes are spent only while the node is late, and the request ends if the node's own execution gets there first.
@@ -49,8 +49,31 @@ A validator first gives its own execution 700 ms from finality, since its vote m
 
 We considered applying the transfers to the held accounts, which would need only a few dozen hashes from peers. But whether a sender pays the account fee depends on a recipient that the node does not hold. That would have put a second copy of the ledger's rules here.
 
-**The cost.** Paths that were read ahead for a skipped block are dropped, as all paths of a block that never came are. A validator that is always over a second late now casts no votes, where it cast late ones, until its vote is needed.
+**The cost.** Paths that were read ahead for a skipped block are dropped, since the block has overtaken them. A validator that is always over a second late now casts no votes, where it cast late ones, until its vote is needed.
 A follower that holds little no longer passes witnesses on to its neighbours, so those that execute ask validators.
+
+## The block that a joiner may not vote on
+
+A validator sits out the view after its start. In traces of five joins it still spent 130 to 280 ms on that block's signatures, and began to fetch its paths, just before the first block that it could vote on.
+A filling node now reads only the first 6,000 transfers of such a block, which widens its connections' windows, and executes it only if it is not final within a second. The gain was not timed apart.
+
+That change brought a fault. A node counted as a voter only once an execution had begun, and now none had. So on a slow core its first real block was skipped while the signatures were being checked, and one join of three took 4.2 s. Slices and proposals now count too.
+
+| One core, blocks of 16,000, a busy machine | First vote from which all were on time, s |
+|---|---|
+| `728ee5cb` without holding, by the reviewer | None, in six joins |
+| Flat paths and the certified parent, with every block still stored in cells | 2.1, 4.4 |
+| With the log of paths | 1.7, 2.3, and with less memory 3.3, 2.0, 2.2, 1.9, 1.8 |
+| With this section's change and its fix, without AVX-512 | 2.3, 2.1, 1.7, 2.5, 2.8, 1.9, 2.5, 2.0 |
+
+Each join lasted 8 to 14 s, so none is a time to duty by the lab's rule. The certified parent was not timed without flat paths.
+
+## What stays open
+
+- **The peak.** On an idle machine, before the change above, one run on six cores took 4.3 s and one on four 2.3 s. Its late votes waited 500 to 700 ms for paths. That was not traced. By calculation the nearest server, which gets nearly all
+  requests, reaches its budget and its 32 places for one caller at blocks of 55,000. Counting the keys that a peer still owes as distance would spread them, but a far peer's connection is then cold. We wrote that, and did not measure or keep it.
+- **A link that just carries the load.** In `leaders-waste.toml`, with seeds 1 and 2, the joiner was not on duty in 75 s, and 59 and 35% of its votes were on time. With blocks held back it had taken 11 s. The block after two failed turns has 8,000 transfers,
+  which with its paths takes that link of 50 Mbit/s over a second, and three more follow in 2.3 s. Two small blocks also give less of the top than the stored paths did. Keeping blocks by their bytes, and not two, would spare about a third of the paths' bytes, by calculation.
 
 ## A leader's debt
 
@@ -60,5 +83,6 @@ The first test of that still failed, and showed a second fault. A leader with tw
 
 ## Wrong guesses
 
+- We took a skip to lose nothing because it asks for all that the store holds. An independent tester (a model) showed that chunks of the fill and paths of queries that were on their way got masked. A skip now covers those too.
 - A query's path was at first fetched from below any paths in memory. Those that were only read are never stored, so the reply hung from nothing and the store passed it over. A test of rolls noticed, because its fill stood still a little sooner.
 - We took the gap between blocks at an epoch's end for the debt above. It had another cause, in the relay.
