@@ -4,7 +4,8 @@
 //! each other.** So it rests where half are late, and the quorum's slowest member is never idle. That needs no
 //! validator's word. One whose vote is not needed has no say, and a faulty leader can make only its own proposal
 //! late, so a third of them cannot outweigh the rest. Where the quorum keeps time there is no size at all, and the
-//! chain's limit and the leader's clock end a block. See `journal/consensus/quorums-pace.md`.
+//! chain's limit and the leader's clock end a block. Until late proposals have come in two long runs, the size leaps
+//! back up. See `journal/consensus/quorums-pace.md`.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -24,6 +25,10 @@ const HEADROOM: f64 = 2.0;
 /// A size of so many times that block holds nothing back, and is forgotten.
 const UNUSED: f64 = 2.5;
 const RECENT: usize = 16;
+/// Until a quorum has shown itself to be the limit, a block in time may be followed by one of so many times its size.
+const LEAP: [f64; 2] = [2.0, 4.0];
+/// It has shown that by two runs of late proposals, with under so many timely ones between them. One is an outage.
+const DOUBT: usize = 32;
 /// So many overdue views in a row cannot wait for steps. With a third of the leaders faulty, all are theirs once in 81.
 const RUN: usize = 4;
 /// Steps end here. If such blocks are late, that is for links and syncs, which smaller ones would wait for too.
@@ -45,6 +50,10 @@ pub(crate) struct BlockSize {
     delay: Duration,
     /// Proposals in a row that were not late.
     timely: usize,
+    /// Those in a row that were.
+    late: usize,
+    /// Each run of those that is too long to be the liars' adds [`DOUBT`], and each timely one takes 1.
+    doubt: usize,
     /// Proposals in a row that failed or nearly did, and the transfers of the largest.
     overdue: (usize, f64),
     /// Views that have timed out since a block last reached this node.
@@ -53,7 +62,7 @@ pub(crate) struct BlockSize {
 
 impl BlockSize {
     pub fn new(timing: Timing) -> Self {
-        let (recent, delay, timely, overdue, timeouts) = Default::default();
+        let (recent, delay, timely, late, doubt, overdue, timeouts) = Default::default();
         Self {
             timing,
             size: f64::INFINITY,
@@ -61,6 +70,8 @@ impl BlockSize {
             recent,
             delay,
             timely,
+            late,
+            doubt,
             overdue,
             timeouts,
         }
@@ -100,7 +111,7 @@ impl BlockSize {
             return;
         }
         self.latest = round;
-        let transfers = transfers as f64;
+        let (transfers, allowed) = (transfers as f64, self.size);
         let is_usual = transfers <= HEADROOM * self.largest();
         if let Some(took) = took {
             self.recent.truncate(RECENT - 1);
@@ -112,8 +123,13 @@ impl BlockSize {
         // An outage or a stall makes a block of the usual size late, and behind it blocks must be free to grow.
         let is_first = if took > overdue { self.overdue.0 == 0 } else { self.timely >= RUN };
         let is_excused = self.size.is_infinite() && (transfers <= SMALL || (is_first && is_usual));
+        self.late = if took > aim { self.late + 1 } else { 0 };
+        if self.late == if to_spare { RUN } else { 1 } {
+            self.doubt = (self.doubt + DOUBT).min(3 * DOUBT);
+        }
         if took <= aim {
             self.rise(transfers, aim);
+            self.leap(transfers, aim.div_duration_f64(took));
         } else if is_excused {
             // The block after an outage is often late too, so it keeps its excuse.
             if took <= overdue {
@@ -131,7 +147,7 @@ impl BlockSize {
             if run + 1 >= believed && self.overdue.1 > LEAST {
                 self.cut(self.overdue.1.max(self.largest()), by);
             }
-        } else if transfers >= largest.min(self.size) / 2.0 {
+        } else if transfers >= largest.min(allowed) / 2.0 {
             // A faulty leader's quick, empty block does not show that the others' have ceased to fail.
             self.overdue = (0, 0.0);
         }
@@ -150,6 +166,15 @@ impl BlockSize {
         if self.size > UNUSED * self.largest().max(SMALL) {
             self.size = f64::INFINITY;
         }
+    }
+
+    /// The quorum had `room` for so many times a block's time. Steps alone take a minute to undo an outage, and
+    /// never outrun liars that have half of the turns, as they may while incomplete validators rest.
+    fn leap(&mut self, transfers: f64, room: f64) {
+        if self.doubt <= DOUBT {
+            self.size = self.size.max(transfers.min(self.size) * room.clamp(LEAP[0], LEAP[1]));
+        }
+        self.doubt = self.doubt.saturating_sub(1);
     }
 
     /// A late proposal would have been in time with `fitting` transfers, if all of its time was theirs.
@@ -174,5 +199,7 @@ impl BlockSize {
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod runs;
 #[cfg(test)]
 mod tests;

@@ -49,6 +49,8 @@ pub enum Lie {
     Dawdles,
     /// Its own blocks are full, and reach too few.
     Fails,
+    /// Its own blocks are as large as the others', and quick, since the liars vote for those alone.
+    Boasts,
 }
 
 #[derive(Clone, Default)]
@@ -206,6 +208,7 @@ impl Chain {
         let notarized = match lie {
             Some(Lie::Dawdles) => timeout - 0.05,
             Some(Lie::Fails) => f64::INFINITY,
+            Some(Lie::Boasts) => proposed + 3.0 * HOP,
             _ => votes[quorum - 1] + 2.0 * HOP,
         };
         let is_notarized = notarized < timeout;

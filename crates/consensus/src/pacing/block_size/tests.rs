@@ -111,6 +111,29 @@ fn surge(trial: Trial, calm: f64, delay: f64) -> Vec<Check> {
     vec![at_least("least block", least as f64, 50_000.0)]
 }
 
+/// No view succeeds for a while, through no fault of the blocks. Votes wait for a `delay` before and after.
+fn outage(trial: Trial, delay: f64) -> Vec<Check> {
+    let mut chain = trial.chain(22, 80_000.0);
+    chain.load = 15_000.0;
+    let runs = [(delay, 30), (4.0, 12), (delay, 15)].map(|(delay, views)| {
+        chain.machines.iter_mut().for_each(|it| it.delay = delay);
+        chain.run(views)
+    });
+    vec![at_least("the fifteenth block", runs[2].sizes[14] as f64, 30_000.0)]
+}
+
+/// A surge after a light load, where `joiners` rest and votes take 0.55 s.
+fn surge_among(trial: Trial, lie: Lie, validators: usize, joiners: usize) -> Vec<Check> {
+    let mut chain = trial.chain(validators, 80_000.0);
+    chain.machines.iter_mut().for_each(|it| it.delay = 0.4);
+    chain.machines.iter_mut().rev().take(joiners).for_each(|it| it.is_joiner = true);
+    chain.third().iter_mut().for_each(|it| it.lie = Some(lie));
+    chain.load = 1500.0;
+    chain.run(60);
+    chain.waiting = ENDLESS;
+    vec![at_least("of the limit", chain.run(60).honest_size() / chain.limit as f64, 0.75)]
+}
+
 macro_rules! cases {
     ($($(#[$also:meta])* $name:ident: $case:expr,)*) => {
         $(#[test]
@@ -201,6 +224,11 @@ cases! {
         chain.run(10);
         vec![at_least("size", chain.run(10).honest_size(), 20_000.0)]
     },
+    blocks_are_soon_full_again_after_an_outage: |it| outage(it, 0.0),
+    also_where_votes_take_long: |it| outage(it, 0.5),
+    late_leaders_do_not_hold_a_surge_at_the_load_before_it: |it| surge_among(it, Lie::Dawdles, 100, 0),
+    nor_do_they_with_half_of_the_turns: |it| surge_among(it, Lie::Dawdles, 7, 3),
+    nor_does_one_of_two_whose_blocks_fail: |it| surge_among(it, Lie::Fails, 4, 2),
     liars_that_vote_late_gain_nothing: |it| it.among(Lie::VotesLate, 40_000.0, false),
     nor_do_they_beside_a_starved_machine: |it| it.among(Lie::VotesLate, 40_000.0, true),
     nor_do_their_quick_empty_blocks_there: |it| it.among(Lie::Idles, 40_000.0, true),
@@ -210,6 +238,9 @@ cases! {
     /// A known issue. The starved machine works on their blocks in vain, and each failure is a step down.
     #[should_panic(expected = "of the absent")]
     nor_do_their_failed_blocks_beside_a_starved_machine: |it| it.among(Lie::Fails, 40_000.0, true),
+    /// A known issue. Their blocks say nothing of the starved machine, and yet each is a step up.
+    #[should_panic(expected = "of the absent")]
+    nor_do_their_quick_full_blocks_beside_a_starved_machine: |it| it.among(Lie::Boasts, 40_000.0, true),
 }
 
 /// After some blocks of 30,000 in time.
