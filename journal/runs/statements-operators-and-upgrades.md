@@ -12,7 +12,7 @@ Each has a test that failed before its fix. The three faults of `--all` share on
 | Fault | Cause | Fix |
 |---|---|---|
 | Beside one leader with `false_stamp`, 10 of 160 answers of `/v1/heights` for one time were 14 to 80 blocks late. A month would be empty, or run to today | The search began at the newest block, which has no later neighbours, so its median was its own timestamp | It begins five blocks lower. Then 0 of 160 were wrong, with the same six false blocks |
-| `--month 2999-12` listed 13 to 30 of today's payments, when a proxy delayed one request | Both ends were asked at once, and each was "the next block" | The end is asked first |
+| `--month 2999-12` listed 13 to 30 of today's payments, when a proxy delayed one request | Both ends were asked at once, and each was "the next block" | The answer says whether its block `exists`. Asking the end first was not enough, since a balancer's nodes can be a block apart |
 | `--month --stale` failed for the month in which a chain had halted | Only a current node could say that a time has no block yet | `/v1/heights` takes `stale` |
 | Behind a balancer with one pruned node, 4 of 6 statements of the command failed or were cut short | Rust believed the first `gone` | It asks again, as for blocks |
 | `send --all --once FILE` succeeded and swept nothing, if the file held a smaller payment | It took the file's amount | Exit code 2 |
@@ -36,6 +36,5 @@ Each has a test that failed before its fix. The three faults of `--all` share on
 
 ## Left
 
-- Behind a balancer whose nodes are a block apart, a month that has not begun can still get the newest block. To end that, `/v1/heights` would have to say that its block does not exist yet.
 - A sweep under `sub/a.json` is not refused after one under `a.json`, as an equal `--amount` is. It sweeps what has come in since.
 - Not run: statements across a refounding, a full disk under the index, and the signatures in `evidence/` against a second implementation.

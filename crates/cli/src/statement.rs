@@ -82,10 +82,11 @@ impl Args {
         let Some(month) = self.month else { return Ok(Period::Last(self.last.get())) };
         let start = 1000 * month.midnight().as_utc().unix_timestamp() as u64;
         let end = start + u64::from(month.month().length(month.year())) * 86_400_000;
-        // In this order, or a month to come would get the blocks that are made between the two answers.
-        let next = client.height_at(end).await.context("cannot find the month's end")?;
-        let first = client.height_at(start).await.context("cannot find the month's start")?;
-        Ok(Period::Heights(first..=next.saturating_sub(1)))
+        let heights = futures::try_join!(client.height_at(start), client.height_at(end));
+        let (first, next) = heights.context("cannot find the month's blocks")?;
+        // A month to come must not get the blocks that are made between the two answers.
+        let last = if first.exists { next.height.saturating_sub(1) } else { 0 };
+        Ok(Period::Heights(first.height.max(1)..=last))
     }
 }
 

@@ -195,9 +195,8 @@ impl Client {
     }
 
     /// The first block of a time, in Unix milliseconds, or later. With `stale`, the node need not be current.
-    pub async fn height_at(&self, time: u64, stale: bool) -> Result<u64, Error> {
-        let answer = self.json(self.get(&format!("/v1/heights?at={time}&stale={stale}"))).await;
-        answer.map(|crate::HeightAnswer { height }| height)
+    pub async fn height_at(&self, time: u64, stale: bool) -> Result<crate::HeightAnswer, Error> {
+        self.json(self.get(&format!("/v1/heights?at={time}&stale={stale}"))).await
     }
 
     /// The first of `addresses`: as many as [`Self::accounts`] should be asked for over this node's link.

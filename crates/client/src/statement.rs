@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use kestrel_ledger::{Account, Address, Fees, Genesis};
 
 use crate::{
-    AccountPayment, AccountPayments, Client, Cursor, Error, ErrorCode, MAX_PAYMENTS, Order,
-    PaymentsQuery, Verified, VerifyError, VerifyingClient, insist,
+    AccountPayment, AccountPayments, Client, Cursor, Error, ErrorCode, HeightAnswer, MAX_PAYMENTS,
+    Order, PaymentsQuery, Verified, VerifyError, VerifyingClient, insist,
 };
 
 /// Which payments a statement has.
@@ -87,7 +87,7 @@ impl VerifyingClient {
     }
 
     /// The first block of a time, in Unix milliseconds, or later. It is a node's word, and the leaders' clocks.
-    pub async fn height_at(&self, time: u64) -> Result<u64, Error> {
+    pub async fn height_at(&self, time: u64) -> Result<HeightAnswer, Error> {
         let ask = |node: Client| async move { node.height_at(time, self.accepts_stale()).await };
         self.nodes.ask(self.retry_timeout, ask).await
     }

@@ -2,8 +2,6 @@
 
 use std::{
     fs,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
-    thread::sleep,
     time::{Duration, Instant},
 };
 
@@ -11,7 +9,7 @@ use kestrel_client::{Client, Order, PaymentsQuery, TransferFate, WaitsFor};
 use kestrel_ledger::{Address, Genesis, Population};
 use kestrel_node::home::{Secret, read_json};
 use serde_json::{Value, json};
-use tokio::{runtime::Runtime, task::block_in_place};
+use tokio::runtime::Runtime;
 
 use crate::{
     fleet::Fleet,
@@ -173,15 +171,12 @@ fn shop(shell: &Shell) -> String {
 
 #[test]
 fn a_month_to_come_has_no_payment_although_the_chain_grows_between_two_questions() {
-    static NEXT: AtomicU64 = AtomicU64::new(1);
     let fleet = network("");
     let (shell, shop) = (&fleet.shell, shop(&fleet.shell));
-    // The question for the month's end is slow, so one that is asked beside it gets the earlier answer.
     let growing = Proxy::inventing(|path| {
-        if path.strip_prefix("/v1/heights?at=")?.starts_with("32503680000000") {
-            block_in_place(|| sleep(Duration::from_millis(500)));
-        }
-        Some(json!({"height": NEXT.fetch_add(1000, SeqCst)}).to_string().into_bytes())
+        let is_end = path.strip_prefix("/v1/heights?at=")?.starts_with("32503680000000");
+        let height = if is_end { 1000 } else { 1 };
+        Some(json!({"height": height, "exists": false}).to_string().into_bytes())
     });
     let line = format!("{shop} --month 2999-12 --api {},{}", growing.url, shell.api(FOLLOWER));
     let (rows, remarks) = statement(shell, &line);

@@ -177,4 +177,6 @@ pub struct HeightQuery {
 pub struct HeightAnswer {
     /// The first block of that time or later. If there is none yet, it is the height of the next.
     pub height: u64,
+    /// False if there is none yet. The next block may then still be of an earlier time.
+    pub exists: bool,
 }

@@ -183,5 +183,5 @@ pub(super) async fn height_at(
     if late > top && !stale {
         current?;
     }
-    Ok(Json(HeightAnswer { height: late }))
+    Ok(Json(HeightAnswer { height: late, exists: late <= top }))
 }

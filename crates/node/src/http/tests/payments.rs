@@ -136,11 +136,8 @@ async fn a_posted_stream_takes_many_addresses_or_all_and_ends_at_its_last_height
 async fn a_time_is_found_although_the_newest_five_blocks_are_backdated() {
     let rig = backdated(26..=30).await;
     for (time, height) in [(0, 1), (1001, 2), (10_000, 10), (20_000, 20)] {
-        assert_eq!(
-            retry(PATIENCE, || rig.client.height_at(time, false)).await.unwrap(),
-            height,
-            "{time}"
-        );
+        let answer = retry(PATIENCE, || rig.client.height_at(time, false)).await.unwrap();
+        assert_eq!((answer.height, answer.exists), (height, height <= 30), "{time}");
     }
 }
 
@@ -166,10 +163,7 @@ async fn a_time_is_found_although_a_leader_has_backdated_its_block() {
     for (time, height) in
         [(0, 1), (1000, 1), (1001, 2), (10_000, 10), (25_500, 26), (30_000, 30), (u64::MAX, 31)]
     {
-        assert_eq!(
-            retry(PATIENCE, || rig.client.height_at(time, false)).await.unwrap(),
-            height,
-            "{time}"
-        );
+        let answer = retry(PATIENCE, || rig.client.height_at(time, false)).await.unwrap();
+        assert_eq!((answer.height, answer.exists), (height, height <= 30), "{time}");
     }
 }
