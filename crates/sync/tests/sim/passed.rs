@@ -15,7 +15,7 @@ fn world(leaves: usize, ground: f64) -> World {
     world
 }
 
-fn sorted(block: &Block) -> Vec<Key> {
+pub fn sorted(block: &Block) -> Vec<Key> {
     let mut keys = block.keys();
     keys.sort_unstable();
     keys.dedup();
