@@ -6,6 +6,7 @@
 
 - [Where a full node's time goes at the peak](a-full-node-at-the-peak.md). Behind a backlog a leader keeps three batches being read, and takes none after its deadline.
 - [The redesign against `385e602`](against-385e602.md). At the real size, payments during a join are final in 0.95 s at the median, where they took 1.4 to 2.7 s.
+- [Skipped blocks and flat paths, attacked](attacking-skips-and-flat-paths.md). No node gave a wrong answer or voted for a wrong root.
 - [Attacking the faster node](attacking-the-faster-node.md). Reading the changes since `c194c90c` found a way to a wrong vote in older code, and four smaller faults in the new.
 - [Attacking the last mechanisms](attacking-the-last-mechanisms.md). Reading the changes from `6fd42fcf` to `5251338c` found two faults in them, and two in older code.
 - [A validator under attack, up to `385e602`](attacks.md). Under every flood of its three ports that we tried, a validator on one core cast each vote on time.
