@@ -125,6 +125,8 @@ In the model, on the starved machine among 300 unless it says otherwise.
 
 ## What is left
 
+[An independent test](../runs/attacking-the-size-of-blocks.md) found that steps alone grow back too slowly, and added a leap. The figures above are from before that.
+
 - The rule's cost at the peak on real processes is not measured. Behind a halt at the real size, one leader of three made blocks of 10,000 beside others of 38,000, and it is not known whether this rule or its link's window did that. `RUST_LOG=kestrel_node::validator=debug` shows each block's `limit`.
 - A needed machine whose cost varies by a factor of 2.2 from block to block gives 0.74 blocks a second. Test: `so_does_one_that_stalls_at_random`.
 - Liars whose full blocks fail take a quarter of a needed starved machine's throughput, beyond their turns. No candidate kept 95%. Test: `nor_do_their_failed_blocks_beside_a_starved_machine`.

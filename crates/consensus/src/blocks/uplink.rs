@@ -214,7 +214,14 @@ mod tests {
         }
     }
 
-    /// The same for a leader that goes by its window alone. It reads 64 transfers a millisecond, and has each
+    /// A known issue. Distance alone then counts as a queue.
+    #[test]
+    #[should_panic(expected = "blocks stay small")]
+    fn a_fast_link_carries_large_blocks_to_relays_with_a_round_trip_of_500_ms() {
+        assert!(turns_with_reading(3, 500)[18].0 > 15_000, "blocks stay small");
+    }
+
+    /// [`turns`] for a leader that goes by its window alone. It reads 64 transfers a millisecond, and has each
     /// 150 ms after taking it.
     fn turns_with_reading(cost: usize, round_trip: usize) -> Vec<(usize, usize)> {
         let (start, mut link, relays) = (Instant::now(), Uplink::new(TIMING), relays());
