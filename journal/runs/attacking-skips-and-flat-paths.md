@@ -35,9 +35,11 @@ Offers are not taken from a version older than the last skip.
 
 ## A skip beside the log of paths
 
-After the fix, one run with a power cut saw `fill` go from 0.1771 to 0.1770 in a skip. There are two ways to that, and the record does not tell which it was.
-A fold can end between the look and the jump. We made folding wait for the skip, and dropped that, since the store had meanwhile learnt to keep its report in that case.
-And in a closed slot a skip's paths go to the log, which hides the cells that they keep current until the fold. The report now stays there too, and a test shows that the fold brings all of those keys back.
+After the fix, a validator's `fill` still fell by about 0.0001 in the skips that followed a power cut, in three runs of three. Our first guess was a fold that ends between the look and the jump.
+We made folding wait for the skip, and dropped that, since the store had meanwhile learnt to keep its report in that case. Two of the three runs had that change, so it was not the cause.
+
+In a closed slot a skip's paths go to the log, which hides the cells that they keep current until the fold. The report now stays there too, and a test shows that the fold brings all of those keys back.
+With that, the three seeds and a fourth kept every promise, on the tests' build.
 
 ## Two faulty leaders
 
