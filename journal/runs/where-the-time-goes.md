@@ -138,3 +138,9 @@ After the crash, blocks were held at 21,000 to 25,000 while half of the full nod
 3. **Never hold blocks back for a vote that is not needed, and keep the coming epoch's slices.** Both are plain faults. Expect the next table's duty to be *worse* for the first of them, unless the joiner has become cheaper.
 4. **Make a joiner's vote on a full block independent of its slowest server,** and of fresh pages. A fifth of those votes were late.
 5. **Let a new validator vote in the view that is open at its start,** where it can know that it has not. That was 3 s of every first vote here, in a run where the chain needed it.
+
+## After the first changes, among 22
+
+**The question,** written before the runs. Since `e7d7796b`, paths are flat, a joiner has a log and a loader of its own, no block is held back, a block's size has a new rule, and a leader does less.
+Each was measured alone, on one busy machine. **Together, on separate machines with real disks and links, do they bring duty and payments nearer the limit, and who is last now?
+And what gives way first at twice the load, with blocks of up to 65,535?** One machine cannot hold 22 such nodes with four cores each, and 22 is the smallest set for which we have a table to compare.

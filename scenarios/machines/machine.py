@@ -159,10 +159,10 @@ class Machine:
         while not os.path.exists("whole"):
             time.sleep(0.2)
         addresses = map(socket.gethostbyname, self.hosts[FIRST_VALIDATOR:])
-        Path("hosts").write_text("".join(f"{address}\n" for address in addresses))
+        Path("addresses").write_text("".join(f"{address}\n" for address in addresses))
         shutil.rmtree("net", ignore_errors=True)
         only = self.number if self.index else self.run["validators"] - 1
-        self._testnet("net", f"--only {only} --hosts hosts")
+        self._testnet("net", f"--only {only} --hosts addresses")
         for line in Path("bin/90-kestrel.conf").read_text().splitlines():
             if line.startswith("net."):
                 key, value = map(str.strip, line.split("="))
@@ -248,9 +248,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
     paths = ["hosts", "work", "results"]
     for name in paths:
-        parser.add_argument(
-            f"--{name}", type=lambda it: Path(it).resolve(strict=True), required=True
-        )
+        parser.add_argument(f"--{name}", type=lambda it: Path(it).resolve(), required=True)
     parser.add_argument("--index", type=int, required=True)
     parser.add_argument("step", choices=[it for it in vars(Machine) if not it.startswith("_")])
     parser.add_argument("arguments", nargs="*")
@@ -259,6 +257,8 @@ def main() -> None:
         return
     options = [f"--{name}={getattr(args, name)}" for name in [*paths, "index"]]
     machine = Machine(options, args.hosts.read_text().split(), args.index, args.results)
+    for folder in args.work, args.results:
+        folder.mkdir(parents=True, exist_ok=True)
     os.chdir(args.work)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
