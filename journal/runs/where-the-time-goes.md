@@ -3,7 +3,7 @@
 - **Decision.** Before we choose what to speed up, and after each big change, we run the main job on separate machines, and [`kestrel-lab table`](../../docs/lab.md#where-the-time-goes) says where its time went.
 - **Main figure.** At `e7d7796b` the last of 99 joiners among 300 was on duty after 40 s, where the hardware needs 1.2. Payments took 16 s before the join, and the backlog never drained.
   The average machine was a third idle. The chain waited for a few starved ones, and for leaders that ran out of time.
-  Among 22, `11646296` took 15 s where that build took 4.4, on slower and more starved machines. It shows no gain, and carries 23,000 transfers a second.
+  Among 22, `11646296` took 15 s where that build took 4.4, on slower and more starved machines. It carried 23,000 transfers a second there. [In turn on one set of machines](#both-builds-on-one-set), it took 3.2 s and that build 4.9.
 - **Status.** Current.
 
 ## The question
@@ -157,7 +157,7 @@ That commit lacks three later changes to a leader's turn and a block's size (`13
 The checker's six late returns to duty include three full nodes, of which one took 35 s. It found no loss and no wrong answer.
 
 **The machines differ too much to say how much of that is the build's.** These were Zen 4, and the earlier 22 were Zen 5. Computing the made-up accounts took 1.2 times as long for a transfer, which is a rough measure of the difference.
-Two full nodes lost 44 and 34% to their hosts, where the worst had lost 14%. So this set had the tail that only the 300 had shown. To tell build from machines, run both builds in turn on one set. We did not.
+Two full nodes lost 44 and 34% to their hosts, where the worst had lost 14%. So this set had the tail that only the 300 had shown. To tell build from machines, run both builds in turn on one set, as [we then did](#both-builds-on-one-set).
 
 ### What changed
 
@@ -200,6 +200,25 @@ Three joiners were on duty after 1.4 s. The others kept missing single votes, ne
 2. **A joiner waits for its servers,** and no longer for its own cores. `witness` was the longest stage in 6 of its 9 late votes, and in 29 of 31 at twice the load. A late batch should be asked of another peer within the vote's second.
 3. **Leaders do not fill their blocks,** and joiners least. Run `138459f1` and `3989ec81` here before doing more about it.
 4. **The fill falls to a quarter under a backlog,** while a joiner is half idle and uses a third of its link. Whether it yields or its servers do was not traced.
+
+## Both builds on one set
+
+The runs above left the question whether `11646296` is worse than `e7d7796b`, or its machines were. So a third set of 22, all Zen 4, ran the same scenario and seed with each, the older first.
+It is one pair. The second run may have gained from pages that the hosts had mapped for the first, and its worst machine lost 8% where the first's lost 15%. Neither had a starved machine, so this does not say which build copes better with one.
+
+| Seed `2d8af957` | Limit | [`e7d7796b`](where-the-time-goes/e7d7796b-22-paired.txt) | [`11646296`](where-the-time-goes/11646296-22-paired.txt) |
+|---|--:|--:|--:|
+| Duty: half; the last, s | 1.2 | 2.9; 4.9 | 3.1; 3.2 |
+| Complete, projected: half; the last, s | 452 | 782; 1,214 | 730; 958 |
+| A payment in the 30 s from the burst on: typical; slowest 1%, s | 0.8; 1.3 | 2.6; 5.6 | 1.5; 5.1 |
+| in the 23 s around the crash | | 5.6; 13.3 | 4.8; 13.9 |
+| in the last 25 s | | 3.1; 7.1 | 1.4; 2.2 |
+| The largest gap around the crash, s | | 1.5 | **3.8** |
+| The least share of a window's load that became final, of 95% | | **86%** | **94%** |
+| The lab's verdict; the checker's | | failed on two limits; all kept | failed on one; all kept |
+
+So we saw no regression on sound machines but for the longer gap at the crash, which we did not trace. Both builds failed the gate of 100 MB before duty, which is the test size's.
+A joiner's mean 3.0 s now go to waiting for a block's pieces (39%), its parent (20%), the first proposal (13%) and paths (10%), and only 8% to its own cores. **The next gain in duty lies in how a joiner gets its first blocks.**
 
 ## How to run it again
 
