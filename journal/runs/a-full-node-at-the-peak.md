@@ -2,7 +2,7 @@
 
 - **Decision.** Behind a backlog a leader keeps three batches being read, and takes none after its deadline. Its window grows although its own reading fills it.
 - **Main figure.** Without AVX-512 a full node takes 79 µs a transfer while it drains a backlog, and its four cores are 41% idle. The changes to reading raised what a shorter run drained from 32,600 to 37,100 a second, in one run each.
-- **Status.** Current. The aims of 72 µs and 52,000 a second are missed, and the changes have not been timed in their final form.
+- **Status.** Current. The aims of 72 µs and 52,000 a second are missed, and [at the real size](joins-at-the-peak.md) the final form drained 34,100, against 32,200 and 33,000 before it on another machine.
 
 Code: `crates/node/src/choosing.rs` and `crates/consensus/src/blocks/uplink.rs`.
 
