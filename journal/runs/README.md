@@ -25,6 +25,7 @@
 - [Fuzzing campaigns up to `015288e`](fuzzing.md). Four campaigns found one reply that took too much memory, two overflows and one panic.
 - [Joins after the fixes, against `441817a2`](joins-after-the-fixes.md). Ten joins of `b58fc4c0` at the real size were all on duty within 2.1 s, where one of three of `441817a2` took 9.7 s.
 - [The joins at their full length](joins-at-full-length.md). At `c194c90c` five scenarios of joining passed as written, in one run each, also with 1% of packets lost on a stock host.
+- [Joins at the peak, before and after the new joiner](joins-at-the-peak.md). Keep the new joiner and no holding of blocks, although a joiner at the peak now casts a few late votes, since the chain carries a quarter more.
 - [The joins of the faster node, and `385e602` beside it](joins-of-the-faster-node.md). At `11ea8831` a joiner was complete in 112 s on 10 Gbit/s, and the peak carried 42,000 transfers a second.
 - [Blank joins with terms and the mark in memory](joins-with-terms.md). A blank validator votes as soon as it did at `728ee5cb`: after 1.66 s on average, and within 2.2 s, in 60 joins with each build.
 - [The model of 300 validators, after streaming](model-of-300-after-streaming.md). Streamed blocks, the mempool's credit and the skipping of absent leaders had never run among more than 31 validators.
