@@ -73,6 +73,11 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
             server.head(caller, request).await
         }
     });
+    // Governors ask for certificates with no node's key. A header tells of no account.
+    shared.network.open_to_all(HEAD, |request| {
+        HeadRequest::decode(Bytes::copy_from_slice(request))
+            .is_ok_and(|it| it.want == Want::Announcement)
+    });
     let reads: [(_, Read); 2] = [(BLOCKS, read_blocks), (HEADERS, read_headers)];
     for (service, read) in reads {
         let server = server.clone();

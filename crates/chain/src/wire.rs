@@ -31,8 +31,11 @@ pub(crate) const MAX_RANGES: usize = 256;
 const MAX_RECORDS_SIZE: usize = BLOCK_BYTES + Record::MAX_SIZE + 4 * MAX_BLOCKS + 8;
 const MAX_HEAD_SIZE: usize = 4 * HANDOVER_BYTES;
 
-pub(crate) const HEAD: ServiceId =
-    ServiceId::new("head").max_request(64).max_reply(MAX_HEAD_SIZE + MAX_RECORDS_SIZE).cost_us(50);
+pub(crate) const HEAD: ServiceId = ServiceId::new("head")
+    .max_request(64)
+    .max_reply(MAX_HEAD_SIZE + MAX_RECORDS_SIZE)
+    .cost_us(50)
+    .tells_nothing();
 pub(crate) const BLOCKS: ServiceId =
     ServiceId::new("blocks").max_request(16).max_reply(MAX_RECORDS_SIZE);
 pub(crate) const HEADERS: ServiceId = ServiceId::new("headers")

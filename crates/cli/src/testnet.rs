@@ -73,6 +73,9 @@ pub struct Shape {
     /// The first follower keeps an index by account, and the other nodes ask it
     #[arg(long, requires = "followers")]
     index: bool,
+    /// Every node is private, and admits these followers
+    #[arg(long)]
+    private: bool,
     /// How many old versions of the state each node keeps
     #[arg(long, value_name = "B", default_value_t = State::default().retain_blocks)]
     retain_blocks: NonZeroU64,

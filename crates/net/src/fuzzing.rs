@@ -16,7 +16,12 @@ use crate::{
 const NETWORK: [u8; 32] = [7; 32];
 
 fn identity(instance: u64) -> Identity {
-    Identity::new(NETWORK, instance, std::net::SocketAddr::from(([10, 0, 0, 2], 1)).into())
+    Identity::new(
+        NETWORK,
+        instance,
+        std::net::SocketAddr::from(([10, 0, 0, 2], 1)).into(),
+        Default::default(),
+    )
 }
 
 /// Takes `bytes` as a greeting and as a reply to one. Gives the addresses in them, one a line.

@@ -7,6 +7,7 @@
 use std::{
     collections::HashSet,
     fmt,
+    hash::Hash,
     ops::RangeInclusive,
     sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
@@ -148,16 +149,16 @@ impl Greeting {
     }
 }
 
-/// The mismatches that were logged lately.
+/// What was logged lately.
 #[derive(Default)]
-pub(crate) struct Reported(Option<Instant>, HashSet<Option<Build>>);
+pub(crate) struct Reported<T>(Option<Instant>, HashSet<T>);
 
-impl Reported {
-    pub fn is_news(&mut self, other: Option<&Greeting>, now: Instant) -> bool {
+impl<T: Hash + Eq> Reported<T> {
+    pub fn is_news(&mut self, it: T, now: Instant) -> bool {
         if self.0.is_none_or(|since| now - since >= REPORT_EVERY) {
             *self = Self(Some(now), HashSet::new());
         }
-        self.1.len() < REPORTED_BUILDS && self.1.insert(other.map(|it| it.build.clone()))
+        self.1.len() < REPORTED_BUILDS && self.1.insert(it)
     }
 }
 
@@ -200,7 +201,7 @@ mod tests {
         let (mut reported, start) = (Reported::default(), Instant::now());
         let mut lines = |at| {
             let builds = (0..1000).map(|number| greeting(&format!("{} 9 9 9", number / 2)));
-            builds.filter(|it| reported.is_news(Some(it), at)).count()
+            builds.filter(|it| reported.is_news(Some(it.build.clone()), at)).count()
         };
         assert_eq!([start, start, start + REPORT_EVERY].map(&mut lines), [32, 0, 32]);
     }

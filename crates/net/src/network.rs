@@ -1,6 +1,7 @@
 //! The handle that the rest of a node holds.
 
 use std::{
+    collections::HashSet,
     io,
     net::{IpAddr, SocketAddr},
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -19,7 +20,8 @@ use crate::{
     client::Client,
     directory::Directory,
     discovery::{Discovery, GREETING, answer_greeting},
-    server::Server,
+    privacy::Privacy,
+    server::{IsOpen, Server},
     socket::{self, Counters, ReceiveBuffer, Sockets},
     wire::Identity,
 };
@@ -52,11 +54,27 @@ pub struct Network {
 impl Network {
     /// Starts listening and dials the seeds. Must be called inside a tokio runtime.
     pub fn bind(config: Config) -> io::Result<Self> {
+        Self::bind_with(config, Privacy::default())
+    }
+
+    /// The same for a node, which can prove its key to a peer that asks for TLS. If any list is `admitted`,
+    /// even an empty one, the node is *private*: it encrypts all its calls, and deals only with the holders of
+    /// those keys, of its own and of [the validators'](Self::set_keys).
+    pub fn bind_as(
+        config: Config,
+        own: &PrivateKey,
+        admitted: Option<HashSet<[u8; 32]>>,
+    ) -> io::Result<Self> {
+        Self::bind_with(config, Privacy::new(own, admitted))
+    }
+
+    fn bind_with(config: Config, privacy: Privacy) -> io::Result<Self> {
         let listener = TcpListener::from_std(socket::listen(config.listen)?)?;
         socket::set_receive_buffer(&listener, ReceiveBuffer::Full);
         let listening = Peer::from(listener.local_addr()?);
         let address = config.advertise.unwrap_or(listening.clone());
-        let identity = Arc::new(Identity::new(config.network_id, rand::random(), address.clone()));
+        let identity =
+            Arc::new(Identity::new(config.network_id, rand::random(), address.clone(), privacy));
         let counters = Arc::new(Counters::default());
         let closed = CancellationToken::new();
 
@@ -100,6 +118,16 @@ impl Network {
     /// Offers a service. Until then its callers get [`CallError::NoService`].
     pub fn register(&self, id: ServiceId, service: impl Service) {
         self.server.register(id, Arc::new(service));
+    }
+
+    /// Has a private node answer anybody whose request to this service `is_open`.
+    pub fn open_to_all(&self, id: ServiceId, is_open: IsOpen) {
+        self.server.open_to_all.write().insert(id.name, is_open);
+    }
+
+    /// Replaces a [private](Self::bind_as) node's list, also for the connections that are open.
+    pub fn admit(&self, keys: HashSet<[u8; 32]>) {
+        self.identity.privacy.list(keys);
     }
 
     /// Sends a request to any peer, in the working set or not, and waits for the reply without a
@@ -226,6 +254,16 @@ impl Network {
     /// Whether this is the address of a validator.
     pub fn is_validator_address(&self, peer: &Peer) -> bool {
         self.discovery.directory.note(|book| book.is_validator(peer))
+    }
+
+    /// Whether over two thirds of the validators that this node has tried are out of its reach.
+    pub fn reaches_few_validators(&self) -> bool {
+        self.discovery.directory.note(|book| book.reaches_few_validators())
+    }
+
+    /// Whether this address is from the config.
+    pub fn is_seed(&self, peer: &Peer) -> bool {
+        self.discovery.directory.note(|book| book.is_seed(peer))
     }
 
     /// Whether many followers are calling this node.

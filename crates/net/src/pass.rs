@@ -29,7 +29,7 @@ const NAMESPACE: &[u8] = b"kestrel/pass/v2";
 /// A stamp is the seconds since 1970, and then so many random bits.
 const RANDOM_BITS: u32 = 28;
 
-type Key = [u8; 32];
+pub(crate) type Key = [u8; 32];
 
 pub(crate) struct Passes {
     network_id: [u8; 32],
@@ -74,6 +74,10 @@ impl Passes {
         for (key, _) in validators {
             self.validators.insert(key, before.remove(&key).unwrap_or_default());
         }
+    }
+
+    pub(crate) fn is_member(&self, key: &Key) -> bool {
+        self.validators.contains_key(key)
     }
 
     pub(crate) fn has_own(&self) -> bool {

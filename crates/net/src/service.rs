@@ -16,6 +16,7 @@ pub struct ServiceId {
     pub(crate) max_reply: usize,
     /// In the units of the state port's rate limit.
     pub(crate) cost: u32,
+    pub(crate) tells_nothing: bool,
 }
 
 impl ServiceId {
@@ -26,13 +27,25 @@ impl ServiceId {
 
     /// A service with the largest limits. The name is a lower-case word, unique in the node.
     pub const fn new(name: &'static str) -> Self {
-        Self { name, max_request: Self::MAX_REQUEST, max_reply: Self::MAX_REPLY, cost: 0 }
+        Self {
+            name,
+            max_request: Self::MAX_REQUEST,
+            max_reply: Self::MAX_REPLY,
+            cost: 0,
+            tells_nothing: false,
+        }
     }
 
     /// Says that a call takes about so many microseconds beyond a trivial one, and that the service
     /// has no budget of its own for them. They are counted against the state port's rate limit.
     pub const fn cost_us(self, microseconds: u32) -> Self {
         Self { cost: microseconds.div_ceil(50), ..self }
+    }
+
+    /// Says that a request holds no secret. A private node may then send it to an address from its config
+    /// or its validator set whatever key answers there, which is how it learns of newer sets.
+    pub const fn tells_nothing(self) -> Self {
+        Self { tells_nothing: true, ..self }
     }
 
     /// Lowers the size of the largest request.
@@ -116,6 +129,9 @@ pub enum CallError {
     /// Its replies name no instance. `441817a2` has the version and the protocols of later builds.
     #[error("it runs a build before 728ee5cb, such as 441817a2 or 385e602: upgrade that node")]
     OldBuild,
+    /// One of the two is private, and does not admit the other's key.
+    #[error("one of the two nodes is private, and does not admit the other")]
+    NotAdmitted,
     /// The address leads back to this node.
     #[error("the address is this node's own")]
     Myself,

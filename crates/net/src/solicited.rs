@@ -22,7 +22,7 @@ use tokio::{
 use crate::{
     frames::{Frame, Frames},
     params::{FIRST_CREDIT, LEAST_FRAME_COST},
-    socket::Metered,
+    pipe::Pipe,
 };
 
 /// The bytes that a peer may still send on one connection.
@@ -49,14 +49,14 @@ impl Credit {
 
 /// A stream whose reads fail once the peer has used up its credit.
 pub(crate) struct Solicited {
-    stream: Metered,
+    stream: Pipe,
     credit: Arc<Credit>,
     frames: Frames,
     flow: Flow,
 }
 
 impl Solicited {
-    pub(crate) fn new(stream: Metered, credit: Arc<Credit>, flow: Flow) -> Self {
+    pub(crate) fn new(stream: Pipe, credit: Arc<Credit>, flow: Flow) -> Self {
         Self { stream, credit, frames: Frames::default(), flow }
     }
 }

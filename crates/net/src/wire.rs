@@ -10,9 +10,10 @@ use http::{HeaderMap, HeaderValue, Request, StatusCode};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    CallError, Lane, Peer, ServiceId,
+    Build, CallError, Lane, Peer, ServiceId,
     handshake::{Greeting, Reported},
-    pass::Passes,
+    pass::{Key, Passes},
+    privacy::Privacy,
 };
 
 pub(crate) const VERSION_HEADER: &str = "kestrel-version";
@@ -20,6 +21,7 @@ const NETWORK_HEADER: &str = "kestrel-network";
 /// Replies have it too.
 pub(crate) const INSTANCE_HEADER: &str = "kestrel-instance";
 const LANE_HEADER: &str = "kestrel-lane";
+const PRIVATE_HEADER: &str = "kestrel-private";
 pub(crate) const TICKET_HEADER: &str = "kestrel-ticket";
 
 /// Large enough to be cheap, small enough that a short reply soon passes a long one.
@@ -34,7 +36,8 @@ pub(crate) const MAX_STREAMS: u32 = 128;
 /// Cancelling is routine (hedged requests), so far more of it is allowed than on the web.
 pub(crate) const MAX_RESETS: usize = 1024;
 
-const REFUSALS: [(CallError, StatusCode); 7] = [
+const REFUSALS: [(CallError, StatusCode); 8] = [
+    (CallError::NotAdmitted, StatusCode::FORBIDDEN),
     (CallError::Busy, StatusCode::TOO_MANY_REQUESTS),
     (CallError::NoService, StatusCode::NOT_FOUND),
     (CallError::TooLarge, StatusCode::PAYLOAD_TOO_LARGE),
@@ -57,16 +60,24 @@ pub(crate) struct Identity {
     network: HeaderValue,
     pub(crate) instance: u64,
     greeting: RwLock<(Greeting, HeaderValue)>,
-    reported: Mutex<Reported>,
+    reported: Mutex<Reported<Option<Build>>>,
+    pub(crate) privacy: Privacy,
     pub(crate) passes: RwLock<Passes>,
 }
 
 impl Identity {
-    pub(crate) fn new(network_id: [u8; 32], instance: u64, name: Peer) -> Self {
+    pub(crate) fn new(network_id: [u8; 32], instance: u64, name: Peer, privacy: Privacy) -> Self {
         let network =
             HeaderValue::try_from(hex::encode(network_id)).expect("hex is a valid header");
         let (greeting, reported) = (greeting_at(0).into(), Mutex::default());
-        Self { network, instance, greeting, reported, passes: Passes::new(network_id, name).into() }
+        Self {
+            network,
+            instance,
+            greeting,
+            reported,
+            privacy,
+            passes: Passes::new(network_id, name).into(),
+        }
     }
 
     pub(crate) fn set_protocol(&self, protocol: u32) {
@@ -82,7 +93,7 @@ impl Identity {
     /// Logs why this node cannot work with `peer`, which sent these headers.
     pub(crate) fn report_mismatch(&self, peer: &dyn fmt::Display, headers: &HeaderMap) {
         let (own, other) = (self.greeting.read().0.clone(), greeting_in(headers));
-        if self.reported.lock().is_news(other.as_ref(), Instant::now()) {
+        if self.reported.lock().is_news(other.clone().map(|it| it.build), Instant::now()) {
             tracing::warn!("protocol mismatch: {peer} {}", own.mismatch(other.as_ref()));
         }
     }
@@ -94,13 +105,22 @@ impl Identity {
     }
 
     pub(crate) fn request(&self, service: ServiceId, lane: Lane) -> Request<()> {
-        Request::post(format!("http://kestrel/{}", service.name))
+        let mut request = Request::post(format!("http://kestrel/{}", service.name));
+        if self.privacy.is_private() {
+            request = request.header(PRIVATE_HEADER, 1);
+        }
+        request
             .header(VERSION_HEADER, self.greeting())
             .header(NETWORK_HEADER, &self.network)
             .header(INSTANCE_HEADER, self.instance)
             .header(LANE_HEADER, if lane == Lane::Bulk { "bulk" } else { "urgent" })
             .body(())
             .expect("a service's name is a plain word")
+    }
+
+    /// Whether a caller that has proved `key` may use every service.
+    pub(crate) fn admits(&self, key: Option<Key>, headers: &HeaderMap) -> bool {
+        self.privacy.admits_caller(key, headers.contains_key(PRIVATE_HEADER), &self.passes.read())
     }
 
     /// Checks a request's headers, and returns the caller's instance and the lane.

@@ -149,13 +149,15 @@ async fn no_call_skips_the_rate_limit_by_coming_first_or_among_others() {
         ready(Bytes::new())
     });
     let mut opened = Vec::new();
-    for _ in 0..4 {
+    for _ in 0..5 {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
-        let mut stream = socket.connect(server.address().as_str().parse().unwrap()).await.unwrap();
-        stream.read_u8().await.expect("the server's settings");
-        opened.push(stream);
+        opened.push(socket.connect(server.address().as_str().parse().unwrap()).await.unwrap());
     }
+    // Connections are taken in order, so an answer on the last shows that all are in.
+    let mut last = opened.pop().unwrap();
+    last.write_all(&PREFACE[..1]).await.unwrap();
+    last.read_u8().await.expect("the server's settings");
     let mut validator = opened.pop().unwrap();
     for stream in &mut opened {
         stream.write_all(&calls_in_the_first_bytes("dear", None)).await.unwrap();

@@ -14,6 +14,7 @@
 //! | `monitor`, `evidence`, `governance` | tell the operator of the machine, the chain and the other validators; follow changes of the protocol |
 //! | [`home`], [`config`], `options`, `memory`, `params`, `pools`, `error` | its files, settings, memory, constants, threads and failures |
 
+mod admitted;
 #[cfg(feature = "adversary")]
 mod adversary;
 mod backend;

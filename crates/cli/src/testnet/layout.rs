@@ -100,10 +100,13 @@ impl<'a> Layout<'a> {
         let upstream =
             Vec::from_iter((has_index && index != keeper).then(|| self.node(keeper).api));
 
+        let key = |index| super::node_secret(population, index).node_key().mesh_key();
+        let admitted = self.args.shape.private.then(|| (keeper..self.len()).map(key).collect());
+
         Config {
             index: Index { accounts: has_index && index == keeper, upstream },
             listen: Listen { api, mesh, state, operators: None },
-            network: Network { peers, advertise: Some(self.state(index)) },
+            network: Network { peers, advertise: Some(self.state(index)), admitted },
             state: self.args.shape.state(),
             chain: Chain {
                 history_blocks: self.args.shape.history_blocks,

@@ -1,0 +1,56 @@
+//! A chain whose state ports answer only the nodes that it admits.
+
+use std::fs;
+
+use crate::{
+    fleet::{Fleet, home},
+    load::Load,
+    shell::eventually,
+};
+
+#[test]
+fn a_follower_gets_nothing_until_it_is_admitted_nor_once_it_is_struck_off_and_can_become_a_validator()
+ {
+    let mut fleet = Fleet::new(4, 1, "--accounts 2000 --blank 1 --epoch-blocks 8 --private");
+    let admit =
+        |fleet: &Fleet, keys: &str| (0..4).for_each(|it| fleet.set(it, "admitted", Some(keys)));
+    let key = fleet.shell.ok("address --node net/node4/node.key");
+    let listed = format!("[{:?}]", key.trim());
+    let log = |fleet: &Fleet, node| {
+        fs::read_to_string(fleet.shell.path(&format!("{}.log", home(node)))).unwrap()
+    };
+    let passes = |fleet: &Fleet, blocks| {
+        let height = fleet.height(0);
+        eventually(|| fleet.height(0) >= height + blocks);
+    };
+    admit(&fleet, "[]");
+    fleet.start(0..5);
+    let _load = Load::start(&fleet.shell, 3, 20);
+    fleet.wait(3, "--for complete");
+    eventually(|| log(&fleet, 4).contains(&format!("it must admit the key {}", key.trim())));
+    let status = fleet.status(4);
+    assert!(status["fill"].as_f64().unwrap_or(0.0) == 0.0 && !fleet.serves(4, 1), "{status}");
+
+    admit(&fleet, &listed);
+    fleet.wait(4, "--for complete");
+    // A mistake in the file neither opens the node nor empties its list.
+    admit(&fleet, "[\"a typing error\"]");
+    eventually(|| log(&fleet, 0).contains("the last list of admitted nodes still holds"));
+    let height = fleet.height(0);
+    eventually(|| fleet.height(4) > height + 1);
+
+    admit(&fleet, "[]");
+    eventually(|| (0..4).all(|it| log(&fleet, it).contains("has changed keys=0")));
+    passes(&fleet, 2);
+    let height = fleet.height(0);
+    passes(&fleet, 3);
+    assert!(fleet.height(4) <= height);
+
+    admit(&fleet, &listed);
+    fleet.await_ready(4);
+    fleet.shell.ok(&fleet.addition_of(4));
+    fleet.wait(4, "--for voting");
+    admit(&fleet, "[]");
+    fleet.wipe(4);
+    fleet.wait(4, "--for complete");
+}

@@ -1,0 +1,103 @@
+//! Whom a node of a private network deals with. No I/O.
+//!
+//! A *private* node dials only with TLS, and deals only with the validators of its newest set and the
+//! keys on its list. Each call is judged anew, so a key that is struck off loses its open connections too.
+//!
+//! A node that is not private would pass on to anybody what it is given. So a follower must say that it is
+//! private itself. A validator need not, so that a running network can be closed one node at a time.
+
+use std::{collections::HashSet, fmt, time::Instant};
+
+use commonware_cryptography::{Signer, ed25519::PrivateKey};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Peer,
+    handshake::Reported,
+    pass::{Key, Passes},
+    tls::Tls,
+};
+
+/// With no key of its own, as in a command, it is not private and speaks no TLS.
+#[derive(Default)]
+pub(crate) struct Privacy {
+    pub(crate) tls: Option<Tls>,
+    own: Key,
+    /// `None` unless this node is private.
+    listed: Option<RwLock<HashSet<Key>>>,
+    /// The validators that have refused a call without TLS.
+    insisting: Mutex<HashSet<Peer>>,
+    reported: Mutex<Reported<String>>,
+}
+
+impl Privacy {
+    pub(crate) fn new(own: &PrivateKey, listed: Option<HashSet<Key>>) -> Self {
+        Self {
+            tls: Some(Tls::new(own).expect("any 32 bytes are an Ed25519 key")),
+            own: own.public_key()[..].try_into().expect("it has 32 bytes"),
+            listed: listed.map(RwLock::new),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn is_private(&self) -> bool {
+        self.listed.is_some()
+    }
+
+    pub(crate) fn list(&self, keys: HashSet<Key>) {
+        if let Some(listed) = &self.listed {
+            *listed.write() = keys;
+        }
+    }
+
+    /// Whether the holder of `key` may be told everything. Its own key is that of its standby too.
+    pub(crate) fn admits(&self, key: Option<Key>, passes: &Passes) -> bool {
+        let Some(listed) = &self.listed else { return true };
+        key.is_some_and(|it| it == self.own || passes.is_member(&it) || listed.read().contains(&it))
+    }
+
+    /// The same for a caller, which says whether it is private.
+    pub(crate) fn admits_caller(
+        &self,
+        key: Option<Key>,
+        is_private: bool,
+        passes: &Passes,
+    ) -> bool {
+        let is_admitted = self.admits(key, passes);
+        let Some(key) = key.filter(|_| self.is_private() && is_admitted && !is_private) else {
+            return is_admitted;
+        };
+        let (is_validator, key) = (passes.is_member(&key), hex::encode(key));
+        self.report(format_args!("the node {key} answers anybody: set `admitted` in its config"));
+        is_validator
+    }
+
+    /// The means to encrypt a new connection to `peer`, if it must be.
+    pub(crate) fn tls_for(&self, peer: &Peer) -> Option<&Tls> {
+        self.tls.as_ref().filter(|_| self.is_private() || self.insisting.lock().contains(peer))
+    }
+
+    /// Notes whether a validator wants TLS. True if new connections to it will have that.
+    pub(crate) fn insists(&self, validator: &Peer, insists: bool) -> bool {
+        match insists {
+            true => self.insisting.lock().insert(validator.clone()),
+            false => self.insisting.lock().remove(validator),
+        };
+        self.tls_for(validator).is_some()
+    }
+
+    pub(crate) fn report_refused_by(&self, peer: &Peer) {
+        let own = hex::encode(self.own);
+        self.report(format_args!(
+            "{peer} is private and refuses this node: it must admit the key {own}, \
+             and this node must have `admitted` in its config"
+        ));
+    }
+
+    /// Logs each line now and then, and only so many different ones.
+    pub(crate) fn report(&self, line: fmt::Arguments<'_>) {
+        if self.reported.lock().is_news(line.to_string(), Instant::now()) {
+            tracing::warn!("{line}");
+        }
+    }
+}
