@@ -32,7 +32,7 @@ pub use status::{
     Traffic, VoteRecord,
 };
 pub use transfer::{
-    DropReason, Heights, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate, TransferReport,
-    WaitsFor,
+    BundlesSubmitted, DropReason, Heights, MAX_BATCH, RejectCode, Rejected, Submitted,
+    TransferFate, TransferReport, WaitsFor,
 };
 pub use validators::{ChangeAccepted, Handovers, Validators};

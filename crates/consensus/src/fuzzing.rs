@@ -84,6 +84,11 @@ pub fn slice(bytes: &[u8]) -> Option<Vec<u8>> {
 pub fn slices(block: &Block) -> Vec<Vec<u8>> {
     let transfers = |parent| Slice::Transfers(block.records().into(), parent);
     let closing = Slice::closing(block, &block.records().repeat(2));
-    let slices = [transfers(None), transfers(Some(block.header().context.parent)), closing];
+    let slices = [
+        transfers(None),
+        transfers(Some(block.header().context.parent)),
+        closing,
+        Slice::closing(block, []),
+    ];
     slices.map(|slice| slice.encode().into()).into()
 }

@@ -4,8 +4,8 @@
 use std::{env, error::Error, hint::black_box, time::Instant};
 
 use kestrel_ledger::{
-    Action, Block, Genesis, Handover, Population, Transfer, Trust, ValidatorSet, Wire, all_signed,
-    badly_signed, execute, keys,
+    Action, Block, Genesis, Handover, Population, Transfer, Trust, Unit, ValidatorSet, Wire,
+    all_signed, badly_signed, execute, keys,
     testing::FREE,
     testing::{Committee, candidate},
 };
@@ -113,7 +113,9 @@ fn signatures() {
     for forged in [1, 30, 300, 3000] {
         let mut mixed = good.clone();
         mixed.iter_mut().step_by(3000 / forged).for_each(|transfer| transfer.amount += 1);
-        time(&format!("find {forged} forged among 3000"), || badly_signed(id, &mixed));
+        time(&format!("find {forged} forged among 3000"), || {
+            badly_signed(id, &Vec::from_iter(Unit::all(&mixed)))
+        });
     }
 }
 

@@ -17,7 +17,8 @@ use sha2::{Digest as _, Sha256};
 
 pub use self::{header::Header, transition::Transition};
 use crate::{
-    DecodeError, Digest, MAX_TRANSFERS, Touched, Transfer, Unit,
+    ChainId, DecodeError, Digest, MAX_TRANSFERS, Touched, Trailer, Transfer, Unit, block_key,
+    fees_key,
     wire::{list_size, read_list, write_list},
 };
 
@@ -72,19 +73,25 @@ impl Block {
         self.header.height
     }
 
-    /// The whole body, as it is hashed, sent and counted against the limit.
+    /// The whole body, as it is hashed and sent.
     pub fn records(&self) -> &[Transfer] {
         &self.transfers
     }
 
+    /// The body without its trailer, which is what counts against the limit.
+    pub fn unit_records(&self) -> &[Transfer] {
+        Trailer::split(self.records()).0
+    }
+
     /// The parts of the body that apply whole or not at all, in order.
     pub fn units(&self) -> impl Iterator<Item = Unit<'_>> {
-        Unit::all(self.records())
+        Unit::all(self.unit_records())
     }
 
     /// The records that move money, in the order in which they apply, each with its place among all records.
     pub fn payments(&self) -> impl DoubleEndedIterator<Item = (u32, &Transfer)> {
-        self.records().iter().enumerate().map(|(place, record)| (place as u32, record))
+        let payments = self.records().iter().enumerate().filter(|(_, it)| !it.is_note());
+        payments.map(|(place, record)| (place as u32, record))
     }
 
     /// The [records](Self::records), under the name that users' programs have for them.
@@ -92,9 +99,16 @@ impl Block {
         self.records()
     }
 
-    /// The keys that executing it reads and writes, ascending and distinct.
-    pub fn keys(&self) -> Vec<Key> {
-        self.touched().keys.clone()
+    /// The keys that executing it on this `chain` reads and writes, ascending and distinct.
+    pub fn keys(&self, chain: &ChainId) -> Vec<Key> {
+        let mut keys = Vec::with_capacity(self.touched().keys.len() + 2);
+        keys.extend(&self.touched().keys);
+        if self.records().last().is_some_and(Transfer::is_note) {
+            for key in [fees_key(), block_key(chain, self.height())] {
+                keys.insert(keys.partition_point(|it| *it < key), key);
+            }
+        }
+        keys
     }
 
     fn touched(&self) -> &Touched {

@@ -1,21 +1,20 @@
 //! The bodies of protocol 3: bundles with references and deadlines, shared accounts, and the trailer.
-//!
-//! No chain can switch to it yet. [`Rules::check`](crate::Rules::check) and [`Transition`](crate::Transition)
-//! use nothing of this, so such records are invalid everywhere. journal/clients/protocol-3.md has every byte.
 
 mod body;
 mod bundle;
 mod error;
 mod pages;
 mod policy;
+mod signed;
 mod terms;
 mod trailer;
 
-pub use body::{Body, BodyFault, MAX_RECORDS, block_key, fees_key, units_signed};
+pub use body::{Body, BodyFault, MAX_RECORDS, block_key, fees_key};
 pub use bundle::{Deadline, MAX_ROWS, Unsealed};
 pub use error::FormError;
 pub use pages::Group;
 pub(crate) use pages::{PAGE, block_value, page_hash, path_to, root_from};
 pub use policy::Policy;
+pub use signed::{badly_signed, units_signed};
 pub use terms::{Reference, Terms};
 pub use trailer::Trailer;

@@ -22,6 +22,6 @@ pub use fees::Fees;
 pub use key::AccountKey;
 pub use population::Population;
 pub use rules::Rules;
-pub use signatures::{all_signed, badly_signed};
+pub use signatures::all_signed;
 pub use transfer::Transfer;
 pub use unit::Unit;

@@ -24,8 +24,8 @@ use kestrel_trie::Hash;
 use crate::{
     AccountKey, Action, Block, Candidate, Certificate, ChainId, Change, ChangeError, Digest, Draft,
     Endpoint, Epochs, Fees, Genesis, Governance, HeadAttestation, Header, MAX_GOVERNORS,
-    MAX_TRANSFERS, MeshKey, NodeKey, PROTOCOL, Readiness, Rules, Signature, Tip, Transfer,
-    Trusting, ValidatorSet, Wire,
+    MAX_TRANSFERS, MeshKey, NodeKey, Readiness, Rules, Signature, Tip, Transfer, Trusting,
+    ValidatorSet, Wire,
     engine::{self, Commitment, Context, Proposal, Votes},
     wire::{array, tagged_hash},
 };
@@ -34,8 +34,8 @@ fn seed(kind: &str, index: usize) -> [u8; 32] {
     tagged_hash(kind, &(index as u64).to_be_bytes())
 }
 
-/// The rules of a block of the newest protocol, without fees.
-pub const FREE: Rules = Fees::ZERO.in_block(PROTOCOL, 1);
+/// The rules of a block of plain transfers, without a trailer or fees.
+pub const FREE: Rules = Fees::ZERO.in_block(2, 1);
 
 impl Fees {
     /// The rules of a block that belongs to no chain, with these fees.

@@ -5,9 +5,9 @@ use kestrel_ledger::Address;
 /// What became of a batch that was not refused.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Admission {
-    /// How many of its transfers are on their way to a block, and were not before.
+    /// How many of its records are on their way to a block, and were not before.
     pub new: usize,
-    /// Those that can never apply, by ascending index.
+    /// Those that can never apply, by their ascending index among its units.
     pub rejected: Vec<(usize, Rejection)>,
 }
 
@@ -34,6 +34,8 @@ pub enum Rejection {
     ZeroAmount,
     /// Its nonce is used.
     StaleNonce,
+    /// It is a bundle whose last height or second has passed.
+    PastDeadline,
 }
 
 /// What became of a recent transfer.
@@ -65,4 +67,6 @@ pub enum Dropped {
     Expired,
     /// Its room was needed, while it lacked funds or an earlier nonce.
     Evicted,
+    /// It is a bundle whose last height or second has passed.
+    PastDeadline,
 }

@@ -5,7 +5,7 @@ use std::{
     ops::Deref,
 };
 
-use kestrel_ledger::{Account, Address, Fees, Rules, Touched, Transfer};
+use kestrel_ledger::{Account, Address, Fees, Rules, Touched, Transfer, Unit};
 use kestrel_trie::{Fragment, Key, Lookup, Paths};
 
 /// Some senders' accounts at a final height.
@@ -19,13 +19,14 @@ pub(crate) struct Accounts {
 }
 
 impl Accounts {
-    /// Whether the sender's account is known, and cannot pay for this transfer, even if the
-    /// recipient has an account.
-    pub fn refutes(&self, transfer: &Transfer) -> bool {
-        let account = self.known.get(&transfer.from);
-        let cost = transfer.cost(self.fees, false);
-        account.is_some_and(|it| {
-            transfer.nonce < it.nonce || cost.is_none_or(|cost| cost > it.balance)
+    /// Whether the sender's account is known, and cannot pay for this unit, even if the
+    /// recipients have accounts.
+    pub fn refutes<'a>(&self, unit: impl IntoIterator<Item = &'a Transfer>) -> bool {
+        let mut unit = unit.into_iter().peekable();
+        let known = unit.peek().and_then(|it| Some((it.nonce, self.known.get(&it.from)?)));
+        known.is_some_and(|(nonce, it)| {
+            let needs = self.fees.needs(unit, |_| false);
+            nonce < it.nonce || needs.is_none_or(|[needed, _]| needed > it.balance)
         })
     }
 }
@@ -61,27 +62,35 @@ impl Deref for Candidates {
 #[derive(Clone, Default)]
 pub(crate) struct Selection {
     changed: foldhash::HashMap<Key, Account>,
+    /// For each record, whether it seemed to make an account, and the places of those that did by their recipients.
+    pub made: Vec<bool>,
+    pub new_accounts: foldhash::HashMap<Address, usize>,
 }
 
 impl Selection {
     /// One with room for about so many transfers.
     pub fn expecting(transfers: usize) -> Self {
-        Self { changed: foldhash::HashMapExt::with_capacity(2 * transfers) }
+        Self { changed: foldhash::HashMapExt::with_capacity(2 * transfers), ..Self::default() }
     }
 
-    /// Those of `candidates` that `may_go` and apply, in order, after `parent` and those. So the result executes
+    /// The units of `candidates` that `may_go` and apply, in order, after `parent` and those. So the result executes
     /// under `rules`. A transfer with an account that `parent` does not reveal is passed over.
     pub fn select(
         &mut self,
         candidates: &Candidates,
-        may_go: impl Fn(&Transfer) -> bool,
+        may_go: impl Fn(Unit<'_>) -> bool,
         parent: &Paths,
         rules: Rules,
     ) -> Vec<Transfer> {
         let Touched { keys, places } = &candidates.touched;
         #[cfg(feature = "hollow")]
         if let Some(hollow) = kestrel_ledger::hollow::get() {
-            return hollow.select(candidates, |it| (it.from.0, it.nonce)).filter(may_go).collect();
+            let units = Vec::from_iter(Unit::all(candidates));
+            let chosen =
+                hollow.select(&units, |it| (it.sender().0, it.nonce())).filter(|it| may_go(*it));
+            let chosen = Vec::from_iter(chosen.flat_map(Unit::records).copied());
+            self.made.extend(chosen.iter().map(|_| false));
+            return chosen;
         }
         let found = keys.iter().zip(parent.get_many(keys));
         let found =
@@ -90,16 +99,24 @@ impl Selection {
             found.map(|account| (account.is_some(), account.flatten())).unzip();
         let (mut chosen, mut is_changed) =
             (Vec::with_capacity(places.len()), vec![false; keys.len()]);
-        for (transfer, &[from, to]) in candidates.iter().zip(places) {
-            if is_known[from]
-                && is_known[to]
-                && may_go(transfer)
-                && rules.apply(transfer, &mut accounts, [from, to]).is_ok()
-            {
-                chosen.push(*transfer);
-                (is_changed[from], is_changed[to]) = (true, true);
+        let (mut places, first) = (&places[..], self.made.len());
+        for unit in Unit::all(candidates) {
+            let payments = unit.records().iter().filter(|it| !it.is_note()).count();
+            let own = places.split_off(..payments).expect("each payment has its places");
+            let mut apply = || match rules.has_bundles() {
+                true => unit.apply(rules.fees(), &mut accounts, own, &mut self.made).is_ok(),
+                false => {
+                    unit.is_plain()
+                        && rules.apply(&unit.records()[0], &mut accounts, own[0]).is_ok()
+                }
+            };
+            if own.as_flattened().iter().all(|at| is_known[*at]) && may_go(unit) && apply() {
+                chosen.extend(unit.records());
+                own.as_flattened().iter().for_each(|at| is_changed[*at] = true);
             }
         }
+        let made = (first..self.made.len()).zip(&chosen).filter(|(at, _)| self.made[*at]);
+        self.new_accounts.extend(made.map(|(at, it): (_, &Transfer)| (it.to, at)));
         let changed = (0..keys.len()).filter(|at| is_changed[*at]);
         self.changed.extend(changed.filter_map(|at| Some((keys[at], accounts[at]?))));
         chosen

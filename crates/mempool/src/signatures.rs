@@ -1,8 +1,8 @@
-//! Checks each transfer's signature once, whether it comes from a client, a peer or a block.
+//! Checks each unit's signatures once, whether it comes from a client, a peer or a block.
 //!
 //! The memory of good signatures is apart from the pool, so a vote never waits for the pool's lock.
 
-use kestrel_ledger::{Block, ChainId, Transfer, Wire, all_signed, badly_signed};
+use kestrel_ledger::{Block, ChainId, Transfer, Unit, Wire, badly_signed, units_signed};
 use kestrel_trie::{side_by_side, threads_for};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -15,7 +15,7 @@ use crate::{
 /// A signature costs about as much as so many keys of the trie.
 const KEYS_A_SIGNATURE: usize = 4;
 
-/// A salted hash of a whole transfer. Its id would not do, for that leaves the signature out.
+/// A salted hash of a whole unit. Its id would not do, for that leaves the signatures out.
 type Fingerprint = [u8; 16];
 
 pub(crate) struct Signatures {
@@ -29,11 +29,11 @@ pub(crate) struct Signatures {
     all_cores: Mutex<()>,
 }
 
-/// A transfer that is not known to be well signed.
+/// A unit that is not known to be well signed.
 #[derive(Clone)]
 struct Unknown<'a> {
     index: usize,
-    transfer: &'a Transfer,
+    unit: Unit<'a>,
     fingerprint: Fingerprint,
 }
 
@@ -51,37 +51,41 @@ impl Signatures {
 
     /// The same for a block or a slice, on as many cores as it is worth.
     pub fn all_hold_in_parallel(&self, transfers: &[Transfer]) -> bool {
-        let mut unknown = in_parts(transfers, 1, |part| self.unknown(part)).concat();
+        let parts = Unit::batches(transfers, part_length(transfers.len(), 1));
+        let mut unknown = side_by_side(parts, |part| self.unknown(part)).concat();
         if unknown.is_empty() {
             return true;
         }
+        let records: usize = unknown.iter().map(|it| it.unit.records().len()).sum();
+        let weight = KEYS_A_SIGNATURE * records / unknown.len();
         let _turn = self.all_cores.lock();
         self.leave_out_known(&mut unknown);
-        !in_parts(&unknown, KEYS_A_SIGNATURE, |part| self.check(part)).contains(&false)
+        let parts = unknown.chunks(part_length(unknown.len(), weight));
+        !side_by_side(parts, |part| self.check(part)).contains(&false)
     }
 
     /// The same for a block. The digest of its body covers the signatures.
     pub fn hold_in(&self, block: &Block) -> bool {
         let body = block.header().body;
         let is_known = self.bodies.lock().get(&body).is_some();
-        let hold = is_known || self.all_hold_in_parallel(block.records());
+        let hold = is_known || self.all_hold_in_parallel(block.unit_records());
         if hold {
             self.bodies.lock().insert(body, ());
         }
         hold
     }
 
-    /// The indices, ascending, of the transfers whose signature does not hold.
+    /// The indices, ascending, of the units whose signatures do not all hold.
     pub fn bad(&self, transfers: &[Transfer]) -> Vec<usize> {
         let unknown = self.unknown(transfers);
-        let bad = badly_signed(&self.chain, &Vec::from_iter(unknown.iter().map(|it| *it.transfer)));
+        let bad = badly_signed(&self.chain, &Vec::from_iter(unknown.iter().map(|it| it.unit)));
         let bad = Vec::from_iter(bad.into_iter().map(|at| unknown[at].index));
         self.remember(unknown.iter().filter(|it| bad.binary_search(&it.index).is_err()));
         bad
     }
 
     fn check(&self, unknown: &[Unknown<'_>]) -> bool {
-        let hold = all_signed(&self.chain, unknown.iter().map(|it| it.transfer));
+        let hold = units_signed(&self.chain, unknown.iter().map(|it| it.unit));
         if hold {
             self.remember(unknown.iter());
         }
@@ -89,12 +93,9 @@ impl Signatures {
     }
 
     fn unknown<'a>(&self, transfers: &'a [Transfer]) -> Vec<Unknown<'a>> {
-        let each = |(index, transfer)| Unknown {
-            index,
-            transfer,
-            fingerprint: self.fingerprint(transfer),
-        };
-        let mut unknown = transfers.iter().enumerate().map(each).collect();
+        let each = |(index, unit)| Unknown { index, unit, fingerprint: self.fingerprint(unit) };
+        let mut unknown = Vec::with_capacity(transfers.len());
+        unknown.extend(Unit::all(transfers).enumerate().map(each));
         self.leave_out_known(&mut unknown);
         unknown
     }
@@ -109,20 +110,16 @@ impl Signatures {
         checked.for_each(|it| good.insert(it.fingerprint, ()));
     }
 
-    fn fingerprint(&self, transfer: &Transfer) -> Fingerprint {
-        let hash = Sha256::new_with_prefix(self.salt).chain_update(transfer.to_bytes()).finalize();
-        hash.as_chunks().0[0]
+    fn fingerprint(&self, unit: Unit<'_>) -> Fingerprint {
+        let mut hasher = Sha256::new_with_prefix(self.salt);
+        unit.records().iter().for_each(|it| hasher.update(it.to_bytes()));
+        hasher.finalize().as_chunks().0[0]
     }
 }
 
-/// What `work` makes of each part of `items`, of which one costs as much as so many `keys` of the trie.
-fn in_parts<'a, I: Sync, T: Send>(
-    items: &'a [I],
-    keys: usize,
-    work: impl Fn(&'a [I]) -> T + Sync,
-) -> Vec<T> {
-    let length = items.len().div_ceil(threads_for(keys * items.len()));
-    side_by_side(items.chunks(length.max(1)), work)
+/// How many of some `items` one thread takes, if one costs as much as so many `keys` of the trie.
+fn part_length(items: usize, keys: usize) -> usize {
+    items.div_ceil(threads_for(keys * items)).max(1)
 }
 
 #[cfg(test)]

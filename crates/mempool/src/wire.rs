@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode, FixedSize};
-use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer};
+use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer, Unit};
 use kestrel_net::ServiceId;
 
 use crate::{
@@ -15,8 +15,11 @@ use crate::{
     route::{Ack, TurnStatus},
 };
 
+/// A batch ends with the unit that fills it.
+const MOST_SENT: usize = MAX_BATCH + Unit::LONGEST - 1;
+const MOST_HANDED: usize = DETOUR_BATCH + Unit::LONGEST - 1;
 /// A header can hold as many changes as a call, so its bound covers those and the numbers.
-const MAX_CALL_SIZE: usize = Header::MAX_SIZE + MAX_BATCH * Transfer::SIZE;
+const MAX_CALL_SIZE: usize = Header::MAX_SIZE + MOST_SENT * Transfer::SIZE;
 const ACK_SIZE: usize = u8::SIZE + 2 * u16::SIZE + 2 * u32::SIZE;
 
 pub(crate) const SERVICE: ServiceId =
@@ -24,7 +27,7 @@ pub(crate) const SERVICE: ServiceId =
 
 /// It costs an account and a signature for each transfer.
 pub(crate) const ADOPT: ServiceId = ServiceId::new("adopt")
-    .max_request(Header::MAX_SIZE + DETOUR_BATCH * Transfer::SIZE)
+    .max_request(Header::MAX_SIZE + MOST_HANDED * Transfer::SIZE)
     .max_reply(0)
     .cost_us(20 * DETOUR_BATCH as u32);
 
@@ -40,7 +43,7 @@ impl HandedOver {
     }
 
     pub fn decode(bytes: Bytes) -> Option<Self> {
-        let limits = (((..=MAX_CHANGES).into(), ()), ((..=DETOUR_BATCH).into(), ()));
+        let limits = (((..=MAX_CHANGES).into(), ()), ((..=MOST_HANDED).into(), ()));
         let (changes, transfers) = Decode::decode_cfg(bytes, &limits).ok()?;
         Some(Self { changes, transfers })
     }
@@ -62,7 +65,7 @@ impl Forwarded {
     }
 
     pub fn decode(bytes: Bytes) -> Option<Self> {
-        let limits = ((), (), (), ((..=MAX_CHANGES).into(), ()), ((..=MAX_BATCH).into(), ()));
+        let limits = ((), (), (), ((..=MAX_CHANGES).into(), ()), ((..=MOST_SENT).into(), ()));
         let (epoch, view, backlog, changes, transfers): (_, _, u32, _, _) =
             Decode::decode_cfg(bytes, &limits).ok()?;
         Some(Self { round: Round { epoch, view }, backlog: backlog as usize, changes, transfers })

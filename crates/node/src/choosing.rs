@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use futures::future::{BoxFuture, Either::Left, Shared, select};
 use futures::{FutureExt, StreamExt, stream};
 use kestrel_consensus::Slot;
-use kestrel_ledger::{Transfer, keys};
+use kestrel_ledger::{Transfer, Unit, keys};
 use kestrel_mempool::{Candidates, Draft, Mempool};
 use kestrel_store::Version;
 use kestrel_work::{blocking, finished};
@@ -63,6 +63,8 @@ pub struct Chosen {
     /// The state after its parent.
     pub parent: Version,
     pub transfers: Vec<Transfer>,
+    /// The draft that has selected them.
+    pub draft: Arc<Draft>,
 }
 
 /// Chooses the transfers of a child of `parent`.
@@ -102,7 +104,9 @@ pub async fn choose(
             let (tried, applied) = (candidates.len(), choosing.select(candidates).await?);
             choosing.room.fetch_add(tried - applied.len(), Relaxed);
             let next = if send(applied) { read.next().await } else { None };
-            let Some(next) = next else { return Ok(Chosen { parent, transfers: chosen }) };
+            let Some(next) = next else {
+                return Ok(Chosen { parent, transfers: chosen, draft: choosing.draft.clone() });
+            };
             candidates = next;
         }
     };
@@ -144,7 +148,8 @@ impl Choosing<'_> {
             let (draft, state) = (self.draft.clone(), self.state.clone());
             let transfers = blocking(move || draft.take(most)).await;
             let count = transfers.len();
-            has_more = room > 0 && count == most;
+            // The next bundle may not have fitted.
+            has_more = room > 0 && (count == most || count > 0 && count + Unit::LONGEST > most);
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
                 let candidates = candidates_of(transfers).await;

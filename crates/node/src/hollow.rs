@@ -69,7 +69,7 @@ pub(crate) fn fit(config: &mut kestrel_consensus::Config, genesis: &Genesis) {
 /// To be called before `block` is the head.
 pub(crate) fn on_final(block: &Block, syncer: &Syncer, mempool: &Mempool) {
     let Some(hollow) = kestrel_ledger::hollow::get() else { return };
-    hollow.spend(block.records().iter().map(|it| (it.from.0, it.nonce)));
+    hollow.spend(block.payments().map(|(_, it)| (it.from.0, it.nonce)));
     syncer.store(block);
     tracing::debug!(target: "hollow", forwarded = mempool.forwarding().transfers);
 }

@@ -69,7 +69,8 @@ impl Stranger {
     /// nodes later blocks replace. Returns false if the version left the window meanwhile.
     async fn sample(&self, height: u64) -> bool {
         let block = self.api.raw_block(height).await.unwrap();
-        let changed: Vec<Key> = block.keys().sample(&mut rand::rng(), 3).copied().collect();
+        let changed: Vec<Key> =
+            kestrel_ledger::keys(block.records()).sample(&mut rand::rng(), 3).copied().collect();
         for key in changed.iter().copied().chain([Key(rand::random()), Key(rand::random())]) {
             match self.walk(block.header().state_root, key).await {
                 Ok(is_leaf) => assert!(is_leaf || !changed.contains(&key)),

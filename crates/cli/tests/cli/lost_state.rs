@@ -101,11 +101,13 @@ fn one_block_behind(shell: &Shell) -> (Running, u64, f64) {
 
     let open = |folder: &str| Store::open(shell.path(folder), Config::default()).unwrap();
     let whole = open("whole");
+    let genesis = fs::read(shell.path("net/node0/genesis.json")).unwrap();
+    let genesis: kestrel_ledger::Genesis = serde_json::from_slice(&genesis).unwrap();
     let execute = |block: &Block| {
         let head = whole.head().unwrap();
-        let before = head.prove(&block.keys()).unwrap();
-        let (_, update) =
-            Transition::compute(before, block, kestrel_ledger::testing::FREE).unwrap();
+        let rules = genesis.validators().rules(block.height(), &genesis).unwrap();
+        let before = head.prove(&block.keys(rules.chain_id())).unwrap();
+        let (_, update) = Transition::compute(before, block, rules).unwrap();
         whole.finalize(&whole.stage(&head, update).unwrap()).unwrap();
     };
     // The follower lacks a sender of the tip, and its only peer has no state from before the tip.

@@ -41,6 +41,8 @@ pub enum ErrorCode {
     Malformed,
     /// 400: the signature of a transfer sent as JSON does not hold.
     BadSignature,
+    /// 400: the records are not whole bundles of a sound form.
+    MalformedBundle,
     /// 400: a change of the validator set is unauthorized, replayed or impossible.
     InvalidChange,
     /// 404: no such route, or a transfer is in none of the blocks that the node indexes.
@@ -72,7 +74,9 @@ impl ErrorCode {
     /// The HTTP status that goes with this code.
     pub fn status(self) -> u16 {
         match self {
-            Self::Malformed | Self::BadSignature | Self::InvalidChange => 400,
+            Self::Malformed | Self::BadSignature | Self::MalformedBundle | Self::InvalidChange => {
+                400
+            }
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::Timeout => 408,

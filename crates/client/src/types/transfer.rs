@@ -2,11 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use kestrel_ledger::decimal;
+use kestrel_ledger::{TransferId, decimal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::schema::Decimal;
+use super::schema::{Decimal, Hex32};
 
 /// The most transfers in one request.
 pub const MAX_BATCH: usize = 4096;
@@ -17,6 +17,18 @@ pub struct Submitted {
     /// How many the node took on, or already had.
     pub accepted: usize,
     /// The others, which can never apply.
+    pub rejected: Vec<Rejected>,
+}
+
+/// The answer of `POST /v1/bundles`. Accepted is not saved: only a final block is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BundlesSubmitted {
+    /// How many bundles the node took on, or already had.
+    pub accepted: usize,
+    /// The id of each bundle, in order.
+    #[schema(value_type = Vec<Hex32>)]
+    pub ids: Vec<TransferId>,
+    /// The others, by their place among the bundles.
     pub rejected: Vec<Rejected>,
 }
 
@@ -39,6 +51,8 @@ pub enum RejectCode {
     ZeroAmount,
     /// The sender has used this nonce.
     StaleNonce,
+    /// A bundle's last height or second has passed. An earlier block may hold it.
+    PastDeadline,
 }
 
 /// What one node knows of a transfer.
@@ -130,4 +144,6 @@ pub enum DropReason {
     Expired,
     /// It lacked funds or an earlier nonce, and its room was needed. Sent again, it may yet apply.
     Evicted,
+    /// A bundle's last height or second has passed. Only the height rules out every later block.
+    PastDeadline,
 }

@@ -22,24 +22,28 @@ pub(crate) const MAX_SLICES: u8 = 12;
 pub(crate) const fn most_bytes(limit: usize) -> usize {
     // A slice's tag and length, and the parent that it may name.
     const FRAMING: usize = 128;
-    limit * (Transfer::SIZE + size_of::<u32>()) + Header::MAX_SIZE + MAX_SLICES as usize * FRAMING
+    // A second draft has a trailer of its own. A note has the bits of 512 records.
+    let records = limit + 2 * (limit / 512 + 2);
+    records * (Transfer::SIZE + size_of::<u32>()) + Header::MAX_SIZE + MAX_SLICES as usize * FRAMING
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Slice {
-    /// More transfers. If no more are to follow, it names the parent on which they are to be executed.
+    /// More transfers. If no more are to follow, it names the parent on which they are to be executed, and
+    /// ends with the block's trailer.
     Transfers(Vec<Transfer>, Option<(View, Commitment)>),
     /// The last slice. It lists, ascending, the places of those transfers that the block leaves out,
-    /// because they were chosen for a parent that lost.
-    Header(Box<Header>, Vec<u32>),
+    /// because they were chosen for a parent that lost. It then also brings the block's own trailer.
+    Header(Box<Header>, Vec<u32>, Vec<Transfer>),
 }
 
 impl Slice {
     /// The last slice for `block`, whose transfers are among those that were `sent`, in the same order.
-    pub fn closing(block: &Block, sent: &[Transfer]) -> Self {
+    pub fn closing<'a>(block: &Block, sent: impl IntoIterator<Item = &'a Transfer>) -> Self {
         let mut kept = block.records().iter().peekable();
         let left_out = (0..).zip(sent).filter(|(_, sent)| kept.next_if_eq(sent).is_none());
-        Self::Header(block.header().clone().into(), left_out.map(|(place, _)| place).collect())
+        let left_out = left_out.map(|(place, _)| place).collect();
+        Self::Header(block.header().clone().into(), left_out, kept.copied().collect())
     }
 
     pub fn encode(&self) -> Bytes {
@@ -47,7 +51,11 @@ impl Slice {
             Self::Transfers(transfers, parent) => {
                 [(0u8, *parent).encode(), transfers.encode()].concat().into()
             }
-            Self::Header(header, left_out) => (1u8, *header.clone(), left_out.clone()).encode(),
+            Self::Header(header, left_out, trailer) => {
+                let (tag, rest) =
+                    if trailer.is_empty() { (1u8, Bytes::new()) } else { (2, trailer.encode()) };
+                [(tag, *header.clone(), left_out.clone()).encode(), rest].concat().into()
+            }
         }
     }
 
@@ -62,7 +70,12 @@ impl Slice {
                 let parent = Option::read_cfg(bytes, &((), ()))?;
                 Ok(Self::Transfers(Vec::read_cfg(bytes, &list)?, parent))
             }
-            1 => Ok(Self::Header(Header::read(bytes)?.into(), Vec::read_cfg(bytes, &list)?)),
+            tag @ (1 | 2) => {
+                let (header, left_out) = (Header::read(bytes)?, Vec::read_cfg(bytes, &list)?);
+                let some = ((1..=MAX_TRANSFERS).into(), ());
+                let trailer = if tag == 2 { Vec::read_cfg(bytes, &some)? } else { Vec::new() };
+                Ok(Self::Header(header.into(), left_out, trailer))
+            }
             tag => Err(Error::InvalidEnum(tag)),
         }
     }
@@ -74,11 +87,12 @@ pub(super) fn join<'a>(slices: impl Iterator<Item = &'a Slice>) -> Option<Block>
     for slice in slices {
         match slice {
             Slice::Transfers(transfers, _) => sent.extend(transfers),
-            Slice::Header(header, left_out) => {
+            Slice::Header(header, left_out, trailer) => {
                 let mut places = 0..;
                 sent.retain(|_| {
                     places.next().is_some_and(|at| left_out.binary_search(&at).is_err())
                 });
+                sent.extend(trailer);
                 return (sent.len() <= MAX_TRANSFERS).then(|| Block::seal(*header.clone(), sent));
             }
         }
@@ -133,11 +147,13 @@ mod tests {
         #[test]
         fn slices_make_any_block_that_leaves_some_of_their_transfers_out(
             picks in prop::collection::vec((0..4u64, any::<bool>()), 0..40),
+            notes in 0..3u64,
         ) {
             let paid = account_key(0).transfer(&ChainId([0; 32]), Address([0; 32]), 1, 0);
             let pay = |(nonce, _): &(u64, bool)| Transfer { nonce: *nonce, ..paid };
             let sent = Vec::from_iter(picks.iter().map(pay));
-            let kept = picks.iter().filter(|(_, is_kept)| *is_kept).map(pay).collect();
+            let kept = picks.iter().filter(|(_, is_kept)| *is_kept).map(pay);
+            let kept = kept.chain((0..notes).map(|nonce| Transfer { from: Address::MARK, nonce, ..paid })).collect();
             let committee = Committee::new(4, 10, Hash([0; 32]));
             let block = Block::seal(committee.genesis().block().header().clone(), kept);
 

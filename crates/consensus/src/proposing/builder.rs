@@ -14,10 +14,10 @@ use std::{
 use commonware_consensus::types::{Round, View};
 use commonware_utils::SystemTimeExt;
 use futures::FutureExt;
-use kestrel_ledger::{Transition, engine::Context};
+use kestrel_ledger::{Transition, Unit, engine::Context};
 use kestrel_safety::Permission;
 use parking_lot::Mutex;
-use tokio::sync::mpsc::unbounded_channel;
+use tokio::sync::{mpsc::unbounded_channel, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::outgoing::Outgoing;
@@ -142,10 +142,11 @@ impl Builder {
                 schedule.deadline(asked, due),
             )
         };
-        let limit = self.reviews.block_limit(&roster);
+        let rules = roster.rules(genesis, parent.height() + 1);
+        let limit = self.reviews.block_limit(&roster).min(rules.limit());
         let (relay, round, sent) = (blocks.relay.clone(), context.round, outgoing.sent.len());
         let ((slices, chosen), named) = (unbounded_channel(), context.parent);
-        let rules = roster.rules(genesis, parent.height() + 1);
+        let (trailer, ending) = oneshot::channel();
         let stamp =
             |at: Instant| (SystemTime::now() + at.saturating_duration_since(asked)).epoch_millis();
         let slot = Slot {
@@ -154,23 +155,23 @@ impl Builder {
             rules,
             timestamp: stamp(due),
             early_timestamp: stamp(early),
-            sent: outgoing.sent.iter().take(limit).copied().collect(),
+            sent: Unit::within(&outgoing.sent, limit).into(),
             limit: outgoing.room(limit),
             cut,
             deadline,
             slices,
+            trailer,
             allowed: Box::new(move || relay.allows(round).saturating_sub(sent)),
         };
         let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
-        let send = outgoing.send_all(chosen, named, timing.slices()).map(Ok);
+        let send = outgoing.send_all(chosen, ending, named, timing.slices()).map(Ok);
         let (Built { block, transition }, chosen) =
             tokio::try_join!(propose.map(|it| it.ok_or(())), send).ok()?;
         tracing::debug!(target: "turn", "built");
-        let built = Instant::now();
+        let (built, size) = (Instant::now(), block.unit_records().len());
         // The reads that were under way at the deadline count too, but no long wait for the parent.
-        let last_take =
-            chosen.min(deadline.at(block.records().len())).max(chosen - timing.block / 5);
-        let due = if is_full(block.records().len(), rules.limit()) { early } else { due };
+        let last_take = chosen.min(deadline.at(size)).max(chosen - timing.block / 5);
+        let due = if is_full(size, rules.limit()) { early } else { due };
         let block = blocks.encode(block, &roster.set).await;
         Some(Draft {
             block,

@@ -1,8 +1,10 @@
 //! Evidence that this process executed some transfers and hashed the result.
 
-use kestrel_trie::{Hash, Paths, Update};
+use kestrel_trie::{Hash, Holes, Key, Lookup, Paths, Update};
 
-use crate::{Block, Digest, ExecuteError, Header, Rules, payments::execute_touching};
+use crate::{
+    Block, Body, Digest, ExecuteError, Header, Rules, Trailer, payments::execute_touching,
+};
 
 /// The root that some transfers lead to from another root.
 ///
@@ -13,7 +15,7 @@ use crate::{Block, Digest, ExecuteError, Header, Rules, payments::execute_touchi
 /// ```compile_fail
 /// # use kestrel_ledger::{Header, Transition};
 /// fn guess(parent: &Header, child: &Header) -> Transition {
-///     Transition { from: parent.state_root, body: child.body, to: child.state_root, rules: None, hides_costs: false }
+///     Transition { from: parent.state_root, body: child.body, to: child.state_root, rules: None, timestamp: None, hides_costs: false }
 /// }
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,21 +25,25 @@ pub struct Transition {
     to: Hash,
     /// Only a forgery has none, and passes for any.
     rules: Option<Rules>,
+    /// That in the trailer.
+    timestamp: Option<u64>,
     hides_costs: bool,
 }
 
 impl Transition {
-    /// [Executes](crate::execute()) the transfers of `block`, whatever root it names, and keeps the evidence.
+    /// Executes the body of `block`, whatever root and time its header names, and keeps the evidence.
     pub fn compute(
         before: impl Into<Paths>,
         block: &Block,
         rules: Rules,
     ) -> Result<(Self, Update), ExecuteError> {
-        let update = execute_touching(before.into(), block.records(), block.touched(), rules)?;
+        let timestamp = Trailer::split(block.records()).1.map(|it| it.timestamp);
+        let update = execute(before.into(), block, rules, timestamp)?;
         let (from, to) = (update.before().hash(), update.after().hash());
         let hides_costs =
             block.payments().any(|(_, it)| rules.hides_cost(it, |key| update.before().get(key)));
-        Ok((Self { from, body: block.header().body, to, rules: Some(rules), hides_costs }, update))
+        let (body, rules) = (block.header().body, Some(rules));
+        Ok((Self { from, body, to, rules, timestamp, hides_costs }, update))
     }
 
     /// Whether any of its transfers [hides its cost](Rules::hides_cost).
@@ -57,6 +63,7 @@ impl Transition {
     pub fn confirms(&self, parent: &Header, child: &Header, rules: Rules) -> bool {
         (self.from, self.body, self.to) == (parent.state_root, child.body, child.state_root)
             && self.rules.is_none_or(|own| own == rules)
+            && self.timestamp.is_none_or(|own| own == child.timestamp)
     }
 
     /// A false claim to have executed `child`, for a Byzantine validator.
@@ -67,6 +74,7 @@ impl Transition {
             body: child.body,
             to: child.state_root,
             rules: None,
+            timestamp: None,
             hides_costs: false,
         }
     }
@@ -76,6 +84,35 @@ impl Transition {
     pub fn hiding_costs(self, hides_costs: bool) -> Self {
         Self { hides_costs, ..self }
     }
+}
+
+fn execute(
+    before: Paths,
+    block: &Block,
+    rules: Rules,
+    timestamp: Option<u64>,
+) -> Result<Update, ExecuteError> {
+    let (records, touched) = (block.records(), block.touched());
+    #[cfg(feature = "hollow")]
+    if let Some(hollow) = crate::hollow::get() {
+        return Ok(hollow.execute(before, touched.keys.len()));
+    }
+    if !rules.has_bundles() {
+        let is_plain = records.iter().all(|it| it.is_plain());
+        is_plain.then_some(()).ok_or(ExecuteError::Form)?;
+        return execute_touching(before, records, touched, rules);
+    }
+    let read = |keys: &[Key]| {
+        let value = |found| match found {
+            Lookup::Present(value) => Ok(Some(value)),
+            Lookup::Absent => Ok(None),
+            Lookup::Missing => Err(ExecuteError::from(Holes(before.holes(keys)))),
+        };
+        before.get_many(keys).into_iter().map(value).collect()
+    };
+    let body = Body::read(records, rules, timestamp.unwrap_or(0)).or(Err(ExecuteError::Form))?;
+    let leaves = body.execute_touching(touched, read)?;
+    Ok(Update::new(before, &leaves)?)
 }
 
 #[cfg(test)]

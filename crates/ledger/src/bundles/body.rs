@@ -1,24 +1,22 @@
 //! When a body is valid, and what it does to the state.
 
-use kestrel_trie::{Key, Leaf, Value};
+use kestrel_trie::{Key, Leaf, Value, side_by_side, threads_for};
 
 use super::{
-    bundle::namespace,
     error::{FormError, require},
     pages::{Group, block_value, root},
     trailer::Trailer,
 };
 use crate::{
-    Account, ChainId, Effect, Fees, MalformedAccount, Rejection, Rules, Touched, Transfer, Unit,
-    payments::{
-        signatures::{Claim, claims_hold},
-        transfer,
-    },
-    wire::tagged_hash,
+    Account, ChainId, Effect, ExecuteError, Fees, MalformedAccount, Rejection, Rules, Touched,
+    Transfer, Unit, wire::tagged_hash,
 };
 
 /// The most records in a block's units. With the trailer that makes 65,535.
 pub const MAX_RECORDS: usize = 65_407;
+
+/// Hashing so many records takes about as long as one key's path does.
+const RECORDS_A_PATH: usize = 4;
 
 /// The key of the sum of all fees, which is kept like the balance of an account. No address has it.
 pub fn fees_key() -> Key {
@@ -28,21 +26,6 @@ pub fn fees_key() -> Key {
 /// The key of a block's leaf. It names the chain, so that a refounding overwrites none.
 pub fn block_key(chain: &ChainId, height: u64) -> Key {
     Key(tagged_hash("kestrel/block/v1", &[&chain.0[..], &height.to_be_bytes()].concat()))
-}
-
-/// Whether all signatures of these units hold. Those of bundles and of plain transfers share one batch.
-pub fn units_signed<'a>(chain: &ChainId, units: impl IntoIterator<Item = Unit<'a>>) -> bool {
-    let (plain, bundled) = (transfer::namespace(chain), namespace(chain));
-    let mut claims = Vec::new();
-    for unit in units {
-        match unit.signed_digest() {
-            None => claims.push(Claim::of(&plain, &unit.records()[0])),
-            Some((digest, signed)) => claims.extend(
-                signed.iter().map(|(key, signature)| Claim::new(&bundled, &digest, key, signature)),
-            ),
-        }
-    }
-    claims_hold(&claims)
 }
 
 /// Why a body of a sound form does not apply to a state.
@@ -57,12 +40,21 @@ pub enum BodyFault {
     Malformed(#[from] MalformedAccount),
 }
 
+impl From<BodyFault> for ExecuteError {
+    fn from(fault: BodyFault) -> Self {
+        match fault {
+            BodyFault::Rejected { place, reason } => Self::Invalid { index: place, reason },
+            BodyFault::WrongBit { place } => Self::WrongBit { index: place },
+            BodyFault::Malformed(error) => error.into(),
+        }
+    }
+}
+
 /// The records of a block that keep every rule which needs neither the state nor a signature.
 #[derive(Clone, Debug)]
 pub struct Body<'a> {
     rules: Rules,
     records: &'a [Transfer],
-    units: Vec<Unit<'a>>,
     trailer: Trailer,
 }
 
@@ -78,15 +70,21 @@ impl<'a> Body<'a> {
         let trailer =
             Trailer::new(timestamp, &Vec::from_iter(records.iter().enumerate().map(made)));
         require(body[records.len()..] == trailer.records(rules.height), FormError::Trailer)?;
-        let units = Unit::cut(records).collect::<Result<Vec<_>, _>>()?;
-        let is_in_time = units.iter().all(|it| rules.height <= it.deadline().last_height);
-        require(is_in_time, FormError::PastDeadline)?;
-        Ok(Self { rules, records, units, trailer })
+        for unit in Unit::cut(records) {
+            require(rules.height <= unit?.deadline().last_height, FormError::PastDeadline)?;
+        }
+        Ok(Self { rules, records, trailer })
     }
 
-    /// In order, for [`units_signed`].
-    pub fn units(&self) -> &[Unit<'a>] {
-        &self.units
+    /// That of a final block, which is not checked again, if it has a trailer.
+    pub fn of_final(body: &'a [Transfer], rules: Rules) -> Option<Self> {
+        let (records, trailer) = Trailer::split(body);
+        Some(Self { rules, records, trailer: trailer? })
+    }
+
+    /// In order, for [`units_signed`](crate::units_signed).
+    pub fn units(&self) -> impl Iterator<Item = Unit<'a>> + use<'a> {
+        Unit::all(self.records)
     }
 
     fn payments(&self) -> impl Iterator<Item = (usize, &Transfer)> {
@@ -96,8 +94,11 @@ impl<'a> Body<'a> {
     /// Its leaf, which is set and never added to. An empty body has none.
     pub fn leaf(&self) -> Option<Leaf> {
         let count = u16::try_from(self.records.len()).ok().filter(|it| *it > 0)?;
-        let groups = Group::all(self.records, Some(&self.trailer)).map(|it| it.hash());
-        let value = block_value(self.trailer.timestamp, count, root(groups.collect()));
+        let groups = Vec::from_iter(Group::all(self.records, Some(&self.trailer)));
+        let length = groups.len().div_ceil(threads_for(self.records.len() / RECORDS_A_PATH));
+        let hash = |part: &[Group<'_>]| Vec::from_iter(part.iter().map(Group::hash));
+        let hashes = side_by_side(groups.chunks(length), hash).concat();
+        let value = block_value(self.trailer.timestamp, count, root(hashes));
         Some(Leaf { key: block_key(&self.rules.chain_id, self.rules.height), value })
     }
 
@@ -119,11 +120,18 @@ impl<'a> Body<'a> {
         &self,
         read: impl FnOnce(&[Key]) -> Result<Vec<Option<Value>>, E>,
     ) -> Result<Vec<Leaf>, E> {
+        self.execute_touching(&Touched::by(self.records), read)
+    }
+
+    /// The same, given the accounts that it touches.
+    pub(crate) fn execute_touching<E: From<BodyFault>>(
+        &self,
+        Touched { keys, places }: &Touched,
+        read: impl FnOnce(&[Key]) -> Result<Vec<Option<Value>>, E>,
+    ) -> Result<Vec<Leaf>, E> {
         let Some(own) = self.leaf() else { return Ok(Vec::new()) };
-        let Touched { mut keys, places, .. } =
-            Touched::by(&Vec::from_iter(self.payments().map(|(_, it)| *it)));
         let sum = keys.partition_point(|it| *it < fees_key());
-        keys.insert(sum, fees_key());
+        let keys = [&keys[..sum], &[fees_key()], &keys[sum..]].concat();
         let decode = |value: &Option<Value>| value.as_ref().map(Account::from_value).transpose();
         let accounts = read(&keys)?.iter().map(decode).collect::<Result<Vec<_>, _>>();
         let mut accounts = accounts.map_err(BodyFault::from)?;

@@ -43,6 +43,20 @@ pub struct Deadline {
 impl Deadline {
     /// It never does.
     pub const NONE: Self = Self { last_height: u64::MAX, last_second: u64::MAX };
+
+    /// The earliest among some `records`.
+    pub fn of<'a>(records: impl IntoIterator<Item = &'a Transfer>) -> Self {
+        let terms = records.into_iter().filter_map(|it| it.terms()?.ok());
+        terms.fold(Self::NONE, |earliest, it| Self {
+            last_height: earliest.last_height.min(it.last_height),
+            last_second: earliest.last_second.min(it.last_second),
+        })
+    }
+
+    /// Whether an honest leader may put its bundle in a block of this height and time, in Unix milliseconds.
+    pub fn allows(self, height: u64, timestamp: u64) -> bool {
+        height <= self.last_height && timestamp / 1000 <= self.last_second
+    }
 }
 
 impl<'a> Unit<'a> {
@@ -88,24 +102,24 @@ impl<'a> Unit<'a> {
 
     /// The earliest of its transfers' deadlines.
     pub fn deadline(self) -> Deadline {
-        let terms = self.payments().iter().filter_map(|it| it.terms()?.ok());
-        terms.fold(Deadline::NONE, |earliest, it| Deadline {
-            last_height: earliest.last_height.min(it.last_height),
-            last_second: earliest.last_second.min(it.last_second),
-        })
+        Deadline::of(self.payments())
     }
 
     /// Whether an honest leader may put it in a block of this height and time, in Unix milliseconds.
     pub fn is_in_time(self, height: u64, timestamp: u64) -> bool {
-        let Deadline { last_height, last_second } = self.deadline();
-        height <= last_height && timestamp / 1000 <= last_second
+        self.deadline().allows(height, timestamp)
     }
 
-    /// The digest that a bundle's signers have signed, and each of them with its signature.
+    /// Whether it is just one unit, of a sound form.
+    pub fn is_sound(self) -> bool {
+        Self::first_of(self.records()).is_ok_and(|it| it.records().len() == self.records().len())
+    }
+
+    /// The digest that a sound bundle's signers have signed, and each of them with its signature.
     pub(super) fn signed_digest(self) -> Option<([u8; 32], Signed)> {
         let seals = &self.records()[self.payments().len()..];
-        let digest = seals.first()?.to.0;
-        Some((digest, authority(self.sender(), &data_of(seals)).expect("its form was checked").1))
+        let digest = seals.first().filter(|_| self.is_sound())?.to.0;
+        Some((digest, authority(self.sender(), &data_of(seals)).ok()?.1))
     }
 }
 

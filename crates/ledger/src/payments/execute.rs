@@ -22,17 +22,26 @@ pub enum ExecuteError {
         /// Why.
         reason: Rejection,
     },
+    /// The block's trailer is wrong on whether a transfer made an account.
+    #[error("the trailer has the wrong bit for transfer {index}")]
+    WrongBit {
+        /// The first.
+        index: usize,
+    },
+    /// The body fails [`Rules::check`].
+    #[error("the body is malformed")]
+    Form,
     /// The state is not a ledger's.
     #[error(transparent)]
     Malformed(#[from] MalformedAccount),
 }
 
-/// The keys that `transfers` read and write, ascending and distinct.
+/// The keys of the accounts that `transfers` read and write, ascending and distinct.
 pub fn keys(transfers: &[Transfer]) -> Vec<Key> {
     Touched::by(transfers).keys
 }
 
-/// Applies `transfers` in order. Their signatures are not checked here.
+/// Applies plain `transfers` to their accounts, in order. Their signatures are not checked here.
 pub fn execute(
     before: impl Into<Paths>,
     transfers: &[Transfer],
@@ -48,11 +57,6 @@ pub(crate) fn execute_touching(
     Touched { keys, places }: &Touched,
     rules: Rules,
 ) -> Result<Update, ExecuteError> {
-    #[cfg(feature = "hollow")]
-    if let Some(hollow) = crate::hollow::get() {
-        return Ok(hollow.execute(before, keys.len()));
-    }
-
     let mut accounts = Vec::with_capacity(keys.len());
     for found in before.get_many(keys) {
         accounts.push(match found {
@@ -79,14 +83,18 @@ pub(crate) fn execute_touching(
 pub struct Touched {
     /// Ascending and distinct.
     pub keys: Vec<Key>,
-    /// For each transfer, where its sender and its recipient stand in `keys`.
+    /// For each record that is no note, where its sender and its recipient stand in `keys`.
     pub places: Vec<[usize; 2]>,
 }
 
 impl Touched {
     /// The accounts that `transfers` name.
     pub fn by(transfers: &[Transfer]) -> Self {
-        let hash = |part: &[Transfer]| Vec::from_iter(part.iter().map(Transfer::keys));
+        let hash = |part: &[Transfer]| {
+            let mut keys = Vec::with_capacity(part.len());
+            keys.extend(part.iter().filter(|it| !it.is_note()).map(Transfer::keys));
+            keys
+        };
         let length = transfers.len().div_ceil(threads_for(transfers.len() / TRANSFERS_A_PATH));
         let named = side_by_side(transfers.chunks(length.max(1)), hash).concat().into_flattened();
         // Numbers are sorted three times as fast as keys. Each has a key's start, and then its place.
@@ -101,7 +109,7 @@ impl Touched {
         }
 
         let mut keys = Vec::with_capacity(uses.len());
-        let mut places = vec![[0; 2]; transfers.len()];
+        let mut places = vec![[0; 2]; named.len() / 2];
         for at in uses.iter().map(place) {
             if keys.last() != Some(&named[at]) {
                 keys.push(named[at]);

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Transfer, decimal};
+use crate::{Address, Transfer, decimal};
 
 /// A chain's fees, which genesis fixes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,24 @@ impl Fees {
     /// What the sender of `amount` must hold. `None` is more than any balance can be.
     pub fn cost(&self, amount: u64, makes_account: bool) -> Option<u64> {
         amount.checked_add(self.transfer)?.checked_add(if makes_account { self.account } else { 0 })
+    }
+
+    /// What the sender of a unit's `records` must hold for them to apply, and by how much they lower that.
+    /// The first payment to each recipient that `is_new` makes an account. `None` is more than any balance can be.
+    pub fn needs<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a Transfer>,
+        is_new: impl Fn(&Address) -> bool,
+    ) -> Option<[u64; 2]> {
+        let (mut needed, mut spent, mut made) = (0, 0u64, Vec::new());
+        for it in records.into_iter().filter(|it| !it.is_note()) {
+            let makes_account = is_new(&it.to) && !made.contains(&it.to);
+            made.extend(makes_account.then_some(it.to));
+            spent = spent.checked_add(self.of(it, makes_account)?)?.checked_add(it.amount)?;
+            needed = spent.max(needed);
+            spent -= if it.to == it.from { it.amount } else { 0 };
+        }
+        Some([needed, spent])
     }
 
     /// The fee of a transfer in a valid block. The last of a bundle also pays for the seals.

@@ -27,6 +27,12 @@ impl Transfer {
         self.signature.0[TAIL - 1] == TERMS_END && !self.is_note()
     }
 
+    /// Whether it is neither, and so can have a signature of its own.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        !self.has_terms() && !self.is_note()
+    }
+
     /// The number of notes that follow it, and that it pays for. Only a bundle's last transfer has any.
     #[inline]
     pub fn seals(&self) -> u8 {

@@ -6,7 +6,7 @@
 
 use kestrel_trie::{Key, Lookup};
 
-use crate::{Account, ChainId, Fees, Rejection, Transfer, Unit};
+use crate::{Account, ChainId, Fees, Rejection, Transfer};
 
 /// Under protocol 1, one height in so many is for paying empty accounts, and the rest for making new ones.
 const EMPTY_ACCOUNTS_EVERY: u64 = 7;
@@ -44,9 +44,14 @@ impl Rules {
         self.fees
     }
 
-    /// The most records in the block.
+    /// The most records in the block, beside its trailer.
     pub fn limit(&self) -> usize {
         self.limit
+    }
+
+    /// Whether the block may hold bundles, and ends in a trailer unless it is empty.
+    pub fn has_bundles(&self) -> bool {
+        self.protocol >= 3
     }
 
     /// Whether a transfer to an [empty account](Account::is_empty) costs no account fee.
@@ -59,10 +64,11 @@ impl Rules {
         height.is_multiple_of(EMPTY_ACCOUNTS_EVERY)
     }
 
-    /// Whether the block may hold these `records`, as far as that needs neither signatures nor the state.
+    /// Whether the block's protocol has such `records`, and lets their senders pay.
     pub fn admits(&self, records: &[Transfer]) -> bool {
-        let may_be_sent = |it: &Transfer| it.may_be_sent_in(self.protocol);
-        Unit::all(records).all(|unit| unit.payments().iter().all(may_be_sent))
+        records
+            .iter()
+            .all(|it| (self.has_bundles() || it.is_plain()) && it.may_be_sent_in(self.protocol))
     }
 
     /// Whether it could not be told later what `transfer` cost in this block, which follows the state `before`.

@@ -8,10 +8,6 @@ use commonware_parallel::Sequential;
 use super::transfer::{PAYLOAD_SIZE, namespace};
 use crate::{Address, ChainId, Signature, Transfer, Wire};
 
-/// A failed batch is checked again in groups of this size, and a failed group one by one. A single
-/// check costs only four times a place in a batch, so deeper searches lose more than they save.
-const GROUP: usize = 24;
-
 impl Transfer {
     /// Checks this one signature. For many, [`all_signed`] is much faster.
     pub fn is_signed(&self, chain: &ChainId) -> bool {
@@ -49,21 +45,6 @@ impl<'a> Claim<'a> {
     pub fn of(namespace: &'a [u8], plain: &Transfer) -> Self {
         Self::new(namespace, &plain.payload(), &plain.from, &plain.signature)
     }
-}
-
-/// The indices, ascending, of the transfers whose signature does not hold.
-pub fn badly_signed(chain: &ChainId, transfers: &[Transfer]) -> Vec<usize> {
-    if transfers.len() > GROUP && all_signed(chain, transfers) {
-        return Vec::new();
-    }
-    let mut bad = Vec::new();
-    for (start, group) in (0..).step_by(GROUP).zip(transfers.chunks(GROUP)) {
-        if !all_signed(chain, group) {
-            let failed = (start..).zip(group).filter(|(_, transfer)| !transfer.is_signed(chain));
-            bad.extend(failed.map(|(index, _)| index));
-        }
-    }
-    bad
 }
 
 pub(crate) fn holds(

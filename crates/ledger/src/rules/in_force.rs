@@ -1,6 +1,6 @@
 //! Which [`Rules`] are in force at a height, and whether a block keeps to them.
 
-use crate::{Block, Genesis, MAX_TRANSFERS, Rules, ValidatorSet};
+use crate::{Block, Body, FormError, Genesis, MAX_RECORDS, MAX_TRANSFERS, Rules, ValidatorSet};
 
 /// Why a block's body is invalid on any state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -10,8 +10,12 @@ pub enum BodyError {
     Height,
     #[error("it holds more transfers than the chain's limit")]
     Size,
-    #[error("it spends from an address for which anyone can sign")]
+    #[error(
+        "it spends from an address for which anyone can sign, or holds a record of a later protocol"
+    )]
     Sender,
+    #[error(transparent)]
+    Form(#[from] FormError),
 }
 
 impl ValidatorSet {
@@ -24,12 +28,14 @@ impl ValidatorSet {
         let epoch = genesis.epochs().of(height);
         let is_own = epoch >= self.first_epoch();
         let is_known = is_own || self.switch().is_none_or(|it| it.tells(epoch, genesis.protocol()));
-        is_known.then(|| Rules {
-            protocol: self.protocol_in(epoch, genesis),
+        let protocol = is_known.then(|| self.protocol_in(epoch, genesis))?;
+        let limit = if is_own { self.block_limit(genesis) } else { MAX_TRANSFERS };
+        Some(Rules {
+            protocol,
             chain_id: *genesis.chain_id(),
             height,
             fees: genesis.fees(),
-            limit: if is_own { self.block_limit(genesis) } else { MAX_TRANSFERS },
+            limit: if protocol >= 3 { limit.min(MAX_RECORDS) } else { limit },
         })
     }
 
@@ -44,7 +50,10 @@ impl Rules {
     pub fn check(&self, block: &Block) -> Result<(), BodyError> {
         let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
         require(block.height() == self.height, BodyError::Height)?;
-        require(block.records().len() <= self.limit, BodyError::Size)?;
+        require(block.unit_records().len() <= self.limit, BodyError::Size)?;
+        if self.has_bundles() {
+            return Ok(Body::read(block.records(), *self, block.header().timestamp).map(drop)?);
+        }
         require(self.admits(block.records()), BodyError::Sender)
     }
 }

@@ -70,7 +70,7 @@ fn execute(body: &Body<'_>, state: &State) -> Result<Vec<Leaf>, BodyFault> {
 /// All that needs no state.
 fn check(body: &[Transfer], height: u64, timestamp: u64) -> Option<Body<'_>> {
     let body = Body::read(body, rules(height), timestamp).ok()?;
-    units_signed(&VECTORS.chain, body.units().iter().copied()).then_some(body)
+    units_signed(&VECTORS.chain, body.units()).then_some(body)
 }
 
 /// A voter's work.
@@ -155,7 +155,7 @@ fn replay(chain: &Json) -> (Vec<State>, BTreeMap<[usize; 2], Proven>) {
         state.extend(execute(&read, &state).unwrap().iter().map(|it| (it.key, it.value)));
         assert_eq!(rolled, state);
 
-        assert_eq!(hash(read.units().iter().map(|it| it.id().0.into())), bytes(&block["ids"]));
+        assert_eq!(hash(read.units().map(|it| it.id().0.into())), bytes(&block["ids"]));
         let all = receipts(&body, height, (0..body.len()).filter(|at| !body[*at].is_note()));
         assert_eq!(hash(all.iter().map(Wire::to_bytes)), bytes(&block["receipts"]));
         assert_eq!(Receipt::from_bytes(&bytes(&block["last_receipt"])).ok().as_ref(), all.last());

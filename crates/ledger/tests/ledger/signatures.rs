@@ -1,6 +1,11 @@
-use kestrel_ledger::{
-    Address, ChainId, Signature, Transfer, all_signed, badly_signed, testing::account_key,
-};
+use kestrel_ledger::{Address, ChainId, Signature, Transfer, all_signed, testing::account_key};
+
+fn badly_signed(chain: &ChainId, all: &[Transfer]) -> Vec<usize> {
+    kestrel_ledger::badly_signed(
+        chain,
+        &Vec::from_iter(all.chunks(1).flat_map(kestrel_ledger::Unit::all)),
+    )
+}
 
 const CHAIN: ChainId = ChainId([1; 32]);
 

@@ -15,8 +15,8 @@ use tokio::{
 
 use crate::{
     Mempool,
-    mempool::identify,
     params::{CALL_TIMEOUT, DETOUR_TICK},
+    pool::batch::{identify, only, records},
     route::Detour,
     wire::{ADOPT, HandedOver},
 };
@@ -69,19 +69,18 @@ impl Mempool {
             let new = changes.find(|it| !own.iter().any(|held| held.serial == it.serial));
             let _ = new.map(|change| mempool.add_own_change(change));
 
-            let (mut batch, pool) = (identify(&transfers), mempool.0.pool.lock());
+            let (batch, pool) = (identify(&transfers), mempool.0.pool.lock());
             let has_room = !mempool.is_closed() && pool.outbox.adoption_room(origin) > 0;
-            batch
-                .retain(|(id, it)| has_room && !pool.outbox.holds(id) && !pool.history.is_void(it));
-            batch
+            only(&batch, |it| has_room && !pool.outbox.holds(&it[0].0) && !pool.history.is_void(it))
         };
         let batch = ingress.work(sort_out).await;
-        let transfers = Vec::from_iter(batch.iter().map(|(_, transfer)| *transfer));
+        let transfers = Vec::from_iter(records(&batch).copied());
         if self.prefilter(ingress, origin, &transfers).await.is_err() {
             return;
         }
         let has_fee = self.0.genesis.fees().account > 0;
-        let recipients = transfers.iter().filter(|_| has_fee).map(|it| it.to).collect();
+        let recipients =
+            transfers.iter().filter(|it| has_fee && !it.is_note()).map(|it| it.to).collect();
         let Ok(accounts) = self.accounts_of(origin, &transfers, recipients).await else { return };
         let Self(shared) = self.clone();
         let keep = move || {

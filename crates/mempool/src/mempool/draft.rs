@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use kestrel_ledger::{Block, Rules, Transfer};
+use kestrel_ledger::{Block, Rules, Trailer, Transfer, Unit};
 use kestrel_trie::Paths;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -10,7 +10,7 @@ use super::Mempool;
 use crate::{
     Candidates,
     params::TICK,
-    pool::{Picking, Pool, Spent, in_order},
+    pool::{Picking, Pool, Spent, in_order, left_out},
     select::Selection,
 };
 
@@ -19,6 +19,8 @@ use crate::{
 pub struct Draft {
     mempool: Mempool,
     serial: u64,
+    /// The latest that the block may get.
+    timestamp: u64,
     pending: Arc<Spent>,
     picking: Mutex<Picking>,
     /// The second is as if no transfer had to wait for another height, from the first that has to.
@@ -31,14 +33,15 @@ impl Mempool {
         let payments = pending.iter().flat_map(|block| block.payments().map(|(_, it)| it));
         let size = pending.iter().map(|block| block.records().len()).sum();
         let pending = Arc::new(Spent::with_capacity(size, payments));
-        let mut pool = self.0.pool.lock();
+        let (limit, mut pool) = (self.next_rules().limit(), self.0.pool.lock());
+        pool.inbox.limit = limit.min(pool.inbox.limit);
         pool.inbox.rewind();
         let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
         let likely = pool.history.block_size;
         drop(pool);
         let picking = Picking::after(pending.clone()).expecting(likely).into();
         let selections = (Selection::expecting(likely), None).into();
-        Draft { mempool: self.clone(), serial, pending, picking, selections }
+        Draft { mempool: self.clone(), serial, timestamp: 0, pending, picking, selections }
     }
 
     /// Waits for about `most` of the transfers that peers have sent for a coming turn. Each comes once.
@@ -62,6 +65,28 @@ impl Mempool {
 }
 
 impl Draft {
+    /// The same for a block of this `timestamp` at the latest. It leaves out the bundles that have lapsed by then.
+    pub fn stamped(mut self, timestamp: u64) -> Self {
+        self.timestamp = timestamp;
+        self
+    }
+
+    /// The trailer for all that was selected, after the `ancestors` that were not final when it began.
+    ///
+    /// What was selected early went by an older state. A recipient that was new there still is, unless they pay it.
+    pub fn trailer(&self, ancestors: &[Arc<Block>], timestamp: u64) -> Trailer {
+        let Selection { made, new_accounts, .. } = &mut self.selections.lock().0;
+        for block in ancestors.iter().filter(|_| !new_accounts.is_empty()) {
+            let paid = block.payments().filter_map(|(_, it)| new_accounts.get(&it.to));
+            paid.for_each(|place| made[*place] = false);
+        }
+        Trailer::new(timestamp, made)
+    }
+
+    fn is_in_time(&self, unit: Unit<'_>, rules: Rules) -> bool {
+        unit.is_plain() || unit.is_in_time(rules.height(), self.timestamp)
+    }
+
     /// The next candidates, `most` at most. They include what has arrived since the last call, and
     /// those that were refused only for a nonce that has been selected since.
     pub fn take(&self, most: usize) -> Vec<Transfer> {
@@ -80,11 +105,12 @@ impl Draft {
         earlier: &Paths,
         rules: Rules,
     ) -> (Vec<Transfer>, Vec<Transfer>) {
-        let is_apart = |it: &Transfer| !self.pending.touches(it);
+        let is_apart = |unit: Unit<'_>| {
+            !unit.payments().iter().any(|it| self.pending.touches(it))
+                && self.is_in_time(unit, rules)
+        };
         let chosen = self.selections.lock().0.select(candidates, is_apart, earlier, rules);
-        let mut rest = chosen.iter().peekable();
-        let others = candidates.iter().filter(|it| rest.next_if_eq(it).is_none());
-        let others = others.copied().collect();
+        let others = left_out(candidates, &chosen).flat_map(Unit::records).copied().collect();
         (chosen, others)
     }
 
@@ -93,10 +119,11 @@ impl Draft {
     pub fn select(&self, candidates: &Candidates, parent: &Paths, rules: Rules) -> Vec<Transfer> {
         let (selection, unhindered) = &mut *self.selections.lock();
         let is_plain = |it: &Transfer| !rules.hides_cost(it, |key| parent.get(key));
+        let may_go = |it: Unit<'_>| is_plain(&it.records()[0]) && self.is_in_time(it, rules);
         if !candidates.iter().all(is_plain) {
             unhindered.get_or_insert_with(|| selection.clone());
         }
-        let chosen = selection.select(candidates, is_plain, parent, rules);
+        let chosen = selection.select(candidates, may_go, parent, rules);
         let valid = unhindered.as_mut().map(|it| it.select(candidates, |_| true, parent, rules));
         let mut picking = self.picking.lock();
         let waiting = picking.excuse(&valid.unwrap_or_default(), &chosen);

@@ -13,10 +13,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_ledger::{Address, Transfer};
+use kestrel_ledger::{Address, Transfer, Unit};
 use kestrel_limit::Allowance;
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -97,15 +96,25 @@ impl Mempool {
         origin: Origin,
         new: &[Transfer],
     ) -> Result<Accounts, Junk> {
-        let mut sample: Vec<_> = new.sample(&mut rand::rng(), SAMPLE).copied().collect();
-        let (needed, read) = (sample.len().div_ceil(2), self.senders_of(origin, &sample).await);
+        let all = Vec::from_iter(Unit::all(new));
+        let mut drawn = Vec::from_iter(rand::seq::index::sample(
+            &mut rand::rng(),
+            all.len(),
+            SAMPLE.min(all.len()),
+        ));
+        // In their order, so that a malformed unit at either end runs into no other.
+        drawn.sort_unstable();
+        let mut sample = Vec::from_iter(drawn.into_iter().map(|at| all[at]));
+        let firsts = Vec::from_iter(sample.iter().map(|unit| unit.records()[0]));
+        let (needed, read) = (sample.len().div_ceil(2), self.senders_of(origin, &firsts).await);
         let is_over_share = matches!(read, Err(Unread::OverShare));
         let accounts = read.unwrap_or_default();
-        sample.retain(|transfer| !is_over_share && !accounts.refutes(transfer));
+        sample.retain(|unit| !is_over_share && !accounts.refutes(unit.records()));
         let mut good = sample.len();
         // To check all of a small batch, as the caller will, costs no more than this.
-        if good >= needed && new.len() > SAMPLE {
+        if good >= needed && all.len() > SAMPLE {
             let Self(shared) = self.clone();
+            let sample = Vec::from_iter(sample.into_iter().flat_map(Unit::records).copied());
             good -= ingress.work(move || shared.signatures.bad(&sample).len()).await;
         }
         if good >= needed {
@@ -128,7 +137,7 @@ impl Mempool {
         transfers: &[Transfer],
         mut recipients: HashSet<Address>,
     ) -> Result<Accounts, Unread> {
-        let senders: HashSet<_> = transfers.iter().map(|transfer| transfer.from).collect();
+        let senders: HashSet<_> = Unit::all(transfers).map(Unit::sender).collect();
         let wanted = Vec::from_iter(senders.union(&recipients).copied());
         let host = self.0.host.get().filter(|_| !senders.is_empty()).and_then(|it| it.upgrade());
         let (height, state) =

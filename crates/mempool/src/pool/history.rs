@@ -3,13 +3,13 @@
 use std::{collections::VecDeque, hash::BuildHasher};
 
 use foldhash::{HashMap, HashSet, HashSetExt, quality::RandomState};
-use kestrel_ledger::{Address, PROTOCOL, Transfer, TransferId};
+use kestrel_ledger::{Address, Deadline, PROTOCOL, Transfer, TransferId};
 
-use super::pace::Pace;
+use super::{
+    batch::{Identified, records},
+    pace::Pace,
+};
 use crate::{Rejection, Round, params::TOUCHED_BLOCKS, recent::Recent};
-
-/// A transfer with its id, which is hashed once and outside the lock.
-pub(crate) type Identified = (TransferId, Transfer);
 
 /// For each sender in some blocks, its next nonce after them.
 #[derive(Default)]
@@ -55,7 +55,7 @@ pub(crate) struct Secret(RandomState);
 impl Secret {
     pub fn changed_by(&self, transfers: &[Identified]) -> Changed {
         let mut changed = HashSet::with_capacity(2 * transfers.len());
-        for (_, Transfer { from, to, .. }) in transfers {
+        for Transfer { from, to, .. } in records(transfers).filter(|it| !it.is_note()) {
             changed.insert(self.0.hash_one(from));
             changed.insert(self.0.hash_one(to));
         }
@@ -79,6 +79,8 @@ pub(crate) struct History {
     given_up: Option<Round>,
     /// The newest final height seen.
     pub height: u64,
+    /// The earlier of that block's timestamp and this node's clock, so that neither alone ends a deadline.
+    pub time: u64,
     /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
     pub clock: u64,
     /// That of the newest block seen, final or not.
@@ -98,6 +100,7 @@ impl History {
             in_flight: Vec::new(),
             given_up: None,
             height: 0,
+            time: 0,
             clock: 0,
             round: Round::default(),
             block_size: 0,
@@ -128,10 +131,12 @@ impl History {
     /// Notes a part of it, which begins at `place`.
     pub fn settle(&mut self, place: usize, transfers: &[Identified]) {
         // One table at a time, so that the processor overlaps the misses of its cache.
-        for (place, (id, _)) in (place as u64..).zip(transfers) {
-            self.finals.insert(*id, self.settling << u16::BITS | place);
+        for (place, (id, it)) in (place as u64..).zip(transfers) {
+            // The first seal has the bundle's id.
+            let id = if it.is_plain() { *id } else { it.id() };
+            self.finals.insert(id, self.settling << u16::BITS | place);
         }
-        for (_, transfer) in transfers {
+        for transfer in records(transfers).filter(|it| !it.is_note()) {
             let (next, pace) = self.nonces.young_or_default(transfer.from);
             (*next, *pace) = (transfer.nonce.saturating_add(1), pace.step(self.clock));
         }
@@ -210,19 +215,31 @@ impl History {
         self.next_nonce(&transfer.from).is_some_and(|next| transfer.nonce < next)
     }
 
-    /// Whether no later block can hold the transfer, as far as that is plain without its account.
-    pub fn is_void(&self, transfer: &Transfer) -> bool {
-        transfer.amount == 0 || !transfer.may_be_sent_in(PROTOCOL) || self.is_used(transfer)
+    /// Whether no honest leader would put a bundle with this `deadline` in a later block.
+    pub fn is_past(&self, deadline: Deadline) -> bool {
+        !deadline.allows(self.height + 1, self.time)
     }
 
-    /// Why a transfer can never apply, as far as that is plain without its account or signature.
-    pub fn rejection(&self, (id, transfer): &Identified) -> Option<Rejection> {
-        if transfer.amount == 0 {
-            return Some(Rejection::ZeroAmount);
+    /// Whether no later block will hold the unit, as far as that is plain without its account.
+    pub fn is_void(&self, unit: &[Identified]) -> bool {
+        self.flaw(unit).is_some()
+    }
+
+    /// Why, unless it is known to be final.
+    pub fn rejection(&self, unit: &[Identified]) -> Option<Rejection> {
+        self.flaw(unit).filter(|_| self.finals.get(&unit[0].0).is_none())
+    }
+
+    fn flaw(&self, unit: &[Identified]) -> Option<Rejection> {
+        let first = &unit[0].1;
+        if first.amount == 0 {
+            Some(Rejection::ZeroAmount)
+        } else if !first.may_be_sent_in(PROTOCOL) {
+            Some(Rejection::BadSignature)
+        } else if self.is_used(first) {
+            Some(Rejection::StaleNonce)
+        } else {
+            self.is_past(Deadline::of(records(unit))).then_some(Rejection::PastDeadline)
         }
-        if !transfer.may_be_sent_in(PROTOCOL) {
-            return Some(Rejection::BadSignature);
-        }
-        (self.is_used(transfer) && self.finals.get(id).is_none()).then_some(Rejection::StaleNonce)
     }
 }

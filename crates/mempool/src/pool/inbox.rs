@@ -16,7 +16,8 @@ use foldhash::HashSet;
 use kestrel_ledger::{Transfer, TransferId};
 
 use super::{
-    history::{History, Identified},
+    batch::{Identified, units},
+    history::History,
     shares::{Clock, Origin, Shares, in_turn},
 };
 use crate::{
@@ -46,10 +47,12 @@ impl Credit {
     }
 }
 
+/// One record. All of a unit's stand together, and share their fate.
 #[derive(Clone)]
 struct Item {
     id: TransferId,
     transfer: Transfer,
+    is_first: bool,
     /// The turn for which it was sent, and the pool's clock at the time.
     round: Round,
     since: u64,
@@ -84,6 +87,11 @@ impl Lane {
     /// A backlog of junk gives no weight.
     fn weight(&self) -> usize {
         if 2 * self.refused > self.taken { 0 } else { self.backlog }
+    }
+
+    /// Where the first unit begins that is not before `at`.
+    fn unit_from(&self, at: usize) -> usize {
+        (at..).find(|at| self.waiting.get(*at).is_none_or(|it| it.is_first)).unwrap_or(at)
     }
 
     /// Undoes all that a draft has done.
@@ -200,14 +208,18 @@ impl Inbox {
         let space = (LANE_SHARES * share)
             .saturating_sub(lane.map_or(0, |it| it.len().saturating_sub(it.taken)));
         let is_shut = lane.is_none() && self.lanes.len() >= MOST_LANES;
-        let mut admitted = Vec::new();
-        for (at, it) in batch.iter().enumerate().filter(|(_, it)| !history.is_void(&it.1)) {
-            let uses_credit = !self.holds(&it.0) && !history.is_in_flight(&it.1);
-            if is_shut || admitted.len() == space || uses_credit && room == 0 {
-                return (admitted, at);
+        let (mut admitted, mut at) = (Vec::new(), 0);
+        for unit in units(batch) {
+            if !history.is_void(unit) {
+                let uses_credit = !self.holds(&unit[0].0) && !history.is_in_flight(&unit[0].1);
+                // One unit may overdraw, or a long one would never fit a small share.
+                if is_shut || admitted.len() >= space || uses_credit && room == 0 {
+                    return (admitted, at);
+                }
+                room = room.saturating_sub(if uses_credit { unit.len() } else { 0 });
+                admitted.extend_from_slice(unit);
             }
-            room -= usize::from(uses_credit);
-            admitted.push(*it);
+            at += unit.len();
         }
         (admitted, batch.len())
     }
@@ -225,26 +237,28 @@ impl Inbox {
         }
         self.lane(source, backlog, history.clock);
         let lane = self.lanes.entry(source).or_default();
-        for &(id, transfer) in batch {
+        for unit in units(batch) {
+            let (id, first) = &unit[0];
             let uses_credit =
-                source.is_some() && self.held.insert(id) && !history.is_in_flight(&transfer);
-            lane.live += usize::from(uses_credit);
-            lane.waiting.push_back(Item {
+                source.is_some() && self.held.insert(*id) && !history.is_in_flight(first);
+            lane.live += if uses_credit { unit.len() } else { 0 };
+            lane.waiting.extend(unit.iter().enumerate().map(|(at, &(id, transfer))| Item {
                 id,
                 transfer,
+                is_first: at == 0,
                 round,
                 since: history.clock,
                 uses_credit,
                 is_read: false,
-            });
+            }));
         }
         // Peers that came early had larger shares than they have now. They will offer the rest again.
         let (whole, waiting) = (self.wanted(0, history), self.peers().map(|it| it.waiting.len()));
         if waiting.sum::<usize>() > 2 * LANE_SHARES * whole.max(MIN_SHARE * self.lanes.len()) {
             let shares = Shares::of(self.lanes.values().map(Lane::weight));
             for lane in self.lanes.values_mut() {
-                lane.waiting
-                    .truncate(LANE_SHARES / 2 * shares.part(lane.weight(), whole).max(MIN_SHARE));
+                let share = shares.part(lane.weight(), whole).max(MIN_SHARE);
+                lane.waiting.truncate(lane.unit_from(LANE_SHARES / 2 * share));
             }
             self.sweep(history);
         }
@@ -253,12 +267,16 @@ impl Inbox {
     /// After a new block: drops what is used or was sent for a turn that is past, and counts the rest.
     pub fn sweep(&mut self, history: &History) {
         self.held.clear();
+        let (mut stays, mut uses_credit) = (false, false);
         let mut keep = |item: &mut Item| {
-            let stays = item.round > history.round
-                && history.clock < item.since + RELAYED_BLOCKS
-                && !history.is_used(&item.transfer);
-            item.uses_credit =
-                stays && self.held.insert(item.id) && !history.is_in_flight(&item.transfer);
+            if item.is_first {
+                stays = item.round > history.round
+                    && history.clock < item.since + RELAYED_BLOCKS
+                    && !history.is_used(&item.transfer);
+                uses_credit =
+                    stays && self.held.insert(item.id) && !history.is_in_flight(&item.transfer);
+            }
+            item.uses_credit = uses_credit;
             stays
         };
         self.lanes.retain(|source, lane| {
@@ -311,21 +329,28 @@ impl Inbox {
             let is_short = lane.backlog.max(lane.len()) <= equal;
             Clock { time: lane.time, step: if is_short { 1 } else { shares.step(lane.weight()) } }
         };
-        let mut clocks = Vec::from_iter(lanes.iter().map(clock));
-        let taken = in_turn(&mut clocks, most, |at| {
+        let (mut clocks, mut is_cut_short) = (Vec::from_iter(lanes.iter().map(clock)), false);
+        let taken = in_turn(&mut clocks, most, |at, taken| {
             let (source, lane) = &mut lanes[at];
-            loop {
-                let item @ Item { id, transfer, .. } = lane.waiting.pop_front()?;
-                lane.live -= usize::from(item.uses_credit);
-                lane.passed.push(item);
-                if wants(**source, &id, &transfer) {
-                    lane.taken += 1;
-                    return Some(transfer);
+            while let Some(&Item { id, transfer, uses_credit, .. }) = lane.waiting.front() {
+                // One that no block has room for must not hold up its lane.
+                let (size, fits_a_block) = (lane.unit_from(1), |size| size <= self.limit.max(1));
+                if fits_a_block(size) && taken.len() + size > most {
+                    is_cut_short = true;
+                    return;
+                }
+                lane.live -= if uses_credit { size } else { 0 };
+                lane.passed.extend((0..size).filter_map(|_| lane.waiting.pop_front()));
+                if fits_a_block(size) && wants(**source, &id, &transfer) {
+                    lane.taken += size;
+                    let unit = &lane.passed[lane.passed.len() - size..];
+                    return taken.extend(unit.iter().map(|it| it.transfer));
                 }
             }
         });
         lanes.into_iter().zip(clocks).for_each(|((_, lane), clock)| lane.time = clock.time);
-        (self.filled, self.has_run_dry) = (self.filled + taken.len(), taken.len() < most);
+        self.filled += taken.len();
+        self.has_run_dry = taken.len() < most && !is_cut_short;
         taken
     }
 

@@ -3,9 +3,9 @@
 //! Each client's address has a queue, and the queues [take turns](super::shares), weighted by what has
 //! lately become final of each. So one client's junk stands ahead of nobody else, and earns no weight.
 //!
-//! Within a queue, [`order`] decides. A transfer leaves only when it is final, when its nonce is used, or
+//! Within a queue, [`order`] decides. A transfer leaves only when it is final, when its nonce is used or its deadline past, or
 //! while it [lacks](parking) funds or an earlier nonce. So a flood can have new transfers
-//! [refused](room), but cannot push out one that applies. Of [*rivals*](rivals), which have one sender and one nonce,
+//! [refused](room), but cannot push out one that applies. Of [*rivals*](rivals), which have one sender and one first nonce,
 //! only the first leaves this node, since no other node would know which that was.
 
 mod adoption;
@@ -17,12 +17,13 @@ mod room;
 use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map};
 
 use foldhash::{HashMap, HashSet};
-use kestrel_ledger::{Address, Transfer, TransferId};
+use kestrel_ledger::{Address, Deadline, Transfer, TransferId};
 
 pub(crate) use self::order::{Cursor, Place};
 use self::order::{Lack, Rank, Stage};
 use super::{
-    history::{History, Identified},
+    batch::{Identified, last_nonce, records, units},
+    history::History,
     pace::Pace,
     shares::{Origin, Shares},
 };
@@ -42,7 +43,9 @@ pub(crate) enum Client {
 }
 
 struct Entry {
+    /// Its first record, and the others of a bundle.
     transfer: Transfer,
+    rest: Box<[Transfer]>,
     client: Client,
     /// It keeps that while it is early or parked.
     rank: Rank,
@@ -62,6 +65,24 @@ struct Entry {
 }
 
 impl Entry {
+    fn records(&self) -> impl Iterator<Item = &Transfer> {
+        [&self.transfer].into_iter().chain(&self.rest)
+    }
+
+    fn size(&self) -> usize {
+        1 + self.rest.len()
+    }
+
+    fn recipients(&self) -> impl Iterator<Item = Address> {
+        self.records().filter(|it| !it.is_note()).map(|it| it.to)
+    }
+
+    /// Its keys in [`Outbox::deadlines`].
+    fn deadlines(&self) -> impl Iterator<Item = (usize, u64)> + use<> {
+        let Deadline { last_height, last_second } = Deadline::of(self.records());
+        [last_height, last_second].into_iter().enumerate().filter(|(_, it)| *it < u64::MAX)
+    }
+
     fn is_parked(&self) -> bool {
         matches!(self.stage, Stage::Parked(_))
     }
@@ -74,6 +95,9 @@ struct Queue {
     risen: BTreeMap<u64, (Rank, TransferId)>,
     /// By their own arrival.
     early: BTreeMap<Rank, TransferId>,
+    /// The records of those that are due, and of the early ones.
+    due_size: usize,
+    early_size: usize,
     /// Grows with each of its transfers that becomes final, and fades.
     merit: usize,
     /// By the pool's clock, until when it counts as moving because of that.
@@ -84,7 +108,7 @@ struct Queue {
 
 impl Queue {
     fn len(&self) -> usize {
-        self.due.len() + self.early.len()
+        self.due_size + self.early_size
     }
 }
 
@@ -137,7 +161,12 @@ pub(crate) struct Outbox {
     queues: BTreeMap<Client, Queue>,
     /// For each [`Lack`], by the time at which they were parked, and their arrival.
     parked: [BTreeMap<(u64, u64), TransferId>; 2],
-    /// How many of each client's entries are behind a gap, early or parked.
+    /// The records of all entries, and of those.
+    size: usize,
+    parked_size: [usize; 2],
+    /// The bundles by their last height, and by their last second.
+    deadlines: [BTreeSet<(u64, TransferId)>; 2],
+    /// How many of each client's records are behind a gap, early or parked.
     behind: HashMap<Client, usize>,
     /// The senders with a transfer that is due by a leap.
     leaping: HashSet<Address>,
@@ -164,6 +193,9 @@ impl Outbox {
             senders: HashMap::default(),
             queues: BTreeMap::new(),
             parked: Default::default(),
+            size: 0,
+            parked_size: [0; 2],
+            deadlines: Default::default(),
             behind: HashMap::default(),
             leaping: HashSet::default(),
             daring: *DARING.end(),
@@ -179,13 +211,13 @@ impl Outbox {
         }
     }
 
-    /// How many transfers are being forwarded.
+    /// How many records are being forwarded.
     pub fn queued(&self) -> usize {
-        self.entries.len() - self.parked()
+        self.size - self.parked()
     }
 
     pub fn parked(&self) -> usize {
-        self.parked.iter().map(BTreeMap::len).sum()
+        self.parked_size.iter().sum()
     }
 
     fn queued_for(&self, client: Client) -> usize {
@@ -198,7 +230,7 @@ impl Outbox {
 
     /// How many of those have no gap before them.
     pub fn due(&self) -> usize {
-        self.queues.values().map(|it| it.due.len()).sum()
+        self.queues.values().map(|it| it.due_size).sum()
     }
 
     /// The numbers of arrival of the oldest transfer that is due, and of the newest of all.
@@ -209,7 +241,7 @@ impl Outbox {
 
     /// Whether over `most` transfers are due, and over its part of those are this client's.
     pub fn is_over(&self, client: Client, most: usize) -> bool {
-        let is_over = |queue: &Queue| queue.due.len() > self.shares().part(queue.merit, most);
+        let is_over = |queue: &Queue| queue.due_size > self.shares().part(queue.merit, most);
         self.queued() > most && self.due() > most && self.queues.get(&client).is_some_and(is_over)
     }
 
@@ -217,8 +249,8 @@ impl Outbox {
         self.entries.contains_key(id)
     }
 
-    pub fn get(&self, id: &TransferId) -> Option<Transfer> {
-        self.entries.get(id).map(|it| it.transfer)
+    pub fn get(&self, id: &TransferId) -> Option<Vec<Transfer>> {
+        self.entries.get(id).map(|it| it.records().copied().collect())
     }
 
     pub fn fate(&self, id: &TransferId) -> Option<Fate> {
@@ -228,8 +260,10 @@ impl Outbox {
 
     /// Whether these very bytes are being forwarded already. If they wait in a much longer queue than
     /// this client's, they move, or whoever learnt of a transfer could hide it behind junk.
-    pub fn claim(&mut self, client: Client, (id, transfer): &Identified) -> bool {
-        let held = self.entries.get(id).filter(|it| !it.is_parked() && it.transfer == *transfer);
+    pub fn claim(&mut self, client: Client, unit: &[Identified]) -> bool {
+        let id = &unit[0].0;
+        let held =
+            self.entries.get(id).filter(|it| !it.is_parked() && it.records().eq(records(unit)));
         let Some(entry) = held else { return false };
         if entry.client != client
             && entry.offered.is_none()
@@ -252,14 +286,15 @@ impl Outbox {
     ) -> Result<usize, Full> {
         let batch = self.new_in(batch, history);
         let crowded = self.room_for(client, &batch, accounts, history)?;
-        let queued = batch.iter().filter(|(_, it)| !accounts.refutes(it)).count();
+        let funded = batch.iter().filter(|unit| !accounts.refutes(records(unit)));
+        let queued = funded.map(|unit| unit.len()).sum();
         self.evict_early(queued);
-        for (id, transfer) in batch {
-            let woken = self.parked_rival_of(transfer);
-            if self.insert(*id, *transfer, client, history) {
+        for unit in batch {
+            let (id, woken) = (&unit[0].0, self.parked_rival_of(&unit[0].1));
+            if self.insert(unit, client, history) {
                 self.join(id, client);
             }
-            if accounts.refutes(transfer) {
+            if accounts.refutes(records(unit)) {
                 self.park(id, Lack::Funds);
             } else {
                 [*id].into_iter().chain(woken).for_each(|id| self.queue(&id));
@@ -280,11 +315,27 @@ impl Outbox {
         self.room_for(client, &self.new_in(batch, history), accounts, history).map(drop)
     }
 
-    fn new_in<'a>(&self, batch: &'a [Identified], history: &History) -> Vec<&'a Identified> {
-        let is_new = |(id, transfer): &&Identified| {
-            !history.is_void(transfer) && self.entries.get(id).is_none_or(|held| held.is_parked())
+    fn new_in<'a>(&self, batch: &'a [Identified], history: &History) -> Vec<&'a [Identified]> {
+        let is_new = |unit: &&[Identified]| {
+            !history.is_void(unit) && self.entries.get(&unit[0].0).is_none_or(|it| it.is_parked())
         };
-        batch.iter().filter(is_new).collect()
+        units(batch).filter(is_new).collect()
+    }
+
+    /// Gives up the bundles that no later block will hold.
+    pub fn drop_lapsed(&mut self, history: &History) {
+        for kind in 0..2 {
+            while let Some(&(_, id)) = self.deadlines[kind].first()
+                && let entry = &self.entries[&id]
+                && history.is_past(Deadline::of(entry.records()))
+            {
+                let from = entry.transfer.from;
+                self.discard(id, Dropped::PastDeadline);
+                // A rival may have waited behind it, and later nonces now have a gap.
+                self.line_up_anew(&from);
+                self.wake_first_of(&from);
+            }
+        }
     }
 
     /// Moves the clock on, for a final block.
@@ -299,7 +350,7 @@ impl Outbox {
 
     /// Removes what a part of that block has settled.
     pub fn settle(&mut self, transfers: &[Identified]) {
-        for (id, transfer) in transfers {
+        for (id, transfer) in transfers.iter().filter(|(_, it)| !it.is_note()) {
             self.dropped.remove(id);
             if let Some(sender) = self.senders.get_mut(&transfer.from) {
                 (sender.pace, sender.is_read) = (sender.pace.step(self.clock), true);
@@ -315,7 +366,9 @@ impl Outbox {
         self.wake_after(transfers, has_skipped);
         if has_skipped {
             // Another node may have brought them into a block that we did not see.
-            self.dropped.retain(|why| !matches!(why, Dropped::Expired | Dropped::Evicted));
+            self.dropped.retain(|why| {
+                !matches!(why, Dropped::Expired | Dropped::Evicted | Dropped::PastDeadline)
+            });
         }
     }
 
@@ -332,9 +385,9 @@ impl Outbox {
         {
             match winner {
                 Some(winner) if *winner == id => {
-                    let client = self.remove(&id);
+                    let Entry { client, rest, .. } = self.remove(&id);
                     let queue = self.queues.entry(client).or_default();
-                    queue.merit += MERIT_BLOCKS;
+                    queue.merit += MERIT_BLOCKS * (1 + rest.len());
                     queue.moves_until = self.clock + STUCK_BLOCKS;
                 }
                 Some(_) if nonce + 1 == next => self.discard(id, Dropped::Conflict),
@@ -361,13 +414,8 @@ impl Outbox {
 
     /// Makes an entry, and says whether it needs a place in this client's queue. One that is held keeps its
     /// bytes, since the id leaves out the signature, by which two payers know whose payment it is.
-    fn insert(
-        &mut self,
-        id: TransferId,
-        transfer: Transfer,
-        client: Client,
-        history: &History,
-    ) -> bool {
+    fn insert(&mut self, unit: &[Identified], client: Client, history: &History) -> bool {
+        let (id, transfer) = unit[0];
         let (next, pace) = history.outlook(&transfer.from);
         let new = || Sender { pace, ..Sender::default() };
         let sender = self.senders.entry(transfer.from).or_insert_with(new);
@@ -390,8 +438,9 @@ impl Outbox {
         }
         sender.in_line +=
             usize::from(at < sender.in_line || at == sender.in_line && is_behind_a_rival);
-        slot.insert(Box::new(Entry {
+        let entry = slot.insert(Box::new(Entry {
             transfer,
+            rest: records(&unit[1..]).copied().collect(),
             client,
             rank: Rank::default(),
             stage: Stage::Unlisted,
@@ -403,15 +452,18 @@ impl Outbox {
             since: self.clock,
             offered: None,
         }));
+        self.size += entry.size();
+        entry.deadlines().for_each(|(kind, at)| _ = self.deadlines[kind].insert((at, id)));
         true
     }
 
-    /// Returns the client that had sent it.
-    fn remove(&mut self, id: &TransferId) -> Client {
+    fn remove(&mut self, id: &TransferId) -> Entry {
         self.unlist(id);
-        let Entry { transfer, client, is_behind_a_rival, .. } =
-            *self.entries.remove(id).expect("the indexes agree");
-        self.absent.remove(&(transfer.to, *id));
+        let entry = *self.entries.remove(id).expect("the indexes agree");
+        let Entry { transfer, is_behind_a_rival, .. } = entry;
+        self.size -= entry.size();
+        entry.recipients().for_each(|to| _ = self.absent.remove(&(to, *id)));
+        entry.deadlines().for_each(|(kind, at)| _ = self.deadlines[kind].remove(&(at, *id)));
         let sender = self.senders.get_mut(&transfer.from).expect("every entry has a sender");
         let at = (sender.start_of(transfer.nonce)..).find(|at| sender.by_nonce[*at].1 == *id);
         let at = at.expect("the indexes agree");
@@ -425,6 +477,6 @@ impl Outbox {
         {
             self.entry(&heir).is_behind_a_rival = is_behind_a_rival;
         }
-        client
+        entry
     }
 }

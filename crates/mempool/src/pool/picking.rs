@@ -3,12 +3,13 @@
 //! A sender's nonces may come through different peers, in any order. So a transfer that does not apply
 //! is kept, and is handed out again if the nonce before it is chosen.
 
-use std::{cell::LazyCell, collections::VecDeque, sync::Arc};
+use std::{cell::LazyCell, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
-use kestrel_ledger::{Address, Transfer, TransferId};
+use kestrel_ledger::{Address, Transfer, TransferId, Unit};
 
 use super::{
+    batch::last_nonce,
     history::{History, Spent},
     inbox::{Inbox, Source},
     outbox::{Cursor, Outbox},
@@ -21,7 +22,7 @@ pub(crate) struct Picking {
     /// All that was handed out, each with its lane until that has been charged for a refusal.
     taken: HashMap<TransferId, Option<Source>>,
     refused: HashMap<(Address, u64), Vec<Transfer>>,
-    again: VecDeque<Transfer>,
+    again: Vec<Transfer>,
 }
 
 impl Picking {
@@ -46,16 +47,20 @@ impl Picking {
     ) -> Vec<Transfer> {
         let is_done = |id: &_, it: &_| self.pending.covers(it) || self.taken.contains_key(id);
         let own = outbox.load(&mut self.own, most.saturating_sub(inbox.own_waiting()), is_done);
-        let own = Vec::from_iter(own.into_iter().map(|(_, transfer)| transfer));
+        let own = Vec::from_iter(own.into_iter().map(|(_, record)| record));
         inbox.add(None, (history.round, outbox.queued()), &own, history);
 
         // Second tries get half, since they may be junk that one valid transfer has brought back.
-        let mut taken =
-            inbox.take(most - self.again.len().min(most / 2), history, |source, id, it| {
+        let mut taken = inbox.take(
+            most - Unit::within(&self.again, most / 2).len(),
+            history,
+            |source, id, it| {
                 let is_new = !self.pending.covers(it) && !self.taken.contains_key(id);
                 is_new && self.taken.insert(*id, Some(source)).is_none()
-            });
-        taken.extend(self.again.drain(..self.again.len().min(most - taken.len())));
+            },
+        );
+        let again = Unit::within(&self.again, most - taken.len()).len();
+        taken.extend(self.again.drain(..again));
         taken
     }
 
@@ -66,29 +71,42 @@ impl Picking {
         left.filter_map(|id| self.taken.get_mut(&id)?.take()).collect()
     }
 
-    /// Notes that only the `chosen` of these `candidates` applied. Returns the lanes of the others.
+    /// Notes that only the `chosen` of these `candidates` applied. Returns the lane of each other record.
     pub fn on_selected(&mut self, candidates: &[Transfer], chosen: &[Transfer]) -> Vec<Source> {
-        let (mut rest, mut sources) = (chosen.iter().peekable(), Vec::new());
-        for transfer in candidates.iter().filter(|it| rest.next_if_eq(it).is_none()) {
-            sources.extend(self.taken.get_mut(&transfer.id()).and_then(Option::take));
-            self.refused.entry((transfer.from, transfer.nonce)).or_default().push(*transfer);
+        let mut sources = Vec::new();
+        for unit in left_out(candidates, chosen) {
+            let source = self.taken.get_mut(&unit.id()).and_then(Option::take);
+            sources.extend(unit.records().iter().filter_map(|_| source));
+            self.refused.entry((unit.sender(), unit.nonce())).or_default().extend(unit.records());
         }
-        for Transfer { from, nonce, .. } in chosen {
+        for unit in Unit::all(chosen) {
             if self.refused.is_empty() {
                 break;
             }
-            let later = (nonce.saturating_add(1)..u64::MAX).map(|nonce| (*from, nonce));
-            self.again.extend(later.map_while(|next| self.refused.remove(&next)).flatten());
+            let mut last = last_nonce(unit.records());
+            while let Some(next) = self.refused.remove(&(unit.sender(), last.saturating_add(1))) {
+                last = Unit::all(&next).next().map_or(last, |it| last_nonce(it.records()));
+                self.again.extend(next);
+            }
         }
         sources
     }
 }
 
-/// Puts each sender's transfers in the order of their nonces, in the places that it has.
-pub(crate) fn in_order(mut transfers: Vec<Transfer>) -> Vec<Transfer> {
+/// The units of `candidates` that are not among the `chosen`, which are in the same order.
+pub(crate) fn left_out<'a>(
+    candidates: &'a [Transfer],
+    mut chosen: &'a [Transfer],
+) -> impl Iterator<Item = Unit<'a>> {
+    Unit::all(candidates)
+        .filter(move |unit| chosen.strip_prefix(unit.records()).map(|rest| chosen = rest).is_none())
+}
+
+/// Puts each sender's units in the order of their nonces, in the places that it has.
+pub(crate) fn in_order(transfers: Vec<Transfer>) -> Vec<Transfer> {
     let (mut highest, mut places) = (HashMap::default(), HashMap::<_, Vec<usize>>::default());
     highest.reserve(transfers.len());
-    for Transfer { from, nonce, .. } in &transfers {
+    for Transfer { from, nonce, .. } in transfers.iter().filter(|it| !it.is_note()) {
         if highest.insert(from, nonce).is_some_and(|earlier| earlier > nonce) {
             places.entry(*from).or_default();
         }
@@ -96,13 +114,14 @@ pub(crate) fn in_order(mut transfers: Vec<Transfer>) -> Vec<Transfer> {
     if places.is_empty() {
         return transfers;
     }
-    for (at, transfer) in transfers.iter().enumerate() {
-        places.get_mut(&transfer.from).into_iter().for_each(|places| places.push(at));
+    let mut units = Vec::from_iter(Unit::all(&transfers));
+    for (at, unit) in units.iter().enumerate() {
+        places.get_mut(&unit.sender()).into_iter().for_each(|places| places.push(at));
     }
     for places in places.into_values() {
-        let mut own = Vec::from_iter(places.iter().map(|at| transfers[*at]));
-        own.sort_by_key(|transfer| transfer.nonce);
-        places.into_iter().zip(own).for_each(|(at, transfer)| transfers[at] = transfer);
+        let mut own = Vec::from_iter(places.iter().map(|at| units[*at]));
+        own.sort_by_key(|unit| unit.nonce());
+        places.into_iter().zip(own).for_each(|(at, unit)| units[at] = unit);
     }
-    transfers
+    units.into_iter().flat_map(Unit::records).copied().collect()
 }

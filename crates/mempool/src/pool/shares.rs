@@ -39,22 +39,24 @@ pub(super) struct Clock {
     pub step: usize,
 }
 
-/// Up to `most` items, each the `next` of the queue that has had the least. Every beginning of the list
+/// Items until there are `most`. The queue that has had the least adds its `next` unit, or ends. Every beginning of the list
 /// is divided as fairly as the whole. This is weighted fair queueing.
 pub(super) fn in_turn<T>(
     clocks: &mut [Clock],
     most: usize,
-    mut next: impl FnMut(usize) -> Option<T>,
+    mut next: impl FnMut(usize, &mut Vec<T>),
 ) -> Vec<T> {
     let due = clocks.iter().enumerate().map(|(at, it)| Reverse((it.time + it.step, at)));
     let (mut turns, mut items) = (BinaryHeap::from_iter(due), Vec::new());
     while items.len() < most
         && let Some(Reverse((time, at))) = turns.pop()
     {
-        let Some(item) = next(at) else { continue };
-        items.push(item);
-        clocks[at].time = time;
-        turns.push(Reverse((time + clocks[at].step, at)));
+        let before = items.len();
+        next(at, &mut items);
+        let Some(more) = (items.len() - before).checked_sub(1) else { continue };
+        let Clock { time: now, step } = &mut clocks[at];
+        *now = time + more * *step;
+        turns.push(Reverse((*now + *step, at)));
     }
     items
 }

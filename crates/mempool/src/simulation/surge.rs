@@ -88,8 +88,9 @@ impl Payers {
                 }
                 *busy_until = ms.max(*busy_until) + batch.len() as u64 / 4;
             }
-            let new =
-                Vec::from_iter(batch.iter().copied().filter(|it| !pool.outbox.claim(origin, it)));
+            let new = Vec::from_iter(
+                batch.iter().copied().filter(|it| !pool.outbox.claim(origin, &[*it])),
+            );
             let read = |(_, it): &Identified| (it.from, account(state, &it.from).unwrap());
             let known = new.sample(random, SAMPLE).map(read).collect();
             let read = Accounts { height: pool.history.height, known, ..Accounts::default() };

@@ -8,7 +8,7 @@ use kestrel_client::{
     ApiError, DropReason, ErrorCode, Heights, TransferFate, TransferReport, WaitsFor,
     schema::{self, Hex32},
 };
-use kestrel_ledger::{Account, TransferId};
+use kestrel_ledger::{Account, Address, TransferId};
 use kestrel_limit::{ConcurrencyLimiter, Ties};
 use kestrel_mempool::{Dropped, Fate};
 use kestrel_trie::Lookup;
@@ -71,21 +71,25 @@ impl Api {
 
     /// What a transfer that a client gave this node lacks, in the newest state.
     async fn waits_for(&self, sender: &Sender, id: &TransferId) -> Option<WaitsFor> {
-        let (node, transfer) = (self.0.node.get()?, self.0.mempool.held(id)?);
-        let keys = transfer.keys();
-        sender.charge(2 * A_QUERY);
+        let (node, unit) = (self.0.node.get()?, self.0.mempool.held(id)?);
+        let (transfer, keys) = (unit[0], kestrel_ledger::keys(&unit));
+        sender.charge(keys.len().max(2) as u32 * A_QUERY);
         let read = node.backend.accounts(&keys, Wanted::Held(0), sender.address);
         let (height, state) = timeout(ACCOUNTS_PATIENCE, read).await.ok()?.ok()?;
-        let account = |key| match state.get(key) {
+        let account = |address: &Address| match state.get(&address.key()) {
             Lookup::Present(value) => Account::from_value(&value).ok().map(Some),
             Lookup::Absent => Some(None),
             Lookup::Missing => None,
         };
-        let Account { balance, nonce } = account(&keys[0])?.unwrap_or_default();
+        let Account { balance, nonce } = account(&transfer.from)?.unwrap_or_default();
         if nonce != transfer.nonce {
             return (nonce < transfer.nonce).then_some(WaitsFor::Nonce(nonce));
         }
-        let cost = node.chain.rules(height + 1)?.cost(&transfer, account(&keys[1])?)?;
+        let rules = node.chain.rules(height + 1)?;
+        unit.iter().all(|it| it.is_note() || account(&it.to).is_some()).then_some(())?;
+        let is_new =
+            |to: &_| account(to).flatten().is_none_or(|it| it.is_empty() && !rules.spares_empty());
+        let [cost, _] = rules.fees().needs(&unit, is_new)?;
         (cost > balance).then(|| WaitsFor::Funds(cost - balance))
     }
 }
@@ -213,5 +217,6 @@ fn describe_drop(why: Dropped) -> DropReason {
         Dropped::StaleNonce => DropReason::StaleNonce,
         Dropped::Expired => DropReason::Expired,
         Dropped::Evicted => DropReason::Evicted,
+        Dropped::PastDeadline => DropReason::PastDeadline,
     }
 }

@@ -218,7 +218,7 @@ fn register_status(registry: &mut Registry, api: &Api) {
     let aggregates = api.0.node.get().is_some_and(|node| node.chain.is_aggregator());
     gauge("poll_aggregator", "1 while it polls the validators for other nodes", aggregates.into());
     if let Some(tip) = api.0.node.get().and_then(|node| node.chain.tip().borrow().clone()) {
-        let transfers = tip.block.records().len();
+        let transfers = tip.block.payments().count();
         gauge("block_transfers", "Transfers in the newest final block", transfers as f64);
         if let Some(rules) = tip.next_set.rules(tip.height() + 1, &api.0.genesis) {
             gauge("block_limit", "The most transfers in the next block", rules.limit() as f64);

@@ -55,6 +55,7 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(history::payments))
         .routes(routes!(history::height_at))
         .routes(routes!(transfers::submit))
+        .routes(routes!(transfers::submit_bundles))
         .routes(routes!(fates::fate))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::raw_block))

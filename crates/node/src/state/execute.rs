@@ -11,7 +11,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use kestrel_client::Stage;
 use kestrel_consensus::{Ancestors, Invalid, Missing};
-use kestrel_ledger::{Block, Digest, ExecuteError, Header, Rules, Transition};
+use kestrel_ledger::{
+    Block, ChainId, Digest, ExecuteError, Header, Rules, Transition, block_key, fees_key,
+};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Unavailable};
 use kestrel_trie::Key;
@@ -19,7 +21,7 @@ use kestrel_work::{blocking, finished};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::State;
-use super::params::{AWAIT_FINALITY, BARE_LAG, MAX_EXECUTIONS, PATIENCE};
+use super::params::{AWAIT_FINALITY, BARE_LAG, LEAVES_AHEAD, MAX_EXECUTIONS, PATIENCE};
 use crate::stages::round_of;
 
 /// Why there is no state after a block.
@@ -161,14 +163,31 @@ impl State {
         })
     }
 
+    pub(super) fn chain_id(&self) -> ChainId {
+        *self.chain.genesis().chain_id()
+    }
+
+    async fn keys_of(&self, block: &Arc<Block>) -> Vec<Key> {
+        let (block, chain) = (block.clone(), self.chain_id());
+        blocking(move || block.keys(&chain)).await
+    }
+
     /// Brings the paths of `keys` into memory, for a block that has yet to be proposed.
     ///
     /// They are read under the head. Whatever later blocks change of them, those blocks reveal. That
     /// does not hold across a jump, so it returns `false` if one ends it.
-    pub async fn read_ahead(&self, keys: Vec<Key>) -> bool {
+    pub async fn read_ahead(&self, mut keys: Vec<Key>) -> bool {
         // From further behind they would be forgotten before their block came up.
         let is_near = |head: &Version| head.height() + BARE_LAG >= self.tip_height();
         let Some(head) = self.head().filter(is_near) else { return true };
+        // Slices do not tell their height, and no vote may wait for the block's own leaves.
+        let next = self.tip_height() + 1;
+        if self.chain.rules(next).is_some_and(|it| it.has_bundles()) {
+            let blocks = (next..next + LEAVES_AHEAD).map(|it| block_key(&self.chain_id(), it));
+            for key in blocks.chain([fees_key()]) {
+                keys.binary_search(&key).err().into_iter().for_each(|at| keys.insert(at, key));
+            }
+        }
         let read = self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE);
         self.until_a_jump(read).await.is_some()
     }
@@ -188,8 +207,7 @@ impl State {
             let mut is_done = false;
             while !is_done {
                 self.reach(block.height().saturating_sub(BARE_LAG + 1)).await;
-                let (state, block) = (self.clone(), block.clone());
-                let keys = blocking(move || block.keys()).await;
+                let (state, keys) = (self.clone(), self.keys_of(block).await);
                 // The execution will wait for this read, so it must not end with the parent's.
                 is_done = finished(tokio::spawn(async move { state.read_ahead(keys).await })).await;
             }
@@ -221,7 +239,10 @@ impl State {
             _ => {}
         }
         let (state, passed) = (self.clone(), parent.clone());
-        blocking(move || state.syncer.pass_over(height, state_root, || passed.keys())).await;
+        blocking(move || {
+            state.syncer.pass_over(height, state_root, || passed.keys(&state.chain_id()))
+        })
+        .await;
         let state = self.clone();
         tokio::spawn(async move {
             sleep(AWAIT_FINALITY).await;
@@ -231,8 +252,7 @@ impl State {
         });
         // The store can be read only under a root of its own.
         if !self.holds_little() {
-            let block = block.clone();
-            self.read_ahead(blocking(move || block.keys()).await).await;
+            self.read_ahead(self.keys_of(block).await).await;
         }
         Ok(self.store.bare(height, state_root))
     }
@@ -317,7 +337,7 @@ impl State {
         let round = round_of(block.header());
         let enter = |stage| self.stopwatches.execute(round, stage);
         enter(Stage::Gathering);
-        let (keys, block) = blocking(move || (block.keys(), block)).await;
+        let keys = self.keys_of(&block).await;
         let (deadline, phase) = (began + PATIENCE, |phase| enter(stage_of(phase)));
         let load = self.until_a_jump(self.syncer.witness(&parent, keys, deadline, phase));
         let before = tokio::select! {

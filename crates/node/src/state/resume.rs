@@ -119,7 +119,8 @@ impl State {
     /// The paths under `tip` of all keys that the blocks `from` that height on have changed.
     async fn paths_since(&self, from: u64, tip: &Block) -> Result<Vec<Arc<Fragment>>, Stuck> {
         let blocks = self.chain.fetch(from..=tip.height()).await.map_err(|_| Stuck::NoBlocks)?;
-        let keys = blocking(move || keys_of(&blocks)).await;
+        let chain = self.chain_id();
+        let keys = blocking(move || keys_of(&blocks, &chain)).await;
         let version = self.store.bare(tip.height(), tip.header().state_root);
         let mut paths = Vec::new();
         for keys in keys.chunks(KEYS_A_LOAD) {

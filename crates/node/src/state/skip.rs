@@ -115,8 +115,8 @@ impl State {
         self.archive_tip().await?;
         let (state, skipped) = (self.clone(), block.clone());
         let prepare = move || {
-            state.syncer.pass_over(height, root, || skipped.keys());
-            state.backlog.drain().map(|()| skipped.keys())
+            state.syncer.pass_over(height, root, || skipped.keys(&state.chain_id()));
+            state.backlog.drain().map(|()| skipped.keys(&state.chain_id()))
         };
         let (keys, child) = (blocking(prepare).await?, self.store.bare(height, root));
         let paths = self.syncer.changes(&child, keys, Instant::now() + PATIENCE).await;

@@ -346,7 +346,7 @@ fn a_lag_is_replayed_if_peers_have_only_the_paths_of_the_tips_transfers() {
         run.inflict(0, KILL).await;
         (0..40).for_each(|_| run.grow(10, 1..4));
         run.wait(3 * SECOND).await;
-        let keys = run.world.ledger.lock().block(40).keys();
+        let keys = run.world.ledger.lock().block(40).keys(kestrel_ledger::testing::FREE.chain_id());
         let paths = run.world.ledger.lock().state(40).prove(Position::ROOT, &keys).unwrap();
         (1..4).for_each(|node| run.world.process(node).unwrap().store.import(&[&paths]).unwrap());
         assert!(run.settle().await);

@@ -199,8 +199,11 @@ impl Node {
         let _ = timeout(SECOND, blocks.fetch(heights.clone())).await;
         for height in heights {
             let Some(block) = blocks.block(height).await else { break };
-            let (head, keys, deadline) =
-                (self.store.head().unwrap(), block.keys(), Instant::now() + 2 * SECOND);
+            let (head, keys, deadline) = (
+                self.store.head().unwrap(),
+                block.keys(kestrel_ledger::testing::FREE.chain_id()),
+                Instant::now() + 2 * SECOND,
+            );
             let Ok(witness) = self.syncer.load(&head, &keys, Priority::Witness, deadline).await
             else {
                 break;

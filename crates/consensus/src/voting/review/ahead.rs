@@ -8,7 +8,8 @@ use std::{convert::Infallible, sync::Arc, time::Instant};
 
 use commonware_consensus::types::Round;
 use kestrel_ledger::{
-    Block, Draft, Genesis, Header, Transfer, Unit, ValidatorSet, engine::Context,
+    Block, Draft, Genesis, Header, MAX_TRANSFERS, Trailer, Transfer, Unit, ValidatorSet,
+    engine::Context,
 };
 use kestrel_trie::Hash;
 use tokio::{sync::mpsc::UnboundedReceiver, task::JoinSet};
@@ -67,8 +68,9 @@ impl Reviews {
         // Slices do not tell their height.
         let rules = stream.roster.rules(&self.genesis, 0);
         let (mut reads, mut number, mut count) = (JoinSet::new(), 0, 0);
-        while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
-            for batch in Unit::batches(transfers, BATCH) {
+        while let Some(Slice::Transfers(records, parent)) = stream.slice(number).await {
+            let units = if parent.is_some() { Trailer::split(records).0 } else { records };
+            for batch in Unit::batches(units, BATCH) {
                 if reads.len() == READ_AT_ONCE {
                     reads.join_next().await;
                 }
@@ -111,7 +113,7 @@ impl Reviews {
                 None => number += 1,
             }
         };
-        if transfers.len() > roster.set.block_limit(&self.genesis) {
+        if transfers.len() > MAX_TRANSFERS {
             return None;
         }
         self.certified.any_of(&[parent.1]).await;
@@ -141,7 +143,8 @@ fn child(
     transfers: Vec<Transfer>,
 ) -> Option<Block> {
     let state_root = Hash([0; 32]);
-    let draft = Draft { context, timestamp: 0, state_root, transfers, changes: Vec::new() };
+    let timestamp = Trailer::split(&transfers).1.map_or(0, |it| it.timestamp);
+    let draft = Draft { context, timestamp, state_root, transfers, changes: Vec::new() };
     let block = Block::child(parent, set, genesis, draft);
     block.header().check_follows(parent, set, genesis).ok().map(|()| block)
 }

@@ -24,7 +24,7 @@ impl Reviews {
         review: Arc<Review>,
     ) -> Option<()> {
         let (round, commitment) = (review.round, review.commitment);
-        let transfers = review.placed_block().await?.inner().records().len();
+        let transfers = review.placed_block().await?.inner().unit_records().len();
         let took = tokio::select! {
             biased;
             (_, at) = review.notarized.wait() => Some(*at - review.seen),

@@ -8,7 +8,7 @@
 use foldhash::HashMap;
 use kestrel_ledger::{Account, Address, Transfer};
 
-use super::{Client, History, Identified, Origin, Outbox, Queue};
+use super::{Client, History, Identified, Origin, Outbox, Queue, last_nonce, records, units};
 use crate::{
     params::{
         ADOPTED, ADOPTED_A_FINAL, ADOPTED_AFTER_JUNK, ADOPTED_ROOMS, JUNK_PENALTY_BLOCKS,
@@ -60,20 +60,24 @@ impl Outbox {
     pub fn adopt(
         &mut self,
         origin: Origin,
-        mut batch: Vec<Identified>,
+        batch: Vec<Identified>,
         accounts: &Accounts,
         history: &History,
     ) {
-        batch.sort_by_key(|(_, transfer)| transfer.nonce);
-        let mut senders = HashMap::default();
-        batch.retain(|(id, it)| {
-            let sender = senders.entry(it.from);
-            let sender = sender.or_insert_with(|| self.after_queued(&it.from, accounts, history));
-            let rest =
-                sender.filter(|_| !self.holds(id)).and_then(|held| after(held, it, accounts));
-            rest.inspect(|rest| *sender = Some(*rest)).is_some()
-        });
-        batch.truncate(self.adoption_room(origin));
+        let mut sorted = Vec::from_iter(units(&batch));
+        sorted.sort_by_key(|unit| unit[0].1.nonce);
+        let (mut senders, mut batch) = (HashMap::default(), Vec::new());
+        let room = self.adoption_room(origin);
+        for unit in sorted {
+            let (id, Transfer { from, .. }) = &unit[0];
+            let sender = senders.entry(*from);
+            let sender = sender.or_insert_with(|| self.after_queued(from, accounts, history));
+            let held = sender.filter(|_| !self.holds(id) && batch.len() < room);
+            if let Some(rest) = held.and_then(|held| after(held, records(unit), accounts)) {
+                *sender = Some(rest);
+                batch.extend_from_slice(unit);
+            }
+        }
         let _ = self.add(Client::Peer(origin), &batch, accounts, history);
     }
 
@@ -83,13 +87,19 @@ impl Outbox {
         sender.nonce = history.next_nonce(from).unwrap_or(0).max(sender.nonce);
         let ids = self.senders.get(from).into_iter().flat_map(|it| &it.by_nonce);
         let queued = ids.map(|(_, id)| &self.entries[id]).filter(|entry| !entry.is_parked());
-        Some(queued.fold(sender, |sender, it| after(sender, &it.transfer, read).unwrap_or(sender)))
+        Some(queued.fold(sender, |sender, it| after(sender, it.records(), read).unwrap_or(sender)))
     }
 }
 
-/// The sender's account after this transfer, if that applies.
-fn after(sender: Account, transfer: &Transfer, accounts: &Accounts) -> Option<Account> {
-    let cost = accounts.fees.cost(transfer.amount, accounts.absent.contains(&transfer.to))?;
-    let (balance, nonce) = (sender.balance.checked_sub(cost)?, sender.nonce.checked_add(1)?);
-    (transfer.nonce == sender.nonce).then_some(Account { balance, nonce })
+/// The sender's account after this unit, if that applies.
+fn after<'a>(
+    sender: Account,
+    unit: impl Iterator<Item = &'a Transfer>,
+    accounts: &Accounts,
+) -> Option<Account> {
+    let unit = Vec::from_iter(unit.copied());
+    let [needed, spent] = accounts.fees.needs(&unit, |to| accounts.absent.contains(to))?;
+    let (balance, nonce) = (sender.balance.checked_sub(spent)?, last_nonce(&unit).checked_add(1)?);
+    let applies = unit[0].nonce == sender.nonce && needed <= sender.balance;
+    applies.then_some(Account { balance, nonce })
 }

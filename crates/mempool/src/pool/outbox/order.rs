@@ -15,7 +15,7 @@ use std::ops::RangeFrom;
 use foldhash::{HashMap, HashSet};
 use kestrel_ledger::{Address, Transfer, TransferId};
 
-use super::{Client, Entry, Identified, Outbox, Sender};
+use super::{Client, Entry, Identified, Outbox, Sender, last_nonce};
 use crate::{
     params::{DARING, FAILED_LEAPS, LEAP_BLOCKS, LONGEST_GAP, MERIT_BLOCKS, STUCK_BLOCKS},
     pool::{
@@ -141,7 +141,7 @@ impl Sender {
 }
 
 impl Outbox {
-    /// Up to `most` transfers beyond `cursor`, each with its place, leaving out those to `skip`.
+    /// The units beyond `cursor` until they have `most` records, each with its place, leaving out those to `skip`.
     pub fn load(
         &mut self,
         cursor: &mut Cursor,
@@ -158,7 +158,7 @@ impl Outbox {
                 (queue.due.range(at.due.rest(*defers)), queue.early.range(at.early.rest(*defers)));
             readers.push((*client, at, queue.risen.range(at.risen..), lists));
         }
-        let mut offer = |client, id: &TransferId| {
+        let mut offer = |client, id: &TransferId, load: &mut Vec<_>| {
             let entry = self.entries.get_mut(id)?;
             if entry.offered.is_none() {
                 entry.offered = Some(self.clock);
@@ -167,24 +167,26 @@ impl Outbox {
             let goes = !entry.is_behind_a_rival
                 && !skip(id, &entry.transfer)
                 && (!entry.is_stray || had.insert(entry.rank.arrival));
-            goes.then_some((Place(client, entry.rank), (*id, entry.transfer)))
+            let place = Place(client, entry.rank);
+            goes.then(|| load.extend(entry.records().map(|it| (place, (*id, *it)))))
         };
-        let mut load = in_turn(&mut clocks, most, |reader| {
+        let mut load = in_turn(&mut clocks, most, |reader, load| {
             let (client, at, risen, (due, _)) = &mut readers[reader];
             let risen = risen.find_map(|(time, (rank, id))| {
                 at.risen = time + 1;
-                at.due.has_passed(*rank).then(|| offer(*client, id))?
+                at.due.has_passed(*rank).then(|| offer(*client, id, load))?
             });
             risen.or_else(|| {
                 due.find_map(|(rank, id)| {
-                    at.due.pass(*rank, *defers).then(|| offer(*client, id))?
+                    at.due.pass(*rank, *defers).then(|| offer(*client, id, load))?
                 })
-            })
+            });
         });
-        load.extend(in_turn(&mut clocks, most - load.len(), |reader| {
+        load.extend(in_turn(&mut clocks, most.saturating_sub(load.len()), |reader, load| {
             let (client, at, _, (_, early)) = &mut readers[reader];
-            early
-                .find_map(|(rank, id)| at.early.pass(*rank, *defers).then(|| offer(*client, id))?)
+            early.find_map(|(rank, id)| {
+                at.early.pass(*rank, *defers).then(|| offer(*client, id, load))?
+            });
         }));
         let ends = readers.into_iter().zip(clocks);
         *queues =
@@ -252,7 +254,8 @@ impl Outbox {
             let since = last
                 .filter(|last| {
                     last.client == entry.client
-                        && nonce - last.transfer.nonce == 1
+                        && nonce > last.transfer.nonce
+                        && nonce - 1 <= last_nonce(last.records())
                         && sender.is_within_funds(nonce)
                         || entry.is_behind_a_rival
                 })
@@ -347,20 +350,24 @@ impl Outbox {
         let clock = self.clock;
         let entry = self.entry(id);
         (entry.stage, entry.since, entry.offered) = (stage, clock, None);
+        let size = entry.size();
         let Entry { client, rank, is_stray, transfer: Transfer { from, .. }, .. } = *entry;
         if matches!(stage, Stage::Early | Stage::Parked(Lack::Nonce)) {
-            *self.behind.entry(client).or_default() += 1;
+            *self.behind.entry(client).or_default() += size;
         }
         if let Stage::Parked(lack) = stage {
-            self.penalty.parked += usize::from(matches!(client, Client::Peer(_)));
+            self.penalty.parked += if matches!(client, Client::Peer(_)) { size } else { 0 };
+            self.parked_size[lack as usize] += size;
             self.parked[lack as usize].insert((clock, rank.arrival), *id);
             return self.senders.entry(from).or_default().parked += 1;
         }
         let queue = self.queues.entry(client).or_default();
         if stage == Stage::Early {
+            queue.early_size += size;
             queue.early.insert(rank.by_arrival(), *id);
             return self.senders.entry(from).or_default().doubt(from, clock, &mut self.doubted);
         }
+        queue.due_size += size;
         queue.due.insert(rank, *id);
         if is_stray {
             self.last_arrival += 2;
@@ -374,23 +381,29 @@ impl Outbox {
     pub(super) fn unlist(&mut self, id: &TransferId) -> Stage {
         let entry = self.entry(id);
         let stage = std::mem::replace(&mut entry.stage, Stage::Unlisted);
+        let size = entry.size();
         let Entry { client, rank, risen, since, transfer: Transfer { from, .. }, .. } = *entry;
         if matches!(stage, Stage::Early | Stage::Parked(Lack::Nonce)) {
             let behind = self.behind.entry(client).or_default();
-            *behind -= 1;
+            *behind -= size;
             if *behind == 0 {
                 self.behind.remove(&client);
             }
         }
         if let Stage::Parked(lack) = stage {
+            self.parked_size[lack as usize] -= size;
             self.parked[lack as usize].remove(&(since, rank.arrival));
             self.senders.entry(from).or_default().parked -= 1;
         } else if stage != Stage::Unlisted
             && let Some(queue) = self.queues.get_mut(&client)
         {
-            match stage {
-                Stage::Due => drop((queue.due.remove(&rank), queue.risen.remove(&risen))),
-                _ => drop(queue.early.remove(&rank.by_arrival())),
+            if stage == Stage::Due {
+                queue.due_size -= size;
+                queue.due.remove(&rank);
+                queue.risen.remove(&risen);
+            } else {
+                queue.early_size -= size;
+                queue.early.remove(&rank.by_arrival());
             }
         }
         stage

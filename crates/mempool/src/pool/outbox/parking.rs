@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use foldhash::HashSet;
 use kestrel_ledger::{Account, Address, Fees, Transfer, TransferId};
 
-use super::{Client, Entry, Identified, Lack, Outbox, Rank, Stage};
+use super::{Client, Entry, Identified, Lack, Outbox, Rank, Stage, last_nonce, records};
 use crate::{
     Dropped,
     params::{READ_AHEAD, STUCK_BLOCKS, WOKEN_A_TRANSFER},
@@ -38,7 +38,7 @@ impl Outbox {
                 // Whether the next recipient has an account decides the cost.
                 let list = &self.senders[&from].by_nonce;
                 let next = list.iter().take_while(|it| fees.account > 0 && it.0 == list[0].0);
-                wanted.extend(next.map(|(_, id)| self.entries[id].transfer.to).chain([from]));
+                wanted.extend(next.flat_map(|(_, id)| self.entries[id].recipients()).chain([from]));
             }
         }
         while wanted.len() < limit
@@ -94,14 +94,15 @@ impl Outbox {
         let Account { mut balance, nonce: mut next } = account;
         for rivals in list.chunk_by(|a, b| a.0 == b.0) {
             let nonce = rivals[0].0;
-            let held =
-                Vec::from_iter(rivals.iter().map(|(_, id)| (*id, self.entries[id].transfer)));
-            let cost = |it: &Transfer, is_new, funds| {
-                fees.cost(it.amount, is_new).filter(|cost| *cost <= funds)
-            };
-            let is_absent = |it: &Transfer| nonce == account.nonce && exists(&it.to) == Some(false);
-            let least = |it: &Transfer, funds| cost(it, is_absent(it), funds);
-            self.absent.extend(held.iter().filter(|it| is_absent(&it.1)).map(|it| (it.1.to, it.0)));
+            let unit = |id: &_| Vec::from_iter(self.entries[id].records().copied());
+            let held = Vec::from_iter(rivals.iter().map(|(_, id)| (*id, unit(id))));
+            let is_absent = |to: &Address| nonce == account.nonce && exists(to) == Some(false);
+            let least =
+                |it: &[Transfer], funds| fees.needs(it, is_absent).filter(|it| it[0] <= funds);
+            for (id, unit) in &held {
+                let absent = unit.iter().filter(|it| !it.is_note() && is_absent(&it.to));
+                self.absent.extend(absent.map(|it| (it.to, *id)));
+            }
 
             let mut payable = held.iter().enumerate().filter(|_| nonce == next);
             let first = payable.find_map(|(at, it)| Some((at, it, least(&it.1, balance)?)));
@@ -110,19 +111,21 @@ impl Outbox {
             if nonce > next && is_moving && !lacks_funds {
                 break;
             }
-            if let Some((at, (id, transfer), least_cost)) = first {
+            if let Some((at, (id, unit), [_, spent])) = first {
                 if at > 0
-                    && cost(transfer, exists(&transfer.to) != Some(true), balance).is_some()
+                    && fees
+                        .needs(unit, |to| exists(to) != Some(true))
+                        .is_some_and(|it| it[0] <= balance)
                     && held[..at].iter().all(|(_, it)| least(it, account.balance).is_none())
                 {
-                    let costs = held[..at].iter().filter_map(|(_, it)| least(it, u64::MAX));
+                    let costs =
+                        held[..at].iter().filter_map(|(_, it)| Some(least(it, u64::MAX)?[0]));
                     self.pass_rivals(id, account.balance, costs.min().unwrap_or(u64::MAX));
                 }
                 if self.entries[id].is_parked() {
                     self.queue(id);
                 }
-                balance -= least_cost - if transfer.to == *address { transfer.amount } else { 0 };
-                next = next.saturating_add(1);
+                (balance, next) = (balance - spent, last_nonce(unit).saturating_add(1));
             }
             let lack = if nonce > next && !lacks_funds { Lack::Nonce } else { Lack::Funds };
             for (id, _) in
@@ -156,6 +159,14 @@ impl Outbox {
         (*nonce == it.nonce && self.entries[id].is_parked()).then_some(*id)
     }
 
+    /// Gives a sender's first entry another try, if it is parked for funds or behind a rival.
+    pub(super) fn wake_first_of(&mut self, address: &Address) {
+        let first = self.senders.get(address).map(|it| it.by_nonce[0].1);
+        if let Some(id) = first.filter(|id| self.entries[id].stage == Stage::Parked(Lack::Funds)) {
+            self.queue(&id);
+        }
+    }
+
     /// Wakes what a final block may have unblocked, and gives up what has been parked for too long.
     pub(super) fn wake_after(&mut self, transfers: &[Identified], has_skipped: bool) {
         let mut changed = BTreeMap::<Address, usize>::new();
@@ -166,7 +177,7 @@ impl Outbox {
             self.doubted = self.senders.keys().map(|address| (self.clock, *address)).collect();
         }
         let may_wake = self.parked[Lack::Funds as usize].len() + self.passed.len() > 0;
-        for (_, transfer) in transfers.iter().take_while(|_| may_wake) {
+        for transfer in records(transfers).take_while(|_| may_wake).filter(|it| !it.is_note()) {
             for address in [transfer.from, transfer.to] {
                 if self.senders.get(&address).is_some_and(|sender| sender.parked > 0) {
                     *changed.entry(address).or_default() += WOKEN_A_TRANSFER;

@@ -10,7 +10,7 @@
 use foldhash::HashMap;
 use kestrel_ledger::{Address, Transfer};
 
-use super::{Client, History, Identified, Outbox};
+use super::{Client, History, Identified, Outbox, last_nonce, records};
 use crate::{
     Dropped, Full,
     params::{KEPT_FOR_DUE, OF_FREE_ROOM},
@@ -22,25 +22,26 @@ impl Outbox {
     pub(super) fn room_for(
         &self,
         client: Client,
-        batch: &[&Identified],
+        batch: &[&[Identified]],
         accounts: &Accounts,
         history: &History,
     ) -> Result<Vec<Address>, Full> {
-        let is_awaited = |it: &Transfer| {
+        let is_awaited = |unit: &[Identified]| {
+            let it = &unit[0].1;
             matches!(client, Client::Api(_))
                 && history.next_nonce(&it.from) == Some(it.nonce)
-                && !accounts.refutes(it)
+                && !accounts.refutes(records(unit))
                 && self.first_queued(&it.from).is_some_and(|first| it.nonce < first)
         };
-        let is_sole_next = matches!(batch, [(_, only)] if is_awaited(only));
+        let is_sole_next = matches!(batch, [only] if is_awaited(only));
         if !is_sole_next && !self.has_room(client, batch, accounts, history) {
             return Err(Full::Pool);
         }
-        let mut growth = HashMap::<Address, (usize, &Transfer)>::default();
-        for (_, transfer) in batch {
-            let (count, lowest) = growth.entry(transfer.from).or_insert((0, transfer));
+        let mut growth = HashMap::<Address, (usize, &[Identified])>::default();
+        for &unit in batch {
+            let (count, lowest) = growth.entry(unit[0].1.from).or_insert((0, unit));
             *count += 1;
-            *lowest = std::cmp::min_by_key(*lowest, transfer, |it| it.nonce);
+            *lowest = std::cmp::min_by_key(*lowest, unit, |it| it[0].1.nonce);
         }
         let (most, mut crowded) = (self.config.per_sender, Vec::new());
         for (address, (growth, lowest)) in growth {
@@ -57,7 +58,7 @@ impl Outbox {
 
     /// Whether a client has so little room left that a batch of this size may be refused.
     pub fn is_tight(&self, client: Client, batch: usize) -> bool {
-        let free = self.config.capacity.saturating_sub(self.entries.len() - self.parked[0].len());
+        let free = self.config.capacity.saturating_sub(self.size - self.parked_size[0]);
         free < batch.max(self.config.capacity / KEPT_FOR_DUE)
             || self.queued_for(client) > free.saturating_mul(OF_FREE_ROOM)
     }
@@ -65,25 +66,25 @@ impl Outbox {
     fn has_room(
         &self,
         client: Client,
-        batch: &[&Identified],
+        batch: &[&[Identified]],
         accounts: &Accounts,
         history: &History,
     ) -> bool {
-        if batch.is_empty() || !self.is_tight(client, batch.len()) {
+        let size: usize = batch.iter().map(|unit| unit.len()).sum();
+        if batch.is_empty() || !self.is_tight(client, size) {
             return true;
         }
         let (capacity, queue) = (self.config.capacity, self.queues.get(&client));
         let (kept, free) = (capacity / KEPT_FOR_DUE, capacity.saturating_sub(self.queued()));
-        let fits = |held: usize, free: usize| {
-            batch.len() <= free && held <= free.saturating_mul(OF_FREE_ROOM)
-        };
-        let funded = batch.iter().map(|(_, it)| it).filter(|it| !accounts.refutes(it));
+        let fits =
+            |held: usize, free: usize| size <= free && held <= free.saturating_mul(OF_FREE_ROOM);
+        let funded = batch.iter().copied().filter(|unit| !accounts.refutes(records(unit)));
         let [due, early] = self.count_due_and_early(client, funded.collect(), history);
         // A client may have no batch that is all due, if it shuffles its transfers.
         let is_stalled = queue.is_none_or(|it| it.moves_until <= self.clock);
-        if due == batch.len() || due > 0 && is_stalled {
+        if due == size || due > 0 && is_stalled {
             return fits(
-                queue.map_or(0, |it| it.due.len()),
+                queue.map_or(0, |it| it.due_size),
                 free.max(kept.saturating_sub(self.due())),
             );
         }
@@ -91,37 +92,40 @@ impl Outbox {
         let behind = self.behind.get(&client).copied().unwrap_or(0);
         let has_few = behind * self.behind.len() * KEPT_FOR_DUE < capacity;
         fits(self.queued_for(client), free)
-            && (has_few || early * kept <= batch.len() * free.saturating_sub(self.parked[1].len()))
+            && (has_few || early * kept <= size * free.saturating_sub(self.parked_size[1]))
     }
 
-    /// How many of these would be due, and how many early.
+    /// How many records of these would be due, and how many early.
     fn count_due_and_early(
         &self,
         client: Client,
-        mut transfers: Vec<&Transfer>,
+        mut units: Vec<&[Identified]>,
         history: &History,
     ) -> [usize; 2] {
-        transfers.sort_unstable_by_key(|it| (it.from, it.nonce));
-        let mut due = 0;
-        for own in transfers.chunk_by(|a, b| a.from == b.from) {
-            let sender = self.senders.get(&own[0].from);
+        units.sort_unstable_by_key(|it| (it[0].1.from, it[0].1.nonce));
+        let mut counts = [0; 2];
+        for own in units.chunk_by(|a, b| a[0].1.from == b[0].1.from) {
+            let Transfer { from, nonce, .. } = &own[0][0].1;
+            let sender = self.senders.get(from);
             let known = sender.and_then(|it| it.reach(self.clock, self.daring));
             let overdraft = sender.and_then(|it| it.overdraft).unwrap_or(u64::MAX);
             let after = |nonce: u64| nonce.saturating_add(1).min(overdraft);
-            let lowest = sender.map_or(own[0].nonce, |it| it.by_nonce[0].0);
-            let mut reach = known.max(history.outlook(&own[0].from).0).unwrap_or(lowest);
+            let lowest = sender.map_or(*nonce, |it| it.by_nonce[0].0);
+            let mut reach = known.max(history.outlook(from).0).unwrap_or(lowest);
             if let Some(last) = sender.and_then(|it| it.by_nonce.get(it.in_line.checked_sub(1)?))
                 && self.entries[&last.1].client == client
             {
-                reach = reach.max(after(last.0));
+                reach = reach.max(after(last_nonce(self.entries[&last.1].records())));
             }
-            for transfer in own {
-                if transfer.nonce <= reach {
-                    (due, reach) = (due + 1, reach.max(after(transfer.nonce)));
+            for unit in own {
+                let is_due = unit[0].1.nonce <= reach;
+                counts[usize::from(!is_due)] += unit.len();
+                if is_due {
+                    reach = reach.max(after(last_nonce(records(unit))));
                 }
             }
         }
-        [due, transfers.len() - due]
+        counts
     }
 
     /// The lowest nonce of a sender that is being forwarded.
@@ -133,10 +137,15 @@ impl Outbox {
     /// Makes room to queue so many. The clients with the most early transfers lose their newest.
     pub(super) fn evict_early(&mut self, newcomers: usize) {
         while let excess @ 1.. = (self.queued() + newcomers).saturating_sub(self.config.capacity)
-            && let Some(queue) = self.queues.values().max_by_key(|it| it.early.len())
+            && let Some(queue) = self.queues.values().max_by_key(|it| it.early_size)
             && !queue.early.is_empty()
         {
-            for id in Vec::from_iter(queue.early.values().rev().take(excess).copied()) {
+            let mut freed = 0;
+            let is_needed = |id: &&_| {
+                freed += self.entries[*id].size();
+                freed < excess + self.entries[*id].size()
+            };
+            for id in Vec::from_iter(queue.early.values().rev().take_while(is_needed).copied()) {
                 self.discard(id, Dropped::Evicted);
             }
         }
@@ -154,7 +163,7 @@ impl Outbox {
                 self.discard(id, Dropped::Evicted);
             }
         }
-        while self.entries.len() > self.config.capacity
+        while self.size > self.config.capacity
             && let Some(&id) = self.parked.iter().find_map(|it| it.values().next())
         {
             self.discard(id, Dropped::Evicted);

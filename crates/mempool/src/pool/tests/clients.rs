@@ -119,6 +119,6 @@ fn a_later_rival_does_not_pass_one_that_waits_in_a_longer_queue() {
 fn a_client_cannot_hide_anothers_transfer_behind_its_junk() {
     let (mut pool, honest) = (Pool::new(Config::default()), pay(2, 9, 1, 0));
     pool.send(1, &[junk(1, 9999), vec![honest]].concat());
-    assert!([2, 1].iter().all(|client| pool.outbox.claim(Client::Api(peer(*client)), &honest)));
+    assert!([2, 1].iter().all(|client| pool.outbox.claim(Client::Api(peer(*client)), &[honest])));
     assert!(pool.forwarded(2).contains(&honest.1));
 }

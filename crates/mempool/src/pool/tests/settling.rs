@@ -18,7 +18,7 @@ fn an_account_of_the_blocks_height_does_not_make_its_own_transfer_stale() {
     amid(&block, 1, &mut pool, |pool| {
         pool.recheck(&address(1), Account { balance: 9, nonce: 1 }, 1, Fees::ZERO, |_| None);
         assert_eq!(pool.fates(&block[1..]), [Fate::Pending]);
-        assert_eq!(pool.history.rejection(&block[1]), None);
+        assert_eq!(pool.history.rejection(&block[1..2]), None);
     });
     assert_eq!(pool.fates(&block), [0, 1].map(|place| Fate::Final { height: 1, place }));
 }
@@ -38,7 +38,7 @@ fn a_transfer_of_the_block_that_is_sent_meanwhile_is_not_rejected_and_does_not_s
     for settled in 0..=2 {
         let (mut pool, block) = (Pool::new(CONFIG), [pay(1, 9, 1, 0), pay(1, 9, 1, 1)]);
         amid(&block, settled, &mut pool, |pool| {
-            assert_eq!(block.map(|it| pool.history.rejection(&it)), [None; 2]);
+            assert_eq!(block.map(|it| pool.history.rejection(&[it])), [None; 2]);
             pool.submit(&block).unwrap();
         });
         assert_eq!(pool.counts(), Counts::default());
