@@ -398,6 +398,8 @@ pub struct Limits {
     /// The least that each node reads from its disk and merges. They show that a cost is the steady state's.
     pub read_bytes_per_transfer: Option<f64>,
     pub merged_bytes_per_transfer: Option<f64>,
+    /// The least that each node gets from those with which it shares its reads.
+    pub shared_bytes_per_transfer: Option<f64>,
     pub heap_mb: Option<f64>,
     pub state_growth: Option<f64>,
     pub slowdown: Option<f64>,

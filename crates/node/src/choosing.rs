@@ -153,7 +153,7 @@ impl Choosing<'_> {
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
                 let candidates = candidates_of(transfers).await;
-                state.read_ahead(candidates.keys().to_vec()).await;
+                state.read_now(candidates.keys().to_vec()).await;
                 drop(reader);
                 candidates
             });

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kestrel_net::{Caller, Network, Peer, PeerInfo, ServiceId, address_block};
 use kestrel_sync::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Purpose};
-use kestrel_sync::{Contact, Flow, Lane, Server, Transport, Unreachable};
+use kestrel_sync::{Contact, Flow, Lane, Lender, Server, Syncer, Transport, Unreachable};
 use kestrel_work::finished;
 use tokio::runtime::Handle;
 
@@ -15,6 +15,10 @@ const STATE: ServiceId =
 const PIECES: ServiceId = ServiceId::new("pieces")
     .max_request(kestrel_repair::MAX_REQUEST_BYTES)
     .max_reply(kestrel_repair::MAX_REPLY_BYTES);
+
+const SHARE: ServiceId = ServiceId::new("share")
+    .max_request(Lender::MAX_REQUEST_BYTES)
+    .max_reply(Lender::MAX_REPLY_BYTES);
 
 /// A caller can make up any number of instances, so one address gets at most so many fair shares.
 const SHARES: u64 = 8;
@@ -38,6 +42,22 @@ pub fn serve(network: &Network, server: Server) {
                     server.handle_stranger(at_most, stranger, request).await
                 }
             }
+        }
+    });
+}
+
+/// Divides the reading of blocks with near validators, while this node is one.
+#[cfg_attr(not(feature = "adversary"), expect(unused_variables))]
+pub fn share(network: &Network, upstream: Upstream, syncer: &Syncer, options: &Options) {
+    let link = StateLink { service: SHARE, ..StateLink::new(network.clone(), upstream) };
+    let lender = Lender::start(syncer, link);
+    #[cfg(feature = "adversary")]
+    let lender = lender.misbehaving(options.adversary.spoiled_replies());
+    network.register(SHARE, move |caller: Caller, _, request| {
+        let lender = lender.clone();
+        async move {
+            let Some(key) = caller.validator else { return Bytes::new() };
+            lender.handle(key, request).await
         }
     });
 }
@@ -126,6 +146,10 @@ impl Transport for StateLink {
             round_trip: info.rtt,
             spared: is_follower && info.validator,
         };
+        if self.service == SHARE {
+            let is_partner = |info: &PeerInfo| !is_follower && info.validator;
+            return self.network.peers().into_iter().filter(is_partner).map(contact).collect();
+        }
         #[cfg(feature = "baselines")]
         if self.first_few_only {
             let mut peers = self.network.peers();

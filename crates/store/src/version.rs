@@ -7,7 +7,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, NodeId, Paths, Position, Update};
+use kestrel_trie::{
+    Fragment, Hash, Hole, Key, Lookup, LoosePaths, NodeId, Paths, Position, Update,
+};
 use parking_lot::Mutex;
 
 use crate::error::Result;
@@ -84,20 +86,33 @@ impl Version {
 
     /// The same in the form in which a block is executed.
     pub fn paths(&self, keys: &[Key], reads: Reads) -> Paths {
+        self.paths_with(keys, reads, &LoosePaths::default()).0
+    }
+
+    /// The same, but no cell is read if its only key has a tail among those that were `handed`, below that
+    /// cell's hash. So they may be of any version, or made up. Also returns how many keys had one.
+    pub fn paths_with(&self, keys: &[Key], reads: Reads, handed: &LoosePaths) -> (Paths, usize) {
         let keys = &*sorted(keys);
-        let Some(first) = keys.first() else { return Paths::stub(self.root()) };
+        let Some(first) = keys.first() else { return (Paths::stub(self.root()), 0) };
         let mut witnesses = self.0.witnesses.lock().clone();
         witnesses.retain(|witness| witness.get(first) != Lookup::Missing);
         let known = (!witnesses.is_empty()).then(|| Paths::gather(self.root(), keys, &witnesses));
         if let Some((paths, _)) = known.filter(|(_, missed)| missed.is_empty()) {
-            return paths;
+            return (paths, keys.len());
         }
-        let (stored, mut layers) = self.layers();
-        layers.extend(stored.iter().flat_map(|it| paths::read(&self.0.cells, it, keys, reads)));
+        let ((stored, mut layers), mut tails) = (self.layers(), 0);
+        let read = stored.iter().flat_map(|it| paths::read(&self.0.cells, it, keys, reads, handed));
+        layers.extend(read.inspect(|it| tails += it.1).map(|it| it.0));
         match &layers[..] {
-            [only] if stored.is_some() && only.hash() == self.root() => only.clone(),
-            _ => Paths::gather(self.root(), keys, &layers).0,
+            [only] if stored.is_some() && only.hash() == self.root() => (only.clone(), tails),
+            _ => (Paths::gather(self.root(), keys, &layers).0, tails),
         }
+    }
+
+    /// From which depth to ask for [tails](Self::paths_with). `None` if its cells are so small that to read one
+    /// takes little longer than to be sent its tail.
+    pub fn depth_of_tails(&self) -> Option<usize> {
+        paths::depth_of_large_cells(&self.layers().0?)
     }
 
     /// The holes that [`Version::prove`] would leave for `keys`, but for any in cells not yet known

@@ -3,7 +3,7 @@
 //! Each key's path comes from the first of these that has it:
 //!
 //! 1. Memory (`local::recent`), or another load that is under way (`local`).
-//! 2. The store, and below its holes peers (`load`).
+//! 2. The store, with the help of partners (`share`), and below its holes peers (`load`).
 //!
 //! A path from memory may be older than a block that this node has not executed. Peers then send only
 //! the top that this block has changed. One walk gathers all those pieces, and the result stays in memory.
@@ -23,6 +23,7 @@ use crate::local::reading::{KeyGroup, Read, Reading};
 use crate::local::recent::Stale;
 use crate::params::load::{AHEAD_IN_TIME, PEERS_PATIENCE};
 use crate::priority::Priority;
+use crate::share::Haste;
 use crate::wire::{Extent, end_of};
 
 impl Load {
@@ -37,7 +38,8 @@ impl Load {
         let (load, is_ahead) = (self.clone(), self.priority == Priority::Ahead);
         // Only a load ahead has the time to ask peers for a path that the store might have had.
         let reads = if is_ahead { Reads::Promising } else { Reads::All };
-        let (keys, needs, groups, _announced) = self
+        let haste = (!is_ahead).then_some(Haste::Hurried);
+        let (keys, needs, division, _announced) = self
             .compute(keys.len(), move || {
                 keys.sort_unstable();
                 keys.dedup();
@@ -46,9 +48,9 @@ impl Load {
                     let awaited = std::mem::take(&mut needs.awaited);
                     keys.retain(|key| awaited.binary_search(key).is_err());
                 }
-                let groups = load.groups(&needs.keys, reads);
-                announced.share(&groups);
-                (Arc::<[Key]>::from(keys), needs, groups, announced)
+                let division = load.divide(&needs.keys, reads, haste);
+                announced.share(&division.groups);
+                (Arc::<[Key]>::from(keys), needs, division, announced)
             })
             .await;
         let Needs { keys: lacking, kept, stale, awaited, others, their_groups } = needs;
@@ -56,7 +58,7 @@ impl Load {
 
         let waiting = (!is_ahead).then(|| self.shared.turns.wait_for_paths());
         let own = async {
-            let pieces = self.obtain(groups, self.tops(), &enter).await;
+            let pieces = self.obtain_shared(division, Vec::new(), haste, &enter).await;
             enter(if stale.tops.is_empty() { Phase::Sharing } else { Phase::Fetching });
             pieces
         };

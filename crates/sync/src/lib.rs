@@ -8,6 +8,7 @@
 //! - The same [`Syncer`] fills the store in the background, always under its newest root, and
 //!   yields to loads on the link and on the core.
 //! - A [`Server`] answers other nodes from the store, within a budget.
+//! - With a [`Lender`], complete nodes that are near each other divide the reading of large blocks.
 //!
 //! No peer is trusted. Every reply is checked against a hash that was held before asking, so a liar
 //! can cost time and never a wrong answer, and one honest peer is enough to finish.
@@ -41,6 +42,7 @@
 //! the server's `budget`). A thin `driver` runs them on tokio. Only `check` turns a reply into
 //! nodes. `docs/sync.md` has the protocol.
 
+mod ahead;
 mod allowances;
 mod blocks;
 mod changes;
@@ -61,6 +63,7 @@ mod peers;
 mod priority;
 mod queries;
 mod serve;
+mod share;
 mod shared;
 #[cfg(feature = "adversary")]
 mod slow_disk;
@@ -81,6 +84,7 @@ pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};
 pub use serve::{Server, ServerConfig};
+pub use share::{Haste, Lender};
 #[cfg(feature = "adversary")]
 pub use slow_disk::SlowDisk;
 pub use stats::{ServerStats, Stats, Traffic};

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use self::prefixes::Prefixes;
 use self::reading::KeyGroup;
-use self::recent::{Recent, Stale};
+use self::recent::{Piece, Recent, Stale};
 use self::source::Sources;
 use crate::params::load::KEYS_A_GROUP;
 use crate::priority::Priority;
@@ -74,6 +74,25 @@ pub(crate) struct Needs {
     pub their_groups: Vec<Arc<KeyGroup>>,
 }
 
+/// Where some paths are, or will be.
+pub(crate) enum Holder {
+    Memory(Paths),
+    Group(Arc<KeyGroup>),
+}
+
+impl Holder {
+    pub fn group(&self) -> Option<&Arc<KeyGroup>> {
+        if let Self::Group(group) = self { Some(group) } else { None }
+    }
+
+    pub fn paths(&self) -> Option<&Paths> {
+        match self {
+            Self::Memory(paths) => Some(paths),
+            Self::Group(group) => group.held().map(|held| &held.paths),
+        }
+    }
+}
+
 impl Local {
     pub fn new(store: Store, recent_bytes: usize) -> Arc<Self> {
         let recent = Recent::new(recent_bytes).into();
@@ -86,6 +105,30 @@ impl Local {
         let keys = Prefixes::of(update.after().leaves().map(|leaf| &leaf.key));
         self.recent.lock().add_block(height, keys, update, !self.store.is_complete());
         self.executions.send_replace(());
+    }
+
+    pub fn add_pieces(&self, height: u64, pieces: Vec<Piece>) {
+        let keys = Prefixes::union(pieces.iter().map(|(keys, _)| keys));
+        self.recent.lock().add_pieces(height, keys, pieces);
+    }
+
+    /// Who has which of the sorted `keys`, under whatever version, and those that nobody has or is reading.
+    pub fn holders(&self, mut keys: Vec<Key>) -> (Vec<(Vec<Key>, Holder)>, Vec<Key>) {
+        let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
+        let mut holders = Vec::new();
+        for load in under_way {
+            let mut held = load.keys.take_from(&mut keys);
+            for group in load.groups.iter() {
+                let some = group.prefixes.take_from(&mut held);
+                holders.extend((!some.is_empty()).then(|| (some, Holder::Group(group.clone()))));
+            }
+            keys.append(&mut held);
+            keys.sort();
+        }
+        recent.take_held(&mut keys, |some, paths| {
+            holders.extend((!some.is_empty()).then(|| (some, Holder::Memory(paths.clone()))));
+        });
+        (holders, keys)
     }
 
     /// Waits until this node has executed all of the `blocks`.

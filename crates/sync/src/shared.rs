@@ -16,6 +16,7 @@ use crate::lists::Lists;
 use crate::local::Local;
 use crate::local::reading::Reader;
 use crate::priority::Priority;
+use crate::share::partners::Partners;
 use crate::stats::Stats;
 use crate::wire::Purpose;
 use crate::workers::{Pool, Workers};
@@ -35,6 +36,8 @@ pub(crate) struct Shared {
     pub is_released: AtomicBool,
     pub stats: Mutex<Stats>,
     pub allowances: Allowances,
+    pub partners: Mutex<Partners>,
+    pub seed: u64,
 }
 
 impl Shared {
@@ -56,7 +59,15 @@ impl Shared {
             is_released: false.into(),
             stats: Mutex::default(),
             allowances: Allowances::new(config.cold_queries_a_second),
+            partners: Mutex::default(),
+            seed: config.seed,
         })
+    }
+
+    /// A node whose disk is too slow takes whole paths from any peers instead.
+    pub fn may_share(&self) -> bool {
+        let now = tokio::time::Instant::now().into_std();
+        self.store.is_complete() && !self.local.sources.lock().doubts_disk(now, Priority::Witness)
     }
 
     pub fn fill_must_wait(&self) -> bool {

@@ -16,7 +16,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    fn add(&mut self, calls: u64, sent: usize, received: usize) {
+    pub(crate) fn add(&mut self, calls: u64, sent: usize, received: usize) {
         self.calls += calls;
         self.sent += sent as u64;
         self.received += received as u64;
@@ -40,6 +40,10 @@ pub struct Stats {
     pub disk_races: u64,
     /// How often peers won such a race, and were then used in place of the disk for a while.
     pub disk_losses: u64,
+    /// Keys whose cells it did not read, since a partner sent their paths.
+    pub borrowed: u64,
+    /// With its partners, both ways.
+    pub sharing: Traffic,
     /// Peers with nothing against them, now.
     pub good_peers: usize,
     /// Peers that are avoided until they pass a trial, now.

@@ -17,11 +17,12 @@ use crate::driver;
 use crate::load::{Load, Phase};
 use crate::local::prefixes::Prefixes;
 use crate::local::reading::Read;
+use crate::params::load::UNWRITTEN_HEIGHTS;
 use crate::params::queries::SHORT_LIST;
 use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
-use crate::{Config, Stats, Transport, Unavailable};
+use crate::{Config, Haste, Stats, Transport, Unavailable};
 
 /// Loads proofs from the store and from peers, and fills the store. It stops with its last clone.
 #[derive(Clone)]
@@ -176,11 +177,38 @@ impl Syncer {
     /// Brings the paths of `keys` into memory, as far as the deadline allows, for a block that may
     /// come a few heights after `version`. Those that have just been loaded cost nothing.
     pub async fn read_ahead(&self, version: &Version, keys: Vec<Key>, deadline: Instant) {
+        self.read_with(Haste::Patient, version, keys, deadline).await;
+    }
+
+    /// The same, where the `haste` says whether to wait for [partners](crate::Lender).
+    pub async fn read_with(
+        &self,
+        haste: Haste,
+        version: &Version,
+        keys: Vec<Key>,
+        deadline: Instant,
+    ) {
         let (syncer, under) = (self.clone(), version.clone());
         let lacking = move || syncer.to_read_ahead(&under, keys);
         let keys = self.shared.pool(Priority::Ahead).run(lacking).await;
-        let _ =
-            self.prepare(version.clone(), Priority::Ahead, deadline).for_block(keys, |_| {}).await;
+        if !self.shared.store.is_complete() {
+            let load = self.prepare(version.clone(), Priority::Ahead, deadline);
+            return drop(load.for_block(keys, |_| {}).await);
+        }
+        // Under a version that is not written yet, each path would be put together twice.
+        let leads = |it: &Version| {
+            version.height() <= it.height() + UNWRITTEN_HEIGHTS
+                && self.shared.local.recent.lock().leads(Target::of(it), Target::of(version))
+        };
+        let version = self.shared.store.head().filter(leads).unwrap_or_else(|| version.clone());
+        let _ = self.prepare(version, Priority::Ahead, deadline).ahead(keys, Some(haste)).await;
+    }
+
+    pub(crate) async fn read_for_partner(&self, sorted: Vec<Key>) {
+        if let Some(head) = self.shared.store.head() {
+            let load = self.prepare(head, Priority::Ahead, Instant::now());
+            let _ = load.ahead(sorted, None).await;
+        }
     }
 
     /// In order, those of `keys` that [`Self::read_ahead`] would have to load. It blocks.
@@ -213,6 +241,8 @@ impl Syncer {
     pub fn stage(&self, parent: &Version, update: Update) -> Result<Version, kestrel_store::Error> {
         // Before the version can be found, so that no peer's request for it goes to the disk.
         self.shared.local.add_block(parent.height() + 1, &update);
+        let (now, keys) = (Instant::now().into_std(), update.after().as_ref().len());
+        self.shared.partners.lock().on_block(now, keys);
         self.shared.store.stage(parent, update)
     }
 

@@ -25,6 +25,7 @@ mod gather;
 mod part;
 mod read;
 mod source;
+mod tails;
 mod update;
 mod writer;
 
@@ -34,6 +35,7 @@ use std::sync::Arc;
 pub use self::builder::PathsBuilder;
 pub use self::decode::PathsVerifier;
 use self::part::Part;
+pub use self::tails::{Tail, Tails};
 pub use self::update::{Change, Update};
 use crate::Hash;
 

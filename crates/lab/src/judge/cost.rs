@@ -28,6 +28,8 @@ pub struct Cost {
     /// From the device, and not from the page cache.
     pub read_bytes_per_transfer: Option<f64>,
     pub merged_bytes_per_transfer: Option<f64>,
+    /// From the nodes with which it shares its reads.
+    pub shared_bytes_per_transfer: Option<f64>,
     pub peak_heap_mb: Option<f64>,
     pub peak_state_mb: Option<f64>,
     /// The state's mean size on disk in the window's last third over its middle third, less 1.
@@ -73,6 +75,10 @@ impl Cost {
             filler_us_per_transfer: filler_ms.and_then(|ms| per_transfer(1000.0 * ms)),
             read_bytes_per_transfer: per_transfer(growth(usage, |usage| usage.read_bytes)),
             merged_bytes_per_transfer: per_transfer(growth(usage, |usage| usage.merged_bytes)),
+            shared_bytes_per_transfer: ratio(
+                growth(statuses, |said| said.shared),
+                heard_s * rates.transfers,
+            ),
             peak_heap_mb: peak_mb(|usage| usage.heap_bytes),
             peak_state_mb: peak_mb(|usage| usage.state_bytes),
             state_growth: third(2)

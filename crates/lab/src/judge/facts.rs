@@ -81,6 +81,8 @@ pub struct Said {
     pub received: u64,
     pub sent: u64,
     pub filled: u64,
+    /// Received from the nodes with which it shares its reads.
+    pub shared: u64,
     pub slow_link: bool,
 }
 
@@ -145,6 +147,7 @@ impl Facts {
                     received: status.bytes_received,
                     sent: status.bytes_sent,
                     filled: status.fill_bytes,
+                    shared: status.bytes_by_purpose.get("shared_reads").map_or(0, |it| it.received),
                     slow_link: status.host_warnings.iter().any(|it| it.code == "slow_link"),
                 };
                 self.nodes[node].statuses.push((t, said));

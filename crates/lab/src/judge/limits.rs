@@ -122,6 +122,7 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         refused AtMost windows(|window| window.refused);
         cpu_ms_per_block AtMost windows(|window| window.worst(|cost| cost.cpu_ms_per_block));
         cpu_us_per_transfer AtMost each_node(|cost| cost.cpu_us_per_transfer);
+        shared_bytes_per_transfer AtLeast each_node(|cost| cost.shared_bytes_per_transfer);
         read_bytes_per_transfer AtLeast each_node(|cost| cost.read_bytes_per_transfer);
         merged_bytes_per_transfer AtLeast each_node(|cost| cost.merged_bytes_per_transfer);
         heap_mb AtMost windows(|window| window.worst(|cost| cost.peak_heap_mb));

@@ -214,13 +214,14 @@ impl Display for Cost {
         let filler = self.filler_us_per_transfer.map(|us| format!(" without the filler's {us:.1}"));
         writeln!(
             f,
-            "    node {} ({}), a transfer: {} µs of CPU{}, {} bytes read from the disk, {} merged",
+            "    node {} ({}), a transfer: {} µs of CPU{}, {} bytes read from the disk, {} merged, {} from partners",
             self.node,
             self.processor.name(),
             show(self.cpu_us_per_transfer, 1),
             filler.unwrap_or_default(),
             show(self.read_bytes_per_transfer, 0),
             show(self.merged_bytes_per_transfer, 0),
+            show(self.shared_bytes_per_transfer, 0),
         )
     }
 }

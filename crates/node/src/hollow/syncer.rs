@@ -9,7 +9,7 @@ use std::{num::NonZero, ops::Deref, sync::Arc, thread, time::Duration};
 use futures::{StreamExt, stream};
 use kestrel_ledger::{Block, hollow::Hollow};
 use kestrel_store::{Store, Version};
-use kestrel_sync::{Phase, Priority, Unavailable};
+use kestrel_sync::{Haste, Phase, Priority, Unavailable};
 use kestrel_trie::{Key, Paths};
 use kestrel_work::{Background, Pool, Urgency, finished};
 use parking_lot::Mutex;
@@ -71,9 +71,15 @@ impl Syncer {
         }
     }
 
-    pub async fn read_ahead(&self, version: &Version, keys: Vec<Key>, deadline: Instant) {
+    pub async fn read_with(
+        &self,
+        haste: Haste,
+        version: &Version,
+        keys: Vec<Key>,
+        deadline: Instant,
+    ) {
         let Some(model) = &self.model else {
-            return self.real.read_ahead(version, keys, deadline).await;
+            return self.real.read_with(haste, version, keys, deadline).await;
         };
         let (this, under) = (self.clone(), version.clone());
         let keys = model.run(Priority::Ahead, move |_| this.to_read_ahead(&under, keys)).await;

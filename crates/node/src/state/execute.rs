@@ -15,7 +15,7 @@ use kestrel_ledger::{
     Block, ChainId, Digest, ExecuteError, Header, Rules, Transition, block_key, fees_key,
 };
 use kestrel_store::Version;
-use kestrel_sync::{Phase, Unavailable};
+use kestrel_sync::{Haste, Phase, Unavailable};
 use kestrel_trie::Key;
 use kestrel_work::{blocking, finished};
 use tokio::time::{Instant, sleep, timeout};
@@ -176,7 +176,16 @@ impl State {
     ///
     /// They are read under the head. Whatever later blocks change of them, those blocks reveal. That
     /// does not hold across a jump, so it returns `false` if one ends it.
-    pub async fn read_ahead(&self, mut keys: Vec<Key>) -> bool {
+    pub async fn read_ahead(&self, keys: Vec<Key>) -> bool {
+        self.read_paths(Haste::Patient, keys).await
+    }
+
+    /// The same for keys that somebody waits for. It waits for no node that shares this one's reads.
+    pub async fn read_now(&self, keys: Vec<Key>) -> bool {
+        self.read_paths(Haste::Hurried, keys).await
+    }
+
+    async fn read_paths(&self, haste: Haste, mut keys: Vec<Key>) -> bool {
         // From further behind they would be forgotten before their block came up.
         let is_near = |head: &Version| head.height() + BARE_LAG >= self.tip_height();
         let Some(head) = self.head().filter(is_near) else { return true };
@@ -188,7 +197,7 @@ impl State {
                 keys.binary_search(&key).err().into_iter().for_each(|at| keys.insert(at, key));
             }
         }
-        let read = self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE);
+        let read = self.syncer.read_with(haste, &head, keys, Instant::now() + PATIENCE);
         self.until_a_jump(read).await.is_some()
     }
 

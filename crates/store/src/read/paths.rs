@@ -11,21 +11,53 @@
 //!    / \
 //!   c   d
 //! ```
+//!
+//! A cell is not read if the caller has been handed the path of its key, below the cell's hash.
 
-use kestrel_trie::{Hash, Key, Paths, PathsBuilder, Side, shared_out, threads_for};
+use kestrel_trie::{
+    Hash, Key, LoosePaths, Paths, PathsBuilder, Position, Side, Tail, Tails, shared_out,
+    threads_for,
+};
 
 use super::cells::Cells;
-use crate::params::MOST_PREFETCHED_KEYS;
+use crate::params::{MOST_PREFETCHED_KEYS, SMALL_CELL_BYTES};
 use crate::selection::Reads;
-use crate::tree::{CellRef, Cursor, Shape, Snapshot};
+use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 
 /// About how many branches above the cells a key adds to the paths of a few hundred among billions.
 const STEPS_A_KEY: usize = 20;
 
-/// The paths of each few hundred of the sorted `keys`. Every hash on them has been computed again.
-pub(crate) fn read(cells: &Cells, snapshot: &Snapshot, keys: &[Key], reads: Reads) -> Vec<Paths> {
+/// So many cells tell how deep and how large all are.
+const SAMPLED_CELLS: usize = 12;
+
+/// The paths of each few hundred of the sorted `keys`, and how many of those end in a tail that was `handed`.
+/// Every hash on them has been computed again.
+pub(crate) fn read(
+    cells: &Cells,
+    snapshot: &Snapshot,
+    keys: &[Key],
+    reads: Reads,
+    handed: &LoosePaths,
+) -> Vec<(Paths, usize)> {
     let parts = Vec::from_iter(keys.chunks(MOST_PREFETCHED_KEYS));
-    shared_out(&parts, threads_for(keys.len()), |keys| Plan::new(snapshot, keys, reads).run(cells))
+    let read = |keys: &&[Key]| Plan::new(snapshot, keys, reads, handed).run(cells);
+    shared_out(&parts, threads_for(keys.len()), read)
+}
+
+/// The least depth of some cells, if they are large.
+pub(crate) fn depth_of_large_cells(snapshot: &Snapshot) -> Option<usize> {
+    let sample = (0..SAMPLED_CELLS as u8).map(|n| {
+        let bottom = Position::of(&Key::of(&[n]), Position::MAX_DEPTH);
+        snapshot.root().seek(bottom, Reach::Current, &mut |cell| {
+            cell.open(|_, shape| match shape {
+                Shape::Cell(cell) => Some((cell.id.position.depth(), cell.base_bytes())),
+                Shape::Branch { .. } => None,
+            })
+        })?
+    });
+    let (depths, bytes): (Vec<_>, Vec<_>) = sample.collect::<Option<_>>()?;
+    let are_large = bytes.iter().sum::<usize>() > SAMPLED_CELLS * SMALL_CELL_BYTES;
+    depths.into_iter().min().filter(|_| are_large)
 }
 
 /// How long [`read`] would take if it only read.
@@ -35,7 +67,7 @@ pub(crate) fn time_bare_reads(
     snapshot: &Snapshot,
     keys: &[Key],
 ) -> std::time::Duration {
-    let cell_refs = Plan::new(snapshot, keys, Reads::All).cell_refs;
+    let cell_refs = Plan::new(snapshot, keys, Reads::All, &LoosePaths::default()).cell_refs;
     let parts = cell_refs.chunks(cell_refs.len().div_ceil(threads_for(keys.len())).max(1));
     let began = std::time::Instant::now();
     kestrel_trie::side_by_side(parts, |cell_refs| cells.read_and_discard(cell_refs));
@@ -46,6 +78,8 @@ struct Plan<'k> {
     steps: Vec<Step<'k>>,
     cell_refs: Vec<CellRef>,
     reads: Reads,
+    tails: Option<Tails<'k>>,
+    found: Vec<Tail<'k>>,
 }
 
 enum Step<'k> {
@@ -55,12 +89,16 @@ enum Step<'k> {
     Hash(Hash),
     /// That of the next reference, and the keys that pass through it.
     Cell(&'k [Key]),
+    /// The number of one that was found.
+    Tail(usize),
 }
 
 impl<'k> Plan<'k> {
-    fn new(snapshot: &Snapshot, keys: &'k [Key], reads: Reads) -> Self {
+    fn new(snapshot: &Snapshot, keys: &'k [Key], reads: Reads, handed: &'k LoosePaths) -> Self {
         let steps = Vec::with_capacity(STEPS_A_KEY * keys.len());
-        let mut plan = Self { steps, cell_refs: Vec::with_capacity(keys.len()), reads };
+        let (tails, found) = ((!handed.is_empty()).then(|| handed.tails()), Vec::new());
+        let mut plan =
+            Self { steps, cell_refs: Vec::with_capacity(keys.len()), reads, tails, found };
         snapshot.root().prefetch(keys);
         plan.add(snapshot.root(), keys);
         plan
@@ -79,6 +117,12 @@ impl<'k> Plan<'k> {
                 self.add(right, keys.1);
             }
             Shape::Cell(cell) if !self.reads.skips(cell.id.position, cell.missing) => {
+                if let ([key], Some(tails)) = (keys, &mut self.tails)
+                    && let Some(tail) = tails.find(cell.id, key)
+                {
+                    self.steps.push(Step::Tail(self.found.len()));
+                    return self.found.push(tail);
+                }
                 self.steps.push(Step::Cell(keys));
                 self.cell_refs.push(CellRef { is_for_key: true, ..cell.cell_ref() });
             }
@@ -86,30 +130,32 @@ impl<'k> Plan<'k> {
         });
     }
 
-    fn run(&self, cells: &Cells) -> Paths {
+    fn run(&self, cells: &Cells) -> (Paths, usize) {
         let (mut steps, mut builder) = (self.steps.iter(), PathsBuilder::default());
         cells.verified(&self.cell_refs, &mut |number, cell| match cell
-            .zip(next_cell(&mut steps, &mut builder))
+            .zip(self.next_cell(&mut steps, &mut builder))
         {
             Some((cell, keys)) => cell.push_paths(&mut builder, keys),
             None => builder.push_hash(&self.cell_refs[number].id.hash),
         });
-        next_cell(&mut steps, &mut builder);
-        builder.finish()
+        self.next_cell(&mut steps, &mut builder);
+        (builder.finish(), self.found.len())
     }
-}
 
-/// Takes the steps up to the next cell, and returns its keys.
-fn next_cell<'k>(
-    steps: &mut std::slice::Iter<'_, Step<'k>>,
-    builder: &mut PathsBuilder,
-) -> Option<&'k [Key]> {
-    loop {
-        match steps.next()? {
-            Step::Branch => builder.push_branch(),
-            Step::Turn(side, other) => builder.push_turn(*side, other),
-            Step::Hash(hash) => builder.push_hash(hash),
-            Step::Cell(keys) => return Some(keys),
+    /// Takes the steps up to the next cell, and returns its keys.
+    fn next_cell(
+        &self,
+        steps: &mut std::slice::Iter<'_, Step<'k>>,
+        builder: &mut PathsBuilder,
+    ) -> Option<&'k [Key]> {
+        loop {
+            match steps.next()? {
+                Step::Branch => builder.push_branch(),
+                Step::Turn(side, other) => builder.push_turn(*side, other),
+                Step::Hash(hash) => builder.push_hash(hash),
+                Step::Tail(number) => self.found[*number].push(builder),
+                Step::Cell(keys) => return Some(keys),
+            }
         }
     }
 }

@@ -23,7 +23,16 @@ pub(crate) struct Prefixes {
 
 impl Prefixes {
     pub fn of<'a>(sorted: impl Iterator<Item = &'a Key>) -> Self {
-        let sorted: Arc<[u64]> = sorted.map(Key::start).collect();
+        Self::of_starts(sorted.map(Key::start).collect())
+    }
+
+    pub fn union<'a>(sets: impl Iterator<Item = &'a Self>) -> Self {
+        let mut all = Vec::from_iter(sets.flat_map(|set| &*set.sorted).copied());
+        all.sort();
+        Self::of_starts(all.into())
+    }
+
+    fn of_starts(sorted: Arc<[u64]>) -> Self {
         let [first, last] = [sorted.first(), sorted.last()].map(|it| *it.unwrap_or(&0));
         let words = (FILTER_BITS_A_KEY * sorted.len() / 64).max(2) as u64;
         let stretch = ((last - first) / words).max(1).ilog2();

@@ -3,7 +3,9 @@
 //! A group is read once, by whoever needs it first: the load itself, or the server for a peer that
 //! wants the same block. Dropping a reading leaves on the disk only the groups that have begun.
 
+use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use futures::StreamExt;
@@ -32,6 +34,9 @@ pub(crate) struct KeyGroup {
     /// It may have holes, and so is read before the groups that have none.
     is_first: bool,
     reads: Reads,
+    /// A partner has been asked for its tails, so it is read last.
+    pub is_awaited: AtomicBool,
+    pub handed: OnceLock<LoosePaths>,
     held: OnceLock<Read<Held>>,
 }
 
@@ -40,6 +45,8 @@ pub(crate) struct Held {
     pub paths: Paths,
     /// The keys whose paths end in a hole.
     pub missed: Vec<Key>,
+    /// How many of the tails were of use, if it had been handed any.
+    pub tails: Option<usize>,
 }
 
 impl KeyGroup {
@@ -60,6 +67,8 @@ impl KeyGroup {
                 prefixes: Prefixes::of(keys.iter()),
                 is_first,
                 reads: if is_first { reads } else { Reads::All },
+                is_awaited: false.into(),
+                handed: OnceLock::new(),
                 held: OnceLock::new(),
             };
             Vec::from_iter(keys.chunks(length).map(group).map(Arc::new))
@@ -74,10 +83,12 @@ impl KeyGroup {
     /// Reads it, unless another thread has or is about to have. It blocks.
     pub fn read(&self) -> Read<&Held> {
         let held = self.held.get_or_init(|| {
-            let paths = self.version.paths(&self.keys, self.reads);
+            let (handed, none) = (self.handed.get(), LoosePaths::default());
+            let (paths, tails) =
+                self.version.paths_with(&self.keys, self.reads, handed.unwrap_or(&none));
             let found = self.keys.iter().zip(paths.get_many(&self.keys));
             let missed = found.filter(|it| it.1 == Lookup::Missing).map(|it| *it.0).collect();
-            Ok(Held { paths, missed })
+            Ok(Held { paths, missed, tails: handed.map(|_| tails) })
         });
         held.as_ref().map_err(Arc::clone)
     }
@@ -153,7 +164,11 @@ impl Reader {
         #[cfg(feature = "adversary")]
         if let Some(disk) = &self.slow_disk {
             let (began, counted) = (Instant::now(), group.clone());
-            let unread = move || counted.held().map_or(counted.keys.len(), |_| 0);
+            let handed = move |it: &KeyGroup| it.handed.get().map_or(0, LoosePaths::len);
+            let unread = move || match counted.held() {
+                Some(_) => 0,
+                None => counted.keys.len().saturating_sub(handed(&counted)),
+            };
             let result = disk.run(unread, move || work(&group)).await;
             return (result, Spent { asleep: began.elapsed(), ..Spent::default() });
         }
@@ -201,11 +216,16 @@ impl Reading {
 
     async fn pass(&self, reader: &Reader, groups: Vec<Arc<KeyGroup>>) -> Read<()> {
         let threads = reader.pools[self.priority as usize].threads();
-        let (mut groups, mut steps) = (groups.into_iter(), FuturesUnordered::new());
+        let (mut groups, mut steps) = (VecDeque::from(groups), FuturesUnordered::new());
         loop {
             // Reads cannot be taken back from a disk, and a vote's sync would wait behind them all.
             let most = if self.progress().is_congested() { 1 } else { 2 * threads };
-            let more = groups.by_ref().take(most.saturating_sub(steps.len()));
+            // Of those that are awaited, the last that was asked for will be the last to come.
+            let next = || {
+                let due = groups.iter().position(|group| !group.is_awaited.load(Relaxed));
+                groups.remove(due.or(groups.len().checked_sub(1))?)
+            };
+            let more = std::iter::from_fn(next).take(most.saturating_sub(steps.len()));
             steps.extend(more.map(|group| async move {
                 (group.keys.len(), reader.step(self.priority, group).await)
             }));

@@ -9,6 +9,7 @@
 //! then read or fetched. It cannot make a path wrong.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use kestrel_trie::{Key, LoosePaths, Paths, Update};
 
@@ -18,14 +19,23 @@ use crate::params::load::{
 };
 use crate::wire::{Target, top_of};
 
+/// Some keys, and paths that settle them.
+pub(crate) type Piece = (Prefixes, Paths);
+
 /// The paths of some keys under the version at one height.
 #[derive(Clone)]
 struct Read {
     height: u64,
     keys: Prefixes,
-    paths: Paths,
+    pieces: Arc<[Piece]>,
     /// Whether the store may lack some of them.
     is_fetched: bool,
+}
+
+impl Read {
+    fn paths(&self) -> impl Iterator<Item = &Paths> {
+        self.pieces.iter().map(|(_, paths)| paths)
+    }
 }
 
 /// Paths that were fetched for a block, and leave memory without one that has stored all of them.
@@ -39,10 +49,9 @@ pub(crate) struct Leftover {
 impl Leftover {
     /// Those that no block has overtaken. It blocks.
     pub fn paths(&self) -> Option<LoosePaths> {
-        let (Read { keys, paths, .. }, changed) = (&self.read, &self.changed);
-        let mut keys = keys.keys();
-        changed.iter().for_each(|block| drop(block.take_from(&mut keys)));
-        (!keys.is_empty()).then(|| Paths::gather(paths.hash(), &keys, &[paths]).0.into())
+        let (mut keys, paths) = (self.read.keys.keys(), Vec::from_iter(self.read.paths()));
+        self.changed.iter().for_each(|block| drop(block.take_from(&mut keys)));
+        (!keys.is_empty()).then(|| Paths::gather(paths[0].hash(), &keys, &paths).0.into())
     }
 }
 
@@ -78,11 +87,45 @@ impl Recent {
 
     /// `paths` settle `keys` under the version at `height`. They replace older ones of those keys alone.
     pub fn add_paths(&mut self, height: u64, keys: Prefixes, paths: Paths, is_fetched: bool) {
-        self.reads.retain(|read| read.height > height || !read.keys.is_subset(&keys));
+        self.add(Read { height, keys: keys.clone(), pieces: [(keys, paths)].into(), is_fetched });
+    }
+
+    /// The same for `pieces` of a complete store, which have these `keys`. They may come after their block.
+    pub fn add_pieces(&mut self, height: u64, keys: Prefixes, pieces: Vec<Piece>) {
+        let mut later =
+            self.blocks.iter().filter(|it| it.target.height > height && it.after.is_some());
+        if !pieces.is_empty() && !later.any(|block| keys.is_subset(&block.keys)) {
+            self.add(Read { height, keys, pieces: pieces.into(), is_fetched: false });
+        }
+    }
+
+    /// Takes from the sorted `keys` those whose paths it has, as a store had or has them, and says where.
+    pub fn take_held(&self, keys: &mut Vec<Key>, mut found: impl FnMut(Vec<Key>, &Paths)) {
+        let reads = self.reads.iter().rev().map(|read| (&read.keys, &read.pieces));
+        for (all, pieces) in reads {
+            let mut held = all.take_from(keys);
+            pieces.iter().for_each(|(some, paths)| found(some.take_from(&mut held), paths));
+        }
+        for Block { keys: all, before, .. } in self.blocks.iter().rev() {
+            if let Some(paths) = before.as_ref().filter(|it| !it.as_ref().is_empty()) {
+                found(all.take_from(keys), paths);
+            }
+        }
+    }
+
+    /// Whether paths under `older` are of use under `target`, since it has executed the blocks between them.
+    pub fn leads(&self, older: Target, target: Target) -> bool {
+        let parent = |it: &Block| Some((it.target.height - 1, it.before.as_ref()?.hash()));
+        self.ancestors(target).map_while(parent).any(|it| it == (older.height, older.root))
+    }
+
+    fn add(&mut self, new: Read) {
+        let height = new.height;
+        self.reads.retain(|read| read.height > height || !read.keys.is_subset(&new.keys));
         if self.is_filling {
             self.forget_replaced(height + 1);
         }
-        self.reads.push_back(Read { height, keys, paths, is_fetched });
+        self.reads.push_back(new);
         self.make_room(height);
     }
 
@@ -168,7 +211,7 @@ impl Recent {
 
     fn bytes(&self) -> usize {
         let of_blocks = self.blocks.iter().flat_map(|it| it.after.iter().chain(&it.before));
-        self.reads.iter().map(|it| &it.paths).chain(of_blocks).map(Paths::heap_bytes).sum()
+        self.reads.iter().flat_map(Read::paths).chain(of_blocks).map(Paths::heap_bytes).sum()
     }
 
     /// Those of the sorted `keys` that may not be in memory a few blocks after `target`.
@@ -188,7 +231,7 @@ impl Recent {
         tops.retain(|paths| !paths.as_ref().is_empty());
         if tops.is_empty() && !is_to_be_stored {
             tops.extend(
-                self.reads.iter().map(|it| &it.paths).filter(|it| it.hash() == target.root),
+                self.reads.iter().flat_map(Read::paths).filter(|it| it.hash() == target.root),
             );
         }
         tops.into_iter().map(|paths| paths.clone().into()).collect()
@@ -221,7 +264,7 @@ impl Recent {
         }
         for read in self.reads.iter().rev() {
             if cover.take(read.height, &read.keys) {
-                cover.reads.push(&read.paths);
+                cover.reads.extend(read.paths());
             }
         }
         cover

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_sync::wire::{Demand, Reply, Request};
-use kestrel_sync::{Contact, Downlink, Flow, Lane, Server, Transport, Unreachable};
+use kestrel_sync::{Contact, Downlink, Flow, Lane, Lender, Server, Transport, Unreachable};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,6 +20,7 @@ const SILENCE: Duration = Duration::from_secs(3);
 #[derive(Clone, Default)]
 pub struct Host {
     pub server: Option<Server>,
+    pub lender: Option<Lender>,
     /// Its part of the round trip to anyone.
     pub delay: Duration,
     /// Into it. Zero is unlimited.
@@ -197,6 +198,39 @@ impl Transport for Link {
             }
             flow.received(Instant::now().into_std(), packet.len());
         }
+        Ok(reply)
+    }
+}
+
+/// The same link, to each host's lender.
+pub struct ToLenders(pub Link);
+
+impl Transport for ToLenders {
+    type Peer = usize;
+
+    fn peers(&self) -> Vec<Contact<usize>> {
+        let delay = |host| self.0.net.host(host, |host| host.delay);
+        let timed = |it: Contact<usize>| Contact {
+            round_trip: Some(delay(self.0.from) + delay(it.peer)),
+            ..it
+        };
+        self.0.peers().into_iter().map(timed).collect()
+    }
+
+    async fn call(
+        &self,
+        &to: &usize,
+        _: Lane,
+        request: Bytes,
+        max_reply: usize,
+    ) -> Result<Bytes, Unreachable> {
+        let Link { net, from } = &self.0;
+        net.send(*from, to, &request).await?;
+        let lender = net.host(to, |host| host.lender.clone()).ok_or(Unreachable)?;
+        let reply = lender.handle(from, request).await;
+        assert!(reply.len() <= max_reply, "a reply is longer than its asker allows");
+        net.send(to, *from, &reply).await?;
+        net.enter(*from, &reply).await;
         Ok(reply)
     }
 }

@@ -38,8 +38,20 @@ impl PathsVerifier {
         trusted: NodeId,
         max_nodes: usize,
     ) -> Result<(), VerifyError> {
-        self.error = self.error.or_else(|| self.try_read(bytes, trusted, max_nodes).err());
-        self.error.map_or(Ok(()), Err)
+        let slot = self.read_tree(bytes, trusted.position, max_nodes)?;
+        self.waiting.push((slot, trusted.hash));
+        Ok(())
+    }
+
+    /// The same for a fragment that may be of another version, or of none. It is kept whatever it hashes to,
+    /// since loose paths count only below a node that names their hash.
+    pub fn read_any(
+        &mut self,
+        bytes: &mut &[u8],
+        position: Position,
+        max_nodes: usize,
+    ) -> Result<(), VerifyError> {
+        self.read_tree(bytes, position, max_nodes).map(drop)
     }
 
     /// All that was read, if each fragment hashes to what was trusted.
@@ -48,12 +60,23 @@ impl PathsVerifier {
         Ok(LoosePaths::of(self.verified))
     }
 
+    /// Returns where its hash will be.
+    fn read_tree(
+        &mut self,
+        bytes: &mut &[u8],
+        position: Position,
+        max_nodes: usize,
+    ) -> Result<Slot, VerifyError> {
+        let read = self.error.map_or_else(|| self.try_read(bytes, position, max_nodes), Err);
+        read.inspect_err(|error| self.error = Some(*error))
+    }
+
     fn try_read(
         &mut self,
         bytes: &mut &[u8],
-        NodeId { position, hash }: NodeId,
+        position: Position,
         max_nodes: usize,
-    ) -> Result<(), VerifyError> {
+    ) -> Result<Slot, VerifyError> {
         let (nodes, _) = measure(bytes, max_nodes.min(MAX_NODES))?;
         let follows = self.last.is_none_or(|last| last.is_before(&position));
         if !follows || self.builder.writer.pairs.len() >= PAIRS_A_PART {
@@ -62,11 +85,11 @@ impl PathsVerifier {
             self.follows = follows && (self.follows || !is_empty);
         }
         self.last = Some(position);
-        self.waiting.push((self.builder.begin_tree(position), hash));
+        let slot = self.builder.begin_tree(position);
         let (tags, mut body) = bytes.split_at(nodes.div_ceil(4));
         decode(&mut self.builder, tags, &mut body)?;
         *bytes = body;
-        Ok(())
+        Ok(slot)
     }
 
     fn end_part(&mut self) -> Result<(), VerifyError> {
