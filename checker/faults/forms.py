@@ -1,4 +1,4 @@
-"""Gives each run its build, its transport and its fees, so that a batch covers what users run."""
+"""Gives each run its build, its transport, its fees and its bundles, so that a batch covers what users run."""
 
 import json
 import random
@@ -8,7 +8,8 @@ from typing import Any
 
 #: The usual MTU. At the lab's own, validators stay on TCP.
 OVER_QUIC = "--set=links.mtu=1500"
-QUIC_SHARE, FEES_SHARE = 1 / 2, 1 / 3
+QUIC_SHARE, FEES_SHARE, BUNDLES_SHARE = 1 / 2, 1 / 3, 1 / 2
+BUNDLES = "--set=load.bundles=0.3"
 FEES = ["--transfer-fee=3", "--account-fee=50"]
 
 
@@ -39,4 +40,6 @@ def form(scenario: Path, seed: str, shipped: Path | None) -> list[str]:
     given = setting(scenario, "network", "testnet_args")
     if rng.random() < FEES_SHARE and not any("-fee" in word for word in given):
         arguments.append(f"--set=network.testnet_args={json.dumps(given + FEES)}")
+    if rng.random() < BUNDLES_SHARE and setting(scenario, "load", "bundles") is None:
+        arguments.append(BUNDLES)
     return arguments

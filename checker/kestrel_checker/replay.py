@@ -5,12 +5,13 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from functools import partial
 from math import inf
+from typing import NamedTuple
 
-from . import trie
+from . import bodies, trie
 from .chain import Chain
 from .ledger import body_digest
 from .parallel import spread
-from .population import Payment, Population
+from .population import Payment, Population, seals_of
 from .record import Record
 from .verdict import Verdict
 from .wire import Invalid, require, varint
@@ -26,6 +27,22 @@ MOST_ACCOUNTS_HASHED = 120_000_000
 
 def encode(account: Account) -> bytes:
     return varint(account[0]) + varint(account[1])
+
+
+class Shape(NamedTuple):
+    """What a block's transfers lead to in its body. All is by their index among the transfers."""
+
+    #: Where each bundle begins, with its length and its last height.
+    bundles: dict[int, tuple[int, int]]
+    #: The seals that the last transfer of each pays for.
+    seals: dict[int, int]
+    made: set[int]
+    has_trailer: bool
+
+    def places(self, transfers: int) -> list[int]:
+        """Of each among the records, and then the number of those."""
+        steps = (1 + self.seals.get(index, 0) for index in range(transfers))
+        return list(itertools.accumulate(steps, initial=0))
 
 
 class Replay:
@@ -44,41 +61,45 @@ class Replay:
         self.flaws: dict[int, str] = {}
         self.final: dict[int, int] = {}
         self._due: dict[int, float] = {}
+        #: For each transfer in a bundle: that one's first serial, its length and its last height.
+        self._bundled: dict[int, tuple[int, int, int]] = {}
         for batch in record["batch"]:
             serials = range(batch["first"], batch["first"] + len(batch["transfers"]))
             self._due.update(dict.fromkeys(serials, batch["t"]))
             self.sent.update(enumerate(map(tuple, batch["transfers"]), batch["first"]))
             self.flaws.update((batch["first"] + index, flaw) for index, flaw in batch["flaws"])
-
-        def body(line: dict) -> bytes:
-            payments = (self.sent[serial] for serial in line["transfers"])
-            chain_id = chain.genesis.chain_id
-            return body_digest([self.population.sign(chain_id, payment) for payment in payments])
-
-        # Signing everything again takes longest, so it goes on beside the replay and the judges.
-        lines = record["block"][: chain.height]
-        known = itertools.takewhile(lambda line: _were_sent(line["transfers"]), lines)
-        self._bodies = spread(body, list(known), workers)
+            for index, rows, last_height in batch.get("bundles", []):
+                bundle = serials[index], rows, last_height
+                self._bundled.update(dict.fromkeys(serials[index : index + rows], bundle))
         self._headers, self._workers = chain.headers, workers
+        self._chain_id = chain.genesis.chain_id
 
         #: By height.
         self.blocks: list[list[Payment]] = [[]]
+        self.shapes = [Shape({}, {}, set(), False)]
+        self._burned: dict[int, int] = {}
         self._newest_due = [-inf]
         self._past: dict[int, list[tuple[int, Account]]] = {}
         try:
-            for line in lines:
-                limit = chain.set_after(self.height).block_limit
-                require(len(line["transfers"]) <= limit, "holds too many transfers")
-                self._execute(line["transfers"])
+            for line in record["block"][: chain.height]:
+                signers, epoch = chain.set_after(self.height), self._headers[self.height + 1].epoch
+                self._execute(line["transfers"], signers.protocol_in(epoch), signers.block_limit)
         except Invalid as why:
             verdict.breaks("valid-blocks", f"block {len(self.blocks)} {why}")
         verdict.count("transfers", len(self.final))
+        verdict.count("bundles", sum(len(it.bundles) for it in self.shapes))
+        verdict.count("trailers", len(self._burned))
+        # Signing everything again takes longest, so it goes on beside the judges.
+        self._bodies = spread(self._body, list(range(1, self.height + 1)), workers)
 
     def compare_with_headers(self, verdict: Verdict) -> None:
-        for header, body in zip(self._headers[1:], self._bodies):
+        leaves = {bodies.FEES_KEY: {at: encode((it, 0)) for at, it in self._burned.items()}}
+        for header, (body, value) in zip(self._headers[1:], self._bodies):
+            if value:
+                leaves[bodies.block_key(self._chain_id, header.height)] = {header.height: value}
             if header.body != body:
                 verdict.breaks("valid-blocks", f"block {header.height} has another body")
-        roots = [] if self.is_huge else self._roots()
+        roots = [] if self.is_huge else self._roots(leaves)
         for header, root in zip(self._headers, roots):
             if header.state_root != root:
                 verdict.breaks("own-root", f"final block {header.height} has a wrong root")
@@ -109,7 +130,38 @@ class Replay:
             return past[place - 1][1]
         return (self.population.balance, 0) if number < self.population.accounts else None
 
-    def _execute(self, serials: list) -> None:
+    def _body(self, height: int) -> tuple[bytes, bytes | None]:
+        """The digest that the block must have, and the value of its leaf."""
+        payments, shape, records, at = self.blocks[height], self.shapes[height], [], 0
+        while at < len(payments):
+            if at in shape.bundles:
+                rows, last = shape.bundles[at]
+                records += self.population.seal(self._chain_id, payments[at : at + rows], last)
+            else:
+                rows = 1
+                records.append(self.population.sign(self._chain_id, payments[at]))
+            at += rows
+        if not shape.has_trailer:
+            return body_digest(records), None
+        places, timestamp = shape.places(len(payments)), self._headers[height].timestamp
+        bits = bodies.bits_of(len(records), [places[index] for index in shape.made])
+        trailer = bodies.trailer(height, timestamp, bits)
+        return body_digest(records + trailer), bodies.block_value(records, timestamp, bits)
+
+    def _shape(self, serials: list[int], protocol: int) -> Shape:
+        shape, end = Shape({}, {}, set(), protocol >= 3 and bool(serials)), 0
+        for at, serial in enumerate(serials if self._bundled else []):
+            if at >= end and serial in self._bundled:
+                first, rows, last_height = self._bundled[serial]
+                end = at + rows
+                require(protocol >= 3, "holds a bundle before the switch")
+                require(serials[at:end] == [*range(first, first + rows)], "holds part of a bundle")
+                require(self.height < last_height, "holds a bundle above its last height")
+                shape.bundles[at] = rows, last_height
+                shape.seals[end - 1] = seals_of(self.sent[serial][0])
+        return shape
+
+    def _execute(self, serials: list, protocol: int, limit: int) -> None:
         changed: dict[int, Account] = {}
         pasts, fees, founders = self._past, self._fees, self.population.accounts
         untouched = self.population.balance, 0
@@ -124,9 +176,15 @@ class Replay:
         require(_were_sent(serials), "holds a transfer that nobody sent, or holds it again")
         require("signature" not in map(self.flaws.get, serials), "holds a forged transfer")
         payments = [self.sent[serial] for serial in serials]
-        for sender, receiver, amount, nonce in payments:
+        shape = self._shape(serials, protocol)
+        records = len(serials) + sum(shape.seals.values())
+        require(records <= limit, "holds too many transfers")
+        for at, (sender, receiver, amount, nonce) in enumerate(payments):
             (balance, due), paid = read(sender) or (0, 0), read(receiver)
-            cost = amount + fees.transfer + (0 if paid else fees.account)
+            cost = amount + fees.transfer * (1 + shape.seals.get(at, 0))
+            if not paid:
+                cost += fees.account
+                shape.made.add(at)
             require(nonce == due and amount >= 1 and cost <= balance, "holds an invalid transfer")
             changed[sender] = balance - cost, nonce + 1
             balance, nonce = changed[sender] if receiver == sender else paid or (0, 0)
@@ -135,10 +193,14 @@ class Replay:
         self.final.update(dict.fromkeys(serials, height))
         self._newest_due.append(max([self._newest_due[-1], *map(self._due.__getitem__, serials)]))
         self.blocks.append(payments)
+        self.shapes.append(shape)
+        if shape.has_trailer:
+            before = next(reversed(self._burned.values()), 0)
+            self._burned[height] = before + fees.transfer * records + fees.account * len(shape.made)
         for number, account in changed.items():
             pasts.setdefault(number, []).append((height, account))
 
-    def _roots(self) -> list[bytes]:
+    def _roots(self, leaves: dict[bytes, dict[int, bytes]]) -> list[bytes]:
         population, touched = self.population, list(self._past)
         everyone = _in_jobs(range(population.accounts))
         founders = [bytearray() for _ in range(SHARDS)]
@@ -152,7 +214,8 @@ class Replay:
             changes[key[0]][key] = self._past[number]
 
         def history(shard: int) -> trie.History:
-            return _shard_history(population.balance, founders[shard], changes[shard])
+            others = {key: values for key, values in leaves.items() if key[0] == shard and values}
+            return _shard_history(population.balance, founders[shard], changes[shard], others)
 
         return trie.roots(list(spread(history, range(SHARDS), self._workers)), self.height)
 
@@ -174,7 +237,9 @@ def _sharded_keys(population: Population, numbers: range) -> list[bytearray]:
     return shards
 
 
-def _shard_history(balance: int, packed: bytearray, pasts: dict[bytes, list]) -> trie.History:
+def _shard_history(
+    balance: int, packed: bytearray, pasts: dict[bytes, list], others: dict[bytes, dict]
+) -> trie.History:
     founders = [bytes(packed[at : at + 32]) for at in range(0, len(packed), 32)]
     changes = {key: {at: encode(account) for at, account in past} for key, past in pasts.items()}
-    return trie.shard_history(founders, encode((balance, 0)), changes)
+    return trie.shard_history(founders, encode((balance, 0)), changes | others)

@@ -40,7 +40,7 @@ pub fn short_faults() -> Result<()> {
 /// [`timed`] tests.
 pub fn faults(arguments: &[&str]) -> Result<()> {
     shipped::build()?;
-    cargo("build --locked --release --features adversary,next-protocol")?;
+    cargo("build --locked --release --features adversary")?;
     let lab = in_target("--lab", "release/kestrel-lab")?;
     let scenarios = python(&[&["-m", "faults", &lab, &on_shipped()?], arguments].concat());
     if is_timed_batch(arguments) { scenarios.and(timed()) } else { scenarios }

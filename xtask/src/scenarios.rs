@@ -10,18 +10,14 @@ use crate::{
 };
 
 /// The default build comes last, so that it is the one left in `target/release`.
-const BUILDS: [(&str, &str); 3] = [
-    ("kestrel-next", "adversary,baselines,filler,next-protocol"),
-    ("kestrel-test", "adversary,baselines,filler"),
-    ("kestrel", ""),
-];
+const BUILDS: [(&str, &str); 2] = [("kestrel-test", "adversary,baselines,filler"), ("kestrel", "")];
 
 /// `arguments` are those of `kestrel-lab suite`.
 pub fn run_all(arguments: &[&str]) -> Result<()> {
     let (release, builds) = (target_folder()?.join("release"), target_folder()?.join("scenarios"));
     fs::create_dir_all(&builds)?;
     let runs_nodes = !arguments.iter().any(|it| ["--list", "--help", "-h"].contains(it));
-    for (name, features) in if runs_nodes { &BUILDS[..] } else { &BUILDS[2..] } {
+    for (name, features) in if runs_nodes { &BUILDS[..] } else { &BUILDS[1..] } {
         cargo(&format!("build --locked --release --features={features}"))?;
         fs::copy(release.join("kestrel"), builds.join(name))?;
     }

@@ -41,7 +41,8 @@ def blocks_reach_the_limit(evidence: Evidence, verdict: Verdict) -> None:
 def _judge(evidence: Evidence, verdict: Verdict, room: float) -> None:
     against = "the floor" if room == FLOOR else "the limit"
     room, left = min(room, _carried(evidence)), left_out(evidence)
-    sizes = list(map(len, evidence.replay.blocks))
+    blocks = zip(evidence.replay.blocks, evidence.replay.shapes)
+    sizes = [len(payments) + sum(shape.seals.values()) for payments, shape in blocks]
     small = [False] * len(left)
     for height in range(2, len(left)):
         limit = evidence.chain.set_after(height - 1).block_limit

@@ -3,7 +3,8 @@
 from functools import cache
 
 from ..evidence import Evidence, who
-from ..population import Payment
+from ..population import Payment, reference_of
+from ..replay import Shape
 from ..verdict import Verdict
 from ..wire import sha256
 
@@ -14,19 +15,23 @@ def streams_miss_nothing(evidence: Evidence, verdict: Verdict) -> None:
     watched = record.run["scenario"]["watch"].get("payments", 0)
     fees = evidence.chain.genesis.fees
 
-    def row_of(place: int, payment: Payment, is_bare: bool) -> dict:
-        row = _as_json(replay.population.content(payment))
-        if is_bare:
-            return row
-        shows_fee = not fees.account or payment[0] == payment[1]
-        return row | {"place": place} | ({"fee": str(fees.transfer)} if shows_fee else {})
+    def details(shape: Shape, at: int, payment: Payment, is_bundled: bool) -> dict:
+        fee = fees.transfer * (1 + shape.seals.get(at, 0)) + fees.account * (at in shape.made)
+        shows_fee = shape.has_trailer or not fees.account or payment[0] == payment[1]
+        reference = {"reference": reference_of(payment)} if is_bundled else {}
+        return reference | ({"fee": str(fee)} if shows_fee else {})
 
     @cache
     def event_of(height: int, is_bare: bool) -> dict:
         """The rows of a node of 728ee5cb are bare: they have no place and no fee."""
         header = evidence.chain.headers[height]
-        payments = enumerate(replay.blocks[height])
-        transfers = [row_of(at, it, is_bare) for at, it in payments if min(it[:2]) < watched]
+        payments, shape, transfers = replay.blocks[height], replay.shapes[height], []
+        places = shape.places(len(payments))
+        bundled = {at + row for at, (rows, _) in shape.bundles.items() for row in range(rows)}
+        for at, it in enumerate(payments):
+            if min(it[:2]) < watched:
+                more = {"place": places[at]} | details(shape, at, it, at in bundled)
+                transfers.append(_as_json(replay.population.content(it)) | ({} if is_bare else more))
         said = {"height": height, "hash": header.digest.hex(), "timestamp": header.timestamp}
         return {**said, "transfers": transfers}
 

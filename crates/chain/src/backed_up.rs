@@ -44,7 +44,7 @@ impl Shared {
                 Ok(record) if record.certificate.is_some() => return Some(record),
                 Ok(record) => bare = Some(record),
                 Err(fault) if fault.is_lie() => {
-                    bare = Some(self.as_in_force(Record::new(block, None)));
+                    bare = Some(Record::new(block, None));
                 }
                 Err(_) => {}
             }

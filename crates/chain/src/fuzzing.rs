@@ -53,8 +53,7 @@ pub fn replies(tip: &Tip) -> Vec<Vec<u8>> {
 /// A record, as it is sent and kept.
 pub fn record(bytes: &[u8]) -> Option<Vec<u8>> {
     let record = Record::decode(Bytes::copy_from_slice(bytes)).ok()?;
-    let protocol = record.protocol();
-    Some(Record::new(record.block, record.certificate).in_protocol(protocol).bytes().to_vec())
+    Some(Record::new(record.block, record.certificate).bytes().to_vec())
 }
 
 /// The tip's record, with and without its certificate.

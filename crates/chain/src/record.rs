@@ -1,12 +1,9 @@
 //! A final block as it is kept and sent: the same bytes on disk and on the wire.
 
-#[cfg(feature = "next-protocol")]
-mod next_protocol;
-
 use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use kestrel_ledger::{Block, Certificate, Header, Wire};
+use kestrel_ledger::{Block, Certificate, Header, Transfer, Wire};
 
 use crate::framing::{Malformed, Reader, Writer};
 
@@ -20,10 +17,7 @@ pub(crate) struct Record {
 
 impl Record {
     /// The longest encoding; a certificate is far shorter than the allowance for it.
-    #[cfg(not(feature = "next-protocol"))]
     pub(crate) const MAX_SIZE: usize = Block::MAX_SIZE + 1024;
-    #[cfg(feature = "next-protocol")]
-    pub(crate) const MAX_SIZE: usize = Block::MAX_SIZE + 1024 + next_protocol::MOST_GROWTH;
     /// Its header ends within so many bytes.
     pub(crate) const MAX_START: usize = 1024 + Header::MAX_SIZE;
 
@@ -34,32 +28,13 @@ impl Record {
         Self { block, certificate, bytes: out.finish() }
     }
 
-    /// The same record as `protocol` encodes it.
-    pub(crate) fn in_protocol(self, protocol: u32) -> Self {
-        match protocol {
-            1 | 2 if self.protocol() == 1 => self,
-            _ if protocol == self.protocol() => self,
-            #[cfg(feature = "next-protocol")]
-            3 => Self {
-                bytes: next_protocol::encode(&self.block, self.certificate.as_ref()),
-                ..self
-            },
-            _ => Self::new(self.block, self.certificate),
-        }
-    }
-
-    /// The protocol that brought its encoding. Since protocol 3 the first byte says so.
+    /// The oldest protocol that a build must speak to make sense of it. Protocol 3 brought the trailer.
     pub(crate) fn protocol(&self) -> u32 {
-        self.bytes[0].max(1).into()
+        if self.block.records().last().is_some_and(Transfer::is_note) { 3 } else { 1 }
     }
 
     /// Hashes the whole block, so not for async threads.
     pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
-        #[cfg(feature = "next-protocol")]
-        if bytes.first() == Some(&next_protocol::TAG) && kestrel_net::Build::this().speaks(3) {
-            let (block, certificate) = next_protocol::decode(&bytes)?;
-            return Ok(Self { block: block.into(), certificate, bytes });
-        }
         let mut reader = Reader::new(bytes.clone());
         let certificate = reader.optional()?;
         let block = Arc::new(reader.value()?);
@@ -67,14 +42,13 @@ impl Record {
         Ok(Self { block, certificate, bytes })
     }
 
-    /// The header in the first bytes of a record of either protocol. It may be damaged like the rest.
+    /// The header in the first bytes of a record. It may be damaged like the rest.
     pub(crate) fn header_in(start: &[u8]) -> Option<Header> {
-        let fields = if *start.first()? == 0 { start } else { &start[1..] };
-        let (certificate_size, rest) = fields.split_first_chunk()?;
+        let (certificate_size, rest) = start.split_first_chunk()?;
         Header::at_start_of(rest.get(u32::from_be_bytes(*certificate_size) as usize..)?.get(4..)?)
     }
 
-    /// A quick test of whether a record of protocol 1 at one of these `heights` begins with these bytes.
+    /// A quick test of whether a record at one of these `heights` begins with these bytes.
     pub(crate) fn may_begin(start: &[u8], heights: &RangeInclusive<u64>) -> bool {
         let height = || {
             let (certificate_size, rest) = start.split_first_chunk()?;

@@ -216,7 +216,9 @@ impl Args {
         let governance = Governance { threshold: THRESHOLD, keys };
         let genesis =
             Genesis::new(root, validators.collect(), governance, self.shape.epoch_blocks)?;
-        let genesis = genesis.with_block_limit(self.shape.block_limit);
+        // Another than the default only in a build that plays the release before it.
+        let protocol = (*kestrel_net::Build::this().protocols.end()).try_into()?;
+        let genesis = genesis.with_protocol(protocol).with_block_limit(self.shape.block_limit);
         Ok(genesis.with_fees(self.shape.fees.into()).with_trusting(self.shape.trusting.or(0)?)?)
     }
 

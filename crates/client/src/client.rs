@@ -206,10 +206,21 @@ impl Client {
 
     /// Sends up to [`crate::MAX_BATCH`] transfers. Sending them again is harmless.
     pub async fn submit(&self, transfers: &[Transfer]) -> Result<Submitted, Error> {
-        let body: Vec<u8> = transfers.iter().flat_map(Wire::to_bytes).collect();
-        let request = self.post("/v1/transfers").header(CONTENT_TYPE, "application/octet-stream");
-        let answer = self.json(request.body(body));
-        self.portions.transfers.measure(transfers.len(), self.timeout, answer).await
+        self.post_records("/v1/transfers", transfers).await
+    }
+
+    /// The same for whole bundles, with up to so many records. The answer counts bundles.
+    pub async fn submit_bundles(&self, records: &[Transfer]) -> Result<Submitted, Error> {
+        self.post_records("/v1/bundles", records).await
+    }
+
+    async fn post_records(&self, path: &str, records: &[Transfer]) -> Result<Submitted, Error> {
+        let body: Vec<u8> = records.iter().flat_map(Wire::to_bytes).collect();
+        let request = self.post(path).header(CONTENT_TYPE, "application/octet-stream");
+        self.portions
+            .transfers
+            .measure(records.len(), self.timeout, self.json(request.body(body)))
+            .await
     }
 
     /// What became of a transfer. To pay and know the outcome, use [`crate::VerifyingClient::send`].

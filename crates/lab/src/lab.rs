@@ -45,6 +45,8 @@ pub struct Lab {
     pub pending: Mutex<HashMap<Transfer, Pending>>,
     /// Who was paid in the newest block that had transfers.
     pub changed: Mutex<Vec<Number>>,
+    /// A final block has had a trailer, so the chain takes bundles.
+    pub has_bundles: AtomicBool,
     /// One transfer of each fetched block that had any.
     pub final_samples: Mutex<Vec<(Serial, TransferId)>>,
     /// What the last `surge` step multiplies the load's rate by.
@@ -106,6 +108,7 @@ impl Lab {
             fetched: AtomicU64::new(0),
             pending: Mutex::default(),
             changed: Mutex::default(),
+            has_bundles: false.into(),
             final_samples: Mutex::default(),
             surge: Mutex::new(1.0),
             burst: AtomicU64::new(0),

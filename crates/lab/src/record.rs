@@ -223,7 +223,14 @@ pub struct Batch {
     pub transfers: Vec<Payment>,
     /// The invalid ones, by their index in the batch.
     pub flaws: Vec<(usize, Flaw)>,
+    /// Ascending. All others are plain.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bundles: Vec<Bundle>,
 }
+
+/// The index of its first transfer in a batch, how many it has, and its last height. All else follows from those.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bundle(pub usize, pub usize, pub u64);
 
 /// From, to, amount and nonce. Keys and signatures follow from the accounts' seed.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -236,6 +243,8 @@ pub enum Flaw {
     Signature,
     Zero,
     Overdraft,
+    /// It is in a bundle whose last height was final when it was made.
+    Expired,
 }
 
 /// What one request carried: a batch that no node can have seen before, or anything else.
@@ -261,6 +270,9 @@ pub struct Block {
     pub hash: Digest,
     pub parent: Digest,
     pub state_root: Hash,
+    /// The key and the value of its leaf, by the records that the API gave, if it has a trailer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaf: Option<[Digest; 2]>,
     #[serde(flatten)]
     pub rest: Map<String, Value>,
 }

@@ -219,6 +219,12 @@ pub struct Load {
     pub receiver_zipf: Option<Span>,
     /// Draws hot and cold receivers from so many addresses outside genesis, a twentieth of them hot.
     pub receivers: Option<u64>,
+    /// The share of payments that go in bundles, once the chain has protocol 3, and the most in one.
+    pub bundles: f64,
+    pub rows: usize,
+    /// The share of those bundles that are from shared accounts, and the threshold and keys of these.
+    pub shared: f64,
+    pub policy: [u8; 2],
     /// Invalid transfers, sent on top, as a share of the valid ones.
     pub invalid: f64,
     /// The share of accepted requests that are sent again through another node, without need.
@@ -248,6 +254,10 @@ impl Default for Load {
             zipf: None,
             receiver_zipf: None,
             receivers: None,
+            bundles: 0.0,
+            rows: 4,
+            shared: 0.1,
+            policy: [2, 3],
             invalid: 0.001,
             resend: 0.0,
             rotate: 0.0,

@@ -9,7 +9,7 @@ mod signed;
 mod terms;
 mod trailer;
 
-pub use body::{Body, BodyFault, MAX_RECORDS, block_key, fees_key};
+pub use body::{Body, BodyFault, MAX_RECORDS, block_key, fees_key, is_account};
 pub use bundle::{Deadline, MAX_ROWS, Unsealed};
 pub use error::FormError;
 pub use pages::Group;

@@ -3,7 +3,7 @@
 use std::{num::NonZeroU16, time::Duration};
 
 /// The newest protocol, with which new chains begin.
-pub const PROTOCOL: u32 = 2;
+pub const PROTOCOL: u32 = 3;
 /// The mean time between blocks.
 pub const BLOCK_TIME: Duration = Duration::from_secs(1);
 /// The longest round trip between nodes for which timeouts are made. A longer one costs retries.

@@ -69,11 +69,11 @@ impl Build {
             let version = env!("CARGO_PKG_VERSION");
             let source = SOURCE.get().cloned().unwrap_or_default();
             // With this variable, one binary can play both releases in a test.
-            #[cfg(feature = "next-protocol")]
-            if std::env::var_os("KESTREL_WITHOUT_NEXT_PROTOCOL").is_none() {
-                return Build { version: format!("{version}+next"), protocols: 1..=3, source };
+            #[cfg(feature = "adversary")]
+            if std::env::var_os("KESTREL_AS_EARLIER_RELEASE").is_some() {
+                return Build { version: format!("{version}-earlier"), protocols: 1..=2, source };
             }
-            Build { version: version.into(), protocols: 1..=2, source }
+            Build { version: version.into(), protocols: 1..=3, source }
         });
         &THIS
     }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use kestrel_ledger::testing::Committee;
-use kestrel_ledger::{Account, Address, Block, Fees, Header, PROTOCOL, Rules, Signature, Transfer};
+use kestrel_ledger::{Account, Address, Block, Fees, Header, Rules, Signature, Transfer};
 use kestrel_repair::{Blocks, Config, Repair};
 use kestrel_store::Store;
 use kestrel_sync::{Contact, Lane, Syncer, Transport, Unreachable};
@@ -37,7 +37,7 @@ impl Blocks for Chain {
     }
 
     fn rules(&self, height: u64) -> Option<Rules> {
-        Some(self.fees.in_block(PROTOCOL, height))
+        Some(self.fees.in_block(2, height))
     }
 
     async fn root(&self, height: u64) -> Option<Hash> {
@@ -94,9 +94,7 @@ fn pay(accounts: &mut Vec<Option<Account>>, founders: usize, fees: Fees) -> Tran
     }
     let (nonce, signature) = (accounts[from].unwrap_or_default().nonce, Signature([0; 64]));
     let transfer = Transfer { from: address(from), to: address(to), amount: 7, nonce, signature };
-    fees.in_block(PROTOCOL, 0)
-        .apply(&transfer, accounts, [from, to])
-        .expect("the founders are rich");
+    fees.in_block(2, 0).apply(&transfer, accounts, [from, to]).expect("the founders are rich");
     transfer
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::thread::available_parallelism;
 
-use kestrel_ledger::Fees;
+use kestrel_ledger::{ChainId, Fees};
 use kestrel_store::Piece;
 use kestrel_sync::Threads;
 use kestrel_work::{Background, Job};
@@ -17,6 +17,8 @@ pub type Backups = Arc<dyn Fn() -> Vec<Piece> + Send + Sync>;
 /// How a [`Repair`](crate::Repair) works.
 #[derive(Clone)]
 pub struct Config {
+    /// The chain, which the keys of its blocks' leaves name.
+    pub chain_id: ChainId,
     /// The chain's fees.
     pub fees: Fees,
     /// Whether the node is to hold the whole state. If not, it never rolls.
@@ -36,6 +38,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            chain_id: ChainId([0; 32]),
             fees: Fees::ZERO,
             fill: true,
             retain: kestrel_store::Config::default().retain as u64,

@@ -285,5 +285,5 @@ fn certified(shared: &Shared, record: Bytes) -> Option<Record> {
     let (record, lineage) = (Record::decode(record).ok()?, shared.lineage());
     let signers =
         lineage.trust().verify_header(record.block.header(), record.certificate.as_ref()?);
-    (signers.ok()? == lineage.latest()).then(|| shared.as_in_force(record))
+    (signers.ok()? == lineage.latest()).then_some(record)
 }

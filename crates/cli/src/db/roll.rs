@@ -64,7 +64,8 @@ pub struct Blocks {
 impl Blocks {
     pub fn config(&self, pieces: Vec<Piece>) -> kestrel_repair::Config {
         let (fees, backups) = (self.trust.genesis().fees(), Arc::new(move || pieces.clone()));
-        kestrel_repair::Config { fees, backups, ..Default::default() }
+        let chain_id = *self.trust.genesis().chain_id();
+        kestrel_repair::Config { chain_id, fees, backups, ..Default::default() }
     }
 }
 

@@ -3,10 +3,10 @@
 use std::ops::Add;
 
 use anyhow::{Context, Result, ensure};
-use kestrel_ledger::Account;
+use kestrel_ledger::{Account, fees_key, is_account};
 use kestrel_node::home::Home;
 use kestrel_store::{Limit, Version};
-use kestrel_trie::NodeId;
+use kestrel_trie::{Lookup, NodeId};
 use rayon::prelude::*;
 
 const LEAVES_AT_ONCE: usize = 1 << 14;
@@ -31,6 +31,9 @@ pub fn total(home: &Home) -> Result<()> {
         super::ensure_true_root(home, head)?;
         let Sum { accounts, balances } = sum(head, NodeId::root(head.root()))?;
         say!("accounts  {accounts}\ntotal     {balances}");
+        if let Lookup::Present(burned) = head.prove(&[fees_key()])?.get(&fees_key()) {
+            say!("fees      {}", Account::from_value(&burned)?.balance);
+        }
         is_summed = true;
         Ok(())
     })?;
@@ -45,7 +48,7 @@ fn sum(head: &Version, id: NodeId) -> Result<Sum> {
         "the total would lack accounts, since the state is partial or damaged: run the node until it is complete",
     )?;
     let mut own = Sum::default();
-    for leaf in part.leaves() {
+    for leaf in part.leaves().iter().filter(|it| is_account(it)) {
         own = own + Sum { accounts: 1, balances: Account::from_value(&leaf.value)?.balance.into() };
     }
     let below = part.stubs().into_par_iter().map(|id| sum(head, id));

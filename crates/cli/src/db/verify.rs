@@ -2,9 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use kestrel_chain::{BlockFolder, saved_handovers};
-use kestrel_ledger::Trust;
+use kestrel_ledger::{Trust, fees_key};
 use kestrel_node::home::{Home, RESTORED_FILE};
 use kestrel_store::Store;
+use kestrel_trie::Lookup;
 
 /// More would bury the verdict.
 const LISTED: usize = 20;
@@ -82,7 +83,10 @@ fn check(store: &Store) -> Result<()> {
     while store.maintain().context(UNSAVED)? {}
     store.flush().context(UNSAVED)?;
     say!("cells     {}", report.cells);
-    say!("accounts  {}", report.leaves);
+    let fees = store.head().map(|it| it.prove(&[fees_key()])).transpose()?;
+    let has_fees = fees.is_some_and(|it| matches!(it.get(&fees_key()), Lookup::Present(_)));
+    // The other leaves are the blocks'.
+    say!("accounts  {}", (report.leaves - report.hashes).saturating_sub(has_fees.into()));
     say!("holes     {}", report.holes);
     for cell in report.damaged.iter().take(LISTED) {
         say!("damaged   {} at {}", cell.hash, cell.position);

@@ -6,7 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_ledger::{Action, Candidate, Checkpoint, Genesis, Governance, Validator, ValidatorSet};
+use kestrel_ledger::{
+    Action, Candidate, Checkpoint, Genesis, Governance, Validator, ValidatorSet, is_account,
+};
 use kestrel_node::home::read_json;
 use kestrel_trie::{Hash, Leaf, stream};
 
@@ -98,7 +100,8 @@ impl Args {
     fn root(&self, last: &LastState) -> Result<Hash> {
         let hash = |leaves: &mut dyn Iterator<Item = Leaf>| {
             let mut count = 0u64;
-            stream::root(leaves.inspect(|_| count += 1)).map(|root| (root, count))
+            stream::root(leaves.inspect(|it| count += u64::from(is_account(it))))
+                .map(|root| (root, count))
         };
         let (hashed, losses) = last.salvage(hash)?;
         let ((root, count), true_root) = (hashed?, last.header.state_root);

@@ -10,8 +10,8 @@ const RUNBOOK: &str = concat!(
     include_str!("../../../../docs/runbook.md"),
     include_str!("../../../../docs/disasters.md")
 );
-/// Makes a build with the feature `next-protocol` play the release before it.
-const OLD_BUILD: (&str, &str) = ("KESTREL_WITHOUT_NEXT_PROTOCOL", "1");
+/// Makes a build with the feature `adversary` play the release before it.
+pub const OLD_BUILD: (&str, &str) = ("KESTREL_AS_EARLIER_RELEASE", "1");
 
 /// A node of the test network, as its operator has installed it.
 pub struct Machine {
@@ -22,7 +22,7 @@ pub struct Machine {
 
 impl Machine {
     pub fn stopped(node: usize) -> Self {
-        Self { home: format!("net/node{node}"), has_next_build: false, process: None }
+        Self { home: format!("net/node{node}"), has_next_build: true, process: None }
     }
 
     pub fn start(shell: &mut Shell, node: usize) -> Self {
@@ -79,15 +79,26 @@ impl Machine {
 
 /// A running test network whose first two governors' keys are `alice.key` and `bob.key`.
 pub fn network(validators: usize, followers: usize) -> (Shell, Vec<Machine>) {
+    network_of(true, validators, followers)
+}
+
+/// The same, which the release before this one has founded and runs, unless it `has_next_build`.
+pub fn network_of(
+    has_next_build: bool,
+    validators: usize,
+    followers: usize,
+) -> (Shell, Vec<Machine>) {
     let mut shell = Shell::new();
+    shell.variables.extend((!has_next_build).then(|| (OLD_BUILD.0, OLD_BUILD.1.into())));
     let (size, port) =
         (format!("--validators {validators} --followers {followers}"), shell.base_port);
     shell.ok(&format!("testnet net {size} --accounts 300 --epoch-blocks 6 --base-port {port}"));
     for (index, name) in ["alice.key", "bob.key"].into_iter().enumerate() {
         fs::copy(shell.path(&format!("net/governance/{index}.key")), shell.path(name)).unwrap();
     }
-    let machines =
-        (0..validators + followers).map(|node| Machine::start(&mut shell, node)).collect();
+    let machine = |node| Machine { has_next_build, ..Machine::stopped(node) };
+    let mut machines = Vec::from_iter((0..validators + followers).map(machine));
+    machines.iter_mut().for_each(|it| it.restart(&mut shell));
     await_margin(&shell, 0..validators + followers, (validators as i64 - 1) / 3);
     (shell, machines)
 }

@@ -3,21 +3,23 @@
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::runbook::{Machine, await_log, await_margin, network};
+use crate::runbook::{OLD_BUILD, await_log, await_margin, network_of};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 #[test]
 fn a_chain_is_upgraded_and_switched_as_the_runbook_says() {
-    let (mut shell, mut machines) = network(7, 1);
-    let version = format!("kestrel {VERSION}+next (protocols 1 to 3, commit ");
+    let (mut shell, mut machines) = network_of(false, 7, 1);
+    let version = format!("kestrel {VERSION} (protocols 1 to 3, commit ");
     assert!(shell.ok("--version").starts_with(&version));
     let status = shell.get(0, "/v1/status").1;
     assert_eq!(
         json!([status["version"], status["protocols"], status["protocol"]]),
-        json!([VERSION, [1, 2], 2])
+        json!([format!("{VERSION}-earlier"), [1, 2], 2])
     );
-    assert!(shell.text(0, "GET", "/metrics").1.contains(&format!(",version=\"{VERSION}\"}} 1")));
+    assert!(
+        shell.text(0, "GET", "/metrics").1.contains(&format!(",version=\"{VERSION}-earlier\"}} 1"))
+    );
 
     let switch = |protocol, epoch| {
         let governors = "--home net/node0 --key alice.key --key bob.key";
@@ -28,7 +30,7 @@ fn a_chain_is_upgraded_and_switched_as_the_runbook_says() {
     }
     machines[4].follow(&mut shell, "Roll back", &[]);
     await_margin(&shell, [0], 2);
-    assert_eq!(shell.ok("validator list --ask --home net/node4").matches("+next").count(), 4);
+    assert_eq!(shell.ok("validator list --ask --home net/node4").matches("-earlier").count(), 3);
     shell.fails(&switch(3, 1000), "only 4 validators are ready for that protocol, and 5 must be");
     shell.fails(&format!("{} --force", switch(3, 1000)), "are ready");
     shell.fails(&switch(4, 1000), "cannot switch");
@@ -57,12 +59,12 @@ fn a_chain_is_upgraded_and_switched_as_the_runbook_says() {
     shell.ok(&format!("send --home net/node1 --key net/spenders/0.key --to {friend} --amount 5"));
     assert_eq!(shell.get(1, "/v1/status").1["protocol"], 3);
 
-    machines[7] = Machine::start(&mut shell, 7);
+    machines[7].restart(&mut shell);
     await_log(&shell, 7, "the chain is at protocol 3: upgrade this node");
     await_log(
         &shell,
         1,
-        &format!("runs {VERSION} (protocols 1 to 2) and this node {VERSION}+next"),
+        &format!("runs {VERSION}-earlier (protocols 1 to 2) and this node {VERSION} "),
     );
     assert_eq!(shell.get(7, &format!("/v1/accounts/{friend}")).0, 503);
     assert_eq!(shell.read("net/node7.log").matches("protocol mismatch").count(), 1);
@@ -70,7 +72,7 @@ fn a_chain_is_upgraded_and_switched_as_the_runbook_says() {
     // There is no way back, but the attempt harms nothing. Those that stayed behind need only the release.
     assert!(machines[5].process().stop(Signal::TERM).success());
     assert!(shell.path("net/node5/data/chain/needs-protocol-3").exists());
-    shell.variables.push(("KESTREL_WITHOUT_NEXT_PROTOCOL", "1".into()));
+    shell.variables.push((OLD_BUILD.0, OLD_BUILD.1.into()));
     assert_eq!(shell.start_node("net/node5", "").wait().code(), Some(1));
     await_log(&shell, 5, "error: the chain has switched to protocol 3");
     shell.variables.clear();

@@ -4,14 +4,16 @@
 //! as a difference.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use kestrel_client::AccountAnswer;
 use kestrel_filler::Recipe;
-use kestrel_ledger::{Account, Digest, Fees, Population};
-use kestrel_trie::{Fragment, Hash, Leaf, Position, stream};
+use kestrel_ledger::{Account, Digest, Fees, Population, fees_key};
+use kestrel_trie::{Fragment, Hash, Key, Leaf, Position, Value, stream};
 use rayon::prelude::*;
 
-use crate::record::{Batch, Block, Included, Number, Payment, Serial, Time};
+use crate::accounts::{address_of, signers_of};
+use crate::record::{Batch, Block, Bundle, Included, Number, Payment, Serial, Time};
 use crate::scenario::{Node, Scenario};
 
 /// Up to this size the lab keeps the whole trie too, and checks every block's root.
@@ -23,6 +25,9 @@ pub struct Replay {
     /// Each changed account's states, by the height from which they hold.
     history: HashMap<Number, Vec<(u64, Account)>>,
     trie: Option<Fragment>,
+    /// The leaves of the blocks with a trailer, and the fees in those.
+    leaves: Vec<Leaf>,
+    burned: u64,
     /// Hollow nodes keep the first state, and answer from it.
     is_hollow: bool,
     /// From height 1 on.
@@ -51,6 +56,12 @@ impl Sent {
     fn is_flawed(&self, index: usize) -> bool {
         self.batch.flaws.iter().any(|(flawed, _)| *flawed == index)
     }
+
+    fn bundle_with(&self, index: usize) -> Option<Bundle> {
+        let bundles = &self.batch.bundles;
+        let before = bundles[..bundles.partition_point(|it| it.0 <= index)].last();
+        before.copied().filter(|Bundle(first, rows, _)| index < first + rows)
+    }
 }
 
 impl Replay {
@@ -66,8 +77,19 @@ impl Replay {
             let leaves: Vec<_> = (0..population.accounts).map(|n| population.leaf(n)).collect();
             Fragment::from_leaves(Position::ROOT, &leaves).expect("the root covers every key")
         });
-        let (history, blocks, batches) = Default::default();
-        Self { population, fees, history, trie, is_hollow, blocks, genesis_root, batches }
+        let (history, blocks, batches, leaves, burned) = Default::default();
+        Self {
+            population,
+            fees,
+            history,
+            trie,
+            leaves,
+            burned,
+            is_hollow,
+            blocks,
+            genesis_root,
+            batches,
+        }
     }
 
     pub fn height(&self) -> u64 {
@@ -164,40 +186,71 @@ impl Replay {
         let mut verdict = if follows { Ok(()) } else { Err("has the wrong parent".to_owned()) };
         let mut touched = Vec::new();
         for (place, transfer) in transfers.iter().enumerate() {
-            match self.take(transfer, height).and_then(|payment| self.pay(payment, height)) {
-                Ok(accounts) => touched.extend(accounts),
+            let taken = self.take(transfer, &transfers[place + 1..], height);
+            match taken.and_then(|(payment, seals)| self.pay(payment, seals, height)) {
+                Ok((accounts, fee)) => {
+                    touched.extend(accounts);
+                    self.burned += if block.leaf.is_some() { fee } else { 0 };
+                }
                 Err(why) => {
                     verdict = verdict.and(Err(format!("has transfer {place}, which {why}")))
                 }
             }
         }
+        let value = |it: Digest| Value::new(&it.0).expect("a hash fits a value");
+        self.leaves.extend(block.leaf.map(|[key, it]| Leaf { key: Key(key.0), value: value(it) }));
         verdict.and(self.check_root(&touched, block))
     }
 
-    /// Marks a transfer as held by this block, so that no other can hold it.
-    fn take(&mut self, transfer: &Included, height: u64) -> Result<Payment, &'static str> {
+    /// Marks a transfer as held by this block, so that no other can hold it. Returns the seals that it pays for.
+    fn take(
+        &mut self,
+        transfer: &Included,
+        later: &[Included],
+        height: u64,
+    ) -> Result<(Payment, u64), &'static str> {
         const UNKNOWN: &str = "the lab did not send, or an earlier block took";
         let Included::Ours(serial) = transfer else { return Err(UNKNOWN) };
         let (first, sent) = self.batches.range_mut(..=serial).next_back().ok_or(UNKNOWN)?;
         let index = (serial - first) as usize;
         let taken = sent.heights.get_mut(index).filter(|taken| taken.is_none()).ok_or(UNKNOWN)?;
         *taken = Some(height);
-        if sent.is_flawed(index) { Err("is invalid") } else { Ok(sent.batch.transfers[index]) }
+        let payment = sent.batch.transfers[index];
+        let seals = match sent.bundle_with(index) {
+            _ if sent.is_flawed(index) => return Err("is invalid"),
+            Some(Bundle(first, rows, _)) if index + 1 == first + rows => {
+                let size = |(threshold, keys): (u8, Range<_>)| {
+                    5 + 32 * keys.count() as u64 + 64 * u64::from(threshold)
+                };
+                signers_of(payment.0).map_or(1, |it| size(it).div_ceil(64))
+            }
+            Some(_) if !matches!(later, [Included::Ours(next), ..] if *next == serial + 1) => {
+                return Err("lacks the rest of its bundle");
+            }
+            _ => 0,
+        };
+        Ok((payment, seals))
     }
 
-    fn pay(&mut self, payment: Payment, height: u64) -> Result<[Number; 2], &'static str> {
+    fn pay(
+        &mut self,
+        payment: Payment,
+        seals: u64,
+        height: u64,
+    ) -> Result<([Number; 2], u64), &'static str> {
         let Payment(from, to, amount, nonce) = payment;
         let sender = self.account(from, height).unwrap_or_default();
         if nonce != sender.nonce {
             return Err("has the wrong nonce");
         }
         let making = if self.account(to, height).is_some() { 0 } else { self.fees.account };
-        let mut charges = [amount, self.fees.transfer, making].into_iter();
+        let fee = self.fees.transfer * (1 + seals) + making;
+        let mut charges = [amount, fee].into_iter();
         let balance = charges.try_fold(sender.balance, u64::checked_sub).ok_or("overdraws")?;
         self.set(from, height, Account { balance, nonce: nonce + 1 });
         let receiver = self.account(to, height).unwrap_or_default();
         self.set(to, height, Account { balance: receiver.balance + amount, ..receiver });
-        Ok([from, to])
+        Ok(([from, to], fee))
     }
 
     fn set(&mut self, number: Number, height: u64, account: Account) {
@@ -209,7 +262,14 @@ impl Replay {
     /// The account as the newest block left it.
     fn leaf(&self, number: Number) -> Leaf {
         let value = self.account(number, self.height()).unwrap_or_default().to_value();
-        Leaf { key: self.population.address(number).key(), value }
+        Leaf { key: address_of(&self.population, number).key(), value }
+    }
+
+    /// The leaves of the `newest` blocks with a trailer, and that of the fees.
+    fn other_leaves(&self, newest: usize) -> impl Iterator<Item = Leaf> {
+        let value = Account { balance: self.burned, nonce: 0 }.to_value();
+        let fees = self.leaves.first().map(|_| Leaf { key: fees_key(), value });
+        self.leaves.iter().rev().take(newest).copied().chain(fees)
     }
 
     /// Hashes the whole of the newest state, in which about `computed` accounts are the filler's.
@@ -217,9 +277,11 @@ impl Replay {
         let people = &self.population;
         let made = self.history.par_iter().map(|(it, _)| *it).filter(|it| *it >= people.accounts);
         let numbers = (0..people.accounts).into_par_iter().chain(made);
-        let mut keys: Vec<_> = numbers.map(|number| people.address(number).key()).collect();
+        let mut keys: Vec<_> = numbers.map(|number| address_of(people, number).key()).collect();
+        keys.extend(self.other_leaves(usize::MAX).map(|it| it.key));
         keys.par_sort_unstable();
         let mut changed: Vec<_> = self.history.par_iter().map(|(it, _)| self.leaf(*it)).collect();
+        changed.extend(self.other_leaves(usize::MAX));
         changed.par_sort_unstable_by_key(|leaf| leaf.key);
         let mut changed = changed.into_iter().peekable();
         let (seed, value) = (people.filler_seed(), people.leaf(0).value);
@@ -231,7 +293,11 @@ impl Replay {
     fn check_root(&mut self, touched: &[Number], block: &Block) -> Result<(), String> {
         let Some(mut trie) = self.trie.take() else { return Ok(()) };
         if !touched.is_empty() {
-            let leaves: Vec<_> = touched.iter().map(|number| self.leaf(*number)).collect();
+            let leaves: Vec<_> = touched
+                .iter()
+                .map(|number| self.leaf(*number))
+                .chain(self.other_leaves(1))
+                .collect();
             trie = trie.updated(&leaves).expect("the whole trie has no holes");
         }
         let right = trie.hash() == block.state_root;

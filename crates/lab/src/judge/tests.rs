@@ -91,7 +91,10 @@ impl Story {
     fn block(&mut self, height: u64) {
         let (t, block, state_root) = (height as Time, hash(height), root(height));
         let transfers = vec![Payment(0, 1, 1, height - 1)];
-        self.add(t - 0.25, Entry::Batch(Batch { first: height, transfers, flaws: vec![] }));
+        self.add(
+            t - 0.25,
+            Entry::Batch(Batch { first: height, transfers, flaws: vec![], bundles: vec![] }),
+        );
         let event = Event::Proposal { epoch: 0, view: height, block, height: None };
         self.add(t, Entry::Event { node: 0, event });
         self.add(t + 0.1, Entry::Event { node: 0, event: vote(Vote::Notarize, height) });
@@ -106,6 +109,7 @@ impl Story {
             },
         );
         let block = Block {
+            leaf: None,
             height,
             hash: block,
             parent: hash(height - 1),

@@ -3,20 +3,24 @@
 
 use std::collections::HashMap;
 
-use kestrel_ledger::{ChainId, Transfer};
+use kestrel_ledger::{ChainId, Deadline, Transfer, Unsealed};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
 use super::traffic::Phase;
 use crate::{
-    accounts::{Accounts, LANES},
-    record::{Flaw, Number, Payment},
+    accounts::{Accounts, LANES, address_of, policy_of},
+    record::{Bundle, Flaw, Number, Payment},
     scenario::Load,
 };
 
 const MAX_AMOUNT: u64 = 99;
 const OVERDRAFT: u64 = 1 << 52;
+/// What a shared account is given before its first bundle.
+const ENDOWMENT: u64 = 100_000_000;
+/// A height and a second that no run reaches.
+const FAR: u64 = 1 << 40;
 
 /// One lane's source of payments. The same seed gives the same ones.
 pub struct Mix<'a> {
@@ -45,6 +49,37 @@ impl<'a> Mix<'a> {
             drawn.push((valid, None));
         }
         drawn
+    }
+
+    /// Adds `count` valid transfers in bundles to those `drawn`, with invalid bundles among them. The block at
+    /// the height `head` is final.
+    pub fn bundle(
+        &mut self,
+        mut count: usize,
+        phase: &Phase,
+        head: u64,
+        drawn: &mut Vec<(Payment, Option<Flaw>)>,
+    ) -> Vec<Bundle> {
+        let (mut bundles, shared) = (Vec::new(), Accounts::shared(self.lane, self.load.policy));
+        while count > 0 {
+            let is_shared = self.rng.random::<f64>() < self.load.shared;
+            if is_shared && !self.nonces.contains_key(&shared) {
+                let Payment(from, .., nonce) = self.valid(self.lane, phase);
+                drawn.push((Payment(from, shared, ENDOWMENT, nonce), None));
+            }
+            let from = if is_shared { shared } else { self.sender(phase) };
+            let rows = self.rng.random_range(1..=self.load.rows).min(count);
+            let payments = Vec::from_iter((0..rows).map(|_| self.valid(from, phase)));
+            let flaw = (self.rng.random::<f64>() < self.load.invalid)
+                .then(|| if self.rng.random() { Flaw::Signature } else { Flaw::Expired });
+            for flaw in flaw.map(Some).into_iter().chain([None]) {
+                let last_height = if flaw == Some(Flaw::Expired) { head } else { FAR };
+                bundles.push(Bundle(drawn.len(), rows, last_height));
+                drawn.extend(payments.iter().map(|it| (*it, flaw)));
+            }
+            count -= rows;
+        }
+        bundles
     }
 
     /// `count` valid transfers of the lane's first sender.
@@ -113,11 +148,39 @@ pub fn sign(
 ) -> Transfer {
     let Payment(from, to, amount, nonce) = payment;
     let key = accounts.population.key(from).expect("only spenders are drawn as senders");
-    let mut transfer = key.transfer(chain, accounts.population.address(to), amount, nonce);
+    let mut transfer = key.transfer(chain, address_of(&accounts.population, to), amount, nonce);
     if flaw == Some(Flaw::Signature) {
         transfer.signature.0[32] ^= 1;
     }
     transfer
+}
+
+/// The records of a bundle of these `payments`. Each one's reference is its nonce. A flawed one has another salt.
+pub fn seal(
+    Accounts { population, .. }: &Accounts,
+    chain: &ChainId,
+    payments: &[(Payment, Option<Flaw>)],
+    last_height: u64,
+) -> anyhow::Result<Vec<Transfer>> {
+    let (Payment(from, .., nonce), flaw) = payments[0];
+    let row = |(Payment(_, to, amount, nonce), _): &(Payment, _)| {
+        Ok((address_of(population, *to), *amount, format!("#{nonce}").parse()?))
+    };
+    let rows = payments.iter().map(row).collect::<anyhow::Result<Vec<_>>>()?;
+    let (deadline, salt) = (Deadline { last_height, last_second: FAR }, [flaw.is_some().into(); 8]);
+    let (mut bundle, keys) = match policy_of(population, from) {
+        Some((policy, keys)) => (Unsealed::shared(policy, nonce, &rows, deadline, salt)?, keys),
+        None => {
+            let own = Unsealed::new(population.address(from), nonce, &rows, deadline, salt)?;
+            (own, Vec::from_iter(population.key(from)))
+        }
+    };
+    keys.iter().try_for_each(|key| bundle.sign(chain, key).map(drop))?;
+    let mut records = bundle.seal()?;
+    if let Some(last) = records.last_mut().filter(|_| flaw == Some(Flaw::Signature)) {
+        last.signature.0[0] ^= 1;
+    }
+    Ok(records)
 }
 
 #[cfg(test)]

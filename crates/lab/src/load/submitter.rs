@@ -8,8 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_client::TransferFate;
-use kestrel_ledger::Transfer;
+use kestrel_client::{Rejected, TransferFate};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tokio::{
@@ -17,7 +16,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::Parcel;
+use super::{Parcel, Signed};
 use crate::{
     lab::Lab,
     record::{Entry, Reply, Serial, Serials},
@@ -39,7 +38,7 @@ pub struct Submitter {
     entries: Vec<Node>,
     /// Picks one of them, and moves on at each failure.
     turn: usize,
-    waiting: BTreeMap<Serial, Transfer>,
+    waiting: BTreeMap<Serial, Signed>,
     accepted: VecDeque<Accepted>,
     /// No transfer from this serial on has been sent.
     fresh: Serial,
@@ -98,7 +97,7 @@ impl Submitter {
             let Some((_, oldest)) = overdue.parcel.first() else { continue };
             let asks = self.lab.scenario.load.asks && fetched < overdue.sent + TRUST_BLOCKS;
             if asks && let btree_map::Entry::Vacant(answer) = holds.entry(overdue.node) {
-                let fate = self.lab.nodes[overdue.node].client.transfer(&oldest.id()).await;
+                let fate = self.lab.nodes[overdue.node].client.transfer(&oldest.unit().id()).await;
                 answer.insert(matches!(fate, Ok(TransferFate::Pending)));
             }
             if asks && holds[&overdue.node] {
@@ -112,15 +111,20 @@ impl Submitter {
 
     fn keep_unpaid(&self, parcel: &mut Parcel) {
         let pending = self.lab.pending.lock();
-        parcel.retain(|(_, transfer)| pending.get(transfer).is_some_and(|sent| sent.valid));
+        parcel
+            .retain(|(_, it)| pending.get(&it.unit().records()[0]).is_some_and(|sent| sent.valid));
     }
 
     async fn send(&mut self) {
-        let parcel: Parcel =
-            std::iter::from_fn(|| self.waiting.pop_first()).take(MOST_A_REQUEST).collect();
-        let (first, last, count) = (parcel[0].0, parcel[parcel.len() - 1].0, parcel.len());
-        let is_fresh = first >= self.fresh && last - first + 1 == count as u64;
-        self.fresh = self.fresh.max(last + 1);
+        let (mut parcel, mut size) = (Parcel::new(), 0);
+        while size < MOST_A_REQUEST
+            && let Some(next) = self.waiting.pop_first()
+        {
+            size += next.1.unit().records().len();
+            parcel.push(next);
+        }
+        let is_fresh = parcel[0].0 >= self.fresh;
+        self.fresh = self.fresh.max(parcel[parcel.len() - 1].0 + 1);
 
         let node = self.entry(0);
         if submit(&self.lab, node, &parcel, is_fresh).await {
@@ -153,18 +157,46 @@ impl Submitter {
     }
 }
 
-/// Records one request, and says whether it was accepted. A fresh parcel has consecutive serials,
-/// none of which was sent before.
+/// Sends the plain transfers and then the bundles, and says whether all were accepted. None of a fresh parcel
+/// was sent before.
 async fn submit(lab: &Lab, node: Node, parcel: &Parcel, is_fresh: bool) -> bool {
-    let (serials, transfers): (Vec<Serial>, Vec<Transfer>) = parcel.iter().copied().unzip();
-    let serials = if is_fresh {
-        Serials::Fresh { first: serials[0], count: serials.len() }
-    } else {
-        Serials::Again(serials)
+    let (plain, bundles): (Vec<_>, Vec<_>) = parcel.iter().partition(|it| it.1.unit().is_plain());
+    for units in [plain, bundles] {
+        if !units.is_empty() && !request(lab, node, &units, is_fresh).await {
+            return false;
+        }
+    }
+    true
+}
+
+/// Records one request for units of one kind. Its reply counts transfers there, also if it is about bundles.
+async fn request(lab: &Lab, node: Node, units: &[&(Serial, Signed)], is_fresh: bool) -> bool {
+    let records = Vec::from_iter(units.iter().flat_map(|it| it.1.unit().records()).copied());
+    let (mut serials, mut places) = (Vec::new(), Vec::new());
+    for (first, it) in units {
+        let rows = it.unit().payments().len();
+        places.push(serials.len()..serials.len() + rows);
+        serials.extend((*first..).take(rows));
+    }
+    let (client, sent) = (&lab.nodes[node].client, lab.now());
+    let mut reply = match records[0].is_plain() {
+        true => client.submit(&records).await,
+        false => client.submit_bundles(&records).await,
     };
-    let sent = lab.now();
-    let reply = Reply::from(lab.nodes[node].client.submit(&transfers).await);
-    let accepted = matches!(reply, Reply::Ok(_));
-    lab.recorder.note(Entry::Submission { node, sent, serials, reply });
+    if let Ok(reply) = &mut reply {
+        let rows = |it: &Rejected| {
+            let (rows, code) = (places.get(it.index).cloned().unwrap_or_default(), it.code);
+            rows.map(move |index| Rejected { index, code })
+        };
+        let more = serials.len() - units.len();
+        let rejected = Vec::from_iter(reply.rejected.iter().flat_map(rows));
+        reply.accepted =
+            (reply.accepted + more + reply.rejected.len()).saturating_sub(rejected.len());
+        reply.rejected = rejected;
+    }
+    let (first, count, accepted) = (serials[0], serials.len(), reply.is_ok());
+    let is_fresh = is_fresh && serials[count - 1] - first + 1 == count as u64;
+    let serials = if is_fresh { Serials::Fresh { first, count } } else { Serials::Again(serials) };
+    lab.recorder.note(Entry::Submission { node, sent, serials, reply: Reply::from(reply) });
     accepted
 }

@@ -52,8 +52,8 @@ pub struct Args {
     /// Where the nodes' data lives during a run
     #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
     scratch: PathBuf,
-    /// Has `kestrel`, the default build; `kestrel-test`, with the features adversary, baselines and
-    /// filler; and `kestrel-next`, with next-protocol as well [default: this program's folder]
+    /// Has `kestrel`, the default build, and `kestrel-test`, with the features adversary, baselines and
+    /// filler [default: this program's folder]
     #[arg(long, value_name = "DIR")]
     builds: Option<PathBuf>,
     /// A Python with `kestrel_checker` on its path, which then also judges each run in `faults/`
@@ -194,7 +194,7 @@ impl Args {
         lab.arg("--out").arg(&out).arg("--scratch").arg(&self.scratch);
         lab.arg("--kestrel");
         lab.arg(build(if case.needs_test_build { "kestrel-test" } else { "kestrel" }));
-        lab.arg("--kestrel-next").arg(build("kestrel-next"));
+        lab.arg("--kestrel-next").arg(build("kestrel"));
         if case.computes_state {
             lab.arg("--kestrel-full").arg(build("kestrel-test"));
         }
@@ -239,7 +239,7 @@ impl Case {
         let scenario = scenario::read(path, &[], 1.0)?;
         let needs_test_build = scenario.timeline.iter().any(|step| match &step.action {
             Action::Start(launch) | Action::Restart(launch) => {
-                !launch.misbehave.is_empty() || launch.baseline.is_some()
+                !launch.misbehave.is_empty() || launch.baseline.is_some() || launch.next
             }
             _ => false,
         });

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kestrel_client::BlockAnswer;
+use kestrel_ledger::{Body, Digest, Fees, Transfer};
 use serde_json::Value;
 use tokio::time::sleep;
 
@@ -69,10 +70,17 @@ fn source(lab: &Lab, height: u64, tries: usize) -> Option<Node> {
 }
 
 fn record(lab: &Lab, node: Node, mut answer: BlockAnswer) {
+    let body = Body::of_final(&answer.transfers, lab.chain_id, answer.height, Fees::ZERO);
+    let leaf = body.and_then(|it| it.leaf());
+    let leaf =
+        leaf.and_then(|it| Some([it.key.0, it.value.as_bytes().try_into().ok()?].map(Digest)));
+    lab.has_bundles.fetch_or(leaf.is_some(), Relaxed);
     let mut paid = Vec::new();
     let mut pending = lab.pending.lock();
-    let middle = answer.transfers.get(answer.transfers.len() / 2);
-    let sample = middle.and_then(|transfer| Some((pending.get(transfer)?.serial, transfer.id())));
+    // The first seal of a bundle has its id.
+    let middle = &answer.transfers[answer.transfers.len() / 2..];
+    let id = |it: &Transfer| middle.get(usize::from(it.seals() > 0)).unwrap_or(it).id();
+    let sample = middle.first().and_then(|it| Some((pending.get(it)?.serial, id(it))));
     let recognize = |transfer| match pending.remove(&transfer) {
         Some(sent) => {
             paid.push(sent.to);
@@ -80,7 +88,7 @@ fn record(lab: &Lab, node: Node, mut answer: BlockAnswer) {
         }
         None => Included::Other(Box::new(transfer)),
     };
-    let transfers = answer.transfers.drain(..).map(recognize).collect();
+    let transfers = answer.transfers.drain(..).filter(|it| !it.is_note()).map(recognize).collect();
     drop(pending);
     if !paid.is_empty() {
         *lab.changed.lock() = paid;
@@ -93,7 +101,7 @@ fn record(lab: &Lab, node: Node, mut answer: BlockAnswer) {
         !["height", "hash", "parent", "state_root", "transfers"].contains(&&**field)
     });
     let BlockAnswer { height, hash, parent, state_root, .. } = answer;
-    let block = Block { height, hash, parent, state_root, rest };
+    let block = Block { height, hash, parent, state_root, leaf, rest };
     lab.recorder.note(Entry::Block { node, block, transfers });
     lab.final_samples.lock().extend(sample);
 }

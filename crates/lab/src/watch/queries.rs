@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, Interval, interval_at, sleep};
 
 use crate::{
-    accounts::Accounts,
+    accounts::{Accounts, address_of},
     judge::MAX_BLOCKS_BEHIND,
     lab::Lab,
     record::{Audit, Entry, Number, Purpose, Query, Reply},
@@ -104,7 +104,8 @@ pub async fn ask_in_bulk(lab: Arc<Lab>, node: Node) {
         let back =
             picker.rng.random_bool(0.5).then(|| picker.rng.random_range(0..BULK_BLOCKS_BACK));
         let height = back.map(|back| lab.head.load(Relaxed).saturating_sub(back));
-        let addresses = accounts.iter().map(|it| lab.accounts.population.address(*it)).collect();
+        let addresses =
+            accounts.iter().map(|it| address_of(&lab.accounts.population, *it)).collect();
         let lab = lab.clone();
         tokio::spawn(async move {
             let (query, asked) = (AccountsQuery { addresses, height, proof: true }, lab.now());
@@ -156,7 +157,7 @@ async fn ask(
     account: Number,
     min_height: Option<u64>,
 ) -> bool {
-    let address = lab.accounts.population.address(account);
+    let address = address_of(&lab.accounts.population, account);
     let options =
         AccountQuery { stale: purpose == Purpose::Audit, min_height, proof: min_height.is_some() };
     let asked = lab.now();

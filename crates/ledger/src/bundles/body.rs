@@ -1,10 +1,12 @@
 //! When a body is valid, and what it does to the state.
 
-use kestrel_trie::{Key, Leaf, Value, side_by_side, threads_for};
+use std::sync::LazyLock;
+
+use kestrel_trie::{Key, Leaf, Value};
 
 use super::{
     error::{FormError, require},
-    pages::{Group, block_value, root},
+    pages::leaf_value,
     trailer::Trailer,
 };
 use crate::{
@@ -15,12 +17,15 @@ use crate::{
 /// The most records in a block's units. With the trailer that makes 65,535.
 pub const MAX_RECORDS: usize = 65_407;
 
-/// Hashing so many records takes about as long as one key's path does.
-const RECORDS_A_PATH: usize = 4;
-
 /// The key of the sum of all fees, which is kept like the balance of an account. No address has it.
 pub fn fees_key() -> Key {
-    Key(tagged_hash("kestrel/fees/v1", &[]))
+    static KEY: LazyLock<Key> = LazyLock::new(|| Key(tagged_hash("kestrel/fees/v1", &[])));
+    *KEY
+}
+
+/// Whether a leaf of the state is an account's, and neither a block's nor that of the fees.
+pub fn is_account(leaf: &Leaf) -> bool {
+    leaf.value.as_bytes().len() < 32 && leaf.key != fees_key()
 }
 
 /// The key of a block's leaf. It names the chain, so that a refounding overwrites none.
@@ -53,7 +58,9 @@ impl From<BodyFault> for ExecuteError {
 /// The records of a block that keep every rule which needs neither the state nor a signature.
 #[derive(Clone, Debug)]
 pub struct Body<'a> {
-    rules: Rules,
+    chain: ChainId,
+    height: u64,
+    fees: Fees,
     records: &'a [Transfer],
     trailer: Trailer,
 }
@@ -73,13 +80,13 @@ impl<'a> Body<'a> {
         for unit in Unit::cut(records) {
             require(rules.height <= unit?.deadline().last_height, FormError::PastDeadline)?;
         }
-        Ok(Self { rules, records, trailer })
+        Ok(Self { chain: rules.chain_id, height: rules.height, fees: rules.fees, records, trailer })
     }
 
     /// That of a final block, which is not checked again, if it has a trailer.
-    pub fn of_final(body: &'a [Transfer], rules: Rules) -> Option<Self> {
+    pub fn of_final(body: &'a [Transfer], chain: ChainId, height: u64, fees: Fees) -> Option<Self> {
         let (records, trailer) = Trailer::split(body);
-        Some(Self { rules, records, trailer: trailer? })
+        Some(Self { chain, height, fees, records, trailer: trailer? })
     }
 
     /// In order, for [`units_signed`](crate::units_signed).
@@ -93,25 +100,17 @@ impl<'a> Body<'a> {
 
     /// Its leaf, which is set and never added to. An empty body has none.
     pub fn leaf(&self) -> Option<Leaf> {
-        let count = u16::try_from(self.records.len()).ok().filter(|it| *it > 0)?;
-        let groups = Vec::from_iter(Group::all(self.records, Some(&self.trailer)));
-        let length = groups.len().div_ceil(threads_for(self.records.len() / RECORDS_A_PATH));
-        let hash = |part: &[Group<'_>]| Vec::from_iter(part.iter().map(Group::hash));
-        let hashes = side_by_side(groups.chunks(length), hash).concat();
-        let value = block_value(self.trailer.timestamp, count, root(hashes));
-        Some(Leaf { key: block_key(&self.rules.chain_id, self.rules.height), value })
+        let value = leaf_value(self.records, &self.trailer)?;
+        Some(Leaf { key: block_key(&self.chain, self.height), value })
     }
 
     /// All else that it does if it applies, read off its records and bits. The sum of the fees stops at 2^64 - 1.
     pub fn effects(&self) -> impl Iterator<Item = Effect> {
-        let (fees, key) = (self.rules.fees, fees_key());
-        let paid = self.payments().flat_map(move |(place, it)| {
-            let fee = fees.of(it, self.trailer.made_account(place));
-            let ([from, to], amount) = (it.keys(), i128::from(it.amount));
-            let fee = i128::from(fee.unwrap_or(u64::MAX));
-            [(from, 1, -amount - fee), (to, 0, amount), (key, 0, fee)]
-        });
-        paid.map(|(key, nonce, balance)| Effect { key, nonce, balance })
+        let made = |place| self.trailer.made_account(place);
+        let fee = |(place, it)| i128::from(self.fees.of(it, made(place)).unwrap_or(u64::MAX));
+        let burned = Effect { key: fees_key(), nonce: 0, balance: self.payments().map(fee).sum() };
+        let paid = self.payments().flat_map(move |(place, it)| it.effects(self.fees, made(place)));
+        paid.chain((!self.records.is_empty()).then_some(burned))
     }
 
     /// The new leaves, ascending. `read` gives the values that the state has for some ascending keys, and is
@@ -139,7 +138,7 @@ impl<'a> Body<'a> {
         let mut burned = accounts[sum].unwrap_or_default();
         for ((place, it), places) in self.payments().zip(places) {
             let places = places.map(|at| at + usize::from(at >= sum));
-            let (made, fee) = pay(self.rules.fees, it, &mut accounts, places)
+            let (made, fee) = pay(self.fees, it, &mut accounts, places)
                 .map_err(|reason| BodyFault::Rejected { place, reason })?;
             if made != self.trailer.made_account(place) {
                 return Err(BodyFault::WrongBit { place }.into());

@@ -192,7 +192,9 @@ impl Unsealed {
     /// Signs it, and returns the signature for the other signers to [add](Self::add).
     pub fn sign(&mut self, chain: &ChainId, key: &AccountKey) -> Result<Signature, FormError> {
         let signature = key.sign(&namespace(chain), &digest(&self.payments));
-        self.add(chain, key.address(), signature).map(|()| signature)
+        require(self.may_sign(&key.address()), FormError::Signers)?;
+        self.signatures.insert(key.address(), signature);
+        Ok(signature)
     }
 
     /// Takes a signature, if it holds and its key may sign.
@@ -202,12 +204,14 @@ impl Unsealed {
         key: Address,
         signature: Signature,
     ) -> Result<(), FormError> {
-        let keys = self.policy.as_ref().map(Policy::keys);
-        let may_sign = keys.map_or(key == self.payments[0].from, |it| it.contains(&key));
         let holds = holds(&key, &namespace(chain), &digest(&self.payments), &signature);
-        require(may_sign && holds, FormError::Signers)?;
+        require(self.may_sign(&key) && holds, FormError::Signers)?;
         self.signatures.insert(key, signature);
         Ok(())
+    }
+
+    fn may_sign(&self, key: &Address) -> bool {
+        self.policy.as_ref().map_or(*key == self.payments[0].from, |it| it.keys().contains(key))
     }
 
     /// All its records, once enough keys have signed.

@@ -2,13 +2,15 @@
 //!
 //! Its leaves are *pages* of eight records. Hashes pair up from the left, and an odd last one moves up unchanged.
 
-use kestrel_trie::Value;
+use kestrel_trie::{Value, side_by_side, threads_for};
 use sha2::{Digest as _, Sha256};
 
 use super::trailer::Trailer;
 use crate::{Digest, Transfer};
 
 pub(crate) const PAGE: usize = 8;
+/// Hashing so many records takes about as long as one key's path does.
+const RECORDS_A_PATH: usize = 4;
 
 /// Eight pages, which are one subtree. Whoever keeps the hashes of a block's groups can check one group, and
 /// prove its records, without reading the others.
@@ -71,7 +73,7 @@ fn level_above(level: &[Digest]) -> Vec<Digest> {
 }
 
 /// Of one hash or more.
-pub(super) fn root(mut level: Vec<Digest>) -> Digest {
+fn root(mut level: Vec<Digest>) -> Digest {
     while level.len() > 1 {
         level = level_above(&level);
     }
@@ -103,6 +105,19 @@ pub(crate) fn root_from(
         (at, width) = (at / 2, width.div_ceil(2));
     }
     path.is_empty().then_some(hash)
+}
+
+/// That of the block with these `records` in its units, unless there are none.
+pub(super) fn leaf_value(records: &[Transfer], trailer: &Trailer) -> Option<Value> {
+    let count = u16::try_from(records.len()).ok().filter(|it| *it > 0)?;
+    let groups = Vec::from_iter(Group::all(records, Some(trailer)));
+    let length = groups.len().div_ceil(threads_for(records.len() / RECORDS_A_PATH));
+    let hash = |part: &[Group<'_>]| Vec::from_iter(part.iter().map(Group::hash));
+    Some(block_value(
+        trailer.timestamp,
+        count,
+        root(side_by_side(groups.chunks(length), hash).concat()),
+    ))
 }
 
 /// The value of a block's leaf. No other leaf has 32 bytes.

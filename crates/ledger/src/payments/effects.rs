@@ -25,7 +25,7 @@ impl Transfer {
     /// What its sender must hold. `None` is more than any balance can be.
     #[inline]
     pub fn cost(&self, fees: Fees, makes_account: bool) -> Option<u64> {
-        fees.cost(self.amount, makes_account)
+        fees.of(self, makes_account)?.checked_add(self.amount)
     }
 
     /// What it does to each of its [keys](Self::keys), if it applies. One that costs too much for any balance takes nothing.

@@ -1,4 +1,4 @@
-//! Works out which transfers paid the fee for a new account, since no block says so. No I/O.
+//! Works out which transfers paid the fee for a new account, where no trailer says so. No I/O.
 //!
 //! Only the first transfer to a key can have made its account. A copy of that key from before the transfer
 //! says whether it did. From a later copy, the transfers in between are taken off: the account was new

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use kestrel_ledger::{Body, block_key};
 use kestrel_trie::{Key, Position};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -127,21 +128,31 @@ impl<'a> Scan<'a> {
         let blocks = &self.shared.blocks;
         let block = blocks.block(height).await.ok_or(Missing::Blocks(height..=height))?;
         let (fees, made) = (self.shared.config.fees, self.new_accounts.lock().in_block(height));
-        // The protocols differ only in who pays the account fee.
-        if fees.account > 0 && blocks.rules(height).ok_or(Missing::Handovers)?.spares_empty() {
+        // Without a trailer, the protocols differ only in who pays the account fee.
+        let is_plain = block.records().last().is_some_and(|it| !it.is_note());
+        if is_plain
+            && fees.account > 0
+            && blocks.rules(height).ok_or(Missing::Handovers)?.spares_empty()
+        {
             let until = &mut self.new_accounts.lock().spares_empty_until;
             *until = height.max(*until);
         }
-        let (range, wanted) = (self.range, self.wanted.clone());
-        let is_wanted = move |Effect { key, .. }: &Effect| {
+        let (range, wanted, chain) = (self.range, self.wanted.clone(), self.shared.config.chain_id);
+        let is_wanted = move |key: &Key| {
             let before = || wanted[..wanted.partition_point(|it| it.first_key() <= *key)].last();
             range.covers(key) && before().is_some_and(|position| position.covers(key))
         };
         let scan = move || {
+            if let Some(body) = Body::of_final(block.records(), chain, height, fees) {
+                let leaf = is_wanted(&block_key(&chain, height)).then(|| body.leaf()).flatten();
+                let effects = body.effects().filter(|it| is_wanted(&it.key));
+                let effects = effects.map(|it| Effect::certain(it, height));
+                return effects.chain(leaf.map(|it| Effect::setting(it, height))).collect();
+            }
             let effects = block.payments().flat_map(|(index, transfer)| {
                 Effect::of(transfer, fees, made.get(index), height, index)
             });
-            effects.filter(is_wanted).collect()
+            effects.filter(|it| is_wanted(&it.key)).collect()
         };
         Ok(self.shared.worker.run(scan).await)
     }

@@ -1,7 +1,7 @@
 //! Adding the effects of transfers to old accounts. No I/O.
 
-use kestrel_ledger::{Account, Fees, Transfer};
-use kestrel_trie::{Key, Leaf};
+use kestrel_ledger::{Account, Fees, Transfer, fees_key};
+use kestrel_trie::{Key, Leaf, Value};
 
 use crate::cover::Patch;
 
@@ -10,6 +10,7 @@ use crate::cover::Patch;
 pub(crate) struct Place {
     pub height: u64,
     pub index: u32,
+    /// Only in a block that does not say whether the transfer made that account.
     pub is_recipient: bool,
 }
 
@@ -32,6 +33,47 @@ impl AsRef<Key> for Effect {
 }
 
 impl Effect {
+    /// In place of an index, for one that [sets](Self::setting) a value.
+    const SETS: u32 = u32::MAX;
+
+    /// One of a block with a trailer, which leaves no fee to work out.
+    pub fn certain(effect: kestrel_ledger::Effect, height: u64) -> Self {
+        let kestrel_ledger::Effect { key, nonce, balance } = effect;
+        Self {
+            key,
+            first: Place { height, index: 0, is_recipient: false },
+            nonce,
+            balance,
+            fees: 0,
+        }
+    }
+
+    /// Makes a block's leaf, which nothing else touches. Its 32 bytes lie in the three numbers, since a field
+    /// for them would make all the millions of other effects half as large again.
+    pub fn setting(Leaf { key, value }: Leaf, height: u64) -> Self {
+        let word = |at: usize| u64::from_be_bytes(value.as_bytes().as_chunks().0[at]);
+        let first = Place { height, index: Self::SETS, is_recipient: false };
+        let balance = i128::from(word(0)) << 64 | i128::from(word(1));
+        Self { key, first, balance, nonce: word(2), fees: word(3) }
+    }
+
+    /// The value that it leaves in the place of an `old` account.
+    fn after(&self, old: Account) -> Value {
+        if self.first.index == Self::SETS {
+            let parts = [
+                &self.balance.to_be_bytes()[..],
+                &self.nonce.to_be_bytes(),
+                &self.fees.to_be_bytes(),
+            ];
+            return Value::new(&parts.concat()).expect("a hash fits a value");
+        }
+        // The sum of fees stops at the top. An account leaves the range only by a wrong guess at a fee.
+        let sum = i128::from(old.balance) + self.balance;
+        let is_full = sum > u64::MAX.into() && self.key == fees_key();
+        let balance = if is_full { u64::MAX } else { sum as u64 };
+        Account { balance, nonce: old.nonce + self.nonce }.to_value()
+    }
+
     /// On the sender, who pays the account fee or not, and on the recipient.
     pub fn of(
         transfer: &Transfer,
@@ -84,12 +126,7 @@ pub(crate) fn rolled(patches: &[Patch<'_>], effects: &[Effect]) -> Vec<Leaf> {
             rest = &rest[passed..];
             let old = leaves.pop_if(|leaf| leaf.key == effect.key);
             let old = old.as_ref().map(account).unwrap_or_default();
-            let new = Account {
-                // Only a wrong guess at a fee takes it out of range.
-                balance: (i128::from(old.balance) + effect.balance) as u64,
-                nonce: old.nonce + effect.nonce,
-            };
-            leaves.push(Leaf { key: effect.key, value: new.to_value() });
+            leaves.push(Leaf { key: effect.key, value: effect.after(old) });
         }
         leaves.extend_from_slice(rest);
     }

@@ -15,6 +15,8 @@ pub struct Report {
     pub cells: u64,
     /// The leaves held under the head.
     pub leaves: u64,
+    /// Those of them whose value is as long as a hash.
+    pub hashes: u64,
     /// The subtrees that are not held under the head, damaged ones included.
     pub holes: u64,
     /// How many cells are lost, or fail their checksum or hash. Peers can replace them.
@@ -51,6 +53,9 @@ pub(crate) fn audit(
         let node = fragment.as_ref().map(Fragment::root);
         let is_current = u64::from(slice.is_current[number]);
         report.leaves += is_current * node.map_or(0, |node| node.leaves().len() as u64);
+        let hashes =
+            node.iter().flat_map(|it| it.leaves()).filter(|it| it.value.as_bytes().len() == 32);
+        report.hashes += is_current * hashes.count() as u64;
         report.holes += is_current * node.map_or(1, |node| node.stub_count() as u64);
         if node.is_none() {
             report.damaged_cells += 1;

@@ -10,11 +10,12 @@ fn draining(offered: Serials, reply: Reply<Submitted>) -> Story {
     let mut story = Story { limits, genesis, ..Story::default() };
     story.step(0.0, Action::Start(Launch::default()), &[0, 1, 2, 3]);
     let transfers = (0..100).map(|nonce| Payment(0, 1, 1, nonce)).collect();
-    story.add(0.1, Entry::Batch(Batch { first: 0, transfers, flaws: vec![] }));
+    story.add(0.1, Entry::Batch(Batch { first: 0, transfers, flaws: vec![], bundles: vec![] }));
     story.add(0.2, Entry::Submission { node: 1, sent: 0.1, serials: offered, reply });
     for height in 1..=25 {
         let (hash, parent, state_root) = (hash(height), hash(height - 1), root(height));
-        let block = Block { height, hash, parent, state_root, rest: Default::default() };
+        let block =
+            Block { height, hash, parent, state_root, leaf: None, rest: Default::default() };
         let transfers = (4 * (height - 1)..4 * height).map(Included::Ours).collect();
         story.add(height as Time, Entry::Block { node: 0, block, transfers });
     }
