@@ -1,4 +1,4 @@
-"""Gives each run its build, its transport, its fees and its bundles, so that a batch covers what users run."""
+"""Gives each run its build, transport, fees and bundles, so that a batch covers what users run."""
 
 import json
 import random

@@ -64,7 +64,9 @@ class Population:
         """All records of a bundle without a flaw."""
         sender, records = payments[0][0], []
         for left, payment in zip(reversed(range(len(payments))), payments):
-            terms = u64(last_height) + u64(FAR) + bytes(8) + bytes([0 if left else seals_of(sender)])
+            terms = (
+                u64(last_height) + u64(FAR) + bytes(8) + bytes([0 if left else seals_of(sender)])
+            )
             reference = reference_of(payment).encode().ljust(38, b"\0")
             records.append(self.content(payment) + terms + reference + b"\xff")
         digest = sha256(b"kestrel/bundle/v1", *records)

@@ -31,7 +31,9 @@ def streams_miss_nothing(evidence: Evidence, verdict: Verdict) -> None:
         for at, it in enumerate(payments):
             if min(it[:2]) < watched:
                 more = {"place": places[at]} | details(shape, at, it, at in bundled)
-                transfers.append(_as_json(replay.population.content(it)) | ({} if is_bare else more))
+                transfers.append(
+                    _as_json(replay.population.content(it)) | ({} if is_bare else more)
+                )
         said = {"height": height, "hash": header.digest.hex(), "timestamp": header.timestamp}
         return {**said, "transfers": transfers}
 
