@@ -19,6 +19,9 @@ use self::rescue::WINDOW;
 use crate::aligned::Aligned;
 use crate::traits::{Disk, File};
 
+/// A longer write would hold up a vote's, on a disk that takes them in turn.
+const DIRECT_WRITE_BYTES: usize = 1 << 20;
+
 /// A [`Disk`] that is a folder of the operating system.
 pub struct Folder {
     path: PathBuf,
@@ -273,6 +276,22 @@ impl RealFile {
         buffer.copy_from_slice(&memory[aligned.wanted]);
         Ok(())
     }
+
+    fn write_to_kernel(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let unit = self.write_unit();
+        if unit == 1 {
+            return self.file.write_all_at(bytes, offset);
+        }
+        let step = DIRECT_WRITE_BYTES.next_multiple_of(unit);
+        let mut memory = Vec::<u8>::with_capacity(step.min(bytes.len()) + 2 * unit);
+        let start = memory.as_ptr().addr().next_multiple_of(unit) - memory.as_ptr().addr();
+        (offset..).step_by(step).zip(bytes.chunks(step)).try_for_each(|(offset, slice)| {
+            memory.resize(start, 0);
+            memory.extend_from_slice(slice);
+            memory.resize(start + slice.len().next_multiple_of(unit), 0);
+            self.file.write_all_at(&memory[start..], offset)
+        })
+    }
 }
 
 impl File for RealFile {
@@ -290,7 +309,7 @@ impl File for RealFile {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.change(|| self.file.write_all_at(bytes, offset), |it| it.write(offset, bytes))
+        self.change(|| self.write_to_kernel(offset, bytes), |it| it.write(offset, bytes))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

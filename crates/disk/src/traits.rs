@@ -86,12 +86,17 @@ pub trait File: Send + Sync {
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
     }
-    /// From now on it is only read, and past the operating system's cache if that can be done.
-    /// No read may be under way.
+    /// From now on it is read and written past the operating system's cache, if that can be done. No call may
+    /// be under way. If [`Self::alignment`] is then above 1, a write must begin at a multiple of
+    /// [`Self::write_unit`], and adds zeros up to the next.
     fn bypass_cache(&self) {}
     /// A read through the descriptor must be a multiple of this in its offset, length and address.
     fn alignment(&self) -> usize {
         1
+    }
+    /// Less than a sector would have the file system read or zero the rest, one write at a time.
+    fn write_unit(&self) -> usize {
+        if self.alignment() > 1 { self.alignment().max(SECTOR_BYTES) } else { 1 }
     }
     /// Says that these bytes will soon be read.
     fn prefetch(&self, _offset: u64, _length: u64) {}

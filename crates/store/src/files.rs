@@ -68,6 +68,11 @@ impl CellFile {
         self.bypasses_page_cache.load(Relaxed)
     }
 
+    fn bypass_page_cache(&self) {
+        self.handle.bypass_cache();
+        self.bypasses_page_cache.store(true, Relaxed);
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
     }
@@ -90,6 +95,8 @@ pub(crate) enum Lifetime {
     Short,
     /// They are complete, and stay until their range is merged.
     Long,
+    /// The same, and they are a chunk of a state that is too large for the page cache.
+    Uncached,
 }
 
 /// Cells that were written to a heap together, or a record of the log of paths.
@@ -236,7 +243,9 @@ impl Files {
         let depth = heaps.ilog2().min(MAX_STRIPE_LEVELS) as usize;
         let range = position.ancestor(if position.depth() >= depth { depth } else { 0 });
         let is_chunk = lifetime == Lifetime::Long && cells.len() >= LEAST_CHUNK_BYTES;
-        let mut stripe = (range, lifetime, 0);
+        let state_bytes = cells.len() as f64 * (position.depth() as f64).exp2();
+        let is_uncached = is_chunk && state_bytes > config.page_cache_bytes as f64;
+        let mut stripe = (range, if is_uncached { Lifetime::Uncached } else { lifetime }, 0);
         while is_chunk && list.taken.contains(&stripe) {
             stripe.2 += 1;
         }
@@ -249,11 +258,14 @@ impl Files {
             None => {
                 let number = list.next_number();
                 list.open_heaps.insert(stripe, number);
-                list.add(Name::Heap(number), self.create(Name::Heap(number))?)
+                let heap = list.add(Name::Heap(number), self.create(Name::Heap(number))?);
+                is_uncached.then(|| heap.bypass_page_cache());
+                heap
             }
         };
-        let offset = heap.bytes.fetch_add(cells.len() as u64, Relaxed);
-        list.bytes += cells.len() as u64;
+        let room = cells.len().next_multiple_of(heap.handle.write_unit()) as u64;
+        let offset = heap.bytes.fetch_add(room, Relaxed);
+        list.bytes += room;
         list.taken.extend(is_chunk.then_some(stripe));
         drop(list);
         let written = self.write(&*heap.handle, offset, cells);
@@ -296,10 +308,12 @@ impl Files {
         sequence: u64,
         bytes: &[u8],
         trust: Trust,
+        config: &Config,
     ) -> Result<Option<Arc<CellFile>>> {
         let number = self.next_number();
         let name = Name::Run { sequence, number };
-        let handle = self.write_whole(Name::Draft(number), &name.to_string(), bytes, trust)?;
+        let handle =
+            self.write_whole(Name::Draft(number), &name.to_string(), bytes, trust, config)?;
         Ok(handle.map(|handle| self.list.lock().add(name, handle)))
     }
 
@@ -350,10 +364,7 @@ impl Files {
     /// Has runs that nobody is reading bypass the cache, if the files are too large for it.
     pub fn spare_cache(&self, runs: &[Arc<CellFile>], page_cache_bytes: u64) {
         if self.bytes() > page_cache_bytes {
-            for run in runs {
-                run.handle.bypass_cache();
-                run.bypasses_page_cache.store(true, Relaxed);
-            }
+            runs.iter().for_each(|run| run.bypass_page_cache());
         }
     }
 

@@ -152,8 +152,9 @@ fn decode_run(bytes: &[u8]) -> Option<Run> {
     let footer = bytes.last_chunk::<24>()?.as_chunks().0;
     let start = u32::from_le_bytes(footer[0]) as usize + u32::from_le_bytes(footer[1]) as usize;
     let bytes = [bytes, &XxHash3_64::oneshot(bytes.get(start..)?).to_le_bytes()].concat();
-    let file =
-        Files::new(Arc::new(MemoryDisk::new()), &[]).write_run(1, &bytes, Trust::Sync).ok()??;
+    let file = Files::new(Arc::new(MemoryDisk::new()), &[])
+        .write_run(1, &bytes, Trust::Sync, &Config::default())
+        .ok()??;
     Outline::read(&file)?.decode(&CONFIG)
 }
 

@@ -52,12 +52,12 @@ impl Unit {
         snapshot.root().seek(self.position, Reach::Stale, &mut |cursor| outline.add(cursor));
         let mut run = RunWriter::new(self.position, &self.masks, self.bytes as usize);
         let (mut branches, mut is_sound) = (outline.branches.into_iter().peekable(), true);
-        cells.decoded(&outline.cell_refs, &mut |number, cell| {
+        cells.entries(&outline.cell_refs, &mut |number, entries| {
             while let Some((_, mask)) = branches.next_if(|(before, _)| *before == number) {
                 run.push_branch(mask);
             }
             let CellRef { id, missing, .. } = outline.cell_refs[number];
-            is_sound &= cell.inspect(|cell| run.push_cell(id, missing, cell.fringe())).is_some();
+            is_sound &= entries.inspect(|it| run.push_entries(id, missing, it)).is_some();
         });
         is_sound.then(|| run.finish())
     }

@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut};
 use kestrel_trie::{Fragment, Fringe, Hash, NodeId, Position};
 use twox_hash::XxHash3_64;
 
-use crate::cell::{Cell, Editor};
+use crate::cell::{Cell, Editor, end_base};
 use crate::config::Config;
 use crate::files::{CellFile, Name};
 use crate::share::Share;
@@ -57,7 +57,19 @@ impl RunWriter {
 
     pub fn push_cell(&mut self, id: NodeId, missing: Share, fringe: Fringe<'_>) {
         let start = self.cells.len();
-        Editor::new(id.position, &mut self.cells).base(fringe);
+        Editor::new(id.position, &mut self.cells).all(fringe);
+        self.end_cell(id, missing, start);
+    }
+
+    /// The same for a cell that is encoded already.
+    pub fn push_entries(&mut self, id: NodeId, missing: Share, entries: &[u8]) {
+        let start = self.cells.len();
+        self.cells.put_slice(entries);
+        self.end_cell(id, missing, start);
+    }
+
+    fn end_cell(&mut self, id: NodeId, missing: Share, start: usize) {
+        end_base(&mut self.cells, start);
         let length =
             u16::try_from(self.cells.len() - start).ok().filter(|it| *it < MASKED - PARTIAL);
         let length = length.expect("a cell is divided before 32 KB");

@@ -161,7 +161,7 @@ impl Store {
         let (summary, content) = seal::encode(&version.snapshot, keys);
         let (draft, bytes) =
             (Name::Scratch(number), pages::encode(name, content, config.seal_copies_apart()));
-        if files.write_whole(draft, &name.to_string(), &bytes, Trust::ReadBack)?.is_none() {
+        if files.write_whole(draft, &name.to_string(), &bytes, Trust::ReadBack, config)?.is_none() {
             return Ok(false);
         }
         let its_files = summary.files.iter().filter_map(|name| files.get(*name)).collect();

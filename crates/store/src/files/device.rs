@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use kestrel_disk::File;
 
 use super::{Files, Name, or_unopened};
+use crate::config::Config;
 use crate::error::Result;
 use crate::params::{DRAFTS_A_FILE, SCRUB_SLICE_BYTES};
 
@@ -30,6 +31,7 @@ impl Files {
         name: &str,
         bytes: &[u8],
         trust: Trust,
+        config: &Config,
     ) -> Result<Option<Arc<dyn File>>> {
         let draft = draft.to_string();
         let write = || -> Result<_> {
@@ -37,7 +39,13 @@ impl Files {
             let mut refused = Vec::new();
             while refused.len() < DRAFTS_A_FILE {
                 let handle = kestrel_disk::through_an_outage(|| self.disk.create(&draft))?;
+                if self.bytes() > config.page_cache_bytes {
+                    handle.bypass_cache();
+                }
                 self.write(&*handle, 0, bytes)?;
+                if !bytes.len().is_multiple_of(handle.write_unit()) {
+                    handle.truncate(bytes.len() as u64)?;
+                }
                 handle.sync()?;
                 if trust == Trust::Sync || self.reads_back(&draft, bytes) {
                     kestrel_disk::through_an_outage(|| self.disk.rename(&draft, name))?;

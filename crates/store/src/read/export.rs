@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut};
 use kestrel_trie::{Fragment, Fringe, Hash, Key, NodeId, Position, Value};
 
 use super::cells::Cells;
-use crate::cell::{Cell, Editor, leaf_at};
+use crate::cell::{Cell, Edit, leaf_at};
 use crate::params::MAX_ENTRY_BYTES;
 use crate::run::take_hash;
 use crate::share::Share;
@@ -34,15 +34,14 @@ pub(crate) fn export(
     })??;
 
     let mut out = Vec::with_capacity(cell_refs.iter().map(CellRef::bytes).sum());
-    let (mut before, mut leaves, mut last, mut is_sound) = (id.position.first_key(), 0, None, true);
-    cells.decoded(&cell_refs, &mut |number, cell| {
+    let (mut before, mut leaves, mut last) = (start_of(&id.position.first_key().0), 0, None);
+    let mut is_sound = true;
+    cells.entries(&cell_refs, &mut |number, entries| {
         if leaves < most {
-            (last, is_sound) = (Some(number), is_sound && cell.is_some());
-            for leaf in cell.into_iter().flat_map(|cell| &cell.leaves) {
-                let shared = (before.shared_bits(&leaf.key) / 8).min(MOST_SHARED_BYTES);
-                Editor { known: shared, out: &mut out }.leaf(A_SHARED_BYTE * shared as u8, leaf);
-                (before, leaves) = (leaf.key, leaves + 1);
-            }
+            let cell = cell_refs[number].id.position;
+            let added = entries.and_then(|entries| add(cell, entries, &mut before, &mut out));
+            (last, is_sound) = (Some(number), is_sound && added.is_some());
+            leaves += added.unwrap_or(0);
         }
     });
     let rest = std::iter::successors(cell_refs[last?].id.position.next(), Position::next);
@@ -55,6 +54,30 @@ pub(crate) fn export(
         }
     }
     is_sound.then_some(out)
+}
+
+/// Adds the leaves of a cell from its stored `entries`, and returns how many they are. `before` is the
+/// start of the last key that was added.
+fn add(cell: Position, mut entries: &[u8], before: &mut u64, out: &mut Vec<u8>) -> Option<usize> {
+    let (Key(first), known, mut count) = (cell.first_key(), cell.depth() / 8, 0);
+    let given = start_of(&first) & !u64::MAX.unbounded_shr(8 * known as u32);
+    while let [_, from_key @ ..] = entries {
+        let Edit { name, value, .. } = Edit::take(&mut entries, known)?;
+        let start = given | start_of(name).unbounded_shr(8 * known as u32);
+        let shared = ((start ^ *before).leading_zeros() as usize / 8).min(MOST_SHARED_BYTES);
+        out.push(A_SHARED_BYTE * shared as u8 + value.len() as u8);
+        if shared < known {
+            out.extend_from_slice(&first[shared..known]);
+        }
+        out.extend_from_slice(&from_key[shared.saturating_sub(known)..name.len() + value.len()]);
+        (*before, count) = (start, count + 1);
+    }
+    Some(count)
+}
+
+/// The first eight bytes. A name has fewer only where its cell gives those.
+fn start_of(key: &[u8]) -> u64 {
+    key.first_chunk().map_or(0, |start| u64::from_be_bytes(*start))
 }
 
 /// Adds the cells from `cursor` down, until they surely have the leaves that are `left_over`.
