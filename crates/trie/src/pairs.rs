@@ -79,6 +79,11 @@ impl Unhashed {
         first
     }
 
+    /// Each branch that has been hashed, by its number and with its slot.
+    pub fn branches(&self) -> &[(u32, Slot)] {
+        &self.sorted
+    }
+
     /// Sorts the branches by their depths, and returns where each depth's end.
     fn sort(&mut self) -> [u32; DONE as usize + 1] {
         let (depths, mut next, mut sum) = (&self.depths[..self.count], [0; DONE as usize + 1], 0);
@@ -96,11 +101,25 @@ impl Unhashed {
 
     /// Hashes them, from the deepest up.
     pub fn hash(&mut self, pairs: &mut [Pair], leaves: &[impl AsRef<Leaf>]) {
-        hash_leaves(pairs, &self.leaves, leaves);
+        hash_each(
+            &self.leaves,
+            &mut (&mut *pairs, leaves),
+            |(_, leaves), (leaf, _)| Preimage::of_leaf(leaves[*leaf as usize].as_ref()),
+            |(pairs, _), (_, slot), hash| set_hash(pairs, *slot, hash),
+        );
         let ends = self.sort();
         let mut rest = &self.sorted[..];
         for start in ends[..usize::from(DONE) - 1].iter().rev().chain(&[0]) {
-            hash_branches(pairs, rest.split_off(*start as usize..).unwrap_or_default());
+            let level = rest.split_off(*start as usize..).unwrap_or_default();
+            hash_each(
+                level,
+                pairs,
+                |pairs, (pair, _)| {
+                    let Pair([left, right]) = &pairs[*pair as usize];
+                    Preimage::of_branch(left, right)
+                },
+                |pairs, (_, slot), hash| set_hash(pairs, *slot, hash),
+            );
         }
     }
 
@@ -108,29 +127,6 @@ impl Unhashed {
         self.leaves.clear();
         self.count = 0;
     }
-}
-
-/// Hashes the leaves with these numbers into their slots.
-pub(crate) fn hash_leaves(pairs: &mut [Pair], slots: &[(u32, Slot)], leaves: &[impl AsRef<Leaf>]) {
-    hash_each(
-        slots,
-        &mut (pairs, leaves),
-        |(_, leaves), (leaf, _)| Preimage::of_leaf(leaves[*leaf as usize].as_ref()),
-        |(pairs, _), (_, slot), hash| set_hash(pairs, *slot, hash),
-    );
-}
-
-/// The same for pairs, of which none is above another.
-pub(crate) fn hash_branches(pairs: &mut [Pair], slots: &[(u32, Slot)]) {
-    hash_each(
-        slots,
-        pairs,
-        |pairs, (pair, _)| {
-            let Pair([left, right]) = &pairs[*pair as usize];
-            Preimage::of_branch(left, right)
-        },
-        |pairs, (_, slot), hash| set_hash(pairs, *slot, hash),
-    );
 }
 
 #[inline]

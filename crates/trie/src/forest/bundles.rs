@@ -4,7 +4,7 @@
 //! long as hashing them. A *bundle* is such a subtree as one node. It is whole and has its leaves, but
 //! shows as a stub. A lookup in it searches those leaves.
 
-use super::{Forest, Nodes, ONLY_TOP};
+use super::{Forest, Nodes};
 use crate::node::Slot;
 use crate::{Fragment, Fringe, NodeId, Position};
 
@@ -16,10 +16,10 @@ impl Fragment {
         fringe: Fringe<'_>,
         mut is_bundle: impl FnMut(NodeId, Fringe<'_>) -> bool,
     ) -> Option<Self> {
-        let (Forest(mut nodes), mut own) = (Forest::of_one(position, fringe)?, Vec::new());
+        let (Forest(nodes), mut own) = (Forest::of_one(position, fringe)?, Vec::new());
         let shown = Fringe { leaves: &nodes.leaves, ..fringe };
-        nodes.add_bundled(&mut own, ONLY_TOP, position, shown, &mut is_bundle);
-        Some(Self { position, slots: own, leaves: std::mem::take(&mut nodes.leaves) })
+        nodes.add_bundled(&mut own, 0, position, shown, &mut is_bundle);
+        Some(Self { position, slots: own, leaves: nodes.leaves.clone() })
     }
 
     /// Whether any of its nodes is a bundle.
