@@ -37,7 +37,7 @@ fn main() -> anyhow::Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 10_000);
     let usual = Config::default();
     let config = Config { memory_bytes: usual.memory_bytes / SCALE, page_cache_bytes: 0, ..usual };
-    let server = Store::open(&folder.join("server"), config)?;
+    let server = Store::open(folder.join("server"), config)?;
     if server.head().is_none() {
         let value = Account { balance: 1_000_000_000, nonce: 0 }.to_value();
         server

@@ -1,17 +1,19 @@
 //! Puts votes and answers before background work: the node's own fill, its history, and serving.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use kestrel_client::{Event, Stage, Stages, Step};
 use kestrel_ledger::MeshKey;
 use kestrel_sync::{Server, Syncer};
-use kestrel_work::Throttle;
+use kestrel_work::{Throttle, cpu_time_a_core};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use crate::first_vote::FirstVote;
+use crate::monitor::participation::Participation;
 use crate::monitor::supply::Supply;
 use crate::params::{BLOCK_DEADLINE, MANY_UNWRITTEN, USUAL_WAIT, VOTE_DEADLINE};
 use crate::state::State;
@@ -23,6 +25,7 @@ const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const CHECK_COMPLETE: Duration = Duration::from_millis(500);
+const IDLE_TIME_OVER: Duration = Duration::from_millis(1500);
 /// What a state with this share lacks takes little room.
 const NEARLY_ALL: f64 = 0.99;
 
@@ -34,6 +37,8 @@ pub struct Duty {
     waits: Mutex<Waits>,
     /// How many of the latest votes in a row had time to spare.
     prompt_votes: watch::Sender<u32>,
+    /// Whether some honest validator besides this one holds the state.
+    are_copies_plenty: AtomicBool,
     started: Instant,
 }
 
@@ -45,6 +50,7 @@ impl Duty {
             first_vote,
             waits: Mutex::default(),
             prompt_votes: watch::Sender::new(0),
+            are_copies_plenty: false.into(),
             started: Instant::now(),
         }
     }
@@ -54,7 +60,7 @@ impl Duty {
             Event::Vote { step: Step::Notarize, stages_ms, .. } => {
                 self.first_vote.waive();
                 let pressure = self.waits.lock().pressure(stages_ms);
-                self.report(pressure);
+                self.report(pressure, for_paths(stages_ms));
                 let is_prompt = pressure <= Throttle::TARGET;
                 self.prompt_votes
                     .send_modify(|run| *run = if is_prompt { run.saturating_add(1) } else { 0 });
@@ -70,21 +76,35 @@ impl Duty {
 
     /// Times each final block until queries can be answered from it, and counts those that are
     /// not yet written. A follower casts no votes, so this is all that its fill gives way to.
-    pub async fn watch_blocks(&self, state: &State) {
-        let mut tips = state.chain.tip();
+    pub async fn watch_blocks(&self, state: &State, peers: &Participation, own: MeshKey) {
+        let (mut tips, mut measured) = (state.chain.tip(), (Instant::now(), cpu_time_a_core()));
         while tips.changed().await.is_ok() {
             let began = Instant::now();
+            if began >= measured.0 + IDLE_TIME_OVER {
+                let (since, used) = std::mem::replace(&mut measured, (began, cpu_time_a_core()));
+                let busy = measured.1.saturating_sub(used).div_duration_f64(began - since);
+                // A complete node may be waiting for its own disk.
+                let idle = if state.store.is_complete() { 0.0 } else { 1.0 - busy };
+                self.syncer.background().report_idle(idle);
+            }
+            let faults = state.chain.validators().faults() as u64;
+            self.are_copies_plenty.store(peers.other_copies(&own) > Some(faults), Relaxed);
             let _ = timeout(BLOCK_DEADLINE, state.reach(state.tip_height())).await;
-            self.report(began.elapsed().div_duration_f64(BLOCK_DEADLINE));
+            self.report(began.elapsed().div_duration_f64(BLOCK_DEADLINE), 0.0);
             self.syncer.report_pressure(state.backlog.blocks() as f64 / MANY_UNWRITTEN as f64);
         }
     }
 
     /// A deadline that is missed by far says no more against background work than one just missed.
-    fn report(&self, pressure: f64) {
-        let pressure = pressure.min(1.0);
-        self.syncer.report_pressure(pressure);
+    /// Until then, the part of the pressure that was a wait `for_paths` may be no fault of this machine's.
+    fn report(&self, pressure: f64, for_paths: f64) {
+        let (is_late, pressure) = (pressure >= 1.0, pressure.min(1.0));
+        self.syncer.report_pressure(if is_late { pressure } else { pressure - for_paths });
+        self.syncer.background().report_wait(pressure);
         self.server.report_pressure(pressure);
+        if is_late && self.are_copies_plenty.load(Relaxed) {
+            self.server.withhold_fill();
+        }
     }
 
     /// A node that has begun as a follower stays ready when it is made a validator.
@@ -140,6 +160,12 @@ async fn allow_history(state: &State, supply: &Supply) -> ! {
 /// accounts that nobody supplies must not keep the history from being copied.
 fn is_stuck_at_the_end(held: f64, is_gaining: bool) -> bool {
     held >= NEARLY_ALL && !is_gaining
+}
+
+/// The part of its deadline for which a vote waited for paths that were being fetched.
+fn for_paths(stages: &Stages) -> f64 {
+    let millis = [Stage::Witness, Stage::Hints].map(|it| stages.0.get(&it));
+    Duration::from_millis(millis.into_iter().flatten().sum()).div_duration_f64(VOTE_DEADLINE)
 }
 
 /// How long the last few proposals waited for their leaders and for the other validators. No I/O.

@@ -40,7 +40,7 @@ pub(crate) struct Writer {
     pub restorable: VecDeque<Restorable>,
     /// The sequence numbers of all snapshots that somebody may hold, in order.
     pins: Vec<Weak<u64>>,
-    merges: Schedule,
+    pub merges: Schedule,
     retention: Retention,
     /// The most that any head has lacked since the last sync began. A power cut may leave any.
     pub most_missing: Share,

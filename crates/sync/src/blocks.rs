@@ -86,7 +86,7 @@ impl Load {
         if is_ahead && !local.store.is_complete() {
             // These are the first to feel the fill, a second before a vote would.
             let pressure = obtained.div_duration_f64(AHEAD_IN_TIME).min(1.0);
-            self.shared.turns.report_pressure(pressure);
+            self.shared.turns.report_wait(pressure);
         }
         if !keys.is_empty() {
             let settled = keys.iter().filter(|key| unsettled.binary_search(key).is_err());

@@ -59,11 +59,11 @@ pub struct ServerConfig {
 }
 
 impl Default for ServerConfig {
-    /// Two fifths of the machine, and 100 Mbit/s for each tenth of a core.
+    /// Two fifths of the machine, and 20 MB a second for each tenth of a core.
     fn default() -> Self {
         let cores = 0.4 * std::thread::available_parallelism().map_or(1, usize::from).min(8) as f64;
         Self {
-            bytes_a_second: (cores * 125e6) as u64,
+            bytes_a_second: (cores * 200e6) as u64,
             cores,
             threads: Threads::default(),
             #[cfg(feature = "adversary")]
@@ -150,6 +150,11 @@ impl Server {
         self.0.budget.lock().on_pressure(now(), pressure);
     }
 
+    /// For the next few blocks, sends askers of the fill elsewhere. It is for a node whose own vote was late.
+    pub fn withhold_fill(&self) {
+        self.0.budget.lock().withhold_fill(now());
+    }
+
     /// Counters since the start.
     pub fn stats(&self) -> ServerStats {
         *self.0.stats.lock()
@@ -181,6 +186,10 @@ impl Inner {
     }
 
     async fn respond(self: &Arc<Self>, payer: Payer, request: Request, raw: &[u8]) -> Body {
+        let withheld = self.budget.lock().withholds_fill(now());
+        if let Some(retry_after) = withheld.filter(|_| request.purpose() == Some(Purpose::Fill)) {
+            return self.refuse(retry_after);
+        }
         let unit = match request {
             Request::Subtree { .. } => A_CHUNK,
             _ => A_KEY,

@@ -269,6 +269,11 @@ impl Syncer {
         &self.shared.room
     }
 
+    /// What the fill gives way to.
+    pub fn background(&self) -> &kestrel_work::Background {
+        &self.shared.turns
+    }
+
     /// As [`Background::report_pressure`](kestrel_work::Background::report_pressure).
     pub fn report_pressure(&self, pressure: f64) {
         self.shared.turns.report_pressure(pressure);

@@ -76,6 +76,26 @@ impl Background {
         self.throttle.lock().report(now(), pressure);
     }
 
+    /// The same for work that was so slow only because it waited for peers.
+    pub fn report_wait(&self, pressure: f64) {
+        self.throttle.lock().report_wait(now(), pressure);
+    }
+
+    /// Says for what part of the last second or so the cores were idle.
+    pub fn report_idle(&self, part: f64) {
+        self.throttle.lock().idle = part.clamp(0.0, 1.0);
+    }
+
+    /// Whether a deadline has just been missed, so that all should be put off that can be.
+    pub fn is_late(&self) -> bool {
+        self.throttle.lock().is_late(now())
+    }
+
+    /// Whether a block is waiting for its paths, at a time when blocks have little slack.
+    pub fn needs_the_link(&self) -> bool {
+        self.blocks.borrow().waiting > 0 && self.throttle.lock().pressure() > Throttle::TARGET
+    }
+
     /// The part of their time for which the threads of a job may be busy.
     pub fn share(&self) -> f64 {
         self.throttle.lock().share(now())

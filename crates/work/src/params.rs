@@ -15,6 +15,8 @@ pub(crate) const HALVINGS_A_DEADLINE: f64 = 5.0;
 pub(crate) const DOUBLINGS_A_SECOND: f64 = 2.0;
 /// A node whose votes are late for other reasons must still become complete, and serve others.
 pub(crate) const MIN_SHARE: f64 = 1.0 / 16.0;
+/// While votes only wait for peers, it is at least this part of the time for which the cores are idle.
+pub(crate) const OF_THE_IDLE_TIME: f64 = 1.0 / 3.0;
 /// A queue that is beyond its bound lowers even that, by the square of its pressure up to this.
 pub(crate) const MAX_PRESSURE: f64 = 4.0;
 /// A report limits growth until the next block's has surely come.

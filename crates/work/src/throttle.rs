@@ -4,13 +4,15 @@
 //! a bound that a queue has reached. The share is cut at once by a report above the target, the more
 //! the further it is above, and grows in proportion to the slack that the latest reports left. So it
 //! settles where about one report in five is over the target, and hardly any is near 1.
+//!
+//! Votes that wait for peers get no quicker for idle cores. So such pressure leaves the work a part of those.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::params::{
     DOUBLINGS_A_SECOND, EVENT_WINDOW, HALVINGS_A_DEADLINE, MAX_PRESSURE, MIN_SHARE,
-    REPORT_LIFETIME, USAGE_WINDOW,
+    OF_THE_IDLE_TIME, REPORT_LIFETIME, USAGE_WINDOW,
 };
 
 /// A share of the machine that follows pressure.
@@ -23,11 +25,17 @@ pub struct Throttle {
     reports: VecDeque<(Instant, f64)>,
     /// When the latest event began, and the pressure for which the share has been cut since.
     event: Option<(Instant, f64)>,
+    /// The part of their time for which the cores have lately been idle.
+    pub(crate) idle: f64,
+    /// Until when a report of the machine's own holds that was over the target, and one that was of a missed deadline.
+    pressed_until: Option<Instant>,
+    late_until: Option<Instant>,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { share: 1.0, updated: None, used: None, reports: VecDeque::new(), event: None }
+        let (updated, used, reports, event, idle, pressed_until, late_until) = Default::default();
+        Self { share: 1.0, updated, used, reports, event, idle, pressed_until, late_until }
     }
 }
 
@@ -41,8 +49,13 @@ impl Throttle {
         self.share
     }
 
+    /// Whether the latest reports have a missed deadline.
+    pub fn is_late(&self, now: Instant) -> bool {
+        Some(now) < self.late_until
+    }
+
     /// The highest of the latest reports.
-    fn pressure(&self) -> f64 {
+    pub(crate) fn pressure(&self) -> f64 {
         self.reports.front().map_or(0.0, |(_, pressure)| *pressure)
     }
 
@@ -52,9 +65,25 @@ impl Throttle {
         *self.used.get_or_insert(0.0) += time.div_duration_f64(USAGE_WINDOW);
     }
 
+    /// Takes in pressure that may be this machine's doing.
+    pub fn report(&mut self, now: Instant, pressure: f64) {
+        let until = |is_so: bool| is_so.then(|| now + REPORT_LIFETIME);
+        self.pressed_until = self.pressed_until.max(until(pressure > Self::TARGET));
+        self.late_until = self.late_until.max(until(pressure >= 1.0));
+        self.cut(now, pressure);
+    }
+
+    /// Takes in pressure that comes from waiting for peers.
+    pub(crate) fn report_wait(&mut self, now: Instant, pressure: f64) {
+        self.cut(now, pressure);
+        if pressure > Self::TARGET && self.pressed_until <= Some(now) {
+            self.share = self.share.max(OF_THE_IDLE_TIME * self.idle);
+        }
+    }
+
     /// A limit above what the work has been using changes nothing, so there it comes down three times
     /// as fast.
-    pub fn report(&mut self, now: Instant, pressure: f64) {
+    fn cut(&mut self, now: Instant, pressure: f64) {
         self.advance(now);
         while self.reports.pop_back_if(|(_, earlier)| *earlier <= pressure).is_some() {}
         self.reports.push_back((now, pressure));
@@ -131,6 +160,19 @@ mod tests {
         let (mut throttle, now) = (Throttle::default(), Instant::now());
         [9.0, 0.8].into_iter().for_each(|pressure| throttle.report(now, pressure));
         assert_eq!(throttle.share, MIN_SHARE / 16.0);
+    }
+
+    #[test]
+    fn waiting_for_peers_leaves_the_work_some_idle_time_unless_the_machine_is_pressed_too() {
+        let share = |idle, own| {
+            let (mut throttle, began) = (Throttle { idle, ..Throttle::default() }, Instant::now());
+            for now in (0..20).map(|second| began + Duration::from_secs(second)) {
+                throttle.report(now, own);
+                throttle.report_wait(now, 0.95);
+            }
+            (100.0 * throttle.share).round()
+        };
+        assert_eq!([share(0.6, 0.3), share(0.1, 0.3), share(0.6, 0.8)], [20.0, 6.0, 6.0]);
     }
 
     #[test]

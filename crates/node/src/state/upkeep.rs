@@ -25,8 +25,12 @@ pub async fn upkeep(store: Store, pools: &Pools) -> Result<Infallible, Error> {
 
 async fn maintain(store: Store, job: Job) -> Result<Infallible, Error> {
     loop {
-        let store = store.clone();
-        match job.run(move || store.maintain()).await {
+        let (store, background) = (store.clone(), job.background().clone());
+        let slice = move || {
+            store.put_off_merging(background.is_late());
+            store.maintain()
+        };
+        match job.run(slice).await {
             Ok(true) => {}
             Ok(false) => sleep(UPKEEP_REST).await,
             // It is this job that frees room. The next block that finds none ends the node.

@@ -29,6 +29,8 @@ pub(crate) struct Schedule {
     pub rewrite_through: u64,
     /// Whether some of those changes were left when a merge was last considered.
     is_rewriting: bool,
+    /// The owner is short of time. Credit is kept, so merging catches up later.
+    pub is_put_off: bool,
 }
 
 impl Schedule {
@@ -73,6 +75,9 @@ impl Schedule {
         let logged = log.bytes_from(top.unmerged);
         if logged <= allowed && top.unmerged > self.rewrite_through {
             self.credit = self.credit.min(0);
+            return None;
+        }
+        if self.is_put_off && !self.is_rewriting && logged <= 8 * allowed {
             return None;
         }
         let cost = top.sizes.bases.min(config.run_bytes());

@@ -40,3 +40,32 @@ fn a_chunk_completes_a_head_that_has_moved_before_it_was_hashed_or_after() {
         assert_same(&joiner, &full);
     }
 }
+
+#[test]
+fn a_state_too_large_for_the_page_cache_is_filled_merged_and_reopened_without_it() {
+    // The folder for temporary files may be in memory, which has no direct writes.
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let open = || Store::open(folder.path(), SMALL).unwrap();
+    let (full, joiner) = (loaded(20_000), open());
+    let head = full.head().unwrap();
+    let top = head.subtree(Position::ROOT, Limit::Levels(2)).unwrap().unwrap();
+    joiner.jump(0, head.root()).unwrap();
+    joiner.import(&[&top]).unwrap();
+    for id in top.stubs() {
+        joiner.import(&[head.subtree(id.position, ALL).unwrap().unwrap()]).unwrap();
+    }
+    joiner.head().unwrap().prove(&[leaf(7, 0).key]).unwrap();
+    assert!(joiner.stats().cache_bytes > 0, "its heaps are read through the page cache");
+
+    drop(joiner);
+    let joiner = open();
+    assert_same(&joiner, &full);
+    while joiner.stats().merged_bytes == 0 {
+        [&full, &joiner].into_iter().for_each(|store| _ = commit(store, 500));
+        maintain(&joiner);
+    }
+    drop(joiner);
+    let joiner = open();
+    assert_same(&joiner, &full);
+    assert!(joiner.check().unwrap().is_sound());
+}

@@ -25,6 +25,22 @@ fn merging_follows_the_change_and_the_disk_levels_off() {
 }
 
 #[test]
+fn merging_can_be_put_off_but_not_for_ever() {
+    let blocks_before_a_merge = |is_put_off| {
+        let store = loaded(100_000);
+        store.put_off_merging(is_put_off);
+        let is_unmerged = |_: &u32| {
+            commit(&store, 500);
+            maintain(&store);
+            store.stats().merged_bytes == 0
+        };
+        (0..200).take_while(is_unmerged).count()
+    };
+    let [usual, put_off] = [false, true].map(blocks_before_a_merge);
+    assert!((4 * usual..200).contains(&put_off), "{usual} {put_off}");
+}
+
+#[test]
 fn keys_ground_into_one_cell_divide_it_and_its_file() {
     for memory_bytes in [1 << 24, 1 << 16] {
         let folder = tempfile::tempdir().unwrap();

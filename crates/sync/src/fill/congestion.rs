@@ -9,6 +9,7 @@
 //!   not do, since it also waits for lost packets and for its connection's congestion window.
 //!   A chunk takes up the bytes that it is expected to have, and is split if those are too many.
 //!   A queue that others keep full still leaves the fill [`LEAST_SHARE`] of what arrives.
+//!   Under pressure, most of the window is left unused while a block waits for its paths.
 //! - **A peer's link.** A queue there shows in no median of probes, and moves to this node's link once others serve
 //!   too. So a chunk takes the window to no new height if it waited longer than usual, and its peer's probe did too.
 //!   Lost packets delay only the chunk.
@@ -22,9 +23,9 @@ use std::time::{Duration, Instant};
 use kestrel_work::Job;
 
 use crate::params::congestion::{
-    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, FULL, LATELY, LEAST_RATE, LEAST_SHARE,
-    LONGEST_LATENCY, MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES,
-    SLACK, SLOW_START, TARGET_QUEUE, USUAL_WAIT_GROWS,
+    BACKLOG_A_THREAD, BESIDE_A_BLOCK, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, FULL, LATELY,
+    LEAST_RATE, LEAST_SHARE, LONGEST_LATENCY, MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW,
+    MIN_WINDOW, PROBE_EVERY, SAMPLES, SLACK, SLOW_START, TARGET_QUEUE, USUAL_WAIT_GROWS,
 };
 
 /// The chunks that have been asked for and are not yet stored.
@@ -90,10 +91,14 @@ impl Congestion {
     }
 
     pub fn window(&self) -> f64 {
+        self.part_of_window(1.0)
+    }
+
+    fn part_of_window(&self, part: f64) -> f64 {
         let rate = LEAST_RATE.clamp(LEAST_SHARE.0 * self.link_rate, LEAST_SHARE.1 * self.link_rate);
         // With no limit on the latency, a window that lengthens it would grow for that reason.
         let share = rate * self.latency.min(LONGEST_LATENCY).as_secs_f64();
-        self.window.max(share.min(MAX_WINDOW))
+        (part * self.window).max(share.min(MAX_WINDOW))
     }
 
     /// How many bytes were asked for lately, and so are likely to be soon.
@@ -122,7 +127,8 @@ impl Congestion {
         if flights.on_network >= FULL * self.window {
             self.last_full = Some((now, flights.on_network));
         }
-        flights.bytes < self.window() && self.paced_until(now).is_none()
+        let part = if self.job.background().needs_the_link() { BESIDE_A_BLOCK } else { 1.0 };
+        flights.bytes < self.part_of_window(part) && self.paced_until(now).is_none()
     }
 
     /// By how many levels to split a chunk of so many bytes, if it is too large for the link. A peer

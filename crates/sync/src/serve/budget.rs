@@ -11,14 +11,15 @@
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use kestrel_limit::{ConcurrencyLimiter, FairShare, LeakyBucket, Permit, Quota, Ties};
 use kestrel_work::Throttle;
 
 use crate::params::serve::{
-    BURST, CEILING, LEAST_SHARE, LEAST_WAIT, MAX_OPEN, MAX_OPEN_A_CALLER, MAX_OPEN_A_FILL,
-    MOST_PASSED_ON,
+    BURST, CEILING, LEAST_SHARE, LEAST_WAIT, LONGEST_WITHHELD, MAX_OPEN, MAX_OPEN_A_CALLER,
+    MAX_OPEN_A_FILL, MOST_PASSED_ON, WITHHELD_FOR,
 };
 use crate::wire::Purpose;
 
@@ -67,6 +68,8 @@ pub(super) struct Budget {
     throttle: Throttle,
     /// The throttle's, as of the last request or report.
     share: f64,
+    /// When the fill was last refused, or is.
+    withheld: Option<Range<Instant>>,
     /// By class, and then by purpose.
     accounts: [[Account; 3]; 2],
 }
@@ -78,6 +81,7 @@ impl Budget {
             cores: cores.max(0.01),
             throttle: Throttle::default(),
             share: 1.0,
+            withheld: None,
             accounts: [(); 2].map(|()| BURST.map(Account::new)),
         }
     }
@@ -143,6 +147,18 @@ impl Budget {
     pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
         self.throttle.report(now, pressure);
         self.share = self.throttle.share(now);
+    }
+
+    pub fn withhold_fill(&mut self, now: Instant) {
+        let (longest, then_served) = LONGEST_WITHHELD;
+        let began =
+            self.withheld.take().filter(|it| now < it.end + then_served).map_or(now, |it| it.start);
+        self.withheld = Some(began..(now + WITHHELD_FOR).min(began + longest));
+    }
+
+    /// For how much longer the fill is refused, if it is.
+    pub fn withholds_fill(&self, now: Instant) -> Option<Duration> {
+        self.withheld.as_ref().filter(|it| now < it.end).map(|it| it.end - now)
     }
 
     fn account(&mut self, payer: Payer) -> &mut Account {

@@ -57,6 +57,25 @@ fn refusals_say_why() {
 }
 
 #[test]
+fn a_late_server_gives_witnesses_but_no_fill() {
+    simulate(async {
+        let chain = Chain::new(3, 5000, 4, 0.0);
+        let target = Target::of(&chain.store.head().unwrap());
+        let chunk =
+            Request::Subtree { target, id: NodeId::root(target.root), shape: Shape::Leaves };
+        let server = Server::new(chain.store.clone(), server_config()).unwrap();
+        server.withhold_fill();
+        let witness = ask(&server, 0, &paths(target, &chain.keys()[..10])).await;
+        assert!(matches!(witness, Body::Fragments(_)));
+        let Body::Refused(Refusal::Busy { retry_after }) = ask(&server, 0, &chunk).await else {
+            panic!("it served the fill")
+        };
+        sleep(retry_after).await;
+        assert!(matches!(ask(&server, 0, &chunk).await, Body::Export(_)));
+    });
+}
+
+#[test]
 fn what_a_herd_asks_is_built_once() {
     simulate(async {
         let chain = Chain::new(3, 5000, 4, 0.0);

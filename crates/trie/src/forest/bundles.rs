@@ -16,10 +16,10 @@ impl Fragment {
         fringe: Fringe<'_>,
         mut is_bundle: impl FnMut(NodeId, Fringe<'_>) -> bool,
     ) -> Option<Self> {
-        let (Forest(nodes), mut own) = (Forest::of_one(position, fringe)?, Vec::new());
+        let (Forest(mut nodes), mut own) = (Forest::of_one(position, fringe)?, Vec::new());
         let shown = Fringe { leaves: &nodes.leaves, ..fringe };
         nodes.add_bundled(&mut own, 0, position, shown, &mut is_bundle);
-        Some(Self { position, slots: own, leaves: nodes.leaves.clone() })
+        Some(Self { position, slots: own, leaves: std::mem::take(&mut nodes.leaves) })
     }
 
     /// Whether any of its nodes is a bundle.

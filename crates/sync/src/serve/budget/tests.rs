@@ -95,6 +95,20 @@ fn late_votes_shrink_the_budget_for_a_while() {
     assert!((60_000_000..80_000_000).contains(&got[0]), "{got:?}");
 }
 
+#[test]
+fn a_late_node_withholds_the_fill_but_not_for_ever() {
+    let withheld_seconds = |late_votes| {
+        let (mut budget, began) = (Budget::new(RATE, 1.0), Instant::now());
+        let is_withheld = |second: &u64| {
+            let now = began + Duration::from_secs(*second);
+            (*second < late_votes).then(|| budget.withhold_fill(now));
+            budget.withholds_fill(now).is_some()
+        };
+        (0..68).filter(is_withheld).count()
+    };
+    assert_eq!([0, 1, 10, 68].map(withheld_seconds), [0, 2, 11, 60]);
+}
+
 /// Opens requests for each of these callers until it is refused.
 fn hold(budget: &mut Budget, callers: std::ops::Range<u64>) -> Vec<Ticket> {
     let (now, mut tickets) = (Instant::now(), Vec::new());
