@@ -7,14 +7,14 @@ mod stripe;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kestrel_limit::Flow;
 use kestrel_trie::{Hole, LoosePaths};
 
 use self::job::Job;
 use crate::check::{Failure, Found};
-use crate::peers::{PeerId, Peers};
+use crate::peers::{CallId, PeerId, Peers};
 use crate::priority::Priority;
 use crate::wire::{Extent, Target};
 
@@ -28,10 +28,6 @@ pub(crate) struct Load<W> {
     pub extent: Extent,
     pub deadline: Instant,
 }
-
-/// Names a call: its job, and its number within that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct CallId(u64, u32);
 
 /// A request to send. Its outcome goes to [`Lookups::on_reply`], unless it is cancelled.
 pub(crate) struct Call {
@@ -110,8 +106,15 @@ impl<W> Lookups<W> {
         self.jobs.entry(call.0).and_modify(|job| job.on_sent(call, flow));
     }
 
-    /// A reply is here, and is being checked.
-    pub fn on_arrival(&mut self, call: CallId) {
+    /// A reply is here, and is being checked. It says how long the server `kept` the request, if it has paths.
+    pub fn on_arrival(
+        &mut self,
+        now: Instant,
+        call: CallId,
+        kept: Option<Duration>,
+        peers: &mut Peers,
+    ) {
+        peers.call_ended(now, call, kept);
         self.jobs.entry(call.0).and_modify(|job| job.on_arrival(call));
     }
 
@@ -122,6 +125,7 @@ impl<W> Lookups<W> {
         outcome: Result<Found, Failure>,
         peers: &mut Peers,
     ) {
+        peers.call_ended(now, call, None);
         if let Some(job) = self.jobs.get_mut(&call.0) {
             job.on_reply(now, call, outcome, peers, &mut self.actions);
         }
@@ -136,12 +140,18 @@ impl<W> Lookups<W> {
                 && let Some(suspect) = peers.take_trial(now)
             {
                 let id = self.job_id();
-                self.jobs.insert(id, Job::trial(id, now, sample, suspect, &mut self.actions));
+                self.jobs
+                    .insert(id, Job::trial(id, now, sample, suspect, peers, &mut self.actions));
             }
             job.finish(now, peers, &mut self.actions);
         }
         for job in self.jobs.values_mut() {
             job.poll(now, peers, &mut self.actions);
+        }
+        for action in &self.actions {
+            if let Action::Cancel(call) = action {
+                peers.call_ended(now, *call, None);
+            }
         }
         std::mem::take(&mut self.actions)
     }

@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 use kestrel_limit::Flow;
 use kestrel_trie::{Hole, LoosePaths};
 
-use super::{Action, Call, CallId, Load, stripe};
+use super::{Action, Call, Load, stripe};
 use crate::check::{Failure, Found};
 use crate::params::lookup::{
-    GIVE_UP, LOOK_AGAIN, MANY_KEYS, MAX_CALLS_A_STRIPE, PATIENCE, PATIENCE_A_KEY, RACE_AFTER,
-    RACE_EVERY, RETRY_SAME_PEER,
+    GIVE_UP, LOOK_AGAIN, MANY_KEYS, MAX_CALLS_A_STRIPE, OVERDUE, PATIENCE, PATIENCE_A_KEY,
+    RACE_AFTER, RACE_EVERY, RETRY_SAME_PEER,
 };
-use crate::peers::{Choice, Fault, PeerId, Peers};
+use crate::peers::{CallId, Choice, Fault, PeerId, Peers};
 use crate::priority::Priority;
 use crate::wire::{Extent, Refusal, Target};
 
@@ -66,6 +66,8 @@ struct Pending {
     /// When it is late. `None` once its reply is here, since verifying that is our own time.
     due: Option<Instant>,
     late: bool,
+    /// From then on another peer may be asked too, though this one is not yet to blame.
+    overdue: Instant,
     flow: Flow,
 }
 
@@ -83,10 +85,24 @@ impl<W> Job<W> {
         job.by_hash = by_hash;
         let is_witness = job.priority == Priority::Witness;
         let choices = if is_witness { peers.for_witness(now) } else { peers.for_lookup(now) };
-        let chosen = stripe::choose(choices, job.keys, job.priority);
-        job.stripes = stripe::cut(holes, chosen.len()).into_iter().map(Stripe::new).collect();
-        for (index, &choice) in (0..job.stripes.len()).zip(chosen.iter().cycle()) {
-            job.call(now, index, choice, actions);
+        let shares = stripe::share(choices, job.keys, job.priority);
+        let mut requests = Vec::new();
+        for &(choice, share) in &shares {
+            let has_room = |index| index < choice.outlook.room || job.priority == Priority::Query;
+            let all = stripe::requests(share).enumerate();
+            requests.extend(
+                all.map(|(index, keys)| (has_room(index).then_some((choice, share)), keys)),
+            );
+        }
+        if shares.is_empty() {
+            requests.extend(stripe::requests(job.keys).map(|keys| (None, keys)));
+        }
+        let runs = stripe::cut(holes, requests.iter().map(|(_, keys)| *keys));
+        job.stripes = runs.into_iter().map(Stripe::new).collect();
+        for (index, (share, _)) in requests.into_iter().enumerate() {
+            if let Some((choice, share)) = share {
+                job.call(now, index, (choice, share), peers, actions);
+            }
         }
         job
     }
@@ -97,6 +113,7 @@ impl<W> Job<W> {
         now: Instant,
         (target, hole): (Target, Hole),
         suspect: Choice,
+        peers: &mut Peers,
         actions: &mut Vec<Action<W>>,
     ) -> Self {
         let (waiter, holes, priority) = (None, Vec::new(), Priority::Query);
@@ -104,7 +121,7 @@ impl<W> Job<W> {
         let mut job = Self::new(id, now, load, &[]);
         (job.is_trial, job.root_served) = (true, true);
         job.stripes.push(Stripe::new(vec![hole]));
-        job.call(now, 0, suspect, actions);
+        job.call(now, 0, (suspect, 1), peers, actions);
         job
     }
 
@@ -161,7 +178,8 @@ impl<W> Job<W> {
     /// When a call is next late or given up, or the deadline passes.
     pub fn due(&self, now: Instant) -> Option<Instant> {
         let calls = self.stripes.iter().flat_map(|stripe| &stripe.calls);
-        let on_time = calls.filter_map(|call| call.due.filter(|_| !call.late));
+        let look = |call: &Pending| Some(call.due?.min(call.overdue.max(now + LOOK_AGAIN)));
+        let on_time = calls.filter(|call| !call.late).filter_map(look);
         let troubled = self.stripes.iter().any(|it| it.calls.iter().all(|call| call.late));
         let again = (troubled || self.stripes.is_empty()).then_some(now + LOOK_AGAIN);
         let deadline = (now < self.deadline).then_some(self.deadline);
@@ -198,14 +216,11 @@ impl<W> Job<W> {
         for index in 0..self.stripes.len() {
             let stripe = &mut self.stripes[index];
             stripe.watch(now, peers, actions);
-            let wanted = stripe.calls.iter().all(|call| call.late && call.due.is_some())
-                && stripe.calls.len() < MAX_CALLS_A_STRIPE;
-            if wanted
-                && now < self.deadline
-                && let Some(choice) = self.next_peer(now, index, peers)
-                && !self.stripes[index].has_recovered(now)
+            if now < self.deadline
+                && let Some(choice) = self.another_peer(now, index, peers)
             {
-                self.call(now, index, choice, actions);
+                let keys = stripe::count_keys(&self.stripes[index].holes);
+                self.call(now, index, (choice, keys), peers, actions);
             }
         }
         if self.race_at.take_if(|at| now >= *at).is_some() && now < self.deadline {
@@ -213,19 +228,44 @@ impl<W> Job<W> {
         }
     }
 
+    /// Whom to ask for a stripe whose calls are all late. One that is only overdue goes to a peer that should
+    /// take less time than has passed, so a stall that all peers share doubles nothing.
+    fn another_peer(&mut self, now: Instant, index: usize, peers: &mut Peers) -> Option<Choice> {
+        let stripe = &self.stripes[index];
+        let are_late = stripe.calls.iter().all(|call| call.late && call.due.is_some());
+        if are_late && stripe.calls.len() < MAX_CALLS_A_STRIPE {
+            return self.next_peer(now, index, peers).filter(|_| !stripe.has_recovered(now));
+        }
+        let [call @ Pending { due: Some(_), .. }] = &stripe.calls[..] else { return None };
+        if now < call.overdue || self.priority == Priority::Query {
+            return None;
+        }
+        let keys = stripe::count_keys(&stripe.holes);
+        let is_better = |it: &Choice| {
+            it.rank <= call.choice.rank && it.outlook.time_for(keys) < now - call.sent
+        };
+        let choice = self.next_peer(now, index, peers).filter(is_better);
+        let choice = choice.filter(|_| !call.flow.keeps_pace(now));
+        self.stripes[index].calls[0].overdue = now + LOOK_AGAIN;
+        choice
+    }
+
     /// The rival is drawn at random, since any number of liars may be the nearest.
     fn race(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
         self.race_at = Some(now + RACE_EVERY);
         let all = 0..self.stripes.len();
         let is_awaited = |index: &usize| {
-            matches!(self.stripes[*index].calls[..], [Pending { due: Some(_), .. }])
+            let calls = &self.stripes[*index].calls;
+            (1..MAX_CALLS_A_STRIPE).contains(&calls.len())
+                && calls.iter().all(|it| it.due.is_some())
         };
         if let Some(index) = peers.draw(all.clone().filter(is_awaited))
             && let rivals = self.candidates(now, index, all, peers)
             && let Some(choice) = peers.draw(rivals.into_iter())
             && !self.stripes[index].calls[0].flow.keeps_pace(now)
         {
-            self.call(now, index, choice, actions);
+            let keys = stripe::count_keys(&self.stripes[index].holes);
+            self.call(now, index, (choice, keys), peers, actions);
         }
     }
 
@@ -276,7 +316,7 @@ impl<W> Job<W> {
         } else if self.is_trial && call.late {
             peers.blame(now, peer, Fault::Miss);
         } else if !call.by_hash {
-            peers.delivered(now, peer);
+            peers.delivered(now, peer, !call.late);
         }
         if found.rest.is_empty() {
             self.delivered.push(peer);
@@ -318,7 +358,9 @@ impl<W> Job<W> {
     ) {
         for loser in self.stripes.remove(index).calls {
             actions.push(Action::Cancel(loser.id));
-            let is_outrun = loser.due.is_some() && sent >= loser.sent + RACE_AFTER.max(now - sent);
+            let is_outrun = self.priority != Priority::Ahead
+                && loser.due.is_some()
+                && sent >= loser.sent + RACE_AFTER.max(now - sent);
             if loser.late || is_outrun {
                 peers.blame(now, loser.choice.peer, Fault::Miss);
             }
@@ -360,18 +402,31 @@ impl<W> Job<W> {
             (choice.rank + 4 * failures + 16 * refused, choice.strikes)
         };
         let best = free.iter().map(record).min();
-        free.retain(|choice| Some(record(choice)) == best);
+        let has_room =
+            |choice: &Choice| choice.outlook.room > 0 || self.priority == Priority::Query;
+        free.retain(|choice| Some(record(choice)) == best && has_room(choice));
         free
     }
 
-    /// With time lost already, a peer that is known to deliver beats one that is only nearer.
+    /// With time lost already, a peer that is known to deliver beats one that is a little sooner.
     fn next_peer(&self, now: Instant, index: usize, peers: &mut Peers) -> Option<Choice> {
+        let keys = stripe::count_keys(&self.stripes[index].holes);
         self.candidates(now, index, index..index + 1, peers).into_iter().min_by_key(|it| {
-            (!self.delivered.contains(&it.peer), !it.delivers, it.round_trip.mul_f64(it.jitter))
+            let doubts =
+                u32::from(!self.delivered.contains(&it.peer)) + 2 * u32::from(!it.delivers);
+            it.outlook.time_for(keys).mul_f64(it.jitter) + RACE_EVERY * doubts
         })
     }
 
-    fn call(&mut self, now: Instant, index: usize, choice: Choice, actions: &mut Vec<Action<W>>) {
+    /// `share` is how many keys that peer is being asked for at once.
+    fn call(
+        &mut self,
+        now: Instant,
+        index: usize,
+        (choice, share): (Choice, usize),
+        peers: &mut Peers,
+        actions: &mut Vec<Action<W>>,
+    ) {
         self.next_call += 1;
         let (id, peer) = (CallId(self.id, self.next_call), choice.peer);
         let by_hash = self.by_hash || self.refusers.contains(&peer);
@@ -382,7 +437,11 @@ impl<W> Job<W> {
         actions.push(Action::Call(call));
 
         let call = Pending::new(now, id, choice, stripe.holes.clone(), self.keys);
-        stripe.calls.push(Pending { by_hash, ..call });
+        let overdue = now + choice.outlook.time_for(share).mul_f64(OVERDUE) + PATIENCE;
+        stripe.calls.push(Pending { by_hash, overdue, ..call });
+        if priority != Priority::Query {
+            peers.called(now, &choice, id, stripe::count_keys(&stripe.holes));
+        }
     }
 }
 
@@ -398,6 +457,7 @@ impl Pending {
             sent: now,
             due,
             late: false,
+            overdue: now,
             flow: Flow::default(),
         }
     }

@@ -110,6 +110,11 @@ fn twenty_lying_peers_that_are_by_far_the_nearest_are_found_out() {
 /// An open bug: see `journal/joining/bug-many-near-peers-won-every-race.md`.
 #[test]
 #[should_panic(expected = "a witness was late")]
+fn forty_five_lying_peers_that_are_by_far_the_nearest_make_no_witness_late() {
+    Case { blocks: 2, liars: 45, liars_ms: 1, ..SMALL }.assert_in_time();
+}
+
+#[test]
 fn five_lying_peers_make_no_witness_late_on_a_link_with_little_room() {
     Case { leaves: 500_000, blocks: 2, liars: 5, liars_ms: 1, link: 12_500_000, ..SMALL }
         .assert_in_time();

@@ -20,10 +20,10 @@ use crate::{
     error::{Error, Part},
 };
 
-/// So many transfers are read together, and so many such batches at once. With fewer, slices would wait
-/// for the round trips of those before them.
+/// So many transfers are read together, and so many such batches at once. That is all of the largest block,
+/// since what waits here is left for after the proposal.
 const BATCH: usize = 4096;
-const READ_AT_ONCE: usize = 8;
+const READ_AT_ONCE: usize = 32;
 /// So many are read of a block on which a filling node may not vote.
 const WARM_UP: usize = 6000;
 
