@@ -16,6 +16,7 @@ use std::{
 use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
+use kestrel_ledger::Genesis;
 use kestrel_safety::{Answer, Connection, Moment, PAUSE, Question, Sharing};
 use kestrel_work::clock;
 use parking_lot::Mutex;
@@ -24,7 +25,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use super::{
     guard::Guard,
     inquiry::{Message, Reply, Request},
-    leases::{Grants, Nonce, draw_process, lease_time, renewal},
+    leases::{Grants, LEASE, Nonce, draw_process, long_lease, longest_lease, renewals, spacing},
     terms::{Asking, Exchange, Telling},
 };
 use crate::{
@@ -83,6 +84,7 @@ impl Ping {
 pub(crate) struct Inquirer {
     /// On the [`clock`] of leases, as are all times here.
     pub started: Instant,
+    pub genesis: Genesis,
     pub guard: Arc<Guard>,
     pub votes: Arc<VoteStore>,
     pub progress: Arc<Progress>,
@@ -160,12 +162,13 @@ impl Inquirer {
             Err(higher) => return higher.map(Message::Refusal),
         };
         let (ago, now) = (Duration::from_millis(ago_ms), clock::now());
-        let (loss, members) = (self.links.last_loss(peer), self.members());
+        let loss = self.links.last_loss(peer);
+        grants.longest = self.longest_lease();
+        let lease = grants.lease(asking.is_none() && asker.question != PING);
         grants.is_founder = self.guard.is_founder() && self.votes.marks.is_first_start;
-        grants.grant((peer.clone(), asker), loss, members, now).then_some(())?;
+        grants.grant((peer.clone(), asker), loss, lease, now).then_some(())?;
         let reply = Reply {
-            nonce: Nonce { may_owe: grants.may_owe(Duration::ZERO, members, now), ..asker }
-                .encode(),
+            nonce: Nonce { may_owe: grants.may_owe(Duration::ZERO, now), ..asker }.encode(),
             age_ms: millis_since(self.started),
             claim: self
                 .guard
@@ -173,7 +176,7 @@ impl Inquirer {
                 .claim(ago.mul_f64(1.0 - CLOCK_RATE_MARGIN), Moment::at(clock::now())),
             was_shared: loss.is_some_and(|it| now - it.at < ago)
                 || grants.was_shared_within(peer, ago, now)
-                || grants.may_owe(ago, members, now),
+                || grants.may_owe(ago, now),
             is_complete: !self.status.is_filling(),
         };
         Some(Message::Answer(reply, telling))
@@ -197,16 +200,18 @@ impl Inquirer {
         let _ = if knows_terms { peers.insert(peer.clone()) } else { peers.remove(peer) };
     }
 
-    fn members(&self) -> usize {
-        let connected = || self.routes.connected.borrow().len() + 1;
-        self.progress.current().map_or_else(connected, |(roster, _)| roster.set.len())
+    fn longest_lease(&self) -> Duration {
+        match self.progress.current() {
+            Some((roster, _)) => longest_lease(&roster, &self.genesis),
+            None => long_lease(self.routes.connected.borrow().len() + 1),
+        }
     }
 
     /// False if the answer has been under way for so long that it shows nothing.
     fn renew(&self, peer: &PublicKey, ours: Nonce) -> bool {
         let now = clock::now();
         let asked = now.min(self.started + Duration::from_millis(ours.age_ms));
-        let until = asked + lease_time(self.members());
+        let until = asked + LEASE;
         self.leases.lock().insert(peer.clone(), until);
         now < until
     }
@@ -235,6 +240,10 @@ impl Inquirer {
         self.guard.read().wants_answer(peer, round)
     }
 
+    fn has_twin(&self) -> bool {
+        self.takes_over || self.status.has_twin.load(Relaxed)
+    }
+
     /// This waits for no disk, since a gap between reviews is taken for a pause of the process.
     async fn review_connections(&self) -> Infallible {
         loop {
@@ -244,8 +253,7 @@ impl Inquirer {
                     let is_overdue = self.leases.lock().get(&peer) <= Some(&now);
                     (peer, Connection { id, is_overdue })
                 }));
-                let has_twin = self.takes_over || self.status.has_twin.load(Relaxed);
-                self.guard.review(open, has_twin, round, roster.voters());
+                self.guard.review(open, self.has_twin(), round, roster.voters());
                 if self.guard.read().has_tenure() {
                     (self.observe)(Event::HasKeyUntil(now + PAUSE));
                 }
@@ -282,7 +290,7 @@ impl Inquirer {
     async fn ask(&self, process: u64, mut outlet: Outlet) -> Result<Infallible, Error> {
         let mut asked: HashMap<PublicKey, (Question, Instant)> = HashMap::new();
         let (mut next_spread, mut takes_over) = (clock::now(), self.takes_over);
-        let mut shown = None;
+        let (mut shown, mut next_renewal, mut had_twin) = (None, clock::now(), false);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -290,8 +298,12 @@ impl Inquirer {
             let connected = self.routes.connected.borrow().clone();
             let Some((roster, round)) = self.progress.current() else { continue };
             let (now, question) = (clock::now(), self.guard.read().question());
-            asked
-                .retain(|_, (what, at)| *what == question && now - *at < renewal(roster.set.len()));
+            asked.retain(|peer, (what, _)| *what == question && self.routes.is_connected(peer));
+            had_twin |= self.has_twin();
+            let pace = (&mut next_renewal, spacing(roster.set.len(), had_twin));
+            for peer in renewals(asked.iter().map(|(peer, it)| (peer.clone(), it.1)), pace, now) {
+                asked.remove(&peer);
+            }
             // A new term goes to everybody at once.
             if std::mem::replace(&mut shown, self.terms.book.shown()) != shown {
                 asked.clear();

@@ -21,7 +21,7 @@ use rand::CryptoRng;
 use tokio::{sync::oneshot, time::sleep};
 
 use super::{
-    backlog::{Backlog, Backlogs},
+    backlog::{Backlog, Backlogs, Staked},
     flows::Metered,
     greetings::{Greetings, Guard, Stamped},
     links::{Call, Line, Links},
@@ -98,8 +98,9 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
 
     type PublicKey = PublicKey;
     type Error = Refusal<U::Error>;
-    type Sender<I: Stream, O: Sink> = U::Sender<Stamped<Metered<I>>, Watched<O>>;
-    type Receiver<I: Stream, O: Sink> = Line<Bounded<U::Receiver<Stamped<Metered<I>>, Watched<O>>>>;
+    type Sender<I: Stream, O: Sink> = U::Sender<Staked<Stamped<Metered<I>>>, Staked<Watched<O>>>;
+    type Receiver<I: Stream, O: Sink> =
+        Line<Bounded<U::Receiver<Staked<Stamped<Metered<I>>>, Staked<Watched<O>>>>>;
 
     fn public_key(&self) -> PublicKey {
         self.inner.public_key()
@@ -118,6 +119,8 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         let flow = self.links.downlink.flow();
         let (stream, sink) =
             (Stamped(Metered(stream, flow.clone()), None), Watched { sink, caller: None });
+        let known = Arc::<OnceLock<_>>::default();
+        let (stream, sink) = (Staked(stream, known.clone()), Staked(sink, known.clone()));
         let context = self.wall_clock.child("dial");
         let dialing = self.inner.dial(context, namespace, max_size, peer.clone(), stream, sink);
         let (sender, receiver) = tokio::select! {
@@ -125,7 +128,9 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
             done = dialing => done.map_err(Refusal::Handshake)?,
             () = call.superseded() => return Err(Refusal::Superseded),
         };
-        let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
+        self.backlogs.members.store(self.members.keys().len(), Relaxed);
+        let backlog = known.get_or_init(|| self.backlogs.of(&peer)).clone();
+        let receiver = Bounded { receiver, backlog, message_cost: self.message_cost };
         Ok((sender, Line::new(receiver, peer, self.links, flow)))
     }
 
@@ -169,6 +174,8 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
             links.make_way(&peer).await;
             bouncer(peer).await
         };
+        let known = Arc::<OnceLock<_>>::default();
+        let (stream, sink) = (Staked(stream, known.clone()), Staked(sink, known.clone()));
         let context = self.wall_clock.child("listen");
         let listening = self.inner.listen(context, namespace, max_size, bouncer, stream, sink);
         let (peer, sender, receiver) = tokio::select! {
@@ -177,7 +184,9 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
             _ = pushed_out => return Err(Refusal::Crowded),
             _ = replaced => return Err(Refusal::Crowded),
         };
-        let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
+        self.backlogs.members.store(self.members.keys().len(), Relaxed);
+        let backlog = known.get_or_init(|| self.backlogs.of(&peer)).clone();
+        let receiver = Bounded { receiver, backlog, message_cost: self.message_cost };
         Ok((peer.clone(), sender, Line::new(receiver, peer, self.links, flow)))
     }
 }
@@ -224,14 +233,7 @@ impl<O: Sink> Sink for Watched<O> {
 pub(super) struct Bounded<R> {
     receiver: R,
     backlog: Backlog,
-    backlogs: Arc<Backlogs>,
     message_cost: Duration,
-}
-
-impl<R> Bounded<R> {
-    fn new(receiver: R, peer: &PublicKey, backlogs: Arc<Backlogs>, message_cost: Duration) -> Self {
-        Self { receiver, backlog: backlogs.of(peer), backlogs, message_cost }
-    }
 }
 
 impl<R: Receiver> Receiver for Bounded<R> {
@@ -240,12 +242,11 @@ impl<R: Receiver> Receiver for Bounded<R> {
     async fn recv(&mut self) -> Result<IoBufs, R::Error> {
         loop {
             let message = self.receiver.recv().await?;
-            let cost = self.message_cost + self.backlogs.cost_of(message.len());
-            if let Some(pause) = self.backlog.spend(cost) {
+            if let Some(pause) = self.backlog.spend(message.len(), self.message_cost) {
                 tracing::debug!("a validator is over its rate, and is not read for a while");
                 sleep(pause).await;
             }
-            if let Some(message) = self.backlog.charge(message, self.backlogs.share()) {
+            if let Some(message) = self.backlog.receive(message) {
                 return Ok(message);
             }
         }

@@ -94,6 +94,10 @@ impl Links {
         self.lost.lock().get(peer).copied()
     }
 
+    pub(super) fn hang_up(&self, peer: &PublicKey) {
+        self.open.borrow().get(peer).inspect(|link| link.hang_up.notify_one());
+    }
+
     pub(super) fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
         self.open.subscribe()
     }

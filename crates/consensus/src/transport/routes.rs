@@ -193,6 +193,11 @@ impl Routes {
         drawn
     }
 
+    /// The same order, with nobody put last.
+    pub fn plain_draw(&self, roster: &Roster, round: Round, job: Job) -> Vec<usize> {
+        self.candidates(roster, round, job).0
+    }
+
     /// The earliest place that this node can have in another's [`Self::draw`], if the two disagree
     /// only on whether to put the new and the slow last.
     pub fn earliest_place(&self, roster: &Roster, round: Round, job: Job) -> usize {

@@ -85,6 +85,28 @@ async fn first_vote_of_a_blank_validator() {
 
 #[tokio::test]
 #[ignore = "a measurement"]
+async fn cost_of_a_slow_quorum() {
+    let validators = setting("VALIDATORS", 100);
+    let quorum = validators - (validators - 1) / 3;
+    let network = running(validators, quorum, 1000).await;
+    for delay_ms in [0, setting("DELAY_MS", 1800)] {
+        network.behaviour(0).execution_ms.store(delay_ms as u64, SeqCst);
+        network.blocks(2).await;
+        let sent =
+            |network: &Network| (0..quorum).map(|it| network.handle(it).bytes_sent()).sum::<u64>();
+        let (began, before, bytes) = (Instant::now(), counters(), sent(&network));
+        network.blocks(8).await;
+        let (time, each) = (began.elapsed() / 8, (8 * quorum) as f64);
+        let [cpu, packets] = [0, 1].map(|it| (counters()[it] - before[it]) / each);
+        let bytes = (sent(&network) - bytes) as f64 / each;
+        println!(
+            "{delay_ms} ms late: {time:.2?}, {cpu:.0} ms, {packets:.0} packets, {bytes:.0} bytes"
+        );
+    }
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
 async fn first_vote_of_a_herd() {
     let validators = setting("VALIDATORS", 31);
     let quorum = validators - (validators - 1) / 3;
