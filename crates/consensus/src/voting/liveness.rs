@@ -63,7 +63,8 @@ impl Liveness {
         let answered = self.roll_call.filter(|at| now >= *at + timing.retry());
         let called = answered.and_then(|at| at.checked_sub(timing.block));
         let since = entered.checked_sub(timing.silence()).max(called);
-        let is_in = |times: &HashMap<_, _>, validator| times.get(validator).copied() > since;
+        let is_in =
+            |times: &HashMap<_, _>, validator: &PublicKey| times.get(validator).copied() > since;
         let has_signed = || {
             is_in(&self.signed, leader)
                 && !routes.newcomers(roster, timing.probation()).contains(&index)
@@ -74,7 +75,11 @@ impl Liveness {
             // An epoch's first leaders could not give notice.
             is_in(&self.spoke, leader) || round.view().get() <= NOTICE || has_signed()
         } else {
-            has_signed() && self.signed.get(leader) == self.signed.values().max()
+            // Its signature may be from just before a crash. That is likely if it has not gone alone.
+            let has_gone = |it: &&PublicKey| is_in(&self.spoke, it) && !routes.is_connected(it);
+            let is_one_of_many =
+                has_gone(&leader) && roster.voters().iter().filter(has_gone).count() > 1;
+            has_signed() && self.signed.get(leader) == self.signed.values().max() && !is_one_of_many
         };
         let others = (0..roster.set.len()).filter(|&it| it != index && Some(it) != roster.me());
         let heard = others.map(|other| &roster.voters()[other]);
@@ -103,6 +108,8 @@ mod tests {
     #[derive(Clone, Copy)]
     struct Case {
         is_connected: bool,
+        /// So many others have lately spoken, and are connected no more.
+        gone: usize,
         spoke: u64,
         signed: u64,
         /// How many of the other five have just signed a certificate.
@@ -114,6 +121,7 @@ mod tests {
 
     const LIVE: Case = Case {
         is_connected: true,
+        gone: 0,
         spoke: 8000,
         signed: 8000,
         others: 4,
@@ -132,7 +140,9 @@ mod tests {
                 (9..).map(|view| round(0, view)).find(|it| roster.leader(*it) != me).unwrap();
             let (leader, peers) =
                 (roster.leader(turn), roster.voters().iter().filter(|it| *it != me));
+            let gone = Vec::from_iter(peers.clone().filter(|it| *it != leader).take(self.gone));
             let connected = peers.clone().filter(|it| self.is_connected || *it != leader);
+            let connected = connected.filter(|it| !gone.contains(it));
             let routes = Routes::new(
                 watch::channel(connected.cloned().collect()).1,
                 20 * usize::from(self.rests),
@@ -143,6 +153,7 @@ mod tests {
             let roll_call = self.follows_timeout.then(|| at(10_000));
             let mut liveness = Liveness { roll_call, ..Liveness::default() };
             liveness.heard(leader, at(self.spoke));
+            gone.iter().for_each(|it| liveness.heard(it, at(9900)));
             liveness.certified([leader].into_iter(), at(self.signed));
             liveness.certified(peers.filter(|it| *it != leader).take(self.others), at(10_000));
             [10_000, 10_500].map(|now| {
@@ -171,6 +182,13 @@ mod tests {
         let closed = Case { is_connected: false, spoke: 9900, signed: 9900, ..LIVE };
         assert_eq!(closed.is_absent(), [true; 2]);
         assert_eq!(Case { signed: 10_000, ..closed }.is_absent(), [false; 2]);
+    }
+
+    #[test]
+    fn a_leader_that_crashes_with_others_is_skipped_though_it_signed_the_last_certificate() {
+        let crashed = Case { is_connected: false, spoke: 9900, signed: 10_000, gone: 1, ..LIVE };
+        assert_eq!(crashed.is_absent(), [true; 2]);
+        assert_eq!(Case { spoke: 0, ..crashed }.is_absent(), [false; 2], "it was never met");
     }
 
     #[test]
