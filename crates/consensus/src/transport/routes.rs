@@ -147,8 +147,16 @@ impl Routes {
 
     /// A few random peers to pass a certificate to.
     pub fn gossip(&self) -> Recipients<PublicKey> {
+        self.sample(GOSSIP_PEERS)
+    }
+
+    /// So many random peers, or all if there are no more.
+    pub fn sample(&self, count: usize) -> Recipients<PublicKey> {
         let connected = self.connected.borrow();
-        Recipients::Some(connected.sample(&mut rand::rng(), GOSSIP_PEERS).cloned().collect())
+        if count >= connected.len() {
+            return Recipients::All;
+        }
+        Recipients::Some(connected.sample(&mut rand::rng(), count).cloned().collect())
     }
 
     /// Whether everyone sends to everyone in this epoch.

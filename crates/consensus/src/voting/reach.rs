@@ -41,9 +41,22 @@ impl Reach {
         }
     }
 
-    /// Those of them that send the certificate to all. The others pass it to a few, as anyone does.
-    pub fn announcing(self, members: usize) -> Self {
-        self.min(if Self::THIRD.0 < members { Self::THIRD } else { Self::SECOND })
+    /// To how many peers this node passes a new certificate, if it collects. The first ten tell everyone. The next twenty each tell
+    /// a fifth, which misses hardly anyone, and any further ones only gossip.
+    pub fn audience(
+        self,
+        routes: &Routes,
+        roster: &Roster,
+        round: Round,
+        step: Step,
+    ) -> Option<usize> {
+        let is_in = |most| {
+            let drawn = self.min(most).draw(routes, roster, round, step);
+            roster.me().is_some_and(|me| drawn.contains(&me))
+        };
+        let stands_in =
+            || (self > Self::SECOND && is_in(Self::THIRD)).then(|| roster.set.len() / 5);
+        is_in(Self::SECOND).then_some(usize::MAX).or_else(stands_in)
     }
 
     /// Their indices. After the first ten, the new and the slow count like any other: all others may be
