@@ -12,7 +12,7 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::{Hasher, Sha256, ed25519::Signature, sha256::Digest};
 use commonware_parallel::Strategy;
 use commonware_runtime::IoBuf;
-use kestrel_ledger::{MAX_TRANSFERS, engine::Coding};
+use kestrel_ledger::{MAX_TRANSFERS, Transfer, engine::Coding};
 
 use super::slices::{Label, MAX_SLICES, Slice, most_bytes};
 
@@ -21,11 +21,14 @@ const MOST_NEEDED: u16 = 20;
 /// A slice travels whole if a copy for each validator comes to no more, which takes 8 ms at 1 Gbit/s.
 const MOST_WHOLE_BYTES: usize = 1_000_000;
 
+/// What a relay should send of one slice at most, which takes 0.1 s there.
+const MOST_RELAYED_BYTES: usize = 12_500_000;
+
 pub(super) type Shard = <Coding as Scheme>::Shard;
 
 /// The sizes that follow from a set's shard counts.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Cut {
+pub(crate) struct Cut {
     /// Shards in a piece.
     pub width: u16,
     /// Pieces in all.
@@ -39,6 +42,16 @@ impl Cut {
         let least = counts.minimum_shards.get();
         let (all, width) = (least + counts.extra_shards.get(), least.div_ceil(MOST_NEEDED));
         Self { width, pieces: all / width, needed: least.div_ceil(width) }
+    }
+
+    /// The transfers of a slice whose relays each send [`MOST_RELAYED_BYTES`]. Where all relay every slice, any number.
+    pub fn most_transfers(counts: Config) -> usize {
+        let (cut, members) = (Self::of(counts), counts.total_shards() as usize);
+        if cut.width == 1 {
+            return MAX_TRANSFERS;
+        }
+        let audience = members * usize::from(cut.ample()) / usize::from(cut.pieces);
+        MOST_RELAYED_BYTES * usize::from(cut.needed) / audience.max(1) / Transfer::SIZE
     }
 
     /// How many pieces each validator is sent, unless all get all.

@@ -6,17 +6,19 @@
 use std::{sync::Arc, time::Duration};
 
 use commonware_consensus::types::View;
-use kestrel_ledger::{Block, Transfer, engine::Commitment};
+use kestrel_ledger::{Block, MAX_TRANSFERS, Transfer, Unit, engine::Commitment};
 use tokio::{
     sync::{mpsc::UnboundedReceiver, oneshot},
     time::{Instant, sleep_until},
 };
 
 use crate::blocks::{
+    pieces::Cut,
     relay::Relay,
     slices::{MAX_SLICES, Slice},
     stream::Stream,
 };
+use crate::coding::shard_counts;
 
 pub(super) struct Outgoing {
     relay: Arc<Relay>,
@@ -78,8 +80,23 @@ impl Outgoing {
         self.relay.spread(&self.stream, self.slices, loads);
     }
 
-    /// If it is dropped, nothing has been sent.
+    /// In several slices, if one would keep its relays busy for long.
     async fn send(
+        &mut self,
+        mut transfers: Vec<Transfer>,
+        trailer: Vec<Transfer>,
+        parent: Option<(View, Commitment)>,
+    ) {
+        let most = Cut::most_transfers(shard_counts(&self.stream.roster.set));
+        while let Some(end) = first_part(&transfers, most, self.sent.len(), self.slices_left()) {
+            let rest = transfers.split_off(end);
+            self.send_slice(std::mem::replace(&mut transfers, rest), Vec::new(), None).await;
+        }
+        self.send_slice(transfers, trailer, parent).await;
+    }
+
+    /// If it is dropped, nothing has been sent.
+    async fn send_slice(
         &mut self,
         transfers: Vec<Transfer>,
         trailer: Vec<Transfer>,
@@ -98,5 +115,44 @@ impl Outgoing {
     /// Beside the header's.
     fn slices_left(&self) -> u8 {
         MAX_SLICES - 1 - self.slices
+    }
+}
+
+/// Where to end a slice of `transfers`, if they are over the `most` for one. The slices that are `left` must hold all that may
+/// follow those already `sent`, and one stays for the end of the turn.
+fn first_part(transfers: &[Transfer], most: usize, sent: usize, left: u8) -> Option<usize> {
+    let spare = usize::from(left).checked_sub(2).filter(|it| *it > 0)?;
+    let parts =
+        transfers.len().div_ceil(most.max(MAX_TRANSFERS.saturating_sub(sent) / (spare + 1)));
+    let first = Unit::batches(transfers, transfers.len().checked_div(parts)?).next()?;
+    Some(first.len()).filter(|end| *end < transfers.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_consensus::marshal::coding::types::coding_config_for_participants;
+    use kestrel_ledger::{Address, ChainId, testing::account_key};
+
+    use super::*;
+
+    #[test]
+    fn a_full_block_that_is_chosen_at_once_is_shared_among_relays_only_in_a_large_set() {
+        let paid = account_key(0).transfer(&ChainId([0; 32]), Address([0; 32]), 1, 0);
+        let block = vec![paid; MAX_TRANSFERS];
+        let slices = |members, left: u8| {
+            let (most, mut sizes) =
+                (Cut::most_transfers(coding_config_for_participants(members)), vec![]);
+            loop {
+                let sent = sizes.iter().sum();
+                let end = first_part(&block[sent..], most, sent, left - sizes.len() as u8);
+                sizes.push(end.unwrap_or(MAX_TRANSFERS - sent));
+                if end.is_none() {
+                    return (sizes.len(), sizes.into_iter().max().unwrap());
+                }
+            }
+        };
+        assert_eq!([slices(4, 11), slices(22, 11), slices(1000, 2)], [(1, MAX_TRANSFERS); 3]);
+        assert_eq!(slices(300, 11), (5, 13_107));
+        assert!(matches!(slices(1000, 11), (10, ..7000)), "{:?}", slices(1000, 11));
     }
 }
