@@ -4,7 +4,7 @@
   everyone. A block is erasure-coded, and reaches each validator as 25 pieces through randomly chosen *relays*.
 - **Main figure.** Among 120 validators, each sends 131 packets for a block where it sent about 825, and uses 26 ms of
   CPU where it used about 50.
-- **Status.** Current. A large block [now goes through more relays](three-hundred-at-full-load.md), and a new validator
+- **Status.** Current. Votes [now widen by steps](widening-votes.md). A large block [now goes through more relays](three-hundred-at-full-load.md), and a new validator
   [now rests until it is complete](../joining/resting-while-filling.md).
 
 Code: `crates/consensus/src/voting/outbox.rs`, `transport/routes.rs`, `voting/liveness.rs`, and
