@@ -15,6 +15,7 @@
 - [Epochs, and following the tip](epochs.md). Consensus watches one input, the node's tip, which is the newest final block that it has verified.
 - [A leader's turn behind a backlog](leaders-turn.md). The mempool notes a final block in parts, so a leader goes on choosing meanwhile.
 - [What a leader sends, and is sent, on a thin link](leaders-window.md). A leader's window begins at twice the others' blocks.
+- [Leases last 4 s in any set](leases-of-one-length.md). A validator renews its leases in rotation, as many each second as tenure needs, and counts on each for 4 s.
 - [A mark in memory, and a chain that waits after a reboot](mark-in-memory.md). A validator also notes its votes on a tmpfs, which no image of a disk has.
 - [A model check of the signing rule](model-check.md). The rules for when a restarted node may sign and answer are one crate without I/O, `crates/safety`.
 - [Telling a newcomer from a wiped validator](newcomers.md). A validator that knows that it has lost no vote is not blank.
@@ -25,6 +26,7 @@
 - [An incomplete validator rests in a small set too](resting-in-a-small-set.md). In a set of up to 20, an incomplete validator lets its turns go while 2f others are complete and signing, and a quorum signs without it.
 - [A node notices that its data is a copy](restored-data.md). Each start records the birth time of a new file beside the blocks, and of one beside the votes.
 - [A second reading of the relays, the early review and the store's deltas](second-reading.md). A reviewer who had written none of it read the code of collectors and relays, witnesses by name, the first store's deltas and the rate limits.
+- [What is chosen at once goes in several slices](several-slices-at-once.md). In a set of over 60, a leader cuts a slice whose relays would each have to send over 12.5 MB, as far as it has slices to spare.
 - [One guard for every signature](signing-guard.md). The rule for signing sits where the key is.
 - [A slower validator still votes](slow-votes.md). A validator that is slower than the quorum still casts its vote.
 - [Streaming the block](streaming.md). The leader sends its transfers in signed slices while it builds, and validators read and execute beside it.
@@ -33,6 +35,7 @@
 - [Timestamps, and a review that always ends](timestamps.md). A validator's clock may delay its first vote on a block, but nothing after that.
 - [Our own runtime for the engine, and votes in one mirrored log](vote-log.md). The node implements commonware's runtime traits itself.
 - [Every vote says where its time went](vote-stages.md). From its first sight until the vote, a proposal is in exactly one stage at a time, such as waiting for pieces or hashing.
+- [Votes widen by steps](widening-votes.md). A vote that gets no certificate goes to 3, 10, 30, 90 and so on, after 0, 0.5, 1.25, 2.75 and 5.75 s.
 
 ## Bugs
 
@@ -46,6 +49,7 @@
 - [A new checkpoint made a sound disk count as blank](bug-checkpoint-made-a-disk-blank.md). A validator whose blocks all lay below the set of its checkpoint marked its disk as blank.
 - [A key that was copied into a new home passed for a newcomer](bug-copied-key-passed-for-a-newcomer.md). The mark of a newcomer vouched for whichever key the home had at its first start.
 - [A running validator's copy, put back in place, forked the chain](bug-copy-of-a-running-node.md). A backup of a running node had the same stamp as its data, so copying it back changed nothing that a start looks at.
+- [A crashed leader was waited for, since it had signed the last certificate](bug-crashed-leader-signed-the-last-certificate.md). When a third crashed, the next view's leader cost 1.5 s although its connection had closed.
 - [One validator's disk vouched for another's votes](bug-disk-of-another-key.md). Nothing in `data/` said whose votes it had, so a retired validator's home passed for a good disk of any key.
 - [A home of an earlier release vouched for any key](bug-earlier-home-took-any-key.md). Such data names no key, and was believed at its first start.
 - [An earlier release's home without its votes vouched for any key](bug-earlier-home-without-a-log.md). Its signatures tell whose it is, and with none it was believed.

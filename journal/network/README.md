@@ -11,6 +11,7 @@
 - [The HTTP server](http-api.md). The API runs its own accept loop around the `hyper` library, and limits clients by the bytes that they hold, and not by their number of requests.
 - [A late reply is excused while it keeps pace with the link](keeping-pace.md). Every connection reports its bytes to one meter of the node's link.
 - [What one validator may send](mesh-rates.md). On the mesh, which connects the validators, each peer has one budget of 32 messages for each block time.
+- [One budget for the mesh's messages](one-budget-for-the-mesh.md). Members share 512 MiB evenly, which covers all that an honest one sends unasked.
 - [Both ports share one set of sockets and names](ordinary-hosts.md). The mesh no longer uses its library's sockets.
 - [Urgent data gets parity where packets are lost](parity.md). Under QUIC, a sender adds Reed-Solomon parity to its datagrams on a path that loses over 0.3% of them by itself.
 - [Paying for the disk](paying-for-the-disk.md). A caller that is not a validator is charged for the time that the disk takes to read its paths.
