@@ -4,9 +4,15 @@
 use commonware_cryptography::{BatchEntry, BatchVerifier, PublicKey, ed25519};
 use commonware_cryptography_curve25519::signing::VerifyingKey;
 use commonware_parallel::Sequential;
+use commonware_utils::union_unique;
+use kestrel_lanes::Signed;
+use sha2::{Digest, Sha512};
 
 use super::transfer::{PAYLOAD_SIZE, namespace};
 use crate::{Address, ChainId, Signature, Transfer, Wire};
+
+/// For fewer signatures, the library is faster.
+const FEWEST_FOR_LANES: usize = 12;
 
 impl Transfer {
     /// Checks this one signature. For many, [`all_signed`] is much faster.
@@ -74,6 +80,14 @@ pub(crate) fn claims_hold(claims: &[Claim<'_>]) -> bool {
     let takes_other = cfg!(feature = "adversary")
         && std::env::var_os("KESTREL_OTHER_SIGNATURE_LIBRARY").is_some();
     if has_only_avx2() != takes_other {
+        // Four lanes halve the cost. They are only for tests until someone else has reviewed their
+        // arithmetic. See journal/mempool/signatures-in-four-lanes.md.
+        if takes_other
+            && claims.len() >= FEWEST_FOR_LANES
+            && let Some(verdict) = claims_hold_in_lanes(claims)
+        {
+            return verdict;
+        }
         claims_hold_by::<ed25519::PublicKey>(claims)
     } else {
         claims_hold_by::<VerifyingKey>(claims)
@@ -88,6 +102,20 @@ fn has_only_avx2() -> bool {
         }
         _ => { false }
     }
+}
+
+fn claims_hold_in_lanes(claims: &[Claim<'_>]) -> Option<bool> {
+    kestrel_lanes::all_hold(claims.iter().map(|it| {
+        let (key, halves) = (it.signer.0, it.signature.0.as_chunks().0);
+        let message = union_unique(it.namespace, &it.message[..it.length]);
+        let challenge = Sha512::new_with_prefix(halves[0]).chain_update(key).chain_update(message);
+        Signed {
+            key,
+            commitment: halves[0],
+            response: halves[1],
+            challenge: challenge.finalize().into(),
+        }
+    }))
 }
 
 fn claims_hold_by<K: PublicKey + BatchVerifier>(claims: &[Claim<'_>]) -> bool {
@@ -113,7 +141,6 @@ fn claims_hold_by<K: PublicKey + BatchVerifier>(claims: &[Claim<'_>]) -> bool {
 mod tests {
     use curve25519_dalek::constants::EIGHT_TORSION;
     use curve25519_dalek::{EdwardsPoint, Scalar};
-    use sha2::{Digest, Sha512};
 
     use super::*;
     use crate::testing::account_key;
@@ -124,23 +151,47 @@ mod tests {
         claims_hold_by::<K>(&Vec::from_iter(batch.iter().map(|it| Claim::of(namespace, it))))
     }
 
+    fn batch_holds_in_lanes(namespace: &[u8], batch: &[&Transfer]) -> bool {
+        let claims = Vec::from_iter(batch.iter().map(|it| Claim::of(namespace, it)));
+        claims_hold_in_lanes(&claims).unwrap_or_else(|| claims_hold_by::<VerifyingKey>(&claims))
+    }
+
+    type Batch = fn(&[u8], &[&Transfer]) -> bool;
+    const BATCHES: [Batch; 3] = [
+        batch_holds_by::<VerifyingKey>,
+        batch_holds_by::<ed25519::PublicKey>,
+        batch_holds_in_lanes,
+    ];
+
+    #[test]
+    #[ignore = "a measurement"]
+    fn what_a_signature_costs_in_each_way() {
+        let all = (0..8192).map(|it| account_key(it).transfer(&CHAIN, Address([7; 32]), 1, 0));
+        let all = Vec::from_iter(all);
+        for size in [4, 8, 12, 16, 24, 128, 512, 2048, 8192] {
+            let (some, mut least) = (Vec::from_iter(&all[..size.max(1536)]), [f64::MAX; 3]);
+            for (way, holds) in BATCHES.iter().enumerate().cycle().take(45) {
+                let began = std::time::Instant::now();
+                assert!(some.chunks(size).all(|it| holds(&namespace(&CHAIN), it)));
+                least[way] =
+                    least[way].min(began.elapsed().as_secs_f64() * 1e6 / some.len() as f64);
+            }
+            println!("{size:5}: {least:5.1?} µs by the first library, the second, and four lanes");
+        }
+    }
+
     fn crafted(key: [u8; 32], commitment: [u8; 32], response: [u8; 32]) -> Transfer {
         let signature = Signature([commitment, response].concat().try_into().unwrap());
         Transfer { from: Address(key), to: Address([7; 32]), amount: 1, nonce: 0, signature }
     }
 
-    /// What a single check says, and the batches of both libraries too.
+    /// What a single check says, and each kind of batch too.
     fn verdict(transfer: &Transfer) -> bool {
         let honest = account_key(0).transfer(&CHAIN, Address([7; 32]), 1, 0);
         let (alone, batch) = (transfer.is_signed(&CHAIN), [&honest, transfer]);
         assert_eq!(
-            batch_holds_by::<VerifyingKey>(&namespace(&CHAIN), &batch),
-            alone,
-            "{transfer:?}"
-        );
-        assert_eq!(
-            batch_holds_by::<ed25519::PublicKey>(&namespace(&CHAIN), &batch),
-            alone,
+            BATCHES.map(|holds| holds(&namespace(&CHAIN), &batch)),
+            [alone; 3],
             "{transfer:?}"
         );
         alone
@@ -172,7 +223,7 @@ mod tests {
             };
             let (key, commitment) = (mixed(&secret, pair / 8), mixed(&nonce, pair % 8));
             let payload = crafted(key, commitment, [0; 32]).payload();
-            let message = commonware_utils::union_unique(&namespace(&CHAIN), &payload);
+            let message = union_unique(&namespace(&CHAIN), &payload);
             let hash = Sha512::digest([&commitment, &key, &message[..]].concat());
             let response =
                 (nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret).to_bytes();
@@ -204,14 +255,14 @@ mod tests {
         let unreduced_identity = std::array::from_fn(|i| if i == 0 { 0xee } else { 0xff });
         let signed = |hashed: [u8; 32]| {
             let payload = crafted(key, hashed, [0; 32]).payload();
-            let message = commonware_utils::union_unique(&namespace(&CHAIN), &payload);
+            let message = union_unique(&namespace(&CHAIN), &payload);
             let hash = Sha512::digest([&hashed, &key, &message[..]].concat());
             let response = Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
             crafted(key, unreduced_identity, response.to_bytes())
         };
         let [good, bad] = [unreduced_identity, EIGHT_TORSION[0].compress().0].map(signed);
         assert!(verdict(&good) && !verdict(&bad));
-        for holds in [batch_holds_by::<VerifyingKey>, batch_holds_by::<ed25519::PublicKey>] {
+        for holds in BATCHES {
             for size in [1, 9, 300, 1500] {
                 let mut batch = vec![&good; size];
                 assert!(holds(&namespace(&CHAIN), &batch));
