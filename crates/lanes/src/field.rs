@@ -4,6 +4,8 @@
 //! limbs can be: those of an `Fe<N>` are below 1.01 N times their worth. Each operation states what it needs,
 //! and the compiler checks that. So no input can make a limb overflow.
 
+#![expect(clippy::absurd_extreme_comparisons, reason = "each! repeats a body for every index")]
+
 use std::arch::x86_64::*;
 
 pub type Lanes = __m256i;

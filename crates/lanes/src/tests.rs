@@ -15,7 +15,7 @@ use crate::field::{Fe, bits, lanes, numbers};
 
 fn cases(usual: usize) -> std::ops::Range<usize> {
     assert!(is_x86_feature_detected!("avx2"));
-    0..usual * std::env::var("CASES").map_or(1, |it| it.parse().unwrap())
+    0..usual * std::env::var("CASES").map_or(1, |it| it.parse().expect("a number"))
 }
 
 fn p() -> BigUint {

@@ -8,14 +8,14 @@ use kestrel_ledger::{Change, Transfer};
 use crate::{
     Round,
     route::{Ack, TurnStatus},
-    wire::{Forwarded, HandedOver},
+    wire::{CARRY, Forwarded, HandedOver},
 };
 
 /// A call or its acknowledgement. Gives the encoding of what it took.
 pub fn message(bytes: &[u8]) -> Option<Vec<u8>> {
     let bytes = Bytes::copy_from_slice(bytes);
     let call = Forwarded::decode(bytes.clone()).map(Forwarded::encode);
-    let call = call.or(HandedOver::decode(bytes.clone()).map(HandedOver::encode));
+    let call = call.or(HandedOver::decode(bytes.clone(), CARRY).map(HandedOver::encode));
     call.or(Ack::decode(bytes).map(Ack::encode)).map(Vec::from)
 }
 

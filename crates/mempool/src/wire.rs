@@ -10,7 +10,7 @@ use kestrel_net::ServiceId;
 
 use crate::{
     Round,
-    params::{DETOUR_BATCH, MAX_BATCH},
+    params::{CARRIED_BATCH, DETOUR_BATCH, MAX_BATCH},
     pool::Credit,
     route::{Ack, TurnStatus},
 };
@@ -18,6 +18,7 @@ use crate::{
 /// A batch ends with the unit that fills it.
 const MOST_SENT: usize = MAX_BATCH + Unit::LONGEST - 1;
 const MOST_HANDED: usize = DETOUR_BATCH + Unit::LONGEST - 1;
+const MOST_CARRIED: usize = CARRIED_BATCH + Unit::LONGEST - 1;
 /// A header can hold as many changes as a call, so its bound covers those and the numbers.
 const MAX_CALL_SIZE: usize = Header::MAX_SIZE + MOST_SENT * Transfer::SIZE;
 const ACK_SIZE: usize = u8::SIZE + 2 * u16::SIZE + 2 * u32::SIZE;
@@ -31,6 +32,12 @@ pub(crate) const ADOPT: ServiceId = ServiceId::new("adopt")
     .max_reply(0)
     .cost_us(20 * DETOUR_BATCH as u32);
 
+/// The same for an upstream peer, which says how many it has taken. Its room and its allowance for waste bound the work.
+pub(crate) const CARRY: ServiceId = ServiceId::new("carry")
+    .max_request(Header::MAX_SIZE + MOST_CARRIED * Transfer::SIZE)
+    .max_reply(u16::SIZE)
+    .cost_us(20 * DETOUR_BATCH as u32);
+
 /// What a node asks a peer to pass on to the leaders. Nothing in it is checked yet.
 pub(crate) struct HandedOver {
     pub changes: Vec<Change>,
@@ -42,8 +49,9 @@ impl HandedOver {
         (self.changes, self.transfers).encode()
     }
 
-    pub fn decode(bytes: Bytes) -> Option<Self> {
-        let limits = (((..=MAX_CHANGES).into(), ()), ((..=MOST_HANDED).into(), ()));
+    pub fn decode(bytes: Bytes, service: ServiceId) -> Option<Self> {
+        let most = if service == CARRY { MOST_CARRIED } else { MOST_HANDED };
+        let limits = (((..=MAX_CHANGES).into(), ()), ((..=most).into(), ()));
         let (changes, transfers) = Decode::decode_cfg(bytes, &limits).ok()?;
         Some(Self { changes, transfers })
     }

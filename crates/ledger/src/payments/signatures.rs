@@ -12,7 +12,7 @@ use super::transfer::{PAYLOAD_SIZE, namespace};
 use crate::{Address, ChainId, Signature, Transfer, Wire};
 
 /// For fewer signatures, the library is faster.
-const FEWEST_FOR_LANES: usize = 12;
+const FEWEST_FOR_LANES: usize = 24;
 
 impl Transfer {
     /// Checks this one signature. For many, [`all_signed`] is much faster.

@@ -100,6 +100,8 @@ struct Queue {
     early_size: usize,
     /// Grows with each of its transfers that becomes final, and fades.
     merit: usize,
+    /// The same for those of a peer that are parked.
+    junk: usize,
     /// By the pool's clock, until when it counts as moving because of that.
     moves_until: u64,
     /// How far those that are due have been searched for senders whose next nonce is unknown.
@@ -344,6 +346,7 @@ impl Outbox {
         self.penalty.on_final(self.clock);
         self.queues.retain(|_, queue| {
             queue.merit -= queue.merit.div_ceil(MERIT_BLOCKS);
+            queue.junk -= queue.junk.div_ceil(MERIT_BLOCKS);
             queue.merit > 0 || queue.len() > 0
         });
     }

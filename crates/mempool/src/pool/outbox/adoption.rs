@@ -2,8 +2,8 @@
 //!
 //! Anyone can claim to be such a peer, and its junk would count against this node at the leaders. So a
 //! transfer is adopted only if it would apply after its sender's others, and into a small room, which is
-//! tiny once adopted transfers have turned into junk. A peer then earns more by transfers that become
-//! final. Nothing that is parked here wakes by being handed over, or two nodes could keep it alive for ever.
+//! tiny once adopted transfers have turned into junk. Beyond that a peer earns room by transfers that
+//! become final, so that a sentry soon has all that it needs. Nothing that is parked here wakes by being handed over, or two nodes could keep it alive for ever.
 
 use foldhash::HashMap;
 use kestrel_ledger::{Account, Address, Transfer};
@@ -11,8 +11,8 @@ use kestrel_ledger::{Account, Address, Transfer};
 use super::{Client, History, Identified, Origin, Outbox, Queue, last_nonce, records, units};
 use crate::{
     params::{
-        ADOPTED, ADOPTED_A_FINAL, ADOPTED_AFTER_JUNK, ADOPTED_ROOMS, JUNK_PENALTY_BLOCKS,
-        MERIT_BLOCKS,
+        ADOPTED, ADOPTED_A_FINAL, ADOPTED_AFTER_JUNK, ADOPTED_ROOMS, FINAL_TO_A_PARKED,
+        JUNK_PENALTY_BLOCKS, MERIT_BLOCKS,
     },
     select::Accounts,
 };
@@ -35,17 +35,21 @@ impl Penalty {
 impl Outbox {
     /// How many more transfers may be adopted from this peer.
     pub fn adoption_room(&self, origin: Origin) -> usize {
-        let mut share = self.share_of(origin, ADOPTED, |_| 0);
-        if self.clock < self.penalty.until {
-            let earned = |queue: &Queue| queue.merit * ADOPTED_A_FINAL / MERIT_BLOCKS;
-            share = share.min(self.share_of(origin, ADOPTED_AFTER_JUNK, earned));
-        }
+        let room = if self.clock < self.penalty.until { ADOPTED_AFTER_JUNK } else { ADOPTED };
+        let share = self.share_of(origin, room);
         let spare = (self.config.capacity / 2).saturating_sub(self.queued());
         share.saturating_sub(self.queued_for(Client::Peer(origin))).min(spare)
     }
 
-    /// A peer's part of `room`, and what it has `earned` beside that.
-    fn share_of(&self, origin: Origin, room: usize, earned: fn(&Queue) -> usize) -> usize {
+    /// Whether so many more of this peer's transfers may be taken as a client's are, after a sample.
+    pub fn has_earned(&self, origin: Origin, more: usize) -> bool {
+        self.queues.get(&Client::Peer(origin)).is_some_and(|queue| {
+            queue.len() + more <= earned(queue) && FINAL_TO_A_PARKED * queue.junk <= queue.merit
+        })
+    }
+
+    /// A peer's part of `room`, and what it has earned beside that.
+    fn share_of(&self, origin: Origin, room: usize) -> usize {
         let others = self.queues.iter().filter(|(client, queue)| {
             matches!(client, Client::Peer(it) if *it != origin) && queue.len() > 0
         });
@@ -56,14 +60,14 @@ impl Outbox {
         part + self.queues.get(&Client::Peer(origin)).map_or(0, earned)
     }
 
-    /// Takes on those of a peer's transfers that would apply, as far as there is room.
+    /// Takes on those of a peer's transfers that would apply, as far as there is room. Returns how many.
     pub fn adopt(
         &mut self,
         origin: Origin,
         batch: Vec<Identified>,
         accounts: &Accounts,
         history: &History,
-    ) {
+    ) -> usize {
         let mut sorted = Vec::from_iter(units(&batch));
         sorted.sort_by_key(|unit| unit[0].1.nonce);
         let (mut senders, mut batch) = (HashMap::default(), Vec::new());
@@ -78,7 +82,7 @@ impl Outbox {
                 batch.extend_from_slice(unit);
             }
         }
-        let _ = self.add(Client::Peer(origin), &batch, accounts, history);
+        self.add(Client::Peer(origin), &batch, accounts, history).unwrap_or(0)
     }
 
     /// A sender's account once its queued transfers have applied, as far as they do.
@@ -89,6 +93,10 @@ impl Outbox {
         let queued = ids.map(|(_, id)| &self.entries[id]).filter(|entry| !entry.is_parked());
         Some(queued.fold(sender, |sender, it| after(sender, it.records(), read).unwrap_or(sender)))
     }
+}
+
+fn earned(queue: &Queue) -> usize {
+    queue.merit * ADOPTED_A_FINAL / MERIT_BLOCKS
 }
 
 /// The sender's account after this unit, if that applies.

@@ -356,7 +356,10 @@ impl Outbox {
             *self.behind.entry(client).or_default() += size;
         }
         if let Stage::Parked(lack) = stage {
-            self.penalty.parked += if matches!(client, Client::Peer(_)) { size } else { 0 };
+            if let Client::Peer(_) = client {
+                self.penalty.parked += size;
+                self.queues.entry(client).or_default().junk += MERIT_BLOCKS * size;
+            }
             self.parked_size[lack as usize] += size;
             self.parked[lack as usize].insert((clock, rank.arrival), *id);
             return self.senders.entry(from).or_default().parked += 1;

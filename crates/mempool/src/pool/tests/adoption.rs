@@ -36,7 +36,7 @@ fn only_what_is_funded_and_in_line_is_adopted_and_only_once() {
 }
 
 #[test]
-fn peers_share_a_small_room_and_get_it_back() {
+fn peers_share_a_small_room_and_earn_more_by_what_becomes_final() {
     let mut pool = Pool::new(Config::default());
     let flood = |index: u8| {
         Vec::from_iter((1..=10_000).map(|from| pay(10_000 * u64::from(index) + from, 9, 1, 0)))
@@ -46,7 +46,7 @@ fn peers_share_a_small_room_and_get_it_back() {
     assert!((1..30).all(|index| pool.hand(peer(index), &flood(index)) > 0));
     assert!(pool.counts().outbox <= ADOPTED_ROOMS * ADOPTED);
     pool.finalize(&flood(0)[..ADOPTED]);
-    assert_eq!(pool.hand(peer(0), &flood(0)), ADOPTED / 30);
+    assert_eq!(pool.hand(peer(0), &flood(40)), ADOPTED / 30 + 2 * ADOPTED);
 }
 
 #[test]
@@ -113,6 +113,23 @@ fn a_strangers_junk_does_not_keep_the_room_tiny_for_a_peer_whose_transfers_becom
     };
     let adopted = Vec::from_iter((1..=8).map(pass));
     assert!(matches!(adopted[..], [64, .., 3000]), "{adopted:?}");
+}
+
+#[test]
+fn a_peer_is_taken_at_its_word_only_for_what_it_has_earned_and_not_after_junk() {
+    let (mut pool, paid) = (Pool::new(Config::default()), run_of(1, 1, 0..100));
+    pool.hand(peer(1), &paid);
+    assert!(!pool.outbox.has_earned(peer(1), 1));
+    pool.finalize(&paid);
+    let has_earned = |pool: &Pool, more| pool.outbox.has_earned(peer(1), more);
+    assert!(
+        has_earned(&pool, 150) && !has_earned(&pool, 201) && !pool.outbox.has_earned(peer(2), 1)
+    );
+    pool.hand(peer(1), &run_of(2, 1, 0..20));
+    pool.pass(STUCK_BLOCKS);
+    assert!(has_earned(&pool, 1));
+    pool.review_all(0, 1);
+    assert!(!has_earned(&pool, 1));
 }
 
 fn run_of(from: u64, amount: u64, nonces: std::ops::Range<u64>) -> Vec<Identified> {
