@@ -1,8 +1,8 @@
 //! The ledger's binary encodings, and the rules that meet a decoded value first.
 
 use kestrel_ledger::{
-    Account, Block, Body, BodyFault, Certificate, Change, Deadline, Fees, FinalProof, Group,
-    Handover, Header, Policy, Receipt, Reference, Trailer, Transfer, Trust, Unit, Unsealed, Wire,
+    Account, Block, Body, BodyFault, Certificate, Change, Deadline, Fees, FinalProof,
+    Handover, Header, Policy, ProvenReceipt, Receipt, Reference, Trailer, Transfer, Trust, Unit, Unsealed, Wire,
     execute, testing::account_key, units_signed,
 };
 use kestrel_trie::{Position, Value};
@@ -22,7 +22,11 @@ pub fn targets() -> Vec<Target> {
         wire::<Header>("ledger_header", &headers),
         wire::<Certificate>("ledger_certificate", &of_tips(|tip| tip.certificate.clone())),
         wire::<Handover>("ledger_handover", &of_tips(|tip| Handover(tip.certified()))),
-        wire::<FinalProof>("ledger_final_proof", &[proof]),
+        wire::<FinalProof>("ledger_final_proof", std::slice::from_ref(&proof)),
+        wire::<ProvenReceipt>(
+            "ledger_proven_receipt",
+            &[ProvenReceipt { receipt: receipt(&bundled(), 2), proof, path: vec![0] }],
+        ),
         wire::<Change>("ledger_change", &CHAIN.changes),
         Target::canonical("ledger_account", vec![account.as_bytes().into()], |bytes| {
             Some(Account::from_value(&Value::new(bytes)?).ok()?.to_value().as_bytes().into())
@@ -83,16 +87,7 @@ fn bundled() -> Vec<Transfer> {
 }
 
 fn receipt(body: &[Transfer], place: u16) -> Receipt {
-    let (records, trailer) = Trailer::split(body);
-    let groups = Vec::from_iter(Group::all(records, trailer.as_ref()));
-    let (block, hashes) = ((*FEES.in_block(3, 1).chain_id(), 1, 0), groups.iter().map(Group::hash));
-    Receipt::new(
-        block,
-        records.len() as u16,
-        place,
-        groups[usize::from(place) / Group::SIZE],
-        hashes.collect(),
-    )
+    Receipt::of(*FEES.in_block(3, 1).chain_id(), 1, body, place).unwrap()
 }
 
 /// On a state in which every account is rich. If it applies, signed or not, it makes and loses no money, every

@@ -194,8 +194,13 @@ impl Remote {
         })
     }
 
+    /// The same, unless it is older than the trusting period.
+    pub fn unexpired_trust(&self) -> Result<Trust> {
+        unless_expired(self.trust()?, self.accept_expired)
+    }
+
     pub fn verifying_client(&self) -> Result<VerifyingClient> {
-        let trust = unless_expired(self.trust()?, self.accept_expired)?;
+        let trust = self.unexpired_trust()?;
         let handover = match (self.setting(&self.checkpoint, "KESTREL_CHECKPOINT"), self.home()) {
             (None, Some(home)) => home::last_handover(&home, trust.genesis())?,
             _ => None,

@@ -6,6 +6,7 @@ mod amount;
 mod rows;
 #[cfg(test)]
 mod tests;
+mod text;
 mod total;
 
 use std::{cmp::Reverse, fs::File, io::Read, path::Path};
@@ -16,6 +17,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs_io::DecodeReaderBytes;
 use kestrel_ledger::{Address, AddressError};
 use rows::{Row, Rows};
+pub use text::{as_cell, from_cell};
 pub use total::{Control, Tally};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -44,6 +46,34 @@ pub fn amounts(
     control: Control,
     mut each: impl FnMut(u64, Address, u64) -> Result<()>,
 ) -> Result<()> {
+    amounts_with_cells(path, name, control, |line, address, amount, _| each(line, address, amount))
+}
+
+/// The other cells of a row.
+pub struct Cells<'a>(&'a Header, &'a Row);
+
+impl Cells<'_> {
+    /// That in the column `name`, or nothing if there is no such column. No total guards it, so its row must fit.
+    pub fn get(&self, name: &str) -> Result<&str> {
+        let Self(Header { names, width, .. }, row) = self;
+        let mut places = (0..names.len()).filter(|it| names[*it].eq_ignore_ascii_case(name));
+        let Some(place) = places.next() else { return Ok("") };
+        ensure!(places.next().is_none(), "two columns are named `{name}`");
+        ensure!(
+            row.width() <= *width,
+            "it has more fields than the header: put its `{name}` in quotation marks"
+        );
+        Ok(row.cell(place))
+    }
+}
+
+/// The same as [`amounts`], with those.
+pub fn amounts_with_cells(
+    path: &Path,
+    name: &str,
+    control: Control,
+    mut each: impl FnMut(u64, Address, u64, Cells<'_>) -> Result<()>,
+) -> Result<()> {
     let (mut tally, mut has_ended) = (Tally::default(), false);
     read(path, Some(name), &mut tally, |header, row, tally| {
         ensure!(!has_ended, "it follows the row `total`, which must be the last");
@@ -62,7 +92,7 @@ pub fn amounts(
             Ok(guess)
         })?;
         tally.add(amount);
-        each(row.last_line(), address, amount)
+        each(row.last_line(), address, amount, Cells(header, row))
     })?;
     control.check(tally)
 }
@@ -83,8 +113,13 @@ fn read(
     ensure!(!is_list || amount.is_none(), unnamed());
 
     let mut rows = Rows::new(start.chain(text), delimiter.unwrap_or(b','));
-    let mut header =
-        is_list.then_some(Header { address: 0, is_hex: false, amount: None, width: 1 });
+    let mut header = is_list.then_some(Header {
+        address: 0,
+        is_hex: false,
+        amount: None,
+        width: 1,
+        names: Vec::new(),
+    });
     while let Some(row) = rows.next()? {
         ensure!(!is_list || row.width() == 1, "line {}: {}", row.line, unnamed());
         let look = header.as_ref().map_or_else(|| look_at_title(row), |it| it.look_at(row));
@@ -134,6 +169,7 @@ struct Header {
     is_hex: bool,
     amount: Option<usize>,
     width: usize,
+    names: Vec<String>,
 }
 
 impl Header {
@@ -152,7 +188,8 @@ impl Header {
             bail!("two columns are named `{name}`");
         }
         let (address, amount) = (columns[0].1[0], columns.get(1).map(|it| it.1[0]));
-        Ok(Some(Self { address, is_hex, amount, width: row.width() }))
+        let names = (0..row.width()).map(|it| row.cell(it).into()).collect();
+        Ok(Some(Self { address, is_hex, amount, width: row.width(), names }))
     }
 
     fn address(&self, row: &Row, needs_checksum: bool) -> Result<Address> {

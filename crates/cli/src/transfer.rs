@@ -6,7 +6,8 @@ use std::{cell::RefCell, collections::BTreeSet};
 use anyhow::{Context, Result, bail};
 use futures::future::select_ok;
 use kestrel_client::{
-    ApiError, Client, DropReason, Error, ErrorCode, TransferFate, VerifyError, VerifyingClient,
+    ApiError, Client, DropReason, Error, ErrorCode, FinalTransfer, TransferFate, VerifyError,
+    VerifyingClient,
 };
 use kestrel_ledger::{Genesis, Transfer, TransferId};
 use serde_json::json;
@@ -19,7 +20,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The id that `kestrel send` printed. Equal payments with one nonce share an id
+    /// The id that `kestrel send` printed. Equal plain payments with one nonce share an id
     id: TransferId,
     /// Look in this block, which may be older than those that the node indexes
     #[arg(long, value_name = "H")]
@@ -52,42 +53,71 @@ impl Args {
             client = client.accept_stale();
         }
         self.remote.connect(Some(client.trust().genesis())).await.context(Unknown)?;
-        let (height, found) = match self.height {
-            Some(height) => {
-                let found = find(&mut client, height, self.id).await.context(Unknown)?;
-                (height, found.with_context(|| format!("it is not in block {height}"))?)
-            }
-            None => search(&mut client, self.id).await?,
-        };
-        self.print(height, found).context(Unknown)
+        let found = look_up(&mut client, self.id, self.height).await?;
+        self.print(found).context(Unknown)
     }
 
-    fn print(&self, height: u64, found: Transfer) -> Result<()> {
+    fn print(&self, Found { height, record, parts }: Found) -> Result<()> {
         if self.json {
-            say!("{}", json!({ "height": height, "transfer": found }));
-        } else {
-            let Transfer { from, to, amount, nonce, .. } = found;
-            say!("from     {from}\nto       {to}\namount   {amount}\nnonce    {nonce}");
-            say!("final at {height} (verified)");
+            say!("{}", json!({ "height": height, "transfer": record, "payments": parts }));
+            return Ok(());
         }
+        for FinalTransfer { from, to, amount, nonce, reference, .. } in parts {
+            let reference = reference.map(|it| format!("for      {it}\n")).unwrap_or_default();
+            say!("from     {from}\nto       {to}\namount   {amount}\n{reference}nonce    {nonce}");
+        }
+        say!("final at {height} (verified)");
         Ok(())
     }
+}
+
+/// What a verified block holds under an id.
+pub struct Found {
+    pub height: u64,
+    /// A transfer, or the first seal of a bundle.
+    record: Transfer,
+    /// That transfer, or those of that bundle.
+    pub parts: Vec<FinalTransfer>,
+}
+
+/// In the block at `height`, or else wherever a node says.
+pub async fn look_up(
+    client: &mut VerifyingClient,
+    id: TransferId,
+    height: Option<u64>,
+) -> Result<Found> {
+    let Some(height) = height else { return search(client, id).await };
+    find(client, height, id)
+        .await
+        .context(Unknown)?
+        .with_context(|| format!("it is not in block {height}"))
 }
 
 async fn find(
     client: &mut VerifyingClient,
     height: u64,
     id: TransferId,
-) -> Result<Option<Transfer>, Error> {
-    Ok(client.linked_block(height).await?.records().iter().find(|it| it.id() == id).copied())
+) -> Result<Option<Found>, Error> {
+    let (block, fees) = (client.linked_block(height).await?, client.trust().genesis().fees());
+    let found = |place| Found {
+        height,
+        record: block.records()[place],
+        parts: FinalTransfer::named_at(&block, fees, place),
+    };
+    Ok(block
+        .records()
+        .iter()
+        .position(|it| it.id() == id)
+        .map(found)
+        .filter(|it| !it.parts.is_empty()))
 }
 
 /// Asks each node until one names a block that does hold the transfer.
-async fn search(client: &mut VerifyingClient, id: TransferId) -> Result<(u64, Transfer)> {
+async fn search(client: &mut VerifyingClient, id: TransferId) -> Result<Found> {
     let (polled, client) = (client.poll().await.context(Unknown)?, &*client);
     let prove = async |height| {
         let found = find(&mut client.clone(), height, id).await?;
-        Ok::<_, Error>((height, found.ok_or(VerifyError::Contradiction)?))
+        Ok::<_, Error>(found.ok_or(VerifyError::Contradiction)?)
     };
     let genesis = client.trust().genesis();
     let is_first_chain = genesis.ancestors().is_empty();

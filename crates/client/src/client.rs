@@ -11,7 +11,8 @@ use std::{
 };
 
 use kestrel_ledger::{
-    Address, Block, Change, Digest, Handover, Poll, ProvenBlock, Transfer, TransferId, Wire,
+    Address, Block, ChainId, Change, Digest, Handover, Poll, ProvenBlock, Transfer, TransferId,
+    Wire,
 };
 use parking_lot::Mutex;
 use reqwest::{
@@ -192,6 +193,22 @@ impl Client {
     ) -> Result<crate::AccountPayments, Error> {
         let path = format!("/v1/accounts/{}/payments", address.to_hex());
         self.json(self.get(&path).query(&query)).await
+    }
+
+    /// The receipt for the payment at a `place` of a final block. See also [`crate::VerifyingClient::receipt`].
+    pub async fn receipt(&self, height: u64, place: u16) -> Result<crate::ReceiptAnswer, Error> {
+        let path = format!("/v1/blocks/{height}/receipts/{place}");
+        self.past_pruned(|| self.json(self.get(&path))).await
+    }
+
+    /// The way to the leaf of a block of this chain, or of one that it continues.
+    pub async fn leaf(&self, chain: &ChainId, height: u64) -> Result<crate::AccountProof, Error> {
+        self.json(self.get(&format!("/v1/blocks/{height}/leaf?chain={chain}"))).await
+    }
+
+    /// The sum of the fees that were burned under protocol 3.
+    pub async fn fees(&self, query: crate::FeesQuery) -> Result<crate::FeesAnswer, Error> {
+        self.past_pruned(|| self.json(self.get("/v1/fees").query(&query))).await
     }
 
     /// The first block of a time, in Unix milliseconds, or later. With `stale`, the node need not be current.

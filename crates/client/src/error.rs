@@ -1,6 +1,7 @@
 //! Why a call brought no answer, and whose fault that is.
 
-use kestrel_ledger::{ChainId, Rejection};
+use kestrel_ledger::{Address, ChainId, FormError, Rejection};
+use serde::{Deserialize, Serialize};
 
 use crate::{ApiError, ErrorCode, RejectCode, VerifyError, params::MAX_MESSAGE_CHARS};
 
@@ -13,7 +14,7 @@ pub enum Error {
     /// The node cannot be reached, did not answer in time, or has no valid certificate.
     #[error("no answer from the node")]
     Transport(#[from] reqwest::Error),
-    /// The node says that a payment's nonce is used, perhaps by that very payment.
+    /// The node says that a payment is late, or that its nonce is used, perhaps by that very payment.
     #[error("the node rejected the transfer ({0:?})")]
     Rejected(RejectCode),
     /// The node's answer is true, but older than another node's. Only [`crate::Nodes::on_fault`] sees this.
@@ -59,6 +60,18 @@ pub enum Error {
         has_same_id: bool,
     },
 
+    /// Proven: the payment will never be paid, and is not signed anew.
+    #[error("{why}, at height {height}")]
+    Never {
+        /// What has ended it.
+        why: Ending,
+        /// The block that shows it.
+        height: u64,
+    },
+
+    /// A [signer](crate::Signer) has failed or refused.
+    #[error("cannot sign: {0}")]
+    Signer(std::io::Error),
     /// A payment would not apply to the sender's account, so none was signed.
     #[error("{reason}, and the payment takes {cost} with its fees")]
     Unpayable {
@@ -96,6 +109,19 @@ pub enum Error {
     NoNodes,
 }
 
+/// What ends a payment for good, beside an ordinary rival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Ending {
+    #[error("its deadline has passed")]
+    Lapsed,
+    #[error("a cancel took its nonce")]
+    Cancelled,
+    #[error("the chain for which it was signed has ended without it")]
+    LeftBehind,
+}
+
 /// What is wrong with a payment that the caller made or changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
@@ -108,6 +134,20 @@ pub enum InvalidPayment {
     UnusedAt,
     #[error("anyone can spend from its recipient, without a key")]
     AnyonesAddress,
+    #[error(transparent)]
+    Form(FormError),
+    #[error("{0} is none of its signers, or that signature is for something else")]
+    Signature(Address),
+    #[error(
+        "references, deadlines, splits, shared accounts and cancels need protocol 3, which this chain has yet to switch to"
+    )]
+    BeforeBundles,
+    #[error("its time was up before it could be signed")]
+    TooLate,
+    #[error(
+        "a cancel reaches 16 nonces from the sender's next, which is {0}, and the payment has none of those"
+    )]
+    Uncancellable(u64),
 }
 
 /// Why a watch does not begin. `docs/exchange.md` says how to go on after a refounding.
@@ -201,8 +241,9 @@ impl Error {
             | Self::OtherChain(_) => ErrorKind::Unavailable,
             Self::Malformed(_) | Self::Verify(_) | Self::Fork { .. } => ErrorKind::Lie,
             Self::Run(error) => error.kind(),
-            Self::Conflict { .. } => ErrorKind::Conflict,
+            Self::Conflict { .. } | Self::Never { .. } => ErrorKind::Conflict,
             Self::Unpayable { .. }
+            | Self::Signer(_)
             | Self::InvalidPayment(_)
             | Self::BadResume(_)
             | Self::BeforeCheckpoint(_)

@@ -41,13 +41,19 @@ mod watch;
 
 pub use client::{Client, retry};
 pub use clock_reading::ClockReading;
-pub use error::{BadResume, Error, ErrorKind, InvalidPayment, RunError};
+pub use error::{BadResume, Ending, Error, ErrorKind, InvalidPayment, RunError};
 pub use events::Events;
-pub use kestrel_ledger::{AccountKey, Address, Checkpoint, Fees, Genesis};
+pub use kestrel_ledger::{
+    AccountKey, Address, Anchor, Checkpoint, Fees, Genesis, Policy, Reference,
+};
 pub use nodes::{Nodes, insist};
-pub use payment::{Originals, Payment, Receipt, Record, Row, Run, Sent, Settlement};
+pub use payment::{
+    Originals, Part, Payment, Proposal, Receipt, Record, Row, Run, Sent, Settlement, Signer,
+};
 pub use statement::{Line, Period, Statement};
 pub use types::*;
-pub use verify::{Verified, VerifyError, verify_account, verify_accounts, verify_block};
+pub use verify::{
+    Verified, VerifyError, verify_account, verify_accounts, verify_block, verify_receipt,
+};
 pub use verifying::VerifyingClient;
 pub use watch::Watch;

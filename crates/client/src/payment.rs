@@ -3,24 +3,28 @@
 //! Payments that are prepared at the same time get the same nonce, and if they agree in receiver and
 //! amount, the same id. Each has a signature of its own, though, and a block holds only one. So a
 //! payment is paid if and only if the final block that uses its nonce holds its very bytes. That
-//! needs no coordination between tasks, processes or machines that share a key.
+//! needs no coordination between tasks, processes or machines that share a key. In a bundle, a random salt
+//! does the work of that signature.
 
+mod bundle;
 mod courier;
 mod pay;
+mod proposal;
 mod record;
+mod row;
 mod run;
 mod send;
 mod settler;
+mod signer;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kestrel_ledger::{AccountKey, Address, Rejection, Transfer, TransferId};
+use kestrel_ledger::{AccountKey, Address, Deadline, Rejection, Transfer, TransferId, unix_ms};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    record::Record,
-    run::{Row, Run},
-    settler::Originals,
+    bundle::Part, proposal::Proposal, record::Record, row::Row, run::Run, settler::Originals,
+    signer::Signer,
 };
 use crate::{Error, InvalidPayment, Verified, VerifyingClient, params::STALE_ANSWER_SECONDS};
 
@@ -72,6 +76,14 @@ pub enum Sent {
     Open(Arc<Error>),
 }
 
+/// Both deadlines of a payment that is wanted `until` some time, at one block a second from a polled `height`.
+fn deadline(height: u64, until: Option<u64>) -> Result<Deadline, Error> {
+    let Some(until) = until else { return Ok(Deadline::NONE) };
+    let left = until.checked_sub(unix_ms()).filter(|it| *it > 0);
+    let left = left.ok_or(Error::InvalidPayment(InvalidPayment::TooLate))?;
+    Ok(Deadline { last_height: height + left.div_ceil(1000), last_second: until / 1000 })
+}
+
 impl VerifyingClient {
     /// Signs a payment with the sender's next nonce. Nothing is sent. It refuses a recipient for
     /// which [anyone can sign](Address::is_anyones).
@@ -91,29 +103,51 @@ impl VerifyingClient {
         key: &AccountKey,
         rows: &[(Address, u64)],
     ) -> Result<Vec<Payment>, Error> {
-        let Some(&(to, least)) = rows.iter().min_by_key(|row| row.1) else { return Ok(Vec::new()) };
+        if rows.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (nonce, unused_at) = self.next_nonce(&key.address(), rows, 0).await?;
+        let chain = self.trust().genesis().chain_id();
+        let sign = |(&(to, amount), nonce)| Payment {
+            transfer: key.unique_transfer(chain, to, amount, nonce),
+            unused_at,
+        };
+        let payments = Vec::from_iter(rows.iter().zip(nonce..=u64::MAX).map(sign));
+        self.just_signed(&payments[0].transfer);
+        Ok(payments)
+    }
+
+    /// The sender's next nonce and the height that shows it, if it can pay these rows and so many seals.
+    async fn next_nonce(
+        &mut self,
+        from: &Address,
+        rows: &[(Address, u64)],
+        seals: u64,
+    ) -> Result<(u64, u64), Error> {
         if rows.iter().any(|(to, _)| to.is_anyones()) {
             return Err(Error::InvalidPayment(InvalidPayment::AnyonesAddress));
         }
-        let (mut verified, mut cost) = self.funded_sender(&key.address(), rows).await?;
+        let (mut verified, mut cost) = self.funded(from, rows, seals).await?;
         // An old nonce ends in a conflict, which only nodes that still have its block can prove.
         if verified.seconds_from_now() >= STALE_ANSWER_SECONDS {
-            self.recent_account(&key.address(), 0).await?;
-            (verified, cost) = self.funded_sender(&key.address(), rows).await?;
+            self.recent_account(from, 0).await?;
+            (verified, cost) = self.funded(from, rows, seals).await?;
         }
-        let (sender, chain) =
-            (verified.account.unwrap_or_default(), self.trust().genesis().chain_id());
-        let unpayable = |reason| Error::Unpayable { reason, cost };
-        sender
-            .debit(&key.transfer(chain, to, least, sender.nonce), Some(cost))
-            .map_err(unpayable)?;
-        let sign = |(&(to, amount), nonce)| Payment {
-            transfer: key.unique_transfer(chain, to, amount, nonce),
-            unused_at: verified.height,
-        };
-        let payments = Vec::from_iter(rows.iter().zip(sender.nonce..=u64::MAX).map(sign));
-        self.just_signed(&payments[0].transfer);
-        Ok(payments)
+        if rows.iter().any(|(_, amount)| *amount == 0) {
+            return Err(Error::Unpayable { reason: Rejection::ZeroAmount, cost });
+        }
+        Ok((verified.account.unwrap_or_default().nonce, verified.height))
+    }
+
+    /// Whether the block after this verified `height` may hold bundles.
+    pub fn has_bundles(&self, height: u64) -> bool {
+        self.trust().rules(height + 1).is_some_and(|it| it.protocol() >= 3)
+    }
+
+    fn require_bundles(&self, height: u64) -> Result<(), Error> {
+        self.has_bundles(height)
+            .then_some(())
+            .ok_or(Error::InvalidPayment(InvalidPayment::BeforeBundles))
     }
 
     /// The sender's account, and at least what these recipients and amounts take from it. It fails with
@@ -123,18 +157,30 @@ impl VerifyingClient {
         address: &Address,
         rows: &[(Address, u64)],
     ) -> Result<(Verified, u64), Error> {
+        self.funded(address, rows, 0).await
+    }
+
+    async fn funded(
+        &mut self,
+        address: &Address,
+        rows: &[(Address, u64)],
+        seals: u64,
+    ) -> Result<(Verified, u64), Error> {
+        let for_seals = self.trust().genesis().fees().transfer.checked_mul(seals);
+        let with_seals = |cost: Option<u64>| cost?.checked_add(for_seals?);
         let balance = |sender: Verified| sender.account.unwrap_or_default().balance;
-        let (mut sender, mut cost) = (self.account(address).await?, self.total(rows, rows.len()));
+        let (mut sender, mut cost) =
+            (self.account(address).await?, with_seals(self.total(rows, rows.len())));
         if cost.is_none_or(|it| it > balance(sender)) {
             // Only then does it matter which recipients have accounts.
-            cost = self.cost_of_all(rows).await?;
+            cost = with_seals(self.cost_of_all(rows).await?);
             // Last, so that no handover is learnt between the sender's answer and its use.
             sender = self.account(address).await?;
         }
         if cost.is_none_or(|it| it > balance(sender)) {
             // Those answers may be from before a deposit. No later one is older than the poll.
             self.recent_account(address, 0).await?;
-            cost = self.cost_of_all(rows).await?;
+            cost = with_seals(self.cost_of_all(rows).await?);
             sender = self.account(address).await?;
         }
         let reason = Rejection::InsufficientFunds { balance: balance(sender) };

@@ -1,16 +1,17 @@
 //! An account's payments over a period, with its balance after each.
 //!
-//! **The rows are a node's word.** Only the account's present balance and nonce are proven. The rows are walked back
-//! from those, which catches a gap among the debits, and a history that the balance cannot have had. A missing,
-//! altered or invented credit can pass, and so can an altered debit. The balances before it are then wrong too.
+//! The rows are walked back from the proven account, and each has a receipt. That shows them to be true. None is missing
+//! if the walk meets an *anchor*: a value of the account that the caller has proven before, or zero. Rows from before
+//! protocol 3 have no receipts, and are a node's word.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use kestrel_ledger::{Account, Address, Fees, Genesis};
+use kestrel_ledger::{Account, Address, Anchor, ChainId, Fees, Proven, is_complete};
 
 use crate::{
-    AccountPayment, AccountPayments, Client, Cursor, Error, ErrorCode, HeightAnswer, MAX_PAYMENTS,
-    Order, PaymentsQuery, Verified, VerifyError, VerifyingClient, insist,
+    AccountPayment, AccountPayments, Client, Cursor, Error, ErrorCode, FinalTransfer, HeightAnswer,
+    MAX_PAYMENTS, Order, PaymentsQuery, Verified, VerifyError, VerifyingClient, insist,
+    verify::payment_in,
 };
 
 /// Which payments a statement has.
@@ -26,7 +27,7 @@ pub enum Period {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Statement {
-    /// The account now. Nothing else here is proven.
+    /// The account now. Save it as an anchor for the next statement.
     pub proven: Verified,
     /// The blocks that the lines are from. The lowest may have more, before the first of [`Period::Last`].
     pub heights: RangeInclusive<u64>,
@@ -36,14 +37,19 @@ pub struct Statement {
     pub opening: Option<u64>,
     /// Whether it has fewer lines than were asked for, because the nodes have dropped the older blocks.
     pub is_cut_short: bool,
+    /// Proven: no payment above this height is missing, so the balances there are right too. Any other line may be
+    /// true and yet have a wrong balance, since a credit after it may be missing.
+    pub complete_above: Option<u64>,
 }
 
 /// One payment of a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Line {
-    /// As the node gave it.
+    /// The payment.
     pub payment: AccountPayment,
+    /// False for the node's word on a block from before protocol 3.
+    pub is_proven: bool,
     /// The account's balance after it, unless a later fee is unknown.
     pub balance: Option<u64>,
 }
@@ -51,33 +57,31 @@ pub struct Line {
 impl VerifyingClient {
     /// The payments of `address` in a period of this chain, from a node that has an index by account.
     ///
-    /// **Only the present account is proven.** The lines are held against its nonce and its balance, which
-    /// catches a gap among the debits, but a node can drop, alter or invent a credit.
+    /// It reads on to the newest of the `anchors` below the period. Those must be proven, and of this address and chain.
     pub async fn statement(
         &mut self,
         address: &Address,
         period: Period,
+        anchors: &[Anchor],
     ) -> Result<Statement, Error> {
-        let proven = match self.accepts_stale() {
-            true => self.sender(address, 0).await?,
-            false => self.recent_account(address, 0).await?,
-        };
+        let least = anchors.iter().map(|it| it.height).fold(0, u64::max);
+        let proven = self.newest_account(address, least).await?;
         // A node that is refused for now, or whose turn is over, goes on where it was.
         let (mut call, mut walks) = (self.nodes.call(self.retry_timeout), BTreeMap::new());
         let mut longest: Option<Statement> = None;
         loop {
             let node = call.next_node().await;
             let walk = walks.entry(node.url().to_owned());
-            let walk = walk.or_insert_with(|| Walk::new(*address, proven, &period));
+            let walk = walk.or_insert_with(|| Walk::new(*address, proven, &period, anchors));
             let (before, turn) = (walk.next, self.nodes.turn(&node));
-            let result = walk.run(&node, self.trust().genesis(), turn).await;
+            let result = walk.run(&node, self, turn).await;
             if walk.next != before {
                 call.extend(self.retry_timeout);
             }
             let is_gone = result.as_ref().is_err_and(|it| it.code() == Some(ErrorCode::Gone));
-            if is_gone && matches!(period, Period::Last(_)) && walk.lowest <= proven.height {
+            if is_gone && walk.is_of_use() {
                 let short = longest.filter(|it| *it.heights.start() < walk.lowest);
-                longest = short.or_else(|| Some(walk.statement(true)));
+                longest = short.or_else(|| Some(walk.statement(!walk.has_all_lines())));
             }
             if let Some(result) = call.conclude(result.map(|()| walk.statement(false))) {
                 return result
@@ -105,21 +109,42 @@ struct Walk {
     lowest: u64,
     /// Newest first.
     lines: Vec<Line>,
+    /// The balance before the lines so far, if there are any.
+    opening: Option<Option<u64>>,
+    /// Oldest first. Each goes once the rows above it have been held against it.
+    anchors: Vec<Anchor>,
+    /// The lowest anchor that has been reached, and the rows below it, newest first. None below a row without a receipt.
+    checked: Option<(Anchor, Vec<Proven>)>,
+    complete_above: Option<u64>,
     /// Before the rows so far. The balance is a lower bound, and the true one is at most `doubt` more.
     account: (i128, u64),
     doubt: i128,
 }
 
 impl Walk {
-    fn new(address: Address, proven: Verified, period: &Period) -> Self {
+    fn new(address: Address, proven: Verified, period: &Period, anchors: &[Anchor]) -> Self {
         let (heights, most) = match period {
             Period::Last(most) => (1..=proven.height, *most),
             Period::Heights(it) => (1.max(*it.start())..=proven.height.min(*it.end()), usize::MAX),
         };
-        let (Account { balance, nonce }, lowest) =
-            (proven.account.unwrap_or_default(), proven.height + 1);
-        let (account, next) = ((balance.into(), nonce), Some(Cursor::block(lowest)));
-        Self { address, proven, heights, most, next, lowest, lines: Vec::new(), account, doubt: 0 }
+        let (now, lowest) = (proven.account.unwrap_or_default(), proven.height + 1);
+        let mut anchors = anchors.to_vec();
+        anchors.sort_by_key(|it| it.height);
+        Self {
+            address,
+            proven,
+            heights,
+            most,
+            next: Some(Cursor::block(lowest)),
+            lowest,
+            lines: Vec::new(),
+            opening: None,
+            anchors,
+            checked: Some((Anchor { height: proven.height, account: now }, Vec::new())),
+            complete_above: None,
+            account: (now.balance.into(), now.nonce),
+            doubt: 0,
+        }
     }
 
     /// An account that is empty has never been paid, so nothing older needs to be searched.
@@ -127,59 +152,150 @@ impl Walk {
         self.account == (0, 0) && self.doubt == 0
     }
 
+    /// The first block of the lines, as far as that is known yet.
+    fn first(&self) -> u64 {
+        let last = self.lines.last().filter(|_| self.lines.len() == self.most);
+        last.map_or(*self.heights.start(), |it| it.payment.height)
+    }
+
+    fn has_all_lines(&self) -> bool {
+        self.lines.len() == self.most || self.has_passed(self.heights.start() - 1)
+    }
+
+    /// Whether all rows above this height have been taken.
+    fn has_passed(&self, height: u64) -> bool {
+        let next = self.next.unwrap_or(Cursor::block(self.lowest));
+        (next.height, next.place.unwrap_or(0)) <= (height + 1, 0)
+    }
+
+    /// Whether it is better than nothing, if the nodes have no older block.
+    fn is_of_use(&self) -> bool {
+        self.has_all_lines() || self.most < usize::MAX && self.lowest <= self.proven.height
+    }
+
     async fn run(
         &mut self,
         node: &Client,
-        genesis: &Genesis,
+        client: &mut VerifyingClient,
         turn: impl Fn() -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let is_over =
-            |it: &Self| it.next.is_none() || it.heights.is_empty() || it.is_at_its_start();
-        while self.lines.len() < self.most && !is_over(self) {
+        let genesis = client.trust().genesis().clone();
+        let (chain, fees, address) = (genesis.chain_id(), genesis.fees(), self.address);
+        self.meet_anchors(chain).ok_or(VerifyError::History)?;
+        while let Some(query) = self.query() {
             turn()?;
-            let query = self.query();
-            let ask = || insist(|| node.account_payments(&self.address, query));
+            let ask = || insist(|| node.account_payments(&address, query));
             let page = node.past(ErrorCode::Gone, ask).await?;
-            if page.chain_id != *genesis.chain_id() {
+            if page.chain_id != *chain {
                 return Err(Error::OtherChain(page.chain_id));
             }
-            self.take(query, &page, genesis.fees()).ok_or(VerifyError::History)?;
+            let mut proven = Vec::new();
+            if let Some(proof) = &page.proof {
+                let (_, state) = client.state(node, proof).await?;
+                let all = page.receipts.iter().map(|it| payment_in(&state, it, fees));
+                proven = all.collect::<Result<_, _>>()?;
+            }
+            // The newest come first, and so do those that need a receipt.
+            let bare =
+                page.payments.get(proven.len()).and_then(|it| client.trust().rules(it.height));
+            let is_bare = bare.is_some_and(|it| it.protocol() >= 3);
+            let taken = if is_bare { None } else { self.take(query, &page, &proven, fees) };
+            taken.and_then(|()| self.meet_anchors(chain)).ok_or(VerifyError::History)?;
             // Only a chain that continues another begins with used nonces.
-            let is_all = self.next.is_none() && self.lowest == 1 && genesis.ancestors().is_empty();
-            if is_all && self.account.1 > 0 {
+            if self.has_passed(0) && genesis.ancestors().is_empty() && self.account.1 > 0 {
                 return Err(VerifyError::History.into());
             }
         }
         Ok(())
     }
 
-    fn query(&self) -> PaymentsQuery {
-        PaymentsQuery {
-            after: Some(Cursor::block(self.heights.start() - 1)),
-            before: self.next,
+    /// For the next page, unless the walk is over. Beyond the lines, it goes on only to reach an anchor.
+    fn query(&self) -> Option<PaymentsQuery> {
+        let is_reached = self.complete_above.is_some_and(|it| it < self.first());
+        let anchor = self.anchors.iter().rfind(|it| it.height < self.first());
+        let (floor, limit) = match self.has_all_lines() {
+            true => {
+                (anchor.filter(|_| self.checked.is_some() && !is_reached)?.height, MAX_PAYMENTS)
+            }
+            false => (self.heights.start() - 1, MAX_PAYMENTS.min(self.most - self.lines.len())),
+        };
+        (!self.heights.is_empty() && !self.is_at_its_start()).then(|| PaymentsQuery {
+            after: Some(Cursor::block(floor)),
+            before: self.next.or(Some(Cursor::block(self.lowest))),
             order: Some(Order::Newest),
-            limit: Some(MAX_PAYMENTS.min(self.most - self.lines.len())),
+            limit: Some(limit),
             own: false,
-        }
+            proof: true,
+        })
     }
 
-    fn take(&mut self, query: PaymentsQuery, page: &AccountPayments, fees: Fees) -> Option<()> {
+    /// `proven` are the payments of the page's receipts.
+    fn take(
+        &mut self,
+        query: PaymentsQuery,
+        page: &AccountPayments,
+        proven: &[Proven],
+        fees: Fees,
+    ) -> Option<()> {
         let (low, high) = query.positions(0).into_inner();
         let reached = query.next(page).map_or(low, |it| it.positions(0).end() + 1);
         let is_progress = page.next.is_none() || (low..=high).contains(&reached);
         (is_progress && page.payments.len() <= query.limit()).then_some(())?;
         let mut left = reached..=high;
-        for payment in &page.payments {
+        for (at, payment) in page.payments.iter().enumerate() {
             let position =
                 payment.height.checked_mul(1 << 16)? | u64::from(payment.transfer.place?);
             left.contains(&position).then_some(())?;
             left = reached..=position - 1;
-            if self.heights.contains(&payment.height) {
-                self.lines.push(Line { payment: *payment, balance: self.balance() });
+            let proven = proven.get(at);
+            match proven {
+                Some(it) => {
+                    let transfer = FinalTransfer::new(&it.transfer, it.place, Some(it.fee));
+                    let row =
+                        AccountPayment { height: it.height, timestamp: it.timestamp, transfer };
+                    (row == *payment && it.chain_id == page.chain_id).then_some(())?;
+                    self.checked.iter_mut().for_each(|(_, rows)| rows.push(*it));
+                }
+                None => {
+                    let FinalTransfer { fee, reference, .. } = payment.transfer;
+                    let possible = [None, fees.cost(0, false), fees.cost(0, true)];
+                    (possible.contains(&fee) && reference.is_none()).then_some(())?;
+                    self.meet_anchors_from(&page.chain_id, payment.height)?;
+                    self.checked = None;
+                }
             }
+            let (is_proven, balance) = (proven.is_some(), self.balance());
+            let is_line = self.heights.contains(&payment.height) && self.lines.len() < self.most;
             self.undo(payment, fees)?;
+            if is_line {
+                self.lines.push(Line { payment: *payment, is_proven, balance });
+            }
+            if is_line || payment.height > *self.heights.end() {
+                self.opening = Some(self.balance());
+            }
         }
         (self.next, self.lowest) = (page.next, reached >> 16);
+        Some(())
+    }
+
+    /// Holds the rows so far against the anchors that they have reached.
+    fn meet_anchors(&mut self, chain: &ChainId) -> Option<()> {
+        if self.is_at_its_start() {
+            self.anchors.insert(0, Anchor { height: 0, account: Account::default() });
+            return self.meet_anchors_from(chain, 0);
+        }
+        self.meet_anchors_from(chain, self.lowest - u64::from(self.has_passed(self.lowest - 1)))
+    }
+
+    /// The same for those from the height `least` up.
+    fn meet_anchors_from(&mut self, chain: &ChainId, least: u64) -> Option<()> {
+        let Some((closing, rows)) = &mut self.checked else { return Some(()) };
+        while let Some(opening) = self.anchors.pop_if(|it| it.height >= least) {
+            let above = rows.partition_point(|it| it.height > opening.height);
+            let between = Vec::from_iter(rows.drain(..above).rev());
+            is_complete(chain, &self.address, [opening, *closing], &between).then_some(())?;
+            (*closing, self.complete_above) = (opening, Some(opening.height));
+        }
         Some(())
     }
 
@@ -191,8 +307,6 @@ impl Walk {
             *balance -= i128::from(it.amount);
         }
         if it.from == self.address {
-            let possible = [false, true].map(|made| fees.cost(0, made));
-            (it.fee.is_none() || possible.contains(&it.fee)).then_some(())?;
             *nonce = nonce.checked_sub(1).filter(|next| *next == it.nonce)?;
             *balance += i128::from(it.amount) + i128::from(it.fee.unwrap_or(fees.transfer));
             self.doubt += i128::from(if it.fee.is_none() { fees.account } else { 0 });
@@ -205,15 +319,17 @@ impl Walk {
     }
 
     fn statement(&self, is_cut_short: bool) -> Statement {
-        let (first, last) = self.heights.clone().into_inner();
+        let (first, last) = (self.first(), *self.heights.end());
         let first = if self.is_at_its_start() { first } else { first.max(self.lowest) };
+        let now = self.proven.account.unwrap_or_default().balance;
         let lines = self.lines.iter().rev().copied().collect();
         Statement {
             proven: self.proven,
             heights: first..=last,
             lines,
-            opening: self.balance().filter(|_| first <= last),
+            opening: self.opening.unwrap_or(Some(now)).filter(|_| first <= last),
             is_cut_short,
+            complete_above: self.complete_above,
         }
     }
 }

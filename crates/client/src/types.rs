@@ -7,6 +7,7 @@ mod error;
 mod event;
 mod history;
 mod payments;
+mod receipt;
 pub mod schema;
 mod stage;
 mod status;
@@ -26,6 +27,7 @@ pub use history::{
 };
 pub use kestrel_gates::{CheckedCopies, FirstVote, HistoryCopies};
 pub use payments::{BlockPayments, FinalTransfer, MAX_POSTED, MAX_WATCHED, StreamQuery};
+pub use receipt::{FeesAnswer, FeesQuery, LeafQuery, ReceiptAnswer};
 pub use stage::{Stage, Stages};
 pub use status::{
     DiskSpace, HostWarning, Leave, MissingValidator, Outcome, Overview, Peer, Phase, Role, Status,

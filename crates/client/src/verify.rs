@@ -4,10 +4,10 @@
 //! matter: a node can always show an old truth, and only a [poll](kestrel_ledger::Poll) rules that out.
 
 use kestrel_ledger::{
-    Account, Address, Block, FinalProof, MAX_TRANSFERS, MalformedAccount, PollError, ProofError,
-    ProvenBlock, Trust, unix_ms,
+    Account, Address, Block, Fees, FinalProof, Header, MAX_TRANSFERS, MalformedAccount, PollError,
+    ProofError, Proven, ProvenBlock, ProvenReceipt, Receipt, ReceiptError, Trust, unix_ms,
 };
-use kestrel_trie::{Fragment, Hash, Lookup, NodeId};
+use kestrel_trie::{Fragment, Hash, Key, Lookup, NodeId, Value};
 
 use crate::{AccountAnswer, AccountProof, AccountsAnswer, BlockAnswer, Holding};
 
@@ -53,6 +53,8 @@ pub enum VerifyError {
     Malformed(#[from] MalformedAccount),
     #[error(transparent)]
     Poll(#[from] PollError),
+    #[error("its receipt proves no payment: {0}")]
+    Receipt(#[from] ReceiptError),
     #[error("it says something other than its proof")]
     Contradiction,
     #[error("it holds another block than was asked for, or other transfers than that block's")]
@@ -102,16 +104,9 @@ pub(crate) fn accounts_by_own_set(
     addresses: &[Address],
     answer: &AccountsAnswer,
 ) -> Result<Vec<Verified>, VerifyError> {
-    let AccountProof { path, headers, certificate } =
-        answer.proof.as_ref().ok_or(VerifyError::NoProof)?;
-    let finality =
-        certificate.clone().map(|certificate| FinalProof { headers: headers.clone(), certificate });
-    let header = match &finality {
-        Some(finality) => trust.verify_final(finality)?,
-        None => trust.genesis().block().header(),
-    };
+    let (header, state) =
+        state_by_own_set(trust, answer.proof.as_ref().ok_or(VerifyError::NoProof)?)?;
     let (height, timestamp, state_root) = (header.height, header.timestamp, header.state_root);
-    let state = Fragment::verify(path, NodeId::root(state_root))?;
     let claimed = (answer.height, answer.state_root, answer.accounts.len());
     if claimed != (height, state_root, addresses.len()) {
         return Err(VerifyError::Contradiction);
@@ -119,15 +114,53 @@ pub(crate) fn accounts_by_own_set(
     let is_handover = trust.genesis().epochs().is_last(height) && !header.changes.is_empty();
     let block = header.digest();
     let verify = |(address, claimed): (&Address, &Holding)| {
-        let account = match state.get(&address.key()) {
-            Lookup::Present(value) => Some(Account::from_value(&value)?),
-            Lookup::Absent => None,
-            Lookup::Missing => return Err(VerifyError::OtherAccount),
-        };
+        let account =
+            value_at(&state, &address.key())?.as_ref().map(Account::from_value).transpose()?;
         let verified = Verified { height, block, timestamp, state_root, account, is_handover };
         (*claimed == account.into()).then_some(verified).ok_or(VerifyError::Contradiction)
     };
     addresses.iter().zip(&answer.accounts).map(verify).collect()
+}
+
+/// A final header, and a part of its state. It rests on the word of the set of that height, retired or not.
+pub(crate) fn state_by_own_set(
+    trust: &Trust,
+    AccountProof { path, headers, certificate }: &AccountProof,
+) -> Result<(Header, Fragment), VerifyError> {
+    let finality =
+        certificate.clone().map(|certificate| FinalProof { headers: headers.clone(), certificate });
+    let header = match &finality {
+        Some(finality) => trust.verify_final(finality)?,
+        None => trust.genesis().block().header(),
+    };
+    Ok((header.clone(), Fragment::verify(path, NodeId::root(header.state_root))?))
+}
+
+/// `None` is a proven absence.
+pub(crate) fn value_at(state: &Fragment, key: &Key) -> Result<Option<Value>, VerifyError> {
+    match state.get(key) {
+        Lookup::Present(value) => Ok(Some(value)),
+        Lookup::Absent => Ok(None),
+        Lookup::Missing => Err(VerifyError::OtherAccount),
+    }
+}
+
+/// The payment that a receipt proves under a verified `state`.
+pub(crate) fn payment_in(
+    state: &Fragment,
+    receipt: &Receipt,
+    fees: Fees,
+) -> Result<Proven, VerifyError> {
+    Ok(receipt.verify(value_at(state, &receipt.key())?, fees)?)
+}
+
+/// Checks a receipt without any node. The newest set of `trust` must have signed its proof. That cannot show that
+/// no other chain has since continued this one without the block, as [`crate::VerifyingClient::renew`] does.
+pub fn verify_receipt(trust: &Trust, proven: &ProvenReceipt) -> Result<Proven, VerifyError> {
+    let header = trust.verify_final(&proven.proof)?;
+    check_in_office(trust, header.height)?;
+    let state = Fragment::verify(&proven.path, NodeId::root(header.state_root))?;
+    payment_in(&state, &proven.receipt, trust.genesis().fees())
 }
 
 /// Checks that this is the final block at `height`.

@@ -4,6 +4,7 @@
 //! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
 //! answers never go back, unless a handover shows that their signers had already retired.
 
+mod leaves;
 mod many;
 mod polled;
 mod retired;
@@ -182,6 +183,19 @@ impl VerifyingClient {
             if let Some(result) = call.conclude(result) {
                 return result;
             }
+        }
+    }
+
+    /// The same without the poll, if this client [accepts stale answers](Self::accept_stale).
+    pub(crate) async fn newest_account(
+        &mut self,
+        address: &Address,
+        min_height: u64,
+    ) -> Result<Verified, Error> {
+        let query = AccountQuery { min_height: Some(min_height), stale: true, proof: true };
+        match self.accepts_stale {
+            true => self.account_with(address, query).await,
+            false => self.recent_account(address, min_height).await,
         }
     }
 

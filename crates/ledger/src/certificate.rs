@@ -15,8 +15,8 @@ use commonware_math::algebra::Additive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, ChainId, ChangeError, Digest, Header, MAX_PROOF_HEADERS, MAX_VALIDATORS, ValidatorSet,
-    Wire,
+    Block, ChainId, ChangeError, Digest, Header, MAX_PROOF_HEADERS, MAX_VALIDATORS, Receipt,
+    ValidatorSet, Wire,
     engine::{self, Commitment, Proposal, Votes},
     wire::{encode_fields, serde_as_hex},
 };
@@ -164,6 +164,20 @@ pub struct ProvenBlock {
 }
 
 encode_fields!(ProvenBlock { proof, block });
+
+/// A receipt with all that it takes to check it against a validator set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvenReceipt {
+    /// The receipt.
+    pub receipt: Receipt,
+    /// That some block at or above its own is final.
+    pub proof: FinalProof,
+    /// The fragment of that block's state that leads to the receipt's leaf.
+    pub path: Vec<u8>,
+}
+
+// The longest path of a trie has half as many bytes.
+encode_fields!(ProvenReceipt { receipt, proof, path[18_000] });
 
 impl From<Certified> for FinalProof {
     fn from(Certified { header, certificate }: Certified) -> Self {

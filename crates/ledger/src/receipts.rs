@@ -5,9 +5,9 @@ use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
 use kestrel_trie::{Key, Value};
 
 use crate::{
-    Account, Address, ChainId, DecodeError, Digest, Fees, Group, Transfer, block_key,
+    Account, Address, ChainId, DecodeError, Digest, Fees, Group, Trailer, Transfer, block_key,
     bundles::{PAGE, block_value, page_hash, path_to, root_from},
-    wire::{list_size, read_list, write_list},
+    wire::{list_size, read_list, serde_as_hex, write_list},
 };
 
 /// A tree of 8,192 pages has so many levels.
@@ -84,6 +84,17 @@ impl Receipt {
         Self { chain_id, height, timestamp, count, place, bits: group.bits[at], page, path }
     }
 
+    /// For the record at `place` of a final block's whole `body`. Only a block with a trailer has receipts.
+    pub fn of(chain_id: ChainId, height: u64, body: &[Transfer], place: u16) -> Option<Self> {
+        let (records, Some(trailer)) = Trailer::split(body) else { return None };
+        let groups = Vec::from_iter(Group::all(records, Some(&trailer)));
+        let group =
+            *records.get(usize::from(place)).and(groups.get(usize::from(place) / Group::SIZE))?;
+        let (block, hashes) =
+            ((chain_id, height, trailer.timestamp), groups.iter().map(Group::hash));
+        Some(Self::new(block, records.len() as u16, place, group, hashes.collect()))
+    }
+
     /// The key of its block's leaf.
     pub fn key(&self) -> Key {
         block_key(&self.chain_id, self.height)
@@ -138,6 +149,8 @@ impl Read for Receipt {
         })
     }
 }
+
+serde_as_hex!(Receipt);
 
 /// The proven value of an account at a height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,8 +2,8 @@
 
 use std::{fs, ops::RangeInclusive, path::PathBuf};
 
-use kestrel_chain::{Absent, AccountIndex, Row, Wanted};
-use kestrel_ledger::{Address, Signature, Trailer, Transfer};
+use kestrel_chain::{Absent, AccountIndex, Chain, Row, Wanted};
+use kestrel_ledger::{Address, ChainId, Receipt, Signature, Trailer, Transfer};
 use kestrel_trie::Hash;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::{runtime::Handle, task::JoinHandle};
@@ -50,12 +50,12 @@ fn truth(world: &World, address: Address, heights: RangeInclusive<u64>) -> Vec<R
     .collect()
 }
 
-struct Running(AccountIndex, JoinHandle<()>);
+struct Running(AccountIndex, JoinHandle<()>, Chain);
 
 impl Running {
     fn start(node: &Node) -> Self {
         let index = AccountIndex::new(node.chain.clone(), node.dir.path().join("index"));
-        Self(index.clone(), tokio::spawn(index.run(Handle::current())))
+        Self(index.clone(), tokio::spawn(index.run(Handle::current())), node.chain.clone())
     }
 
     /// Page by page, oldest first, with the refusal that ended it.
@@ -69,9 +69,18 @@ impl Running {
             (heights.start() << 16..=heights.end() << 16 | 0xffff, Vec::new());
         let mut ending = None;
         while !positions.is_empty() && ending.is_none() {
-            let wanted = Wanted { address, positions: positions.clone(), is_descending, limit };
+            let receipts = Some(ChainId([9; 32]));
+            let wanted =
+                Wanted { address, positions: positions.clone(), is_descending, limit, receipts };
             let Ok(page) = self.0.find(wanted).await.map_err(|it| ending = Some(it)) else { break };
             assert!(page.rows.len() <= limit);
+            let with_trailer = page.rows.iter().filter(|it| it.made_account.is_some());
+            assert_eq!(with_trailer.clone().count(), page.receipts.len());
+            for (row, receipt) in with_trailer.zip(&page.receipts) {
+                let Ok(block) = self.2.block(row.height).await else { continue };
+                let whole = Receipt::of(receipt.chain_id, row.height, block.records(), row.place);
+                assert_eq!(&Receipt { timestamp: row.timestamp, ..whole.unwrap() }, receipt);
+            }
             all.extend(page.rows);
             positions = match is_descending {
                 true => *positions.start()..=page.searched.start() - 1,

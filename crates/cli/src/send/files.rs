@@ -39,8 +39,8 @@ pub fn with_notes(saved: Run, notes: Option<Run>) -> Run {
     notes.filter(|it| is_bare && it.first.transfer == saved.first.transfer).unwrap_or(saved)
 }
 
-/// Makes a file of `--once`. False if it exists, and is left as it is.
-pub fn create(path: &Path, saved: &Run) -> Result<bool> {
+/// Makes a file. False if it exists, and is left as it is.
+pub fn create(path: &Path, saved: &impl Serialize) -> Result<bool> {
     let exists = |it: &PersistError| it.error.kind() == io::ErrorKind::AlreadyExists;
     match write(path, saved, NamedTempFile::persist_noclobber) {
         Err(error) if error.downcast_ref().is_some_and(exists) => Ok(false),

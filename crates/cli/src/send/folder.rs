@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_client::Run;
+use kestrel_client::{Part, Run};
 use kestrel_ledger::{Address, ChainId, Checkpoint, Genesis, TransferId, Wire};
 use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest as _, Sha256};
@@ -118,20 +118,21 @@ impl Folder {
 
     /// The payment that `--name` or a ticket names. Of several files of `--once` with one name, it is the one
     /// that pays these rows.
-    pub fn find(&self, name: &str, rows: &[(Address, u64)]) -> Result<Option<Entry>> {
+    pub fn find(&self, name: &str, rows: &[Part]) -> Result<Option<Entry>> {
         let first = self.read(&Place::of(name, &[]))?;
-        match first {
-            Some(entry) if entry.payment.pays(rows) => Ok(Some(entry)),
-            _ => Ok(self.read(&Place::of(name, &hash_of(rows)))?.or(first)),
+        if first.as_ref().is_some_and(|it| pays(&it.payment, rows)) {
+            return Ok(first);
         }
+        let at = |rows: &[Part]| self.read(&Place::of(name, &hash_of(rows)));
+        Ok(at(rows)?.or(at(&without_terms(rows))?).or(first))
     }
 
     /// A payment with these rows whose name may mean the same file as the path `typed`, since one of the two
     /// ends with the other. Paths that name different folders are different names.
-    pub fn namesake(&self, typed: &str, rows: &[(Address, u64)]) -> Result<Option<Entry>> {
+    pub fn namesake(&self, typed: &str, rows: &[Part]) -> Result<Option<Entry>> {
         let shorter = typed.match_indices('/').map(|(at, _)| &typed[at + 1..]);
         for name in [typed].into_iter().chain(shorter) {
-            if let Some(entry) = self.find(name, rows)?.filter(|it| it.payment.pays(rows)) {
+            if let Some(entry) = self.find(name, rows)?.filter(|it| pays(&it.payment, rows)) {
                 return Ok(Some(entry));
             }
         }
@@ -230,20 +231,31 @@ fn last_of(chain: &ChainId) -> String {
 }
 
 /// The same in any order.
-fn hash_of(rows: &[(Address, u64)]) -> [u8; 32] {
+fn hash_of(rows: &[Part]) -> [u8; 32] {
     let mut rows = rows.to_vec();
     rows.sort_unstable();
-    let add = |hash: Sha256, (to, amount): (Address, u64)| {
-        hash.chain_update(to.0).chain_update(amount.to_be_bytes())
+    let add = |hash: Sha256, Part { to, amount, reference, .. }| {
+        let text = reference.map(|it| format!("{it}\n")).unwrap_or_default();
+        hash.chain_update(to.0).chain_update(amount.to_be_bytes()).chain_update(text)
     };
     rows.into_iter().fold(Sha256::new(), add).finalize().into()
 }
 
-fn rows_of(run: &Run) -> Vec<(Address, u64)> {
-    run.rows().map(|it| (it.transfer.to, it.transfer.amount)).collect()
+fn rows_of(run: &Run) -> Vec<Part> {
+    run.parts().collect()
 }
 
-/// The name of a payment that its caller gave none. Unlike the id it covers the signature, so no equal
+pub fn without_terms(rows: &[Part]) -> Vec<Part> {
+    rows.iter().map(|it| Part::new(it.to, it.amount)).collect()
+}
+
+/// Whether it has these rows, in this order. A payroll from before protocol 3 has them without their terms.
+pub fn pays(run: &Run, rows: &[Part]) -> bool {
+    run.parts().eq(rows.iter().copied())
+        || !run.rows().any(|it| it.is_bundle()) && run.parts().eq(without_terms(rows))
+}
+
+/// The name of a payment that its caller gave none. Unlike the id it covers the signature or the salt, so no equal
 /// payment shares it. All copies and successors have the same.
 pub fn ticket(run: &Run) -> TransferId {
     TransferId(Sha256::digest(run.first.signed_first().to_bytes()).into())

@@ -27,7 +27,12 @@ pub struct Keeper<'a> {
     pub originals: Option<Originals>,
 }
 
-impl Keeper<'_> {
+impl<'a> Keeper<'a> {
+    /// For a payment that an earlier command has saved.
+    pub fn of(folder: &'a Folder, genesis: &'a Genesis, label: &'a mut Label) -> Self {
+        Self { folder, genesis, label, obstacle: None, is_new: false, nonce: None, originals: None }
+    }
+
     fn save_to_send(&mut self, run: &Run) -> Result<()> {
         if let Some(obstacle) = &self.obstacle {
             bail!("{obstacle:#}");

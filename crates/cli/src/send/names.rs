@@ -3,18 +3,18 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_client::Run;
+use kestrel_client::{Part, Run};
 use kestrel_ledger::{Address, TransferId, unix_ms};
 
 use super::{
     files,
-    folder::{Entry, Label, is_paid, ticket},
+    folder::{Entry, Label, is_paid, pays, ticket},
     payer::Payer,
     verdict::{OtherRows, Repeat, Verdict},
 };
 use crate::params::EQUAL_PAYMENT_MS;
 
-type Rows<'a> = &'a [(Address, u64)];
+type Rows<'a> = &'a [Part];
 
 impl Payer {
     /// The payment with this ticket, or id.
@@ -27,9 +27,7 @@ impl Payer {
         if found.is_empty()
             && let Some(last) = self.folder.last()?
         {
-            found.extend(
-                self.folder.read(&last.place)?.filter(|it| it.payment.first.transfer.id() == name),
-            );
+            found.extend(self.folder.read(&last.place)?.filter(|it| it.payment.first.id() == name));
         }
         ensure!(found.len() < 2, Verdict::needs_ticket());
         let entry = found.pop().with_context(|| Verdict::unknown(&self.folder.path))?;
@@ -60,7 +58,7 @@ impl Payer {
         };
         let Some(mut entry) = found else { return Ok(None) };
         self.folder.ensure_own(&entry.payment, &self.key.address())?;
-        ensure!(entry.payment.pays(rows), OtherRows::of(&label.name, &entry.payment));
+        ensure!(pays(&entry.payment, rows), OtherRows::of(&label.name, &entry.payment));
         // A script may have removed the file to use its path for the next payment.
         let is_second_try = entry.label.file == label.file && entry.label.is_unfiled;
         ensure!(!is_path || is_second_try, Repeat::of_name(&entry));
@@ -74,8 +72,13 @@ impl Payer {
     }
 
     /// The amount of `--all`: that of the payment which is saved under this name or in this file, or else what is left
-    /// once the key's last payment is settled.
-    pub async fn whole_balance(&mut self, label: &Label, to: &Address) -> Result<u64> {
+    /// once the key's last payment is settled. A payment that `has_terms` also pays for its seal.
+    pub async fn whole_balance(
+        &mut self,
+        label: &Label,
+        to: &Address,
+        has_terms: bool,
+    ) -> Result<u64> {
         if let Some(payment) = label.file.as_deref().map(files::load).transpose()?.flatten() {
             return Ok(payment.first.transfer.amount);
         }
@@ -92,13 +95,15 @@ impl Payer {
             return Ok(first.amount);
         }
         self.clear(None).await?;
+        let seals = u64::from(has_terms || self.key.key().is_none());
         let amount = self.client.spendable(&self.key.address(), to).await?;
+        let amount = amount.saturating_sub(seals * self.genesis.fees().transfer);
         ensure!(amount > 0, "the account holds nothing beyond the fees");
         Ok(amount)
     }
 
     /// Joins a file of `--once` with what the key's folder knows of it.
-    fn with_its_copy(
+    pub fn with_its_copy(
         &self,
         mut label: Label,
         file: &Path,
@@ -106,7 +111,7 @@ impl Payer {
         rows: Rows,
     ) -> Result<Entry> {
         let is_own = self.folder.ensure_own(&payment, &self.key.address()).is_ok();
-        ensure!(is_own && payment.pays(rows), OtherRows::of(&file.to_string_lossy(), &payment));
+        ensure!(is_own && pays(&payment, rows), OtherRows::of(&file.to_string_lossy(), &payment));
         files::sync_name(file)?;
         label.paid_ms = files::written_ms(file).filter(|_| is_paid(&payment));
         if let Some(held) = self.folder.place(&mut label, &payment)? {

@@ -1,10 +1,13 @@
 //! A key whose turn it is to pay: it sees the payment before through, signs, and has the library pay.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kestrel_client::{Error, Originals, Run, VerifyingClient};
-use kestrel_ledger::{AccountKey, Address, Genesis};
+use kestrel_client::{ErrorKind, Originals, Part, Run, Signer, VerifyingClient};
+use kestrel_ledger::Genesis;
 
 use super::{
     files,
@@ -15,7 +18,7 @@ use super::{
 use crate::AlreadySaid;
 
 pub struct Payer {
-    pub key: AccountKey,
+    pub key: Box<dyn Signer>,
     pub client: VerifyingClient,
     pub genesis: Genesis,
     pub folder: Folder,
@@ -29,6 +32,28 @@ pub struct Payer {
 }
 
 impl Payer {
+    /// Waits until no other command pays with this key file or this record.
+    pub fn take_turn(
+        key: Box<dyn Signer>,
+        key_file: &Path,
+        record: Option<PathBuf>,
+        client: VerifyingClient,
+    ) -> Result<Self> {
+        let genesis = client.trust().genesis().clone();
+        let (mut folder, clone) = (Folder::open(key_file, record, &genesis)?, client.clone());
+        folder.chain_ms = Box::new(move || clone.latest_timestamp());
+        Ok(Self {
+            key,
+            client,
+            genesis,
+            folder,
+            nonce: None,
+            is_quiet: false,
+            originals: None,
+            obstacle: None,
+        })
+    }
+
     /// Sees the key's last payment through, unless it is `own`. Fails, once, if its command did not wait and
     /// it is not paid.
     pub async fn clear(&mut self, own: Option<&Label>) -> Result<()> {
@@ -67,15 +92,7 @@ impl Payer {
         let (Entry { label, payment }, sender) = (entry, self.key.address());
         self.folder.ensure_own(payment, &sender)?;
         let (folder, genesis) = (&self.folder, &self.genesis);
-        let mut keeper = Keeper {
-            folder,
-            genesis,
-            label,
-            obstacle: None,
-            is_new: false,
-            nonce: None,
-            originals: None,
-        };
+        let mut keeper = Keeper::of(folder, genesis, label);
         let used_by = self.client.see_through(payment, &mut keeper).await;
         let used_by = used_by.with_context(|| verdict::still_open(payment))?;
         if let Some(height) = used_by {
@@ -86,8 +103,13 @@ impl Payer {
     }
 
     /// Signs new payments, and saves them in the folder. No other command sends them yet.
-    pub async fn sign(&mut self, mut label: Label, rows: &[(Address, u64)]) -> Result<Entry> {
-        let mut payment = self.client.prepare_run(&self.key, rows).await?;
+    pub async fn sign(
+        &mut self,
+        mut label: Label,
+        rows: &[Part],
+        until: Option<u64>,
+    ) -> Result<Entry> {
+        let mut payment = self.client.prepare_run(&*self.key, rows, until).await?;
         let next = payment.first.transfer.nonce;
         ensure!(self.nonce.is_none_or(|it| it == next), "the sender's next nonce is {next}");
         if let Some(before) = self.originals.as_ref().filter(|it| it.nonces.end() + 1 == next) {
@@ -132,7 +154,7 @@ impl Payer {
     /// Gives a new payment to a node, and does not wait for a block.
     pub async fn hand_over(&mut self, own: &Entry) -> Result<()> {
         self.folder.set_last(&own.label, &own.payment)?;
-        self.client.submit(&own.payment.first.payment()).await?;
+        self.client.submit_row(&own.payment.first).await?;
         eprintln!(
             "Accepted, and not paid yet. {} waits until it is.",
             verdict::follow_up(&own.label)
@@ -143,8 +165,8 @@ impl Payer {
     pub async fn pay(&mut self, own: &mut Entry, is_new: bool) -> Result<()> {
         let (Entry { label, payment }, folder, genesis) = (&mut *own, &self.folder, &self.genesis);
         if label.is_payroll {
-            let total: u128 = payment.rows().map(|it| u128::from(it.transfer.amount)).sum();
-            eprintln!("{} payments, of {total} in all, are saved.", payment.rows().count());
+            let total: u128 = payment.parts().map(|it| u128::from(it.amount)).sum();
+            eprintln!("{} payments, of {total} in all, are saved.", payment.parts().count());
         }
         let (shown, originals) = (payment.first.transfer, self.originals.clone());
         let mut keeper = Keeper {
@@ -156,8 +178,10 @@ impl Payer {
             nonce: self.nonce,
             originals,
         };
-        let paid = self.client.pay(&self.key, payment, &mut keeper).await;
-        if matches!(paid, Err(Error::Conflict { .. })) && std::mem::take(&mut label.is_unheard) {
+        let paid = self.client.pay(&*self.key, payment, &mut keeper).await;
+        if paid.as_ref().is_err_and(|it| it.kind() == ErrorKind::Conflict)
+            && std::mem::take(&mut label.is_unheard)
+        {
             warn(folder.save(label, payment));
         }
         paid?;
@@ -169,9 +193,10 @@ impl Payer {
 
     /// Prints a payment's id and its ticket, before it is sent.
     pub fn show(&self, Entry { label, payment }: &Entry) -> Result<()> {
-        let (transfer, fees) = (payment.first.transfer, self.genesis.fees());
+        let (transfer, id, fees) =
+            (payment.first.transfer, payment.first.id(), self.genesis.fees());
         // With that id, `--resume` would give the other payment's receipt.
-        if label.is_named && !is_paid(payment) && !self.folder.with_id(&transfer.id())?.is_empty() {
+        if label.is_named && !is_paid(payment) && !self.folder.with_id(&id)?.is_empty() {
             return Ok(());
         }
         let fees = if fees.is_zero() { String::new() } else { format!("fees     {fees}\n") };
@@ -179,9 +204,13 @@ impl Payer {
             if label.is_named { String::new() } else { format!("ticket   {}\n", label.name) };
         let amount =
             if label.is_all { format!("amount   {}\n", transfer.amount) } else { String::new() };
+        let until = payment
+            .first
+            .last_height()
+            .map(|it| format!("until    block {it}\n"))
+            .unwrap_or_default();
         self.say(&format!(
-            "transfer {}\nnonce    {}\n{amount}{fees}{ticket}",
-            transfer.id(),
+            "transfer {id}\nnonce    {}\n{amount}{until}{fees}{ticket}",
             transfer.nonce
         ))
     }

@@ -1,42 +1,94 @@
 //! The rows of `--csv`, and their results.
 
-use std::{io, path::Path};
+use std::{collections::HashSet, io, mem, path::Path};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use kestrel_client::Run;
-use kestrel_ledger::{Address, Transfer};
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use kestrel_client::{Part, Run};
+use kestrel_ledger::MAX_ROWS;
 
-use crate::table;
+use crate::table::{self, Cells};
 
-/// Each row's line, and its recipient and amount.
-pub type Rows = (Vec<u64>, Vec<(Address, u64)>);
+/// What a command is to pay.
+#[derive(Default)]
+pub struct Rows {
+    /// Each part's line in the file.
+    pub lines: Vec<u64>,
+    pub parts: Vec<Part>,
+    /// The first fault in the columns `reference` and `split`. It counts only for a new run under protocol 3, since
+    /// `728ee5cb` passed over those columns.
+    pub flaw: Option<Error>,
+}
 
 /// Rows that are saved already were checked when they were signed, and need no total again.
 pub fn read(path: &Path, total: Option<u64>, is_saved: bool) -> Result<Rows> {
-    let (mut lines, mut rows) = Rows::default();
-    let control = table::Control { total, is_binding: !is_saved };
-    let read = table::amounts(path, "amount", control, |line, to, amount| {
+    let (mut rows, mut splits) = (Rows::default(), Splits::default());
+    let (control, unreadable) = (table::Control { total, is_binding: !is_saved }, || {
+        format!("cannot take the payments from {}", path.display())
+    });
+    let read = table::amounts_with_cells(path, "amount", control, |line, to, amount, cells| {
         ensure!(amount > 0, "a payment of 0 moves nothing: leave it out");
         ensure!(!to.is_anyones(), "anyone can spend from {to}, without a key");
-        lines.push(line);
-        rows.push((to, amount));
+        let part = with_terms(Part::new(to, amount), &cells, &mut splits).unwrap_or_else(|flaw| {
+            rows.flaw
+                .get_or_insert_with(|| flaw.context(format!("line {line}")).context(unreadable()));
+            Part::new(to, amount)
+        });
+        rows.lines.push(line);
+        rows.parts.push(part);
         Ok(())
     });
-    read.with_context(|| format!("cannot take the payments from {}", path.display()))?;
-    Ok((lines, rows))
+    read.with_context(unreadable).map(|()| rows)
 }
 
-/// A row is `paid` in a verified block, or else `open`: it may be paid, and the same command goes on with it.
-pub fn print(lines: &[u64], saved: &Run, is_confirmed: bool) -> Result<()> {
+/// Rows that follow each other with the same text under `split` are paid together or not at all.
+#[derive(Default)]
+struct Splits {
+    last: String,
+    parts: usize,
+    seen: HashSet<String>,
+}
+
+fn with_terms(part: Part, cells: &Cells<'_>, splits: &mut Splits) -> Result<Part> {
+    let name = cells.get("split")?;
+    let is_joined = mem::replace(&mut splits.last, name.into()) == name && !name.is_empty();
+    splits.parts = if is_joined { splits.parts + 1 } else { 1 };
+    ensure!(splits.parts <= MAX_ROWS, "a split has at most {MAX_ROWS} rows");
+    ensure!(
+        is_joined || name.is_empty() || splits.seen.insert(name.into()),
+        "the rows of one split must follow each other"
+    );
+    Ok(Part { reference: table::from_cell(cells.get("reference")?)?, is_joined, ..part })
+}
+
+/// A row is `paid` in a verified block, proven `never` to be, or else `open`: it may be paid, and the same command
+/// goes on with it.
+pub fn print(lines: impl IntoIterator<Item = u64>, saved: &Run, is_confirmed: bool) -> Result<()> {
     let mut out = csv::Writer::from_writer(io::stdout().lock());
-    let mut print = || -> csv::Result<()> {
-        out.write_record(["line", "address", "amount", "result", "height", "id"])?;
-        for (line, row) in lines.iter().zip(saved.rows()) {
-            let Transfer { to, amount, .. } = row.transfer;
-            let paid = row.outcome().filter(|it| it.paid && is_confirmed);
-            let result = if paid.is_some() { "paid" } else { "open" };
-            let (height, id) = paid.map(|it| (it.height, row.transfer.id().to_string())).unzip();
-            out.serialize((line, to.to_string(), amount, result, height, id))?;
+    let (width, keeps_loss) = (
+        6 + usize::from(saved.parts().any(|it| it.reference.is_some())),
+        saved.is_signed_for_good(),
+    );
+    let print = || -> csv::Result<()> {
+        out.write_record(
+            &["line", "address", "amount", "result", "height", "id", "reference"][..width],
+        )?;
+        let parts = saved.rows().flat_map(|row| row.parts().map(move |part| (row, part)));
+        for (line, (row, Part { to, amount, reference, .. })) in lines.into_iter().zip(parts) {
+            let (result, height, id) = match row.outcome().filter(|_| is_confirmed) {
+                Some(it) if it.paid => ("paid", it.height.to_string(), row.id().to_string()),
+                Some(_) if keeps_loss => ("never", String::new(), String::new()),
+                _ => ("open", String::new(), String::new()),
+            };
+            let cells = [
+                line.to_string(),
+                to.to_string(),
+                amount.to_string(),
+                result.into(),
+                height,
+                id,
+                table::as_cell(reference),
+            ];
+            out.write_record(&cells[..width])?;
         }
         Ok(out.flush()?)
     };

@@ -3,8 +3,7 @@
 
 use std::path::Path;
 
-use kestrel_client::{Error, Run, Settlement};
-use kestrel_ledger::Transfer;
+use kestrel_client::{Error, Part, Run, Settlement};
 
 use super::folder::{Entry, Label};
 
@@ -24,10 +23,30 @@ pub fn of_own(
         Some(Settlement { paid: true, height, .. }) => cause.context(format!(
             "{what} was paid in block {height}, and {command} confirms that safely"
         )),
+        Some(_) if payment.is_signed_for_good() => Never::of(payment).into(),
         Some(lost) if payment.stays_lost => Verdict::lost(lost).into(),
         _ => {
             cause.context(format!("{what} may or may not be paid, and {command} finds out safely"))
         }
+    }
+}
+
+/// The proof that some payment is not paid and never will be, by any copy. It has an exit code of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Never(String);
+
+impl Never {
+    /// Of a run whose rows are all settled.
+    pub fn of(payment: &Run) -> Self {
+        let why = payment.failure().map(|it| it.to_string()).unwrap_or_default();
+        let paid = payment.rows().filter(|it| it.is_paid()).flat_map(|it| it.parts()).count();
+        let but = if paid > 0 {
+            format!(", but for {paid} rows of {}", payment.parts().count())
+        } else {
+            String::new()
+        };
+        Self(format!("not paid, and never will be{but}: {why}"))
     }
 }
 
@@ -121,6 +140,7 @@ pub fn still_open(payment: &Run) -> String {
 /// Of a payment that was sent with `--no-wait`, and is not known to be paid.
 pub fn unheard(Entry { label, payment }: &Entry) -> String {
     let fate = match payment.outcome() {
+        Some(_) if payment.is_signed_for_good() => format!("is {}", Never::of(payment)),
         Some(lost @ Settlement { height, .. }) => {
             format!(
                 "was not paid, because a copy of this key took its nonce in block {height}{}",
@@ -131,7 +151,13 @@ pub fn unheard(Entry { label, payment }: &Entry) -> String {
             "may or may not be paid, because no node gives the block that used its nonce".into()
         }
     };
-    let own = if label.is_named { "own command pays it once" } else { "own `--resume` says more" };
+    let own = if payment.is_signed_for_good() {
+        "own command says so too"
+    } else if label.is_named {
+        "own command pays it once"
+    } else {
+        "own `--resume` says more"
+    };
     format!(
         "{NOTHING_NEW}: {}, which an earlier command sent with --no-wait, {fate}. Its {own}; run this again for \
          its own payment",
@@ -148,11 +174,13 @@ pub fn follow_up(label: &Label) -> String {
     }
 }
 
-fn describe(payment: &Run) -> String {
-    let Transfer { amount, to, .. } = payment.first.transfer;
-    match payment.rows().count() {
-        1 => format!("the payment of {amount} to {to}"),
-        rows => format!("a run of {rows} payments"),
+pub fn describe(payment: &Run) -> String {
+    let Part { amount, to, reference, .. } = payment.parts().next().expect("a run has a row");
+    let reference = reference.map(|it| format!(" for {:?}", it.as_str())).unwrap_or_default();
+    match (payment.rows().count(), payment.parts().count()) {
+        (_, 1) => format!("the payment of {amount} to {to}{reference}"),
+        (1, parts) => format!("a split of {parts} payments"),
+        (_, parts) => format!("a run of {parts} payments"),
     }
 }
 

@@ -83,7 +83,7 @@ fn every_route_refuses_an_unknown_query_parameter() {
     let description = shell.get(0, "/openapi.json").1;
     let described = description["paths"].as_object().unwrap().keys().map(String::as_str);
     for route in described.chain(["/", "/openapi.json"]) {
-        let path = route.replace("{height}", "1");
+        let path = route.replace("{height}", "1").replace("{place}", "0");
         let path = path.replace("{address}", &"ab".repeat(32)).replace("{id}", &"ab".repeat(32));
         let method = if description["paths"][route]["post"].is_null() { "GET" } else { "POST" };
         let (status, error) = shell.request(0, method, &format!("{path}?x=1"));

@@ -3,36 +3,64 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use kestrel_ledger::{AccountKey, Address, Digest, Transfer};
+use kestrel_ledger::{Address, Block, ChainId, Digest, MAX_ROWS, Transfer, Unit, units_signed};
 use tokio::{
     task::JoinSet,
     time::{Instant, timeout},
 };
 
 use super::{
-    Payment, Record, Row, Run, Settlement,
+    Record, Row, Run, Settlement, Signer,
+    bundle::{Bundle, is_cancel},
     settler::{Nonces, Open, Settler, Sighting, Start, Succession, World},
 };
 use crate::{
-    Client, Error, ErrorCode, RejectCode, RunError, TransferFate, VerifyError, VerifyingClient,
-    params::HOLDS_TIMEOUT,
+    Client, Ending, Error, ErrorCode, InvalidPayment, RejectCode, RunError, TransferFate,
+    VerifyError, VerifyingClient,
+    params::{CANCELLED_AT_ONCE, HOLDS_TIMEOUT},
 };
+
+/// The reference of the payments to oneself that use up the other nonces of a split which has lost its first.
+const FILLER: &str = "unused nonce";
+
+#[derive(Clone, Copy)]
+pub(super) enum Aim<'a> {
+    /// Nothing is signed.
+    Send,
+    Pay(&'a dyn Signer),
+    /// Cancels are sent in the place of the payments. Those are still signed anew, as a copy would do.
+    Cancel(&'a dyn Signer),
+}
+
+impl<'a> Aim<'a> {
+    pub fn signer(self) -> Option<&'a dyn Signer> {
+        match self {
+            Self::Send => None,
+            Self::Pay(signer) | Self::Cancel(signer) => Some(signer),
+        }
+    }
+}
 
 pub(super) struct Courier<'a, R> {
     client: &'a mut VerifyingClient,
     run: &'a mut Run,
     /// Without one, nothing is saved, and the funds are not checked again.
     record: Option<&'a mut R>,
-    /// Without it, nothing is signed anew.
-    key: Option<&'a AccountKey>,
+    aim: Aim<'a>,
     /// Whether its outcomes go to the payments' own caller, and so need a poll.
     reports: bool,
     /// The place of each row that is not paid, by its nonce.
     places: BTreeMap<u64, usize>,
     began: Instant,
-    /// The last block that was read, and the sender's transfers in it by their nonces.
+    /// The sender's next nonce, as it was last seen.
+    next: u64,
+    /// A height that a poll has shown to be the newest, and that nonce there.
+    polled: Option<(u64, u64)>,
+    /// The last block that was read, and the records of the sender's units in it by their first nonces.
     block: (u64, Digest),
-    found: BTreeMap<u64, Transfer>,
+    found: BTreeMap<u64, Vec<Transfer>>,
+    /// Whether a row has been found to have lost to a cancel.
+    is_cancelled: bool,
     /// The node that took the last submission.
     holder: Option<Client>,
     offers: JoinSet<()>,
@@ -47,19 +75,22 @@ impl<'a, R: Record> Courier<'a, R> {
         client: &'a mut VerifyingClient,
         run: &'a mut Run,
         record: Option<&'a mut R>,
-        key: Option<&'a AccountKey>,
+        aim: Aim<'a>,
     ) -> Self {
         let unpaid = run.rows().enumerate().filter(|(_, row)| !row.is_paid());
         Self {
             places: unpaid.map(|(at, row)| (row.transfer.nonce, at)).collect(),
-            reports: key.is_some() || record.is_none(),
+            reports: aim.signer().is_some() || record.is_none(),
             client,
             run,
             record,
-            key,
+            aim,
+            next: 0,
+            polled: None,
             began: Instant::now(),
             block: (0, Digest([0; 32])),
             found: BTreeMap::new(),
+            is_cancelled: false,
             holder: None,
             offers: JoinSet::new(),
             unproven: Vec::new(),
@@ -78,11 +109,15 @@ impl<'a, R: Record> Courier<'a, R> {
             highest: self.run.last_nonce(),
             originals: originals.filter(|_| self.run.knows_successors),
         };
-        let signs_anew = self.key.is_some() && !self.run.keeps_loss();
+        let signs_anew = self.aim.signer().is_some() && !self.run.keeps_loss();
         if open.is_empty() && (lost.is_empty() || !signs_anew) {
             return Ok(());
         }
-        let as_open = |row: &Row| Open { nonce: row.transfer.nonce, unused_at: row.unused_at };
+        let as_open = |row: &Row| Open {
+            nonce: row.transfer.nonce,
+            unused_at: row.unused_at,
+            last_height: row.last_height(),
+        };
         let start = Start {
             open: open.into_iter().map(as_open).collect(),
             nodes: self.client.nodes.all().len(),
@@ -102,8 +137,43 @@ impl<'a, R: Record> Courier<'a, R> {
         self.run.row_mut(self.places[&nonce])
     }
 
-    fn transfers(&mut self, nonces: Nonces) -> Vec<Transfer> {
-        self.places.range(nonces).map(|(_, at)| self.run.row_mut(*at).transfer).collect()
+    fn chain(&self) -> ChainId {
+        *self.client.trust().genesis().chain_id()
+    }
+
+    /// What is sent for these payments.
+    fn records(&mut self, nonces: Nonces) -> Result<Vec<Transfer>, Error> {
+        if let Aim::Cancel(signer) = self.aim {
+            let last = *nonces.end().min(&(self.next + CANCELLED_AT_ONCE - 1));
+            return Bundle::to_oneself(signer, &self.chain(), self.next..=last, None);
+        }
+        Ok(self
+            .places
+            .range(nonces)
+            .flat_map(|(_, at)| self.run.row_mut(*at).records().to_vec())
+            .collect())
+    }
+
+    /// The nonces that a split has left unused by losing its first, if later rows wait for them.
+    fn gap(&self) -> Option<(&'a dyn Signer, Nonces)> {
+        let (Aim::Pay(signer), (&first, _)) = (self.aim, self.places.range(self.next..).next()?)
+        else {
+            return None;
+        };
+        let is_gap = (1..MAX_ROWS as u64).contains(&(first - self.next))
+            && self.run.parts().any(|it| it.is_joined);
+        is_gap.then(|| (signer, self.next..=first - 1))
+    }
+
+    /// Fails unless a cancel can reach the first open payment, which has this nonce, and the sender can pay for it.
+    async fn admit_cancel(&mut self, nonce: u64) -> Result<(), Error> {
+        let (sender, count) = (self.sender(), nonce - self.next + 1);
+        if count > MAX_ROWS as u64 {
+            return Err(Error::InvalidPayment(InvalidPayment::Uncancellable(self.next)));
+        }
+        // Each payment hands its 1 on to the next, so the others cost what a seal does.
+        let (verified, _) = self.client.funded(&sender, &[(sender, 1)], count).await?;
+        self.client.require_bundles(verified.height)
     }
 }
 
@@ -115,16 +185,20 @@ impl<R: Record> World for Courier<'_, R> {
     async fn account(&mut self, min_height: u64) -> Result<Sighting, Error> {
         let sender = self.client.sender(&self.sender(), min_height).await?;
         let nonce = sender.account.unwrap_or_default().nonce;
+        self.next = nonce;
         self.first_seen.get_or_insert(nonce);
         let signers = self.client.trust().latest().first_epoch();
         Ok(Sighting { height: sender.height, nonce, signers })
     }
 
     async fn admit(&mut self, next: u64) -> Result<(), Error> {
-        let (sender, run) = (self.sender(), &mut *self.run);
-        let Some(record) = &mut self.record else { return Ok(()) };
         let Some((&nonce, &at)) = self.places.range(next..).next() else { return Ok(()) };
-        if nonce != next {
+        if let Aim::Cancel(_) = self.aim {
+            return self.admit_cancel(nonce).await;
+        }
+        let (sender, is_filled, run) = (self.sender(), self.gap().is_some(), &mut *self.run);
+        let Some(record) = &mut self.record else { return Ok(()) };
+        if nonce != next && !is_filled {
             return Err(RunError::Gap { nonce, next }.into());
         }
         if run.row_mut(at).origin.is_some() {
@@ -132,41 +206,48 @@ impl<R: Record> World for Courier<'_, R> {
         }
         if !std::mem::take(&mut run.is_funded) {
             let may_be_made = |row: &&Row| row.transfer.nonce >= next || row.outcome().is_some();
-            let due = run.rows().filter(|it| run.is_due(it)).filter(may_be_made);
-            let due = Vec::from_iter(due.map(|it| (it.transfer.to, it.transfer.amount)));
-            self.client.funded_sender(&sender, &due).await?;
+            let due = Vec::from_iter(run.due().filter(may_be_made));
+            let rows =
+                Vec::from_iter(due.iter().flat_map(|it| it.parts()).map(|it| (it.to, it.amount)));
+            self.client.funded(&sender, &rows, due.iter().map(|it| it.seals()).sum()).await?;
         }
         Ok(record.before_sending(run).map_err(RunError::Record)?)
     }
 
     async fn submit(&mut self, nonces: Nonces, can_spare: bool) -> Result<Option<u64>, Error> {
-        let batch = self.transfers(nonces);
-        let taken = self.client.hand_over(&batch, can_spare, || Ok(())).await?;
+        if let Some((signer, gap)) = self.gap() {
+            let filler = Bundle::to_oneself(signer, &self.chain(), gap, FILLER.parse().ok())?;
+            self.client.hand_over(&filler, false, |_| Ok(())).await?;
+        }
+        let (last, batch) = (*nonces.end(), self.records(nonces)?);
+        let taken = self.client.hand_over(&batch, can_spare, |_| Ok(())).await?;
         Ok(taken.map(|(node, nonce)| {
             self.holder = Some(node);
-            nonce
+            if let Aim::Cancel(_) = self.aim { last } else { nonce }
         }))
     }
 
     fn offer(&mut self, node: usize, nonces: Nonces, times: usize) {
-        let (node, batch) = (self.client.nodes.nth(node), self.transfers(nonces));
+        let (node, batch) = (self.client.nodes.nth(node), self.records(nonces).unwrap_or_default());
         while self.offers.try_join_next().is_some() {}
         self.offers.spawn(async move {
             for _ in 0..times {
-                let Ok(_) = node.submit(node.portions.transfers.of(&batch)).await else { return };
+                let Ok(_) = give(&node, &batch).await else { return };
             }
         });
     }
 
     async fn holds(&mut self, nonce: u64) -> bool {
-        let id = self.row(nonce).transfer.id();
-        let Some(node) = &self.holder else { return false };
+        // Cancels and fillers depend on the sender's next nonce, so they are sent after each block.
+        let (id, is_other) =
+            (self.row(nonce).id(), matches!(self.aim, Aim::Cancel(_)) || self.gap().is_some());
+        let Some(node) = self.holder.as_ref().filter(|_| !is_other) else { return false };
         let fate = timeout(HOLDS_TIMEOUT, node.transfer(&id)).await;
         matches!(fate, Ok(Ok(TransferFate::Pending | TransferFate::Final { .. })))
     }
 
     async fn locate(&mut self, nonce: u64, asks_all: bool) -> Vec<u64> {
-        let (id, best) = (self.row(nonce).transfer.id(), [self.client.nodes.best()]);
+        let (id, best) = (self.row(nonce).id(), [self.client.nodes.best()]);
         let nodes = if asks_all { self.client.nodes.all() } else { &best };
         let fates = join_all(nodes.iter().map(|node| node.transfer(&id))).await;
         let height = |fate| match fate {
@@ -187,23 +268,31 @@ impl<R: Record> World for Courier<'_, R> {
                 break block;
             }
         };
-        let own = block.payments().map(|(_, it)| it).filter(|it| it.from == sender);
-        self.found = own.map(|it| (it.nonce, *it)).collect();
-        self.block = (height, block.digest());
-        let ends = self.found.first_key_value().zip(self.found.last_key_value());
-        Ok(ends.map(|(low, high)| *low.0..=*high.0))
+        (self.found, self.block) = (units_of(&block, &sender)?, (height, block.digest()));
+        let nonces = self.found.values().flatten().filter(|it| !it.is_note()).map(|it| it.nonce);
+        Ok(nonces.clone().min().zip(nonces.max()).map(|(low, high)| low..=high))
     }
 
     fn settle(&mut self, nonce: u64) -> Result<bool, Error> {
-        let (own, height) = (self.row(nonce).transfer, self.block.0);
-        let found = self.found.get(&nonce).ok_or(VerifyError::Contradiction)?;
-        let paid = *found == own;
+        let (height, chain, own) =
+            (self.block.0, self.chain(), self.run.row_mut(self.places[&nonce]));
+        let found =
+            self.found.range(..=nonce).next_back().and_then(|(_, it)| Unit::cut(it).next()?.ok());
+        let found = found.filter(|it| it.payments().iter().any(|it| it.nonce == nonce));
+        let found = found.ok_or(VerifyError::Contradiction)?;
+        // Other keys of a shared account may have sealed the same transfers.
+        let paid = found.payments() == own.transfers();
         // A conflict has the caller pay again, so it rests on no validator's word alone.
-        if !paid && !found.is_signed(self.client.trust().genesis().chain_id()) {
+        if !paid && !units_signed(&chain, [found]) {
             return Err(VerifyError::UnsignedRival.into());
         }
-        let has_same_id = paid || found.id() == own.id();
-        self.row(nonce).set_outcome(Some(Settlement { paid, height, has_same_id }));
+        if !paid && is_cancel(found) {
+            (own.ended, self.is_cancelled) = (Some((Ending::Cancelled, height)), true);
+        } else {
+            let id = own.id();
+            let has_same_id = paid || found.records().iter().any(|it| it.id() == id);
+            own.set_outcome(Some(Settlement { paid, height, has_same_id }));
+        }
         self.run.block = self.run.block.max(Some(self.block));
         if paid {
             self.places.remove(&nonce);
@@ -216,45 +305,99 @@ impl<R: Record> World for Courier<'_, R> {
         self.unproven.push((nonces, why));
     }
 
-    fn sign_anew(&mut self, lost: u64, Open { nonce, unused_at }: Open) -> Result<(), Error> {
-        let key = self.key.expect("only a run with a key has a succession");
-        let (chain, knows_successors) =
-            (*self.client.trust().genesis().chain_id(), self.run.knows_successors);
+    async fn lapse(&mut self, nonce: u64) -> Result<bool, Error> {
+        let (sender, least) = (self.sender(), self.row(nonce).last_height().unwrap_or(0));
+        let (height, next) = match self.polled.filter(|it| it.0 >= least) {
+            Some(polled) => polled,
+            None => {
+                let now = self.client.newest_account(&sender, least).await?;
+                *self.polled.insert((now.height, now.account.unwrap_or_default().nonce))
+            }
+        };
+        self.row(nonce).ended = (next <= nonce).then_some((Ending::Lapsed, height));
+        Ok(next <= nonce)
+    }
+
+    fn sign_anew(
+        &mut self,
+        lost: u64,
+        Open { nonce, unused_at, .. }: Open,
+    ) -> Result<Option<u64>, Error> {
+        let signer = self.aim.signer().expect("only a run with a signer has a succession");
+        if let Some(ended) = self.is_cancelled.then(|| self.run.failure()).flatten() {
+            return Err(ended);
+        }
+        let (chain, knows_successors) = (self.chain(), self.run.knows_successors);
         let row = self.row(lost);
         if let Some(rival) = row.outcome().filter(|it| it.has_same_id && !knows_successors) {
             return Err(RunError::MaybePaid { height: rival.height, nonce: lost }.into());
         }
-        row.succeed(Payment { transfer: key.successor(&chain, &row.transfer, nonce), unused_at });
-        let at = self.places.remove(&lost);
+        row.succeed(signer, &chain, &row.payment().transfer, (nonce, unused_at))?;
+        let (last, at) = (row.last_nonce(), self.places.remove(&lost));
         self.places.extend(at.map(|at| (nonce, at)));
         self.run.no_successor_from = None;
-        Ok(())
+        Ok((last > nonce).then_some(last))
     }
 }
 
+/// The records of each unit that `sender` has in a block, by its first nonce.
+fn units_of(block: &Block, sender: &Address) -> Result<BTreeMap<u64, Vec<Transfer>>, Error> {
+    let (mut rest, mut units) = (block.records(), BTreeMap::new());
+    while let Some(at) = rest.iter().position(|it| it.from == *sender) {
+        let unit = Unit::cut(&rest[at..]).flatten().next().ok_or(VerifyError::UnsignedRival)?;
+        units.insert(unit.nonce(), unit.records().to_vec());
+        rest = &rest[at + unit.records().len()..];
+    }
+    Ok(units)
+}
+
+/// Gives a node as many whole units as its link carries. Returns the first nonce of the last, and what it rejects.
+async fn give(
+    node: &Client,
+    records: &[Transfer],
+) -> Result<(Option<u64>, Vec<RejectCode>), Error> {
+    let (room, mut last) = (node.portions.transfers.size(), None);
+    let (mut plain, mut bundles, mut rejected) = (Vec::new(), Vec::new(), Vec::new());
+    for unit in Unit::cut(records).flatten() {
+        if last.is_some() && plain.len() + bundles.len() + unit.records().len() > room {
+            break;
+        }
+        if unit.records().len() > 1 { &mut bundles } else { &mut plain }.extend(unit.records());
+        last = Some(unit.nonce());
+    }
+    if !plain.is_empty() {
+        rejected.extend(node.submit(&plain).await?.rejected);
+    }
+    if !bundles.is_empty() {
+        rejected.extend(node.submit_bundles(&bundles).await?.rejected);
+    }
+    Ok((last, rejected.into_iter().map(|it| it.code).collect()))
+}
+
 impl VerifyingClient {
-    /// Gives a node as much of `batch` as its link carries, and returns that node and the last nonce. With
-    /// `can_spare`, none if a node has no room. `if_used` is the result if a node says that a nonce is used.
+    /// Gives a node the first units of `batch`, and returns that node and the last one's nonce. With `can_spare`, none
+    /// if a node has no room. `if_late` is the result if a node says that a nonce is used or a deadline has passed.
     pub(super) async fn hand_over(
         &self,
         batch: &[Transfer],
         can_spare: bool,
-        if_used: fn() -> Result<(), Error>,
+        if_late: fn(RejectCode) -> Result<(), Error>,
     ) -> Result<Option<(Client, u64)>, Error> {
         let is_full = |error: &Error| {
             matches!(error.code(), Some(ErrorCode::SenderFull | ErrorCode::MempoolFull))
         };
         let submit = |node: Client| async move {
-            let batch = node.portions.transfers.of(batch);
-            let answer = match node.submit(batch).await {
+            let (last, rejected) = match give(&node, batch).await {
                 Err(error) if can_spare && is_full(&error) => return Ok(None),
                 answer => answer?,
             };
-            answer.rejected.iter().try_for_each(|it| match it.code {
-                RejectCode::StaleNonce => if_used(),
-                _ => Err(VerifyError::FalseRejection.into()),
+            rejected.into_iter().try_for_each(|code| match code {
+                RejectCode::BadSignature | RejectCode::ZeroAmount => {
+                    Err(VerifyError::FalseRejection.into())
+                }
+                late => if_late(late),
             })?;
-            Ok(batch.last().map(|it| (node.clone(), it.nonce)))
+            Ok(last.map(|nonce| (node, nonce)))
         };
         self.nodes.ask(self.retry_timeout, submit).await
     }

@@ -1,26 +1,64 @@
 //! Paying a saved [`Run`] once, however often that is tried, also on a chain that continues another.
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_ledger::{AccountKey, Address, Ancestor, Checkpoint, Digest};
+use kestrel_ledger::{Address, Ancestor, Checkpoint, Digest, Unsealed};
 
-use super::{Record, Row, Run, Settlement, courier::Courier};
+use super::{
+    Part, Payment, Record, Row, Run, Signer,
+    bundle::Bundle,
+    courier::{Aim, Courier},
+    deadline,
+    send::NoRecord,
+};
 use crate::{
     AccountQuery, Error, ErrorCode, InvalidPayment, RunError, Verified, VerifyingClient,
     params::NEWEST_BLOCKS,
 };
 
 impl VerifyingClient {
-    /// Signs a payment for each recipient and amount, as [`Self::prepare_all`] does. Nothing is sent.
+    /// Signs a payment for each part or split, with one nonce after another, unless the sender cannot pay all.
+    /// Nothing is sent.
+    ///
+    /// With `until`, in Unix milliseconds, no honest leader takes them later. They are also bound to as many
+    /// blocks from a polled height as there are seconds left, and only that holds against any leader.
     pub async fn prepare_run(
         &mut self,
-        key: &AccountKey,
-        rows: &[(Address, u64)],
+        signer: &dyn Signer,
+        parts: &[Part],
+        until: Option<u64>,
     ) -> Result<Run, Error> {
-        let run = Run::of(&self.prepare_all(key, rows).await?);
+        let (from, units) = (signer.address(), parts.chunk_by(|_, next| next.is_joined));
+        let key_for = |unit: &[Part]| {
+            signer.key().filter(|_| until.is_none() && !unit.iter().any(Part::has_terms))
+        };
+        let seals = units.clone().filter(|it| key_for(it).is_none()).count() as u64;
+        if until.is_some() {
+            self.recent_account(&from, 0).await?;
+        }
+        let rows = Vec::from_iter(parts.iter().map(|it| (it.to, it.amount)));
+        let (mut nonce, unused_at) = self.next_nonce(&from, &rows, seals).await?;
+        if seals > 0 {
+            self.require_bundles(unused_at)?;
+        }
+        let (chain, deadline) = (*self.trust().genesis().chain_id(), deadline(unused_at, until)?);
+        let mut sign = |unit: &[Part]| {
+            let (transfer, bundle) = match key_for(unit) {
+                Some(key) => (key.unique_transfer(&chain, unit[0].to, unit[0].amount, nonce), None),
+                None => {
+                    let terms = (deadline, Unsealed::new_salt());
+                    let bundle = Bundle::sign(signer, &chain, nonce, unit.iter().copied(), terms)?;
+                    (bundle.0[0], Some(bundle))
+                }
+            };
+            nonce += unit.len() as u64;
+            Ok(Row::new(Payment { transfer, unused_at }, bundle))
+        };
+        let run = Run::of(units.map(&mut sign).collect::<Result<Vec<_>, Error>>()?);
         let mut run = run.ok_or(Error::InvalidPayment(InvalidPayment::Transfer))?;
-        run.checkpoint = Some(self.trust().checkpoint_at(run.first.unused_at));
+        self.just_signed(&run.first.transfer);
+        run.checkpoint = Some(self.trust().checkpoint_at(unused_at));
         run.no_successor_from = Some(run.first.transfer.nonce);
-        (run.checked_on, run.is_funded) = (Some(*self.trust().genesis().chain_id()), true);
+        (run.checked_on, run.is_funded) = (Some(chain), true);
         Ok(run)
     }
 
@@ -28,35 +66,60 @@ impl VerifyingClient {
     /// that `record` has saved, or with any copy of it: each row is paid once.
     ///
     /// A row is signed anew if it has lost its nonce, or if this chain continues another that had not paid
-    /// it by then. With [`Run::stays_lost`], a lost nonce ends in [`Error::Conflict`].
+    /// it by then. If the run [keeps a loss](Run::keeps_loss), that ends in [`Error::Conflict`] or [`Error::Never`].
     pub async fn pay(
         &mut self,
-        key: &AccountKey,
+        signer: &dyn Signer,
         run: &mut Run,
         record: &mut impl Record,
     ) -> Result<(), Error> {
-        if run.first.transfer.from != key.address() {
+        self.settle(run, Some(record), Aim::Pay(signer)).await?;
+        run.failure().map_or(Ok(()), Err)
+    }
+
+    /// The same for a run that is [sealed](super::Proposal::seal), and so is never signed anew. It is sent even if
+    /// its funds or an earlier nonce have yet to come.
+    pub async fn send_run(&mut self, run: &mut Run) -> Result<(), Error> {
+        self.settle(run, None::<&mut NoRecord>, Aim::Send).await?;
+        run.failure().map_or(Ok(()), Err)
+    }
+
+    /// Succeeds once each row is proven to be paid or never to be, by any copy of the run. **Look at the rows:** a
+    /// cancel beats a payment that lacks funds or an earlier nonce, and races any other.
+    ///
+    /// It pays 1 to oneself with every nonce up to the run's, which also ends any other payment with one of those.
+    pub async fn cancel(
+        &mut self,
+        signer: &dyn Signer,
+        run: &mut Run,
+        record: &mut impl Record,
+    ) -> Result<(), Error> {
+        self.settle(run, Some(record), Aim::Cancel(signer)).await
+    }
+
+    async fn settle<R: Record>(
+        &mut self,
+        run: &mut Run,
+        mut record: Option<&mut R>,
+        aim: Aim<'_>,
+    ) -> Result<(), Error> {
+        if aim.signer().is_some_and(|it| it.address() != run.first.transfer.from) {
             return Err(RunError::Foreign.into());
         }
         if let Some(ancestor) = self.check_saved(run).await?
-            && run.rows().any(|it| run.is_due(it))
+            && run.due().next().is_some()
         {
-            self.carry(key, run, &ancestor).await?;
+            self.carry(aim.signer(), run, &ancestor).await?;
         }
-        let mut courier = Courier::new(self, run, Some(record), Some(key));
+        let mut courier = Courier::new(self, run, record.as_deref_mut(), aim);
         let (delivered, unproven) = (courier.deliver(None).await, courier.unproven);
-        record.afterwards(run);
-        delivered?;
+        record.iter_mut().for_each(|it| it.afterwards(run));
+        // That is the refusal to sign anew after a cancel, by when all rows are settled.
+        delivered.or_else(|it| if matches!(it, Error::Never { .. }) { Ok(()) } else { Err(it) })?;
         if let Some((_, why)) = unproven.into_iter().min_by_key(|it| is_gone(&it.1)) {
             return Err(if is_gone(&why) { RunError::Dropped.into() } else { why });
         }
-        self.ensure_polled().await?;
-        match run.rows().filter_map(Row::outcome).find(|it| !it.paid) {
-            Some(Settlement { height, has_same_id, .. }) => {
-                Err(Error::Conflict { height, has_same_id })
-            }
-            None => Ok(()),
-        }
+        self.ensure_polled().await
     }
 
     /// Sends another caller's run until all its nonces are used, so that the key can pay on. It signs
@@ -75,7 +138,7 @@ impl VerifyingClient {
             return Ok(run.settled_at());
         }
         self.check_saved(run).await?;
-        let mut courier = Courier::new(self, run, Some(record), None);
+        let mut courier = Courier::new(self, run, Some(record), Aim::Send);
         let delivered = courier.deliver(Some(NEWEST_BLOCKS)).await;
         let Courier { unproven, first_seen, .. } = courier;
         record.afterwards(run);
@@ -140,7 +203,7 @@ impl VerifyingClient {
         if run.checked_on == Some(chain) {
             return Ok(None);
         }
-        let mut open = Vec::from_iter(run.rows().filter(|it| !it.is_paid()).map(Row::payment));
+        let mut open = Vec::from_iter(run.rows().filter(|it| !it.is_paid()));
         open.sort_by_key(|it| it.transfer.nonce);
         self.check(&open)?;
         let sender = run.first.transfer.from;
@@ -150,7 +213,7 @@ impl VerifyingClient {
         }
         if let Some(height) = run.settled_at() {
             let next = self.sender(&sender, height).await?.account.unwrap_or_default().nonce;
-            let is_unused = |row: &Row| row.outcome().is_some() && row.transfer.nonce >= next;
+            let is_unused = |row: &Row| row.used_at().is_some() && row.transfer.nonce >= next;
             if run.rows().any(is_unused) || self.is_contradicted(run.block).await {
                 return Err(RunError::Contradicted(height).into());
             }
@@ -174,22 +237,26 @@ impl VerifyingClient {
         is_denied
     }
 
-    /// Signs the rows that `ancestor` did not pay for this chain, once each is proven unpaid.
+    /// Signs the rows that `ancestor` did not pay for this chain, or ends them, once each is proven unpaid.
     async fn carry(
         &mut self,
-        key: &AccountKey,
+        signer: Option<&dyn Signer>,
         run: &mut Run,
         ancestor: &Ancestor,
     ) -> Result<(), Error> {
         let least = run.least_nonce(ancestor);
-        let first @ (nonce, _) = self.first_nonce(&key.address(), least).await?;
+        let first @ (nonce, _) = self.first_nonce(&run.first.transfer.from, least).await?;
         let genesis = self.trust().genesis();
         let parent = genesis.ancestors().last().unwrap_or(ancestor);
         // On a chain between the two, a copy may have paid with any nonce that the key used there.
         if !run.is_unpaid_below(nonce) || (parent != ancestor && nonce > least) {
             return Err(RunError::Undecided(parent.chain_id).into());
         }
-        run.carry(key, [&ancestor.chain_id, genesis.chain_id()], first);
+        let Some(signer) = signer.filter(|_| !run.is_signed_for_good()) else {
+            run.leave_behind(ancestor);
+            return Ok(());
+        };
+        *run = run.clone().carried(signer, [&ancestor.chain_id, genesis.chain_id()], first)?;
         run.checked_on = Some(*genesis.chain_id());
         Ok(())
     }

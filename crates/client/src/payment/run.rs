@@ -6,70 +6,11 @@
 
 use std::iter::once;
 
-use kestrel_ledger::{
-    AccountKey, Address, Ancestor, ChainId, Checkpoint, Digest, Genesis, Transfer,
-};
+use kestrel_ledger::{Ancestor, ChainId, Checkpoint, Digest, Genesis};
 use serde::{Deserialize, Serialize};
 
-use super::{Originals, Payment, Settlement};
-
-/// One payment of a [`Run`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Row {
-    /// The payment as it was first signed, or its newest successor.
-    pub transfer: Transfer,
-    /// See [`Payment::unused_at`].
-    pub unused_at: u64,
-    /// The block that is proven to hold it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    paid_at: Option<u64>,
-    /// How it is proven to have lost its nonce.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    lost: Option<Settlement>,
-    /// For a successor, the payment that was signed first.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub origin: Option<Payment>,
-    /// The earlier chain that paid it, if other rows have gone on to a later one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    paid_on: Option<ChainId>,
-}
-
-impl Row {
-    fn new(Payment { transfer, unused_at }: Payment) -> Self {
-        Self { transfer, unused_at, paid_at: None, lost: None, origin: None, paid_on: None }
-    }
-
-    /// What is sent.
-    pub fn payment(&self) -> Payment {
-        Payment { transfer: self.transfer, unused_at: self.unused_at }
-    }
-
-    /// What is saved of its fate. Report that only after [`crate::VerifyingClient::confirm`].
-    pub fn outcome(&self) -> Option<Settlement> {
-        let paid = self.paid_at.map(|height| Settlement { paid: true, height, has_same_id: true });
-        paid.or(self.lost)
-    }
-
-    /// The same for a payment and all its successors.
-    pub fn signed_first(&self) -> Transfer {
-        self.origin.map_or(self.transfer, |it| it.transfer)
-    }
-
-    /// Whether its saved outcome says so.
-    pub fn is_paid(&self) -> bool {
-        self.paid_at.is_some()
-    }
-
-    /// Notes a proven outcome, or forgets one.
-    pub fn set_outcome(&mut self, outcome: Option<Settlement>) {
-        self.paid_at = outcome.filter(|it| it.paid).map(|it| it.height);
-        self.lost = outcome.filter(|it| !it.paid);
-    }
-
-    pub(super) fn succeed(&mut self, successor: Payment) {
-        *self = Self { origin: self.origin.or(Some(self.payment())), ..Self::new(successor) };
-    }
-}
+use super::{Originals, Part, Row, Settlement, Signer};
+use crate::{Ending, Error};
 
 /// One or more payments of one sender, each of which is made once. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,8 +42,8 @@ pub struct Run {
 }
 
 impl Run {
-    pub(super) fn of(payments: &[Payment]) -> Option<Self> {
-        let mut rows = payments.iter().copied().map(Row::new);
+    pub(super) fn of(rows: impl IntoIterator<Item = Row>) -> Option<Self> {
+        let mut rows = rows.into_iter();
         Some(Self {
             first: rows.next()?,
             more: rows.collect(),
@@ -131,7 +72,7 @@ impl Run {
 
     /// The highest nonce that they have taken.
     pub fn last_nonce(&self) -> u64 {
-        self.rows().map(|it| it.transfer.nonce).fold(0, u64::max)
+        self.rows().map(Row::last_nonce).fold(0, u64::max)
     }
 
     /// The newest block of their present chain that has settled one of them.
@@ -148,9 +89,18 @@ impl Run {
         })
     }
 
-    /// Whether they pay these recipients these amounts, in this order.
-    pub fn pays(&self, rows: &[(Address, u64)]) -> bool {
-        self.rows().map(|row| (row.transfer.to, row.transfer.amount)).eq(rows.iter().copied())
+    /// What they pay, in the order in which it was asked for.
+    pub fn parts(&self) -> impl Iterator<Item = Part> {
+        self.rows().flat_map(Row::parts)
+    }
+
+    /// Why some row is not paid, if that is saved.
+    pub fn failure(&self) -> Option<Error> {
+        let ended =
+            self.rows().find_map(|it| it.ended).map(|(why, height)| Error::Never { why, height });
+        let conflict =
+            |Settlement { height, has_same_id, .. }| Error::Conflict { height, has_same_id };
+        ended.or(self.rows().find_map(|it| it.lost).map(conflict))
     }
 
     /// Their nonces and those just before, if all were paid as they were first signed.
@@ -163,17 +113,14 @@ impl Run {
     pub fn chain(&self, genesis: &Genesis) -> Option<ChainId> {
         let row = self.rows().find(|it| it.paid_on.is_none())?;
         let earlier = genesis.ancestors().iter().rev().map(|it| &it.chain_id);
-        once(genesis.chain_id()).chain(earlier).find(|it| row.transfer.is_signed(it)).copied()
+        once(genesis.chain_id()).chain(earlier).find(|it| Row::are_signed(it, [row])).copied()
     }
 
     /// Takes what another copy of these payments has proven, and says whether any of that was new.
     pub fn learn(&mut self, other: &Self) -> bool {
         let mut is_news = false;
         for (own, row) in self.rows_mut().zip(other.rows()) {
-            if own.outcome().is_none() && row.outcome().is_some() && own.transfer == row.transfer {
-                own.set_outcome(row.outcome());
-                is_news = true;
-            }
+            is_news |= own.learn(row);
         }
         self.block = self.block.max(other.block.filter(|_| is_news));
         is_news
@@ -201,13 +148,21 @@ impl Run {
         self.block = None;
     }
 
-    pub(super) fn keeps_loss(&self) -> bool {
-        self.stays_lost && self.more.is_empty()
+    /// Whether no row is ever signed anew, also on a chain that continues theirs. A cancel ends a whole run, since
+    /// copies that disagree on which rows are left would give those different nonces.
+    pub fn is_signed_for_good(&self) -> bool {
+        self.rows().any(|it| it.ended.is_some() || it.last_height().is_some())
     }
 
-    /// Whether a row that is not paid may still come to be.
-    pub(super) fn is_due(&self, row: &Row) -> bool {
-        !(row.is_paid() || self.keeps_loss() && row.lost.is_some())
+    /// Whether a row that has lost its nonce stays unpaid.
+    pub fn keeps_loss(&self) -> bool {
+        self.stays_lost && self.more.is_empty() || self.is_signed_for_good()
+    }
+
+    /// The rows that are not paid, and may still come to be.
+    pub(super) fn due(&self) -> impl Iterator<Item = &Row> {
+        let keeps_loss = self.keeps_loss();
+        self.rows().filter(move |it| !(it.is_paid() || keeps_loss && it.outcome().is_some()))
     }
 
     /// Forgets what their chain did above the last block that goes on. A loss that was final to its
@@ -215,7 +170,7 @@ impl Run {
     pub(super) fn cut(&mut self, ancestor: &Ancestor) {
         let stays_lost = self.keeps_loss();
         let is_undone = |it: Settlement| it.height > ancestor.height && (it.paid || !stays_lost);
-        for row in self.rows_mut().filter(|it| it.paid_on.is_none()) {
+        for row in self.rows_mut().filter(|it| it.paid_on.is_none() && it.ended.is_none()) {
             row.set_outcome(row.outcome().filter(|it| !is_undone(*it)));
         }
         self.block = self.block.filter(|it| it.0 <= ancestor.height);
@@ -225,7 +180,7 @@ impl Run {
     pub(super) fn least_nonce(&self, ancestor: &Ancestor) -> u64 {
         let (first, last) = (&self.first, ancestor.height);
         let is_signed_by_then = first.origin.is_none() && first.unused_at <= last;
-        let used = self.rows().filter(|it| it.outcome().is_some_and(|it| it.height <= last));
+        let used = self.rows().filter(|it| it.used_at().is_some_and(|it| it <= last));
         let next = used.map(|it| it.transfer.nonce + 1);
         next.chain(is_signed_by_then.then_some(first.transfer.nonce)).fold(0, u64::max)
     }
@@ -234,12 +189,24 @@ impl Run {
     pub(super) fn is_unpaid_below(&self, next: u64) -> bool {
         let after_last = self.last_nonce() + 1;
         let lowest = |row: &Row| row.lost.map_or(row.transfer.nonce, |_| after_last);
-        self.rows().filter(|it| self.is_due(it)).all(|it| lowest(it) >= next)
+        self.due().all(|it| lowest(it) >= next)
+    }
+
+    /// Ends the rows that the ancestor is proven not to have paid.
+    pub(super) fn leave_behind(&mut self, ancestor: &Ancestor) {
+        for row in self.rows_mut().filter(|it| it.outcome().is_none()) {
+            row.ended = Some((Ending::LeftBehind, ancestor.height));
+        }
     }
 
     /// Signs the unpaid rows for the next chain. They take the sender's nonces from its first on that
     /// chain, even if those are used. Only the first signatures go into them, which all copies have.
-    pub(super) fn carry(&mut self, key: &AccountKey, chains: [&ChainId; 2], first: (u64, u64)) {
+    pub(super) fn carried(
+        mut self,
+        signer: &dyn Signer,
+        chains: [&ChainId; 2],
+        first: (u64, u64),
+    ) -> Result<Self, Error> {
         let ([old, new], (mut nonce, unused_at)) = (chains, first);
         // `441817a2` did not save what a successor was derived from, so its copies may derive others.
         self.knows_successors &=
@@ -248,12 +215,12 @@ impl Run {
             if row.is_paid() {
                 row.paid_on.get_or_insert(*old);
             } else {
-                let transfer = key.successor(new, &row.signed_first(), nonce);
-                row.succeed(Payment { transfer, unused_at });
-                nonce += 1;
+                row.succeed(signer, new, &row.signed_first(), (nonce, unused_at))?;
+                nonce = row.last_nonce() + 1;
             }
         }
         (self.checkpoint, self.no_successor_from, self.block) = (None, None, None);
         self.stays_lost = false;
+        Ok(self)
     }
 }

@@ -2,13 +2,14 @@
 
 use std::{io, sync::Arc};
 
-use kestrel_ledger::all_signed;
-
-use super::{Payment, Receipt, Record, Row, Run, Sent, Settlement, courier::Courier};
-use crate::{Error, InvalidPayment, MAX_BATCH, RejectCode, VerifyingClient};
+use super::{
+    Payment, Receipt, Record, Row, Run, Sent, Settlement,
+    courier::{Aim, Courier},
+};
+use crate::{Error, InvalidPayment, MAX_BATCH, VerifyingClient};
 
 /// The type of a record that is not there.
-enum NoRecord {}
+pub(super) enum NoRecord {}
 
 impl Record for NoRecord {
     fn before_sending(&mut self, _: &Run) -> io::Result<()> {
@@ -19,9 +20,13 @@ impl Record for NoRecord {
 impl VerifyingClient {
     /// Hands a payment to a node, which proves nothing. Only [`Self::send`] tells if it is paid.
     pub async fn submit(&self, payment: &Payment) -> Result<(), Error> {
-        self.check(&[*payment])?;
-        let if_used = || Err(Error::Rejected(RejectCode::StaleNonce));
-        self.hand_over(&[payment.transfer], false, if_used).await.map(drop)
+        self.submit_row(&Row::new(*payment, None)).await
+    }
+
+    /// The same for a row of a run, which may be a bundle.
+    pub async fn submit_row(&self, row: &Row) -> Result<(), Error> {
+        self.check(&[row])?;
+        self.hand_over(row.records(), false, |code| Err(Error::Rejected(code))).await.map(drop)
     }
 
     /// Sends a payment until the chain has settled it.
@@ -40,9 +45,11 @@ impl VerifyingClient {
     /// that order. It fails only for an [invalid payment](InvalidPayment), before it has sent any.
     /// The retry timeout counts from the last payment that was settled.
     pub async fn send_all(&mut self, payments: &[Payment]) -> Result<Vec<Sent>, Error> {
-        self.check(payments)?;
-        let Some(mut run) = Run::of(payments) else { return Ok(Vec::new()) };
-        let mut courier = Courier::<NoRecord>::new(self, &mut run, None, None);
+        let Some(mut run) = Run::of(payments.iter().map(|it| Row::new(*it, None))) else {
+            return Ok(Vec::new());
+        };
+        self.check(&Vec::from_iter(run.rows()))?;
+        let mut courier = Courier::<NoRecord>::new(self, &mut run, None, Aim::Send);
         let failure = courier.deliver(None).await.err().map(|why| (0..=u64::MAX, why));
         let causes = courier.unproven.into_iter().chain(failure);
         let causes = Vec::from_iter(causes.map(|(nonces, why)| (*nonces.end(), Arc::new(why))));
@@ -64,16 +71,16 @@ impl VerifyingClient {
         Ok(run.rows().map(sent).collect())
     }
 
-    pub(super) fn check(&self, payments: &[Payment]) -> Result<(), Error> {
-        let transfers = Vec::from_iter(payments.iter().map(|it| it.transfer));
-        if !transfers.is_sorted_by(|one, next| one.from == next.from && one.nonce < next.nonce) {
+    pub(super) fn check(&self, rows: &[&Row]) -> Result<(), Error> {
+        let follows = |one: &&Row, next: &&Row| {
+            one.transfer.from == next.transfer.from && one.last_nonce() < next.transfer.nonce
+        };
+        if !rows.is_sorted_by(follows) {
             return Err(Error::InvalidPayment(InvalidPayment::Order));
         }
         let chain = self.trust().genesis().chain_id();
-        let are_signed = transfers.chunks(MAX_BATCH).all(|batch| all_signed(chain, batch));
-        if !are_signed || transfers.iter().any(|it| it.amount == 0) {
-            return Err(Error::InvalidPayment(InvalidPayment::Transfer));
-        }
-        Ok(())
+        let are_signed =
+            rows.chunks(MAX_BATCH).all(|it| Row::are_signed(chain, it.iter().copied()));
+        are_signed.then_some(()).ok_or(Error::InvalidPayment(InvalidPayment::Transfer))
     }
 }

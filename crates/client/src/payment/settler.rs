@@ -1,6 +1,6 @@
 //! The state machine that gets one sender's payments settled. No I/O.
 //!
-//! It knows payments only by their nonces. Each of its steps is one call to a [`World`], with plain data
+//! It knows payments only by their nonces, and a bundle by its first. Each of its steps is one call to a [`World`], with plain data
 //! both ways, so a run can be written down. `clients/transcripts/` holds such runs, and the Rust and
 //! TypeScript clients must both make exactly those calls.
 
@@ -43,8 +43,11 @@ pub(super) trait World {
     fn settle(&mut self, nonce: u64) -> Result<bool, Error>;
     /// These payments stay open: their nonces are used, but for this reason no block shows by what.
     fn give_up(&mut self, nonces: Nonces, why: Error);
-    /// Puts a successor in the place of the payment that has lost the nonce `lost`.
-    fn sign_anew(&mut self, lost: u64, successor: Open) -> Result<(), Error>;
+    /// Ends a payment whose last height has come, if a poll shows that its nonce is still unused. False if it is used.
+    async fn lapse(&mut self, nonce: u64) -> Result<bool, Error>;
+    /// Puts a successor in the place of the payment that has lost the nonce `lost`. Returns its last nonce, if it
+    /// takes several.
+    fn sign_anew(&mut self, lost: u64, successor: Open) -> Result<Option<u64>, Error>;
 }
 
 /// A payment that is not settled.
@@ -53,6 +56,9 @@ pub(super) struct Open {
     pub nonce: u64,
     /// Only a block above this height can have used the nonce.
     pub unused_at: u64,
+    /// No block above this height can hold it. A payment that has one is never signed anew.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_height: Option<u64>,
 }
 
 /// The sender's account in a final block.
@@ -157,6 +163,9 @@ impl<'a, W: World> Settler<'a, W> {
         loop {
             match settler.task.open.front().copied() {
                 Some(first) if first.nonce < settler.sender.nonce => settler.settle_used().await?,
+                Some(first) if first.last_height.is_some_and(|it| it <= settler.sender.height) => {
+                    settler.lapse(first).await?
+                }
                 Some(_) if !settler.is_admitted => settler.admit().await?,
                 Some(first) => settler.send(first).await?,
                 None if settler.sign_anew()? => {}
@@ -188,6 +197,14 @@ impl<'a, W: World> Settler<'a, W> {
         // Payments that were made meanwhile have left the balance, and must not be counted again.
         let has_moved = self.look(0).await.is_ok() && self.sender.nonce != next;
         if has_moved { Ok(()) } else { Err(refusal) }
+    }
+
+    async fn lapse(&mut self, first: Open) -> Result<(), Error> {
+        if self.world.lapse(first.nonce).await? {
+            self.task.open.pop_front();
+            return Ok(());
+        }
+        self.look(0).await
     }
 
     /// Sends what no node should hold yet, and waits for one block.
@@ -299,7 +316,8 @@ impl<'a, W: World> Settler<'a, W> {
                 true => settled_at.saturating_sub(1),
                 false => self.sender.height,
             };
-            self.world.sign_anew(lost, Open { nonce, unused_at })?;
+            let successor = Open { nonce, unused_at, last_height: None };
+            succession.highest = self.world.sign_anew(lost, successor)?.unwrap_or(nonce);
             // None is skipped behind a successor whose fate is unknown.
             match succession.originals.as_ref().filter(|it| it.nonces.contains(&nonce)) {
                 Some(originals) if open.is_empty() => {
@@ -308,7 +326,7 @@ impl<'a, W: World> Settler<'a, W> {
                         *settled_at = originals.height;
                     }
                 }
-                _ => open.push_back(Open { nonce, unused_at }),
+                _ => open.push_back(successor),
             }
         }
         (self.is_admitted, self.unused_at) = (false, 0);

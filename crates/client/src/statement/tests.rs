@@ -1,4 +1,4 @@
-use kestrel_ledger::{ChainId, Digest, Signature, Transfer};
+use kestrel_ledger::{Digest, Signature, Transfer};
 use kestrel_trie::Hash;
 
 use super::*;
@@ -34,10 +34,11 @@ fn walk(period: Period, payments: Vec<AccountPayment>, next: Option<&str>) -> Op
         (Some(Account { balance: 63, nonce: 2 }), Digest([0; 32]), Hash::EMPTY);
     let proven =
         Verified { height: 9, block, timestamp: 0, state_root, account, is_handover: false };
-    let mut walk = Walk::new(OWN, proven, &period);
+    let mut walk = Walk::new(OWN, proven, &period, &[]);
     let next = next.map(|it| it.parse().unwrap());
-    let page = AccountPayments { chain_id: ChainId([0; 32]), payments, searched: Vec::new(), next };
-    walk.take(walk.query(), &page, FEES).map(|()| walk.statement(false))
+    let (chain_id, (searched, receipts, proof)) = (ChainId([0; 32]), Default::default());
+    let page = AccountPayments { chain_id, payments, searched, next, receipts, proof };
+    walk.take(walk.query()?, &page, &[], FEES).map(|()| walk.statement(false))
 }
 
 fn balances(statement: &Statement) -> Vec<Option<u64>> {

@@ -2,13 +2,13 @@
 
 use std::{fmt, num::ParseIntError, ops::RangeInclusive, str::FromStr};
 
-use kestrel_ledger::ChainId;
+use kestrel_ledger::{ChainId, Receipt};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    FinalTransfer, Heights,
-    schema::{self, Hex32, Number},
+    AccountProof, FinalTransfer, Heights,
+    schema::{self, Hex, Hex32, Number},
 };
 
 /// The most payments in one page.
@@ -100,6 +100,8 @@ pub struct PaymentsQuery {
     pub limit: Option<usize>,
     /// Answer from this node's own index or not at all. A node asks its upstream so, which rules out a loop.
     pub own: bool,
+    /// Add the rows' receipts, and one proof for all of them.
+    pub proof: bool,
 }
 
 impl PaymentsQuery {
@@ -131,7 +133,7 @@ impl PaymentsQuery {
     }
 }
 
-/// A page of an account's payments. It is the node's word.
+/// A page of an account's payments. Without `proof` it is the node's word.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountPayments {
     /// The chain that the heights are of.
@@ -146,6 +148,14 @@ pub struct AccountPayments {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Cursor>, nullable = false)]
     pub next: Option<Cursor>,
+    /// With `proof=true`: a receipt for each row of protocol 3, in the rows' order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Hex>)]
+    pub receipts: Vec<Receipt>,
+    /// If there are receipts: the way to their blocks' leaves, and to the account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub proof: Option<AccountProof>,
 }
 
 /// A transfer with its block.

@@ -1,6 +1,8 @@
 //! The transfers of one block that concern some addresses.
 
-use kestrel_ledger::{Address, Block, Digest, Fees, Signature, Transfer, TransferId, decimal};
+use kestrel_ledger::{
+    Address, Block, Digest, Fees, Reference, Signature, Trailer, Transfer, TransferId, decimal,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -49,17 +51,45 @@ pub struct FinalTransfer {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub place: Option<u16>,
-    /// What the sender paid on top. It is left out if the block does not show whether the account fee was due.
+    /// What the sender paid on top. It is left out if a block from before protocol 3 does not show that.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "decimal::optional")]
     #[schema(value_type = Option<Decimal>, nullable = false)]
     pub fee: Option<u64>,
+    /// The payer's text, if there is any. It may repeat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Reference>, nullable = false)]
+    pub reference: Option<Reference>,
 }
 
 impl FinalTransfer {
     /// That at a `place` of a block.
     pub fn new(transfer: &Transfer, place: u16, fee: Option<u64>) -> Self {
         let Transfer { from, to, amount, nonce, .. } = *transfer;
-        Self { id: transfer.id(), from, to, amount, nonce, place: Some(place), fee }
+        let reference = transfer.reference();
+        Self { id: transfer.id(), from, to, amount, nonce, place: Some(place), fee, reference }
+    }
+
+    /// Those at some `places` of a final block, on a chain with these `fees`.
+    fn all(block: &Block, fees: Fees, places: impl Iterator<Item = usize>) -> Vec<Self> {
+        let (records, trailer) = Trailer::split(block.records());
+        let describe = |at: usize| {
+            let made = trailer.as_ref().map(|it| it.made_account(at));
+            Self::new(&records[at], at as u16, fees.shown(&records[at], made))
+        };
+        places.filter(|at| records.get(*at).is_some_and(|it| !it.is_note())).map(describe).collect()
+    }
+
+    /// What the id of the record at `place` stands for: that transfer, or all of the bundle that it seals.
+    pub fn named_at(block: &Block, fees: Fees, place: usize) -> Vec<Self> {
+        let records = block.records();
+        let places = match records.get(place).filter(|it| it.is_note()) {
+            Some(_) if place > 0 && records[place - 1].seals() > 0 => {
+                let earlier = records[..place - 1].iter().rev();
+                place - 1 - earlier.take_while(|it| it.has_terms()).count()..place
+            }
+            _ => place..place + 1,
+        };
+        Self::all(block, fees, places)
     }
 
     pub(crate) fn has_its_id(&self) -> bool {
@@ -72,9 +102,9 @@ impl BlockPayments {
     /// Picks the transfers of `block` whose sender or recipient `is_watched`, on a chain with these `fees`.
     pub fn pick(block: &Block, fees: Fees, is_watched: impl Fn(&Address) -> bool) -> Self {
         let picked = block.payments().filter(|(_, it)| is_watched(&it.from) || is_watched(&it.to));
-        let picked = picked.map(|(at, it)| FinalTransfer::new(it, at as u16, fees.shown(it, None)));
+        let transfers = FinalTransfer::all(block, fees, picked.map(|(at, _)| at as usize));
         let (height, timestamp) = (block.height(), block.header().timestamp);
-        Self { height, hash: block.digest(), timestamp, transfers: picked.collect() }
+        Self { height, hash: block.digest(), timestamp, transfers }
     }
 }
 

@@ -33,6 +33,7 @@ strings! {
     Hex: "^([0-9a-fA-F]{2})*$", "Bytes in hex, encoded as the protocol's description says.";
     Cursor: "^[0-9]{1,19}(\\.([0-5]?[0-9]{1,4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5]))?$",
         "A block as HEIGHT, or one of its records as HEIGHT.PLACE.";
+    Reference: "^[ -~]{0,38}$", "A payer's text for the payee: up to 38 printable ASCII characters.";
     Decimal: "^[0-9]+$", "An unsigned 64-bit number as a decimal string.";
 }
 

@@ -87,7 +87,7 @@ pub struct TransferReport {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub place: Option<u16>,
-    /// If it is final, on a chain without an account fee: what its sender paid on top.
+    /// If it is final and its block shows that: what its sender paid on top, for a bundle in all.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "decimal::optional")]
     #[schema(value_type = Option<Decimal>, nullable = false)]
     pub fee: Option<u64>,

@@ -116,12 +116,7 @@ impl VerifyingClient {
         if answer.height != height {
             return Err(VerifyError::OtherBlock.into());
         }
-        if let Some(proof) = answer.proof.filter(|proof| proof.certificate.is_some()) {
-            let header = &proof.headers[0];
-            self.note(height, header.timestamp)?;
-            self.start_ancestors_at(header);
-            self.ensure_linked(node, header).await?;
-        }
+        self.take_header(node, &answer.proof.ok_or(VerifyError::NoProof)?).await?;
         Ok(verified)
     }
 }

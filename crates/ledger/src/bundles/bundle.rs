@@ -179,6 +179,21 @@ impl Unsealed {
         Ok(Self { policy: Some(policy), ..bundle })
     }
 
+    /// A random salt.
+    pub fn new_salt() -> [u8; 8] {
+        rand::random()
+    }
+
+    /// The very bytes that each signer signs with Ed25519.
+    pub fn message(&self, chain: &ChainId) -> Vec<u8> {
+        commonware_utils::union_unique(&namespace(chain), &digest(&self.payments))
+    }
+
+    /// That key's signature, to be [added](Self::add).
+    pub fn signature(&self, chain: &ChainId, key: &AccountKey) -> Signature {
+        key.sign(&namespace(chain), &digest(&self.payments))
+    }
+
     /// All that a signature covers, beside the chain.
     pub fn payments(&self) -> &[Transfer] {
         &self.payments
@@ -191,7 +206,7 @@ impl Unsealed {
 
     /// Signs it, and returns the signature for the other signers to [add](Self::add).
     pub fn sign(&mut self, chain: &ChainId, key: &AccountKey) -> Result<Signature, FormError> {
-        let signature = key.sign(&namespace(chain), &digest(&self.payments));
+        let signature = self.signature(chain, key);
         require(self.may_sign(&key.address()), FormError::Signers)?;
         self.signatures.insert(key.address(), signature);
         Ok(signature)

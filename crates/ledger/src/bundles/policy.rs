@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::error::{FormError, require};
 use crate::{
     Address, Signature,
@@ -14,11 +16,38 @@ const MAX_KEYS: usize = 16;
 pub(super) type Signed = Vec<(Address, Signature)>;
 
 /// The keys of a shared account, and how many of them must sign.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Written", try_from = "Written")]
 pub struct Policy {
     threshold: u8,
     /// Strictly ascending.
     keys: Vec<Address>,
+}
+
+/// A policy in JSON. Its address catches any change to the rest.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    address: String,
+    threshold: u8,
+    keys: Vec<String>,
+}
+
+impl From<Policy> for Written {
+    fn from(policy: Policy) -> Self {
+        let keys = policy.keys.iter().map(Address::to_string).collect();
+        Self { address: policy.address().to_string(), threshold: policy.threshold, keys }
+    }
+}
+
+impl TryFrom<Written> for Policy {
+    type Error = FormError;
+
+    fn try_from(Written { address, threshold, keys }: Written) -> Result<Self, FormError> {
+        let keys = keys.iter().map(|it| it.parse().or(Err(FormError::Policy)));
+        let policy = Self::new(threshold, keys.collect::<Result<_, _>>()?)?;
+        require(address.parse() == Ok(policy.address()), FormError::OtherAccount).map(|()| policy)
+    }
 }
 
 impl Policy {

@@ -2,6 +2,8 @@
 
 use std::{fmt, str::FromStr};
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
 use super::error::{FormError, require};
 use crate::{
     Signature, Transfer,
@@ -12,7 +14,7 @@ use crate::{
 const REFERENCE_BYTES: usize = 38;
 
 /// A payer's text for the payee, such as an invoice's number. It may be empty, and may repeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Reference([u8; REFERENCE_BYTES]);
 
 impl Reference {
@@ -51,6 +53,18 @@ impl fmt::Display for Reference {
     }
 }
 
+impl Serialize for Reference {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Reference {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}
+
 /// The terms of one transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
@@ -76,6 +90,11 @@ impl Terms {
 }
 
 impl Transfer {
+    /// Its reference, unless that is empty.
+    pub fn reference(&self) -> Option<Reference> {
+        Some(self.terms()?.ok()?.reference).filter(|it| *it != Reference::NONE)
+    }
+
     /// Its terms, if it [has any](Self::has_terms). In a final block they are well formed.
     pub fn terms(&self) -> Option<Result<Terms, FormError>> {
         let tail = self.has_terms().then_some(&self.signature.0)?;

@@ -151,7 +151,7 @@ pub(super) async fn accounts(
 }
 
 /// What an answer is read from.
-struct Found {
+pub(super) struct Found {
     height: u64,
     state: Arc<Fragment>,
     with_proof: bool,
@@ -159,7 +159,7 @@ struct Found {
     finality: Option<FinalProof>,
 }
 
-async fn find(
+pub(super) async fn find(
     api: &Api,
     sender: &Sender,
     keys: &[Key],
@@ -181,8 +181,14 @@ async fn find(
 }
 
 impl Found {
-    fn answer(self, keys: &[Key]) -> Reply<AccountsAnswer> {
-        let Self { height, state, with_proof, finality } = self;
+    /// The way to these keys, whatever their values are.
+    pub fn proof(self, keys: &[Key]) -> Reply<AccountProof> {
+        let path = self.state.prove(Position::ROOT, keys).ok_or_else(not_held)?;
+        Ok(AccountProof::new(&path, self.finality))
+    }
+
+    pub fn answer(self, keys: &[Key]) -> Reply<AccountsAnswer> {
+        let (height, state) = (self.height, &self.state);
         let read = |key| match state.get(key) {
             Lookup::Present(value) => Account::from_value(&value)
                 .map(|account| Some(account).into())
@@ -191,9 +197,9 @@ impl Found {
             Lookup::Missing => Err(not_held()),
         };
         let accounts = keys.iter().map(read).collect::<Reply<_>>()?;
-        let path = with_proof.then(|| state.prove(Position::ROOT, keys).ok_or_else(not_held));
-        let proof = path.transpose()?.map(|path| AccountProof::new(&path, finality));
-        Ok(AccountsAnswer { height, state_root: state.id().hash, accounts, proof })
+        let state_root = state.id().hash;
+        let proof = self.with_proof.then(|| self.proof(keys)).transpose()?;
+        Ok(AccountsAnswer { height, state_root, accounts, proof })
     }
 }
 

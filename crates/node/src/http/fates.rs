@@ -5,7 +5,8 @@ use std::{net::IpAddr, time::Duration};
 use axum::{Json, extract::State, http::HeaderMap};
 use kestrel_chain::Search;
 use kestrel_client::{
-    ApiError, DropReason, ErrorCode, Heights, TransferFate, TransferReport, WaitsFor,
+    ApiError, DropReason, ErrorCode, FinalTransfer, Heights, TransferFate, TransferReport,
+    WaitsFor,
     schema::{self, Hex32},
 };
 use kestrel_ledger::{Account, Address, TransferId};
@@ -30,7 +31,7 @@ use crate::params::{ANSWER_DEADLINE, LINK_PATIENCE};
 const MAX_WAIT_MS: u64 = 30_000;
 /// So many requests wait at once. Any other is answered as if it had not asked to.
 const WAITERS: usize = 1024;
-/// An answer goes without `waits_for` if the accounts take longer, as they may at a joiner.
+/// An answer goes without `waits_for` or `fee` if the accounts or the block take longer, as they may at a joiner.
 const ACCOUNTS_PATIENCE: Duration = Duration::from_millis(250);
 
 /// The requests that wait for a transfer.
@@ -67,6 +68,20 @@ impl Api {
             () = settled => {}
             _ = timeout_at(deadline, evicted) => {}
         }
+    }
+
+    /// The fee of a final transfer, or of the bundle that is sealed at that place.
+    async fn fee_at(&self, sender: &Sender, height: u64, place: u16) -> Option<u64> {
+        let (fees, rules) =
+            (self.0.genesis.fees(), self.0.node.get().and_then(|it| it.chain.rules(height)));
+        if fees.is_zero() || rules.is_some_and(|it| it.protocol() < 3) {
+            return (fees.account == 0).then_some(fees.transfer);
+        }
+        let sum = move |block: &_| {
+            let parts = FinalTransfer::named_at(block, fees, place.into());
+            parts.iter().try_fold(0, |sum, it| it.fee?.checked_add(sum))
+        };
+        timeout(ACCOUNTS_PATIENCE, self.with_block(sender, height, sum)).await.ok()?.ok()?
     }
 
     /// What a transfer that a client gave this node lacks, in the newest state.
@@ -139,6 +154,9 @@ pub(super) async fn fate(
     if is_open(&report) {
         report.waits_for = api.waits_for(&sender, &id).await;
     }
+    if let (TransferFate::Final { height }, Some(place)) = (&report.fate, report.place) {
+        report.fee = api.fee_at(&sender, *height, place).await;
+    }
     Ok(Json(report))
 }
 
@@ -149,9 +167,9 @@ async fn look(
     min_height: Option<u64>,
     headers: &HeaderMap,
 ) -> Reply<TransferReport> {
-    let found = |height, place| {
-        let fee = Some(api.0.genesis.fees()).filter(|it| it.account == 0).map(|it| it.transfer);
-        TransferReport { place: Some(place), fee, ..TransferFate::Final { height }.into() }
+    let found = |height, place| TransferReport {
+        place: Some(place),
+        ..TransferFate::Final { height }.into()
     };
     // Unless the mempool saw it become final, the blocks have the last word: after a restart the
     // mempool takes a final transfer that is sent again for a new one.

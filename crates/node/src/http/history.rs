@@ -2,21 +2,27 @@
 //!
 //! A follower may keep an index by account. Any other node passes the question on to one that does.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use axum::{Json, extract::State, http::HeaderMap};
+use axum::{
+    Json,
+    extract::State,
+    http::{HeaderMap, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
 use kestrel_chain::{AccountIndex, Chain, Row, Rows, Wanted};
 use kestrel_client::{
     AccountPayment, AccountPayments, ApiError, Client, Cursor, Error, ErrorCode, FinalTransfer,
     HeightAnswer, HeightQuery, MAX_PAYMENTS, Nodes, PaymentsQuery, schema,
 };
-use kestrel_ledger::Address;
+use kestrel_ledger::{Address, Block, Receipt};
+use kestrel_work::blocking;
 use tokio::sync::Semaphore;
 
 use super::{
     Api,
     pauses::reading,
-    reply::{Path, Query, Refusal, Reply},
+    reply::{JSON, Path, Query, Refusal, Reply},
     sender::Sender,
 };
 use crate::params::ANSWER_DEADLINE;
@@ -24,6 +30,8 @@ use crate::params::ANSWER_DEADLINE;
 /// So many questions wait for the upstream at once, each for so long at one node.
 const RELAYS: usize = 32;
 const RELAY_TIMEOUT: Duration = Duration::from_secs(3);
+/// So many whole blocks are read at once, for a receipt or a fee.
+const READERS: usize = 2;
 /// A block's time is the median of its own timestamp and so many on each side. So five leaders in a row can lie.
 const NEIGHBOURS: u64 = 5;
 
@@ -32,6 +40,7 @@ pub struct History {
     index: Option<AccountIndex>,
     upstream: Option<Nodes>,
     relays: Semaphore,
+    readers: Arc<Semaphore>,
 }
 
 impl History {
@@ -39,7 +48,12 @@ impl History {
     pub fn new(index: Option<AccountIndex>, upstream: &[String]) -> Result<Self, Error> {
         let clients = upstream.iter().map(|url| Ok(Client::new(url)?.with_timeout(RELAY_TIMEOUT)));
         let upstream = Nodes::new(clients.collect::<Result<Vec<_>, Error>>()?).ok();
-        Ok(Self { index, upstream, relays: Semaphore::new(RELAYS) })
+        Ok(Self {
+            index,
+            upstream,
+            relays: Semaphore::new(RELAYS),
+            readers: Semaphore::new(READERS).into(),
+        })
     }
 
     async fn relay(
@@ -73,7 +87,7 @@ impl History {
     }
 }
 
-/// The payments to and from an account, a page at a time. They are the node's word.
+/// The payments to and from an account, a page at a time. Without `proof` they are the node's word.
 ///
 /// A page never steps over a block that the node lacks: it ends before that, and the next is refused.
 #[utoipa::path(get, path = "/v1/accounts/{address}/payments",
@@ -92,32 +106,46 @@ pub(super) async fn payments(
     Path(address): Path<Address>,
     Query(query): Query<PaymentsQuery>,
     headers: HeaderMap,
-) -> Reply<Json<AccountPayments>> {
+) -> Reply<Response> {
+    let page = page(&api, &sender, address, query, &headers).await?;
+    // With its receipts, a page has megabytes.
+    let json = blocking(move || serde_json::to_vec(&page).expect("plain data")).await;
+    Ok(([(CONTENT_TYPE, JSON)], api.0.blocks.reply(&sender, json)?).into_response())
+}
+
+async fn page(
+    api: &Api,
+    sender: &Sender,
+    address: Address,
+    query: PaymentsQuery,
+    headers: &HeaderMap,
+) -> Reply<AccountPayments> {
     if !(1..=MAX_PAYMENTS).contains(&query.limit()) {
         return Err(Refusal::malformed(format!("limit must be from 1 to {MAX_PAYMENTS}")));
     }
     let history = &api.node()?.history;
     let Some(index) = history.index.as_ref().filter(|it| it.is_kept()) else {
         let _turn = sender.acquire(0.25).await;
-        return history.relay(&api, address, query).await.map(Json);
+        return history.relay(api, address, query).await;
     };
-    let top = if query.before.is_none() { api.current_height(&headers).await? } else { 0 };
+    let top = if query.before.is_none() { api.current_height(headers).await? } else { 0 };
     if query.before.is_none() && query.after.is_some_and(|it| it.height > top) {
         return Err(Refusal::not_yet(format!("the node is at height {top}")));
     }
     let (genesis, positions) = (&api.0.genesis, query.positions(top));
     let (chain_id, (low, high)) = (*genesis.chain_id(), positions.clone().into_inner());
     if positions.is_empty() {
-        let (payments, searched) = Default::default();
-        return Ok(Json(AccountPayments { chain_id, payments, searched, next: None }));
+        let (payments, searched, next, receipts, proof) = Default::default();
+        return Ok(AccountPayments { chain_id, payments, searched, next, receipts, proof });
     }
     // The newest blocks are indexed first, so only one of those is worth waiting for.
     if (high >> 16).abs_diff(tip_height(&api.node()?.chain)) <= NEIGHBOURS {
         index.reach(high >> 16, ANSWER_DEADLINE).await;
     }
     let (_turn, is_descending) = (sender.acquire(0.25).await, query.is_descending());
-    let wanted = Wanted { address, positions, is_descending, limit: query.limit() };
-    let Rows { rows, searched } = index.find(wanted).await.map_err(|absent| {
+    let receipts = query.proof.then_some(chain_id);
+    let wanted = Wanted { address, positions, is_descending, limit: query.limit(), receipts };
+    let Rows { rows, receipts, searched } = index.find(wanted).await.map_err(|absent| {
         let (Refusal(error), first) = (absent.into(), if is_descending { high } else { low });
         Refusal::new(error.code, format!("the index lacks block {}: {error}", first >> 16))
     })?;
@@ -127,13 +155,21 @@ pub(super) async fn payments(
         AccountPayment { height, timestamp, transfer }
     };
     let (first, last) = searched.into_inner();
-    Ok(Json(AccountPayments {
+    let mut keys = Vec::from_iter(receipts.iter().map(Receipt::key).chain([address.key()]));
+    keys.dedup();
+    let proof = match receipts.iter().map(|it| it.height).max() {
+        Some(newest) => Some(api.prove(sender, keys, newest).await?),
+        None => None,
+    };
+    Ok(AccountPayments {
         chain_id,
+        receipts,
+        proof,
         payments: rows.into_iter().map(describe).collect(),
         searched: vec![(first >> 16..=last >> 16).into()],
         next: ((first, last) != (low, high))
             .then(|| Cursor::at(if is_descending { first } else { last })),
-    }))
+    })
 }
 
 fn tip_height(chain: &Chain) -> u64 {
@@ -141,6 +177,19 @@ fn tip_height(chain: &Chain) -> u64 {
 }
 
 impl Api {
+    /// Reads a whole final block in its turn, and looks at it off the async threads.
+    pub(super) async fn with_block<T: Send + 'static>(
+        &self,
+        sender: &Sender,
+        height: u64,
+        look: impl FnOnce(&Block) -> T + Send + 'static,
+    ) -> Reply<T> {
+        let (node, _turn) = (self.node()?, sender.acquire(1.0 / READERS as f64).await);
+        let reader = node.history.readers.clone().acquire_owned().await;
+        let block = node.chain.block_in_history(height).await?;
+        Ok(blocking(move || (look(&block), reader).0).await)
+    }
+
     /// The tip's, if this client may be told that nothing newer is final.
     async fn current_height(&self, headers: &HeaderMap) -> Reply<u64> {
         let (least, chain) =

@@ -12,7 +12,7 @@ use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    Api, accounts, blocks, events, fates, gates, history, metrics, page, payments, query,
+    Api, accounts, blocks, events, fates, gates, history, metrics, page, payments, query, receipts,
     reply::{JSON, Refusal},
     status, transfers, validators,
 };
@@ -60,6 +60,9 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::raw_block))
         .routes(routes!(blocks::headers))
+        .routes(routes!(receipts::receipt))
+        .routes(routes!(receipts::leaf))
+        .routes(routes!(receipts::fees))
         .routes(routes!(payments::payments, payments::posted))
         .routes(routes!(events::events))
         .routes(routes!(validators::genesis))

@@ -215,6 +215,18 @@ impl Run {
         Ok((Digest(array(&bytes[..32])), array(&bytes[32..])))
     }
 
+    /// The hashes of all of a block's groups.
+    pub fn group_hashes(&self, block: &Outline) -> io::Result<Vec<Digest>> {
+        let (section, count) = (self.layout.groups, block.records.div_ceil(Group::SIZE));
+        let (page, skipped) = (
+            block.first_group / Section::<40>::PER_PAGE,
+            block.first_group % Section::<40>::PER_PAGE,
+        );
+        let groups = section.items(&self.medium, page..section.pages()).enumerate();
+        let own = groups.filter(|(at, it)| *at as u64 >= skipped || it.is_err()).take(count);
+        own.map(|(_, it)| Ok(Digest(array(&it?[..32])))).collect()
+    }
+
     /// The entries `within`, from either end.
     pub fn entries(
         &self,

@@ -1,8 +1,8 @@
 //! Reads the payments of one address: the runs say where they are, and the archive has their records.
 
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{io, mem::take, ops::RangeInclusive, sync::Arc};
 
-use kestrel_ledger::{Address, Group, Transfer, Wire};
+use kestrel_ledger::{Address, ChainId, Digest, Group, Receipt, Transfer, Wire};
 
 use super::{
     run::{Outline, POSITION_BITS, Run, first_entry},
@@ -26,6 +26,8 @@ pub struct Wanted {
     pub is_descending: bool,
     /// At least 1.
     pub limit: usize,
+    /// The chain's id, if receipts are wanted.
+    pub receipts: Option<ChainId>,
 }
 
 /// A payment in a final block.
@@ -48,6 +50,8 @@ pub struct Row {
 pub struct Rows {
     /// In the order that was asked for.
     pub rows: Vec<Row>,
+    /// If they are wanted, those of the rows whose blocks have a trailer.
+    pub receipts: Vec<Receipt>,
     /// The positions that have no others. They begin at the end that was asked for, and have no gap.
     pub searched: RangeInclusive<u64>,
 }
@@ -59,6 +63,8 @@ struct Read {
     block: Outline,
     bits: [u8; 8],
     records: Vec<Transfer>,
+    /// Those of all the block's groups, if it is to give receipts.
+    hashes: Option<Vec<Digest>>,
 }
 
 pub(super) struct Search<'a> {
@@ -67,6 +73,7 @@ pub(super) struct Search<'a> {
     /// The positions that are still to be searched.
     rest: RangeInclusive<u64>,
     rows: Vec<Row>,
+    receipts: Vec<Receipt>,
     strangers: usize,
     last: Option<Read>,
     pub damaged: Option<Arc<Run>>,
@@ -74,8 +81,8 @@ pub(super) struct Search<'a> {
 
 impl<'a> Search<'a> {
     pub fn new(shared: &'a Shared, wanted: Wanted) -> Self {
-        let (rest, rows) = (wanted.positions.clone(), Vec::new());
-        Self { shared, wanted, rest, rows, strangers: 0, last: None, damaged: None }
+        let (rest, rows, receipts) = (wanted.positions.clone(), Vec::new(), Vec::new());
+        Self { shared, wanted, rest, rows, receipts, strangers: 0, last: None, damaged: None }
     }
 
     /// It ends before a block that the index or the archive lacks, and fails if that is the first. Blocks on the disk.
@@ -87,7 +94,7 @@ impl<'a> Search<'a> {
             false => low..=self.rest.start() - 1,
         };
         ending.or_else(|absent| if searched.is_empty() { Err(absent) } else { Ok(()) })?;
-        Ok(Rows { rows: std::mem::take(&mut self.rows), searched })
+        Ok(Rows { rows: take(&mut self.rows), receipts: take(&mut self.receipts), searched })
     }
 
     fn walk(&mut self, runs: &Runs) -> Result<(), Absent> {
@@ -128,6 +135,7 @@ impl<'a> Search<'a> {
             }
             match self.row(run, position >> 16, position as u16)? {
                 Ok(row) if [row.transfer.from, row.transfer.to].contains(&address) => {
+                    self.receipts.extend(self.receipt(row.place));
                     self.rows.push(row)
                 }
                 Ok(_) => self.strangers += 1,
@@ -163,6 +171,16 @@ impl<'a> Search<'a> {
         Ok(Ok(Row { height, place, timestamp: block.timestamp, transfer, made_account }))
     }
 
+    /// For a record of the group that was read last.
+    fn receipt(&self, place: u16) -> Option<Receipt> {
+        let Read { height, number, block, bits, records, hashes } = self.last.as_ref()?;
+        let (named, group) = (
+            (self.wanted.receipts?, *height, block.timestamp),
+            Group { number: *number, records, bits: *bits },
+        );
+        Some(Receipt::new(named, block.records as u16, place, group, hashes.clone()?))
+    }
+
     /// Reads only the group's own 9 KB if those are sound. Otherwise the archive judges the whole block.
     fn read(&self, run: &Run, height: u64, number: usize) -> io::Result<Result<Read, Absent>> {
         let block = run.outline(height)?;
@@ -186,6 +204,8 @@ impl<'a> Search<'a> {
                 Err(absent) => return Ok(Err(absent)),
             },
         };
-        Ok(Ok(Read { height, number, block, bits, records }))
+        let has_receipts = self.wanted.receipts.is_some() && block.all_records > block.records;
+        let hashes = has_receipts.then(|| run.group_hashes(&block)).transpose()?;
+        Ok(Ok(Read { height, number, block, bits, records, hashes }))
     }
 }

@@ -2,19 +2,19 @@
 //! can need, so they do not grow with the folder.
 
 use anyhow::Result;
-use kestrel_client::Run;
-use kestrel_ledger::{Address, TransferId, unix_ms};
+use kestrel_client::{Part, Run};
+use kestrel_ledger::{TransferId, unix_ms};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Folder, Label, Place, files, hash_of, is_paid, rows_of};
+use super::{Entry, Folder, Label, Place, files, hash_of, is_paid, rows_of, without_terms};
 use crate::params::{EQUAL_PAYMENT_MS, LISTED_ID_MS};
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Kind {
-    /// A single payment by its recipient and amount, for as long as it bars an equal one.
+    /// A single payment by its recipients, amounts and references, for as long as it bars an equal one.
     Payment,
-    /// The newest payroll with these rows.
+    /// The newest payroll with these rows, whatever their references.
     Payroll,
     /// A payment without a name, by its id.
     Id,
@@ -40,16 +40,16 @@ impl Folder {
                 label.paid_ms.is_none_or(|it| now < it.saturating_add(EQUAL_PAYMENT_MS))
                     || ancestor().is_some_and(|it| outcome.height > it.height)
             }
-            Some(_) => !payment.stays_lost,
+            Some(_) => !payment.keeps_loss(),
             None => true,
         }
     }
 
     /// The single payments with these rows that bar an equal one, or else the newest such payroll.
-    pub fn equal(&self, rows: &[(Address, u64)], is_payroll: bool) -> Result<Vec<Entry>> {
-        let (kind, key) = (if is_payroll { Kind::Payroll } else { Kind::Payment }, hash_of(rows));
+    pub fn equal(&self, rows: &[Part], is_payroll: bool) -> Result<Vec<Entry>> {
+        let (kind, key) = key_of(rows, is_payroll);
         let mut found = self.listed(kind, &key)?;
-        found.retain(|it| hash_of(&rows_of(&it.payment)) == key);
+        found.retain(|it| key_of(&rows_of(&it.payment), is_payroll).1 == key);
         found.retain(|it| is_payroll || self.bars_an_equal_one(it));
         Ok(found)
     }
@@ -69,14 +69,14 @@ impl Folder {
     }
 
     pub(super) fn list(&self, label: &Label, run: &Run) -> Result<()> {
-        let first = run.first.signed_first();
+        let id = if run.first.is_bundle() { run.first.id() } else { run.first.signed_first().id() };
         let listing =
             |kind, key| Listing { kind, key, place: label.place.clone(), listed_ms: unix_ms() };
-        let kind = if label.is_payroll { Kind::Payroll } else { Kind::Payment };
+        let (kind, key) = key_of(&rows_of(run), label.is_payroll);
         // What is paid already is an earlier release's, and older than all that is listed.
         let is_old = is_paid(run);
-        self.add(listing(kind, hash_of(&rows_of(run))), is_old)?;
-        if label.is_named { Ok(()) } else { self.add(listing(Kind::Id, first.id().0), is_old) }
+        self.add(listing(kind, key), is_old)?;
+        if label.is_named { Ok(()) } else { self.add(listing(Kind::Id, id.0), is_old) }
     }
 
     fn add(&self, new: Listing, is_old: bool) -> Result<()> {
@@ -108,6 +108,14 @@ impl Folder {
             Kind::Id => age <= LISTED_ID_MS,
             _ => true,
         }
+    }
+}
+
+fn key_of(rows: &[Part], is_payroll: bool) -> (Kind, [u8; 32]) {
+    if is_payroll {
+        (Kind::Payroll, hash_of(&without_terms(rows)))
+    } else {
+        (Kind::Payment, hash_of(rows))
     }
 }
 

@@ -12,7 +12,7 @@ impl<W: World> Settler<'_, W> {
     /// Reads blocks upwards until one has used the nonce. A node's word only decides which is read first.
     /// If none is found, it says how many of the first open payments that leaves unproven, and why.
     pub(super) async fn search(&mut self, first: Open) -> Result<(), (usize, Error)> {
-        let Open { nonce, unused_at } = first;
+        let Open { nonce, unused_at, .. } = first;
         let (mut height, top) =
             (unused_at.max(self.unused_at).saturating_add(1), self.sender.height);
         if self.read_located(nonce, height, false, &mut None).await {

@@ -113,7 +113,11 @@ impl World for Replay {
         self.call(json!(["give_up", ends(nonces), name(&why)])).unwrap()
     }
 
-    fn sign_anew(&mut self, lost: u64, successor: Open) -> Result<(), Error> {
+    async fn lapse(&mut self, nonce: u64) -> Result<bool, Error> {
+        self.call(json!(["lapse", nonce]))
+    }
+
+    fn sign_anew(&mut self, lost: u64, successor: Open) -> Result<Option<u64>, Error> {
         self.call(json!(["sign_anew", lost, successor]))
     }
 }
@@ -121,7 +125,7 @@ impl World for Replay {
 #[tokio::test]
 async fn each_transcript_is_replayed() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../clients/transcripts");
-    for file in ["sending.json", "searching.json", "successors.json"] {
+    for file in ["sending.json", "searching.json", "successors.json", "deadlines.json"] {
         let text = fs::read_to_string(folder.join(file)).unwrap();
         let transcripts: Vec<Transcript> = serde_json::from_str(&text).unwrap();
         assert!(!transcripts.is_empty());
