@@ -11,6 +11,8 @@ import { decimal, readTransfer, transferId } from "./transfer.js";
 import type { FinalTransfer } from "./watch.js";
 
 const MAX_PAYMENTS = 1000;
+/** Those of a policy whose 16 keys all sign. */
+const MAX_SEALS = 25;
 const UNFIT = "its payments do not fit the request, or the proven account";
 
 /** So many of the newest payments, or all in some blocks. The later ones are read too, for the balances. */
@@ -42,7 +44,7 @@ export interface Line extends FinalTransfer {
 export interface Page {
   chain_id: Hex;
   payments: (Record<"id" | "from" | "to" | "amount" | "nonce", string> &
-    Record<"height" | "timestamp" | "place", number> & { fee?: string })[];
+    Record<"height" | "timestamp" | "place", number> & { fee?: string; reference?: string })[];
   next?: string;
 }
 
@@ -117,7 +119,9 @@ export class Walk {
       const { height, place, timestamp } = row;
       const id = transferId({ ...transfer, signature });
       const fee = row.fee === undefined ? {} : { fee: decimal(row.fee) };
-      const line = { id, ...transfer, place, ...fee, height, timestamp, balance: this.#known };
+      const { reference } = row;
+      check(reference === undefined || (typeof reference === "string" && /^[ -~]{1,38}$/.test(reference)), UNFIT);
+      const line = { id, ...transfer, place, ...fee, ...(reference && { reference }), height, timestamp, balance: this.#known };
       check(id === row.id, UNFIT);
       this.#undo(line);
       if (height <= this.#last) this.#lines.push(line);
@@ -132,10 +136,10 @@ export class Walk {
     check(amount > 0n && [from, to].includes(this.address), UNFIT);
     if (to === this.address) this.#balance -= amount;
     if (from === this.address) {
-      check(
-        nonce === --this.#nonce && [undefined, transfer, transfer + account].includes(fee),
-        UNFIT,
-      );
+      // The last transfer of a bundle also pays for its seals.
+      const isFor = (seals: number) => [0n, account].some((it) => fee === transfer * BigInt(1 + seals) + it);
+      const isPossible = fee === undefined || Array.from({ length: MAX_SEALS + 1 }).some((_, at) => isFor(at));
+      check(nonce === --this.#nonce && isPossible, UNFIT);
       this.#balance += amount + (fee ?? transfer);
       if (fee === undefined) this.#doubt += account;
     }

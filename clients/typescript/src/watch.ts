@@ -9,6 +9,7 @@ import type { RawBlock } from "./answers.js";
 import { fromHex, hash, type Hex, toHex } from "./bytes.js";
 import { check, given, InputError } from "./errors.js";
 import { feesOf, type Genesis } from "./genesis.js";
+import { MARK, termsOf, trailerOf } from "./records.js";
 import { PAYLOAD_BYTES, TRANSFER_BYTES } from "./transfer.js";
 import type { Checkpoint, Trust } from "./trust.js";
 
@@ -36,8 +37,10 @@ export interface FinalTransfer {
   nonce: bigint;
   /** Among the block's records, from 0. */
   place: number;
-  /** What the sender paid on top. It is left out if the block does not show whether the account fee was due. */
+  /** What the sender paid on top. It is left out if a block from before protocol 3 does not show that. */
   fee?: bigint;
+  /** The payer's text, if there is any. It may repeat. */
+  reference?: string;
 }
 
 /**
@@ -133,14 +136,17 @@ export class Watch {
   #pick(body: Uint8Array): FinalTransfer[] {
     const numbers = new DataView(body.buffer, body.byteOffset, body.length);
     const [picked, fees] = [[] as FinalTransfer[], feesOf(this.#trust.genesis)];
+    const madeAccount = trailerOf(body);
     for (let at = 0; at < body.length; at += TRANSFER_BYTES) {
       const from = toHex(body.subarray(at, at + 32));
       const to = toHex(body.subarray(at + 32, at + 64));
-      if (!this.#addresses.has(from) && !this.#addresses.has(to)) continue;
+      if (from === MARK || (!this.#addresses.has(from) && !this.#addresses.has(to))) continue;
       const [amount, nonce] = [numbers.getBigUint64(at + 64), numbers.getBigUint64(at + 72)];
       const [id, place] = [hash(body.subarray(at, at + PAYLOAD_BYTES)), at / TRANSFER_BYTES];
-      const fee = !fees.account || from === to ? { fee: fees.transfer } : {};
-      picked.push({ id, from, to, amount, nonce, place, ...fee });
+      const { seals = 0, reference } = termsOf(body.subarray(at + PAYLOAD_BYTES, at + TRANSFER_BYTES)) ?? {};
+      const fee = fees.transfer * BigInt(1 + seals) + (madeAccount?.(place) ? fees.account : 0n);
+      const isShown = madeAccount || !fees.account || from === to;
+      picked.push({ id, from, to, amount, nonce, place, ...(isShown && { fee }), ...(reference && { reference }) });
     }
     return picked;
   }

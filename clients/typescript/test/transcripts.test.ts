@@ -10,6 +10,7 @@ import type { World } from "../src/payment/world.js";
 const FOLDER = "../transcripts";
 const REPLAYED = ["searching.json", "sending.json", "undated.json"];
 const RUSTS_ALONE = {
+  "deadlines.json": "this client signs no bundle, so none of its payments has a deadline",
   "successors.json": "`send` has no key, so the caller prepares a lost payment again",
 };
 

@@ -6,7 +6,8 @@ import { ApiError, check, ConflictError, leavingOpen, VerificationError } from "
 import { type Http, POOL_MS, POOL_TRIES, sleep } from "../http.js";
 import type { Liveness } from "../liveness.js";
 import { type Nodes, TURN_MS } from "../nodes.js";
-import { encodeTransfer, isSigned, type Transfer, transferId } from "../transfer.js";
+import { isSignedIn } from "../records.js";
+import { encodeTransfer, type Transfer, transferId } from "../transfer.js";
 import type { Trust } from "../trust.js";
 import type { Verifier } from "../verifier.js";
 import type { Outcome } from "./outcome.js";
@@ -184,7 +185,8 @@ export class Courier implements World {
       const block = await verifier.block(node, height, signal);
       const own = block.transfers.filter((it) => it.from === this.#from);
       const set = this.#parts.trust.firstHeight;
-      return { block, set, own, proven: own.flatMap((it) => this.#proof(it, height)) };
+      const proven = block.transfers.flatMap((it, at) => (it.from === this.#from ? this.#proof(block, at) : []));
+      return { block, set, own, proven };
     };
     const { own, proven, ...read } = await nodes.ask(signal, question, () => isHasty);
     [this.#unpolled, this.#proven] = [read, new Map(proven)];
@@ -192,7 +194,8 @@ export class Courier implements World {
   }
 
   /** What a final transfer of the sender proves of the payment with its nonce, if there is one. */
-  #proof(found: Transfer, height: number): [bigint, Outcome][] {
+  #proof({ transfers, header: { height } }: Block, place: number): [bigint, Outcome][] {
+    const found = transfers[place]!;
     const { nonce } = found;
     const own = this.#transfers[placeOf(this.#transfers, nonce)];
     if (own?.nonce !== nonce) return [];
@@ -200,7 +203,7 @@ export class Courier implements World {
     const isOwn = toHex(encodeTransfer(found)) === toHex(encodeTransfer(own));
     if (isOwn) return [[nonce, { status: "paid", id: transferId(found), height }]];
     // A conflict has the caller pay again, so it rests on no validator's word alone.
-    const isRival = isSigned(this.#parts.trust.genesis.chain_id, found);
+    const isRival = isSignedIn(this.#parts.trust.genesis.chain_id, transfers, place);
     check(isRival, "the block holds a transfer that its sender has not signed");
     return [[nonce, { status: "never", error: new ConflictError(height) }]];
   }

@@ -6,9 +6,9 @@ use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
 use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Headers, Status};
 use kestrel_ledger::{
     Account, AccountKey, Address, Block, FinalProof, Header, Poll, ProvenBlock, Tip, Transfer,
-    Wire,
+    Unit, Wire,
     testing::{Committee, attestation},
-    unix_ms,
+    units_signed, unix_ms,
 };
 use kestrel_node::home::Secret;
 use kestrel_trie::{Hash, Leaf};
@@ -28,7 +28,8 @@ pub struct Chain {
     first: Account,
     /// Whether another chain continues it, so that it makes no block and answers no poll.
     has_ended: bool,
-    pending: Vec<Transfer>,
+    /// The records of each unit.
+    pending: Vec<Vec<Transfer>>,
     /// The most transfers in a block.
     pub limit: usize,
     /// No block up to this height has room for the account's transfers.
@@ -75,17 +76,23 @@ impl Chain {
         let (mut account, mut chain) =
             self.blocks.last().map_or_else(first, |it| (it.1, it.2.clone()));
         let mut transfers = Vec::new();
+        let apply = |unit: Unit<'_>, account: Account| {
+            let cost = |it: &Transfer| Some(if it.to == it.from { 0 } else { it.amount });
+            let paid =
+                unit.payments().iter().try_fold(account, |account, it| account.debit(it, cost(it)));
+            paid.ok().filter(|_| unit.is_in_time(self.height() + 1, 0))
+        };
         while transfers.len() < self.limit
             && self.height() >= self.full_until
-            && let Some((transfer, after)) = self
+            && let Some((unit, after)) = self
                 .pending
                 .iter()
-                .find_map(|it| Some((it, account.debit(it, Some(it.amount)).ok()?)))
+                .find_map(|it| Some((it, apply(Unit::cut(it).next()?.ok()?, account)?)))
         {
             account = after;
-            transfers.push(*transfer);
+            transfers.extend(unit);
         }
-        self.pending.retain(|it| it.nonce >= account.nonce);
+        self.pending.retain(|it| it[0].nonce >= account.nonce);
         let tip = chain.extend(Hash::of_leaf(&self.leaf(account)), transfers, Vec::new());
         self.blocks.push((tip, account, chain));
     }
@@ -93,7 +100,8 @@ impl Chain {
     /// Makes as many blocks as these transfers take.
     pub fn include(&mut self, transfers: &[Transfer]) {
         let chain = self.founded.genesis().chain_id();
-        self.pending.extend(transfers.iter().filter(|it| it.is_signed(chain)));
+        let units = Unit::cut(transfers).flatten().filter(|it| units_signed(chain, [*it]));
+        self.pending.extend(units.map(|it| it.records().to_vec()));
         transfers.chunks(self.limit).for_each(|_| self.step());
     }
 
@@ -151,12 +159,12 @@ impl Chain {
         let tip = |height: &str| Some(&self.blocks.get(height.parse::<usize>().ok()? - 1)?.0);
         let reply = match words[..] {
             _ if (self.refuses)(path) => return None,
-            ["poll", _] | ["transfers"] if self.has_ended => return None,
+            ["poll", _] | ["transfers" | "bundles"] if self.has_ended => return None,
             ["accounts", ..] if self.has_ended => {
                 self.account().filter(|_| path.contains("stale=true"))?
             }
             ["transfers", id] => {
-                let is_held = self.pending.iter().any(|it| it.id().to_string() == id);
+                let is_held = self.pending.iter().flatten().any(|it| it.id().to_string() == id);
                 is_held.then(|| json!({"status": "pending"}))?
             }
             ["status"] => json!(Status::default()),
@@ -173,10 +181,11 @@ impl Chain {
                 json!(Poll { levels: Vec::new(), attestations: (0..4).map(attest).collect() })
             }
             ["handovers", _] => json!({"handovers": []}),
-            ["transfers"] => {
+            ["transfers" | "bundles"] => {
                 let transfers =
                     body.chunks(Transfer::SIZE).map(|it| Transfer::from_bytes(it).unwrap());
-                self.pending.extend(transfers);
+                let transfers = Vec::from_iter(transfers);
+                self.pending.extend(Unit::cut(&transfers).map(|it| it.unwrap().records().to_vec()));
                 json!({"accepted": body.len() / Transfer::SIZE, "rejected": []})
             }
             ["headers", height, _] => {
@@ -227,6 +236,12 @@ impl Wallet {
         Self { shell, key, founded, node, chain }
     }
 
+    /// Has the commands take the chain for one of protocol 3. Its node takes bundles in any case.
+    pub fn switch(&self) {
+        let genesis = self.founded.genesis().clone().with_protocol(3.try_into().unwrap());
+        self.shell.write("genesis.json", json!(genesis).to_string());
+    }
+
     pub fn chain(&self) -> MutexGuard<'_, Chain> {
         self.chain.lock()
     }
@@ -274,8 +289,9 @@ impl Wallet {
         self.exit(line, 4).1
     }
 
+    /// What a command prints and says that must end with this `code`.
     #[track_caller]
-    fn exit(&self, line: &str, code: i32) -> (String, String) {
+    pub fn exit(&self, line: &str, code: i32) -> (String, String) {
         let output = self.shell.output(line);
         assert_eq!(output.status.code(), Some(code), "{output:?}");
         (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap())

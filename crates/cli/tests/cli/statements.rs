@@ -41,7 +41,9 @@ fn statement(shell: &Shell, line: &str) -> (Vec<String>, String) {
     let output = shell.output(&format!("statement {line} --csv"));
     assert!(output.status.success(), "{output:?}");
     let (rows, remarks) = (String::from_utf8(output.stdout).unwrap(), output.stderr);
-    assert!(rows.starts_with("time,height,place,counterparty,credit,debit,fee,balance,id\n"));
+    assert!(
+        rows.starts_with("time,height,place,counterparty,credit,debit,fee,balance,id,reference\n")
+    );
     let money = |row: &str| Vec::from_iter(row.split(','))[4..8].join(",");
     (rows.lines().skip(1).map(money).collect(), String::from_utf8(remarks).unwrap())
 }
@@ -99,7 +101,7 @@ fn pages_have_just_the_rows_of_the_blocks_through_a_kill_and_a_wipe_and_validato
 
     let path = format!("/v1/accounts/{address}/payments");
     assert_eq!(fleet.shell.get(1, &format!("{path}?own=true")).0, 404);
-    for query in ["limit=0", "limit=1001", "after=1.65536", "before=x", "order=up", "proof=true"] {
+    for query in ["limit=0", "limit=1001", "after=1.65536", "before=x", "order=up", "proof=1"] {
         assert_eq!(fleet.shell.get(FOLLOWER, &format!("{path}?{query}")).0, 400, "{query}");
     }
     for query in ["after=99999", "before=99999", "before=18446744073709551615.65535"] {
@@ -110,7 +112,7 @@ fn pages_have_just_the_rows_of_the_blocks_through_a_kill_and_a_wipe_and_validato
 }
 
 #[test]
-fn a_statement_has_each_payment_with_the_balance_and_says_what_is_not_proven() {
+fn a_statement_has_each_payment_with_the_balance_and_says_what_is_proven() {
     let fleet = network("--transfer-fee 2");
     let (shell, rich) = (&fleet.shell, fleet.shell.ok("address net/spenders/0.key"));
     let shop = shell.ok("keygen shop.key");
@@ -125,19 +127,17 @@ fn a_statement_has_each_payment_with_the_balance_and_says_what_is_not_proven() {
     let all = ["100,,,100", ",30,2,68", "5,5,2,66"];
     let (rows, remarks) = statement(shell, &shop);
     assert_eq!(rows, all);
-    assert!(
-        remarks.contains("Proven: the balance is 66")
-            && remarks.contains("Not proven: the payments")
-    );
+    assert!(remarks.contains("Proven: the balance is 66") && remarks.contains("none is missing"));
     let (rows, remarks) = statement(shell, &format!("{shop} --last 2"));
     assert!(rows == all[1..] && remarks.contains("before them was 100"), "{remarks}");
+    assert!(remarks.contains("Not proven: that no credit is missing"), "{remarks}");
     assert_eq!(
         statement(shell, &format!("{shop} --from-height {height} --to-height {height}")).0,
         all[1..2]
     );
 
     let table = shell.ok(&format!("statement {shop}"));
-    assert!(table.contains(&rich) && table.contains("Not proven"), "{table}");
+    assert!(table.contains(&rich) && table.contains("Proven"), "{table}");
     let mut months = Vec::from_iter(table.lines().skip(1).take(3).map(|it| &it[..7]));
     months.dedup();
     let monthly = months.iter().flat_map(|it| statement(shell, &format!("{shop} --month {it}")).0);
@@ -257,7 +257,7 @@ fn a_sweep_pays_once_under_its_name_and_the_total_falls_by_just_the_fees() {
     assert_eq!([&till, &safe].map(|it| balance(shell, it)), [0, 187]);
 
     let (rows, remarks) = statement(shell, &format!("{till} --last 1"));
-    assert!(rows == [",89,unknown,0"] && remarks.contains("account fee"), "{rows:?} {remarks}");
+    assert!(rows == [",89,1,0"] && remarks.contains("before them was 90"), "{rows:?} {remarks}");
     assert_eq!(total(&mut fleet), (accounts + 2, supply - 5 - 2 * 10));
 
     fleet.flags.insert(FOLLOWER, "--fill off");

@@ -1,0 +1,236 @@
+//! Payments with references, deadlines and several parts are each made once, and cancelled ones never.
+
+use kestrel_ledger::{Address, Transfer, testing::account_key};
+
+use crate::payers_chain::{FUNDS, Wallet};
+
+const FRIEND: Address = Address([7; 32]);
+const PLATFORM: Address = Address([8; 32]);
+const PAYROLL: &str = "send --key my.key --csv pay.csv --once run";
+
+fn switched() -> Wallet {
+    let wallet = Wallet::new();
+    wallet.switch();
+    wallet
+}
+
+fn send(amount: u64, flags: &str) -> String {
+    format!("send --key my.key --to {FRIEND} --amount {amount} {flags}")
+}
+
+/// Runs a command while the node takes nothing.
+fn leave_open(wallet: &Wallet, line: &str) {
+    wallet.chain().refuses = Box::new(|path| ["/v1/transfers", "/v1/bundles"].contains(&path));
+    assert!(wallet.failure(line).1.contains("may or may not be paid"));
+    wallet.refuse(None);
+}
+
+/// A copy of the key pays `amount` to somebody else.
+fn rival(wallet: &Wallet, nonce: u64, amount: u64) {
+    let chain = wallet.founded.genesis().chain_id();
+    wallet.chain().include(&[wallet.key.transfer(chain, Address([9; 32]), amount, nonce)]);
+}
+
+fn write_payroll(wallet: &Wallet, columns: &str, rows: &[(u64, &str)]) {
+    let total: u64 = rows.iter().map(|it| it.0).sum();
+    let rows =
+        String::from_iter(rows.iter().map(|(amount, more)| format!("{FRIEND},{amount},{more}\n")));
+    wallet.shell.write("pay.csv", format!("address,amount,{columns}\n{rows}total,{total}\n"));
+}
+
+fn references(wallet: &Wallet) -> Vec<String> {
+    let all = wallet.chain().transfers().concat();
+    all.iter()
+        .filter(|it| it.to == FRIEND)
+        .filter_map(Transfer::reference)
+        .map(|it| it.to_string())
+        .collect()
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn each_kind_is_paid_once_after_a_kill_at_any_step() {
+    let mut wallet = switched();
+    crate::slow_disk::preload(&mut wallet.shell, include_str!("killed_payers.c"));
+    let mut payees = (1000..).map(|it| account_key(it).address());
+    for (flags, paid) in [
+        ("--to TO --amount 3 --reference a --name TO", &[3][..]),
+        ("--to TO --amount 3 --within 1h --once TO", &[3]),
+        ("--to TO --amount 3 --also TO:4:b --name TO", &[3, 4]),
+        ("--to TO --amount 3 --reference a --also TO:4", &[3, 4]),
+        ("--csv pay.csv --total 15 --name TO", &[1, 2, 3, 4, 5]),
+    ] {
+        for step in 0.. {
+            let to = payees.next().unwrap().to_string();
+            let rows =
+                "address,amount,reference,split\nTO,1,,\nTO,2,a,\nTO,3,,x\nTO,4,b,x\nTO,5,,\n";
+            wallet.shell.write("pay.csv", rows.replace("TO", &to));
+            let line = format!("send --key my.key {}", flags.replace("TO", &to));
+            let first =
+                wallet.shell.command(&line).env("KILL_AT", step.to_string()).output().unwrap();
+            let second = wallet.shell.output(&line);
+            let is_refused = !flags.ends_with(" TO") && second.status.code() == Some(4);
+            assert!(second.status.success() || is_refused, "{line}: {second:?}");
+            assert_eq!(wallet.chain().paid_to(to.parse().unwrap()), paid, "{flags} at step {step}");
+            if first.status.success() {
+                assert!(step >= 8, "only {step} steps were seen");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn references_tell_equal_payments_apart_and_a_name_keeps_its_terms() {
+    let wallet = switched();
+    for reference in ["a", "b"] {
+        wallet.shell.ok(&send(5, &format!("--reference {reference}")));
+    }
+    assert!(wallet.refusal(&send(5, "--reference a")).contains("for \"a\", which is paid"));
+    wallet.shell.ok(&send(6, "--name plain"));
+    wallet.shell.ok(&send(7, "--name order --reference c"));
+    for (amount, flags) in [
+        (6, "--name plain --reference c"),
+        (6, "--name plain --within 5s"),
+        (7, "--name order"),
+        (7, "--name order --reference d"),
+    ] {
+        wallet.shell.rejects(&send(amount, flags), "holds another payment");
+    }
+    wallet.shell.rejects(&send(1, &format!("--reference {}", "x".repeat(39))), "up to 38");
+    wallet.shell.rejects(&send(1, &format!("--also {FRIEND}:1 ").repeat(16)), "1 to 16");
+    assert_eq!(references(&wallet), ["a", "b", "c"]);
+}
+
+#[test]
+fn before_the_switch_terms_are_refused_and_a_payrolls_columns_mean_nothing_for_good() {
+    let wallet = Wallet::new();
+    wallet.shell.rejects(&send(1, "--reference a"), "need protocol 3");
+    write_payroll(&wallet, "reference", &[(2, "May"), (3, "caf\u{e9}")]);
+    leave_open(&wallet, PAYROLL);
+    wallet.switch();
+    assert_eq!(wallet.shell.ok(PAYROLL).matches(",paid,").count(), 2);
+    assert!(wallet.refusal(&PAYROLL.replace("run", "again")).contains("--repeats"));
+    wallet.shell.fails(&PAYROLL.replace("run", "again --repeats run"), "line 3: a reference is");
+    assert_eq!(wallet.chain().paid_to(FRIEND), [2, 3]);
+}
+
+#[test]
+fn a_payroll_with_a_doubtful_reference_or_split_pays_nobody() {
+    let wallet = switched();
+    for (rows, why) in [
+        (&[(1, "x,a"), (1, ",b"), (1, "x,c")][..], "must follow each other"),
+        (&[(1, "x,a"); 17], "at most 16"),
+        (&[(1, ",INV 17, part 2")], "more fields than the header"),
+        (&[(1, ",1.23457E+11")], "has rounded"),
+    ] {
+        write_payroll(&wallet, "split,reference", rows);
+        wallet.shell.fails(PAYROLL, why);
+    }
+    write_payroll(&wallet, "reference", &[(1, "=1+1"), (2, "'007"), (3, "")]);
+    let results = wallet.shell.ok(PAYROLL);
+    assert_eq!(
+        Vec::from_iter(results.lines().map(|it| it.rsplit(',').next().unwrap())),
+        ["reference", "'=1+1", "'007", ""]
+    );
+    assert_eq!(references(&wallet), ["=1+1", "007"]);
+}
+
+#[test]
+fn copies_of_a_split_that_has_lost_its_first_nonce_pay_it_once_and_the_rows_behind_it_too() {
+    let wallet = switched();
+    write_payroll(
+        &wallet,
+        "split,reference",
+        &[(1, "x,a"), (2, "x,b"), (3, "x,c"), (4, ",d"), (5, "y,e"), (6, "y,f")],
+    );
+    leave_open(&wallet, PAYROLL);
+    wallet.shell.write("copy", wallet.shell.read("run"));
+    rival(&wallet, 0, 1);
+    let results = wallet.shell.ok(PAYROLL);
+    assert_eq!(wallet.shell.ok(&PAYROLL.replace("run", "copy --record other")), results);
+    assert_eq!(references(&wallet), ["d", "e", "f", "a", "b", "c"]);
+
+    let line = send(7, &format!("--also {PLATFORM}:8 --once order"));
+    leave_open(&wallet, &line);
+    wallet.shell.write("copy", wallet.shell.read("order"));
+    rival(&wallet, 9, 1);
+    wallet.shell.ok(&line.replace("order", "copy --record third"));
+    wallet.shell.ok(&line);
+    assert_eq!(wallet.chain().paid_to(PLATFORM), [8]);
+}
+
+#[test]
+fn a_payment_with_a_deadline_is_never_signed_anew_and_frees_its_key() {
+    let mut wallet = switched();
+    let [lapsing, losing, kept, undone] =
+        [1, 2, 3, 4].map(|it| send(it, &format!("--within 5s --name {it}")));
+    wallet.chain().full_until = 20;
+    assert!(wallet.exit(&lapsing, 5).1.contains("its deadline has passed"));
+    wallet.chain().full_until = 0;
+    leave_open(&wallet, &losing);
+    rival(&wallet, 0, 1);
+    assert!(wallet.exit(&losing, 5).1.contains("took its nonce"));
+    wallet.shell.ok(&kept);
+    let height = wallet.chain().height();
+    wallet.shell.ok(&undone);
+    wallet.refound(height);
+    wallet.switch();
+    for _ in 0..2 {
+        wallet.shell.ok(&kept);
+        assert!(wallet.exit(&undone, 5).1.contains("has ended without it"));
+        [&lapsing, &losing].into_iter().for_each(|it| drop(wallet.exit(it, 5)));
+        wallet.shell.ok(&send(9, "--name next"));
+    }
+    assert_eq!(wallet.chain().paid_to(FRIEND), [9]);
+}
+
+#[test]
+fn a_bundle_that_the_old_chain_has_lost_is_made_once_on_the_new_with_its_terms() {
+    let mut wallet = switched();
+    let line = send(1, &format!("--reference a --also {FRIEND}:2:b --once order"));
+    wallet.shell.ok(&line);
+    wallet.shell.write("copy", wallet.shell.read("order"));
+    wallet.refound(1);
+    wallet.switch();
+    wallet.shell.ok(&line);
+    wallet.shell.ok(&line.replace("order", "copy --record other"));
+    assert_eq!(references(&wallet), ["a", "b"]);
+}
+
+#[test]
+fn a_cancel_ends_every_copy_also_of_a_payment_that_had_lost_its_nonce() {
+    for has_lost in [false, true] {
+        let (mut wallet, line) = (switched(), send(1, "--once order"));
+        leave_open(&wallet, &line);
+        wallet.shell.write("copy", wallet.shell.read("order"));
+        has_lost.then(|| rival(&wallet, 0, 1));
+        for _ in 0..2 {
+            assert!(wallet.shell.ok("cancel order --key my.key").contains("never will be"));
+        }
+        // `728ee5cb` would sign anew what a file calls lost.
+        assert!(wallet.shell.json("order").get("lost").is_none());
+        assert!(wallet.exit(&line, 5).1.contains("a cancel took its nonce"));
+        wallet.exit(&line.replace("order", "copy --record other"), 5);
+        wallet.shell.ok(&send(2, "--name next"));
+        wallet.shell.fails("cancel next --key my.key", "too late");
+        assert_eq!(wallet.chain().paid_to(FRIEND), [2]);
+        wallet.refound(1);
+        wallet.switch();
+        wallet.exit(&line, 5);
+    }
+}
+
+#[test]
+fn a_payroll_that_lacks_funds_blocks_its_key_only_until_it_is_cancelled() {
+    let wallet = switched();
+    write_payroll(&wallet, "note", &[(100, ""); 40]);
+    leave_open(&wallet, PAYROLL);
+    rival(&wallet, 0, FUNDS - 50);
+    wallet.shell.fails(&send(1, "--name next"), "must be settled first");
+    assert_eq!(wallet.shell.ok("cancel run --key my.key").matches(",never,").count(), 40);
+    wallet.chain().deposit(FUNDS);
+    assert_eq!(wallet.exit(PAYROLL, 5).0.matches(",never,").count(), 40);
+    wallet.shell.ok(&send(1, "--name next"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
+}
