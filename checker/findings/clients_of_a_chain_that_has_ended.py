@@ -37,8 +37,7 @@ def read_block(urls: str, genesis: str, at: int) -> str:
 
 def open_exchange() -> str:
     """Returns the customer's address."""
-    guide = (CLIENT / "../../docs/exchange.md").read_text()
-    Path("deposits.mjs").write_text(re.findall(r"```js\n(.*?)```", guide, re.DOTALL)[0])
+    Path("deposits.mjs").write_text((CLIENT / "examples/deposit-addresses.mjs").read_text())
     Path("node_modules").mkdir()
     Path("node_modules/kestrel-client").symlink_to(CLIENT)
     address = kestrel("keygen", "ann.key").stdout.strip()

@@ -120,8 +120,21 @@ export class Walk {
       const id = transferId({ ...transfer, signature });
       const fee = row.fee === undefined ? {} : { fee: decimal(row.fee) };
       const { reference } = row;
-      check(reference === undefined || (typeof reference === "string" && /^[ -~]{1,38}$/.test(reference)), UNFIT);
-      const line = { id, ...transfer, place, ...fee, ...(reference && { reference }), height, timestamp, balance: this.#known };
+      check(
+        reference === undefined ||
+          (typeof reference === "string" && /^[ -~]{1,38}$/.test(reference)),
+        UNFIT,
+      );
+      const line = {
+        id,
+        ...transfer,
+        place,
+        ...fee,
+        ...(reference && { reference }),
+        height,
+        timestamp,
+        balance: this.#known,
+      };
       check(id === row.id, UNFIT);
       this.#undo(line);
       if (height <= this.#last) this.#lines.push(line);
@@ -137,8 +150,10 @@ export class Walk {
     if (to === this.address) this.#balance -= amount;
     if (from === this.address) {
       // The last transfer of a bundle also pays for its seals.
-      const isFor = (seals: number) => [0n, account].some((it) => fee === transfer * BigInt(1 + seals) + it);
-      const isPossible = fee === undefined || Array.from({ length: MAX_SEALS + 1 }).some((_, at) => isFor(at));
+      const isFor = (seals: number) =>
+        [0n, account].some((it) => fee === transfer * BigInt(1 + seals) + it);
+      const isPossible =
+        fee === undefined || Array.from({ length: MAX_SEALS + 1 }).some((_, at) => isFor(at));
       check(nonce === --this.#nonce && isPossible, UNFIT);
       this.#balance += amount + (fee ?? transfer);
       if (fee === undefined) this.#doubt += account;

@@ -143,10 +143,20 @@ export class Watch {
       if (from === MARK || (!this.#addresses.has(from) && !this.#addresses.has(to))) continue;
       const [amount, nonce] = [numbers.getBigUint64(at + 64), numbers.getBigUint64(at + 72)];
       const [id, place] = [hash(body.subarray(at, at + PAYLOAD_BYTES)), at / TRANSFER_BYTES];
-      const { seals = 0, reference } = termsOf(body.subarray(at + PAYLOAD_BYTES, at + TRANSFER_BYTES)) ?? {};
+      const { seals = 0, reference } =
+        termsOf(body.subarray(at + PAYLOAD_BYTES, at + TRANSFER_BYTES)) ?? {};
       const fee = fees.transfer * BigInt(1 + seals) + (madeAccount?.(place) ? fees.account : 0n);
       const isShown = madeAccount || !fees.account || from === to;
-      picked.push({ id, from, to, amount, nonce, place, ...(isShown && { fee }), ...(reference && { reference }) });
+      picked.push({
+        id,
+        from,
+        to,
+        amount,
+        nonce,
+        place,
+        ...(isShown && { fee }),
+        ...(reference && { reference }),
+      });
     }
     return picked;
   }

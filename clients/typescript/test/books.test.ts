@@ -1,4 +1,4 @@
-// The books that the program of docs/exchange.md keeps, with a stand-in for the client.
+// The books that the programs of docs/exchange.md and examples/ keep, with a stand-in for the client.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
-import { program } from "./guide.js";
+import { byAddress, byReference } from "./guide.js";
 
 /** Each block up to `top` pays 5 to each address. The watch ends there, and with it the program. */
 const CLIENT = `const chains = JSON.parse(process.env.CHAINS);
@@ -23,7 +23,7 @@ const CLIENT = `const chains = JSON.parse(process.env.CHAINS);
       return addresses.map(() => ({ height: this.top, balance, nonce: 0n }));
     }
     async *watch(addresses, height, { after, chain }) {
-      const transfers = [...addresses].map((to) => ({ to, amount: 5n }));
+      const transfers = [...addresses].map((to) => ({ to, amount: 5n, reference: "a" }));
       const hash = (height) => (height < this.fork ? this.id : "fork") + height;
       if (chain !== this.id || (after && after !== hash(height - 1))) throw new Error("bad_resume");
       for (; height <= this.top; height++) {
@@ -47,14 +47,15 @@ type Chain = {
 };
 
 /** Gives a function that runs the program once, and returns its books and its complaints. */
-function exchange(t: TestContext, books?: object) {
+function exchange(t: TestContext, books?: object, { program } = byAddress) {
   const cwd = mkdtempSync(resolve(tmpdir(), "kestrel-"));
   t.after(() => rmSync(cwd, { recursive: true }));
   const write = (name: string, text: string) => writeFileSync(resolve(cwd, name), text);
   mkdirSync(resolve(cwd, "node_modules/kestrel-client"), { recursive: true });
   write("node_modules/kestrel-client/index.js", CLIENT);
-  write("deposits.mjs", program!);
-  write("start.json", '{"height": 0}');
+  write("deposits.mjs", program);
+  write("wallet.txt", "wallet");
+  write("start.json", '{"height": 0, "chain_id": "old"}');
   write("any.json", "{}");
   write("old.json", '{"chain_id": "old"}');
   if (books) write("books.json", JSON.stringify(books));
@@ -136,23 +137,25 @@ test("the books of 728ee5cb go on, also across a refounding", async (t) => {
   }
 });
 
-test("no start goes on from books whose last block the chain does not have", async (t) => {
-  const run = exchange(t);
-  await run("ann a", { top: 3 });
-  await assert.rejects(run("ann a", { top: 5, fork: 3 }), /bad_resume/);
-  await assert.rejects(run("ann a", { top: 5, continues: 2 }), /later credits are void/);
-  assert.deepEqual(run.read("books.json").credit, { ann: "15" });
-});
+for (const [name, guide] of Object.entries({ byAddress, byReference })) {
+  test(`${name}: no start goes on from books whose last block the chain does not have`, async (t) => {
+    const run = exchange(t, undefined, guide);
+    await run("ann a", { top: 3 });
+    await assert.rejects(run("ann a", { top: 5, fork: 3 }), /bad_resume/);
+    await assert.rejects(run("ann a", { top: 5, continues: 2 }), /later credits are void/);
+    assert.deepEqual(run.read("books.json").credit, { ann: "15" });
+  });
 
-test("books that lag behind a refounding take the old chain's blocks up to the named one", async (t) => {
-  const [run, later] = [exchange(t), { top: 2, continues: 4 }];
-  await run("ann a", { top: 1 });
-  await assert.rejects(run("ann a", later), /set OLD_GENESIS and OLD_API/);
-  await assert.rejects(run("ann a", { ...later, old: { top: 9, fork: 3 } }), /void/);
-  assert.deepEqual(run.read("books.json").credit, { ann: "5" });
-  assert.deepEqual((await run("ann a", { ...later, old: { top: 9 } })).credit, { ann: "30" });
-  assert.deepEqual((await run("ann a", { ...later, top: 3 })).credit, { ann: "35" });
-});
+  test(`${name}: books that lag behind a refounding take the old chain's blocks up to the named one`, async (t) => {
+    const [run, later] = [exchange(t, undefined, guide), { top: 2, continues: 4 }];
+    await run("ann a", { top: 1 });
+    await assert.rejects(run("ann a", later), /set OLD_GENESIS and OLD_API/);
+    await assert.rejects(run("ann a", { ...later, old: { top: 9, fork: 3 } }), /void/);
+    assert.deepEqual(run.read("books.json").credit, { ann: "5" });
+    assert.deepEqual((await run("ann a", { ...later, old: { top: 9 } })).credit, { ann: "30" });
+    assert.deepEqual((await run("ann a", { ...later, top: 3 })).credit, { ann: "35" });
+  });
+}
 
 test("a new address is named if it may have been paid before the refounding", async (t) => {
   for (const [held, named] of [

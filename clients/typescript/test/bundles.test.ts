@@ -25,13 +25,19 @@ test("a bundle is a rival, and shows its fees and references in a watch and a st
   const { lines } = await client.statement(key.address, { last: 3 });
   for (const rows of [value.transfers, lines] as { fee?: bigint; reference?: string }[][]) {
     const seen = rows.map(({ fee, reference }) => [fee, reference]);
-    assert.deepEqual(seen, [[11n, "INV-17"], [11n, undefined], [2n, undefined]]);
+    assert.deepEqual(seen, [
+      [11n, "INV-17"],
+      [11n, undefined],
+      [2n, undefined],
+    ]);
   }
 
   const [{ transfers }, chain] = [await client.block(height), network.genesis.chain_id];
   for (const place of [0, 1, 2]) {
     assert.ok(isSignedIn(chain, transfers, place));
     const altered = transfers.map((it, at) => (at === 1 ? { ...it, amount: 9n } : it));
-    assert.ok(!isSignedIn(chain, altered, place) && !isSignedIn(chain, transfers.slice(0, 3), place));
+    assert.ok(
+      !isSignedIn(chain, altered, place) && !isSignedIn(chain, transfers.slice(0, 3), place),
+    );
   }
 });

@@ -1,4 +1,4 @@
-// Follows docs/exchange.md as it is written, on a chain with fees whose genesis has expired, while
+// Follows docs/exchange.md with an address for each customer, as examples/README.md has it, on a chain with fees whose genesis has expired, while
 // things fail.
 
 import assert from "node:assert/strict";
@@ -61,7 +61,7 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
     running = start();
   }
 
-  await run(sweep!, { AMOUNT: `${credit.alice - 2n - 30n}` });
+  await run(sweep!);
   // A withdrawal to another customer is a deposit too.
   for (let again = 0; again < 2; again++) await run(withdraw!, { TO: bob });
   const wallet = await client.account((await run("kestrel address wallet.key")).stdout.trim(), {
@@ -78,7 +78,11 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
   assert.ok(renewed.set.serial === 1 && renewed.in_office_ms > JSON.parse(given).in_office_ms);
 
   // The two clients share no code, and agree.
-  const { stdout } = await run(watchCommand!, { FIRST: "1", KESTREL_CHECKPOINT: "given.json" });
+  writeFileSync(path("wallet.txt"), bob);
+  const { stdout } = await run(watchCommand!.replace("watch", `watch ${alice}`), {
+    FIRST: "1",
+    KESTREL_CHECKPOINT: "given.json",
+  });
   const { height: newest } = JSON.parse(readFileSync(path("last.json"), "utf8"));
   assert.ok(newest > last);
   const seen = [];

@@ -1,4 +1,4 @@
-// The commands and the program of docs/exchange.md, and an exchange that runs them as they are written.
+// The commands and the programs of docs/exchange.md and examples/, and an exchange that runs them as they are written.
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
@@ -9,12 +9,26 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { KESTREL, type Network } from "./network.js";
 
-const guide = readFileSync("../../docs/exchange.md", "utf8");
-const blocks = [...guide.matchAll(/```\w+\n(.*?)```/gs)].map((match) => match[1]!);
-export const [setUp, program, runProgram, watchCommand, sweep, withdraw, ...unused] = blocks;
+const blocksOf = (file: string) =>
+  [...readFileSync(file, "utf8").matchAll(/```\w+\n(.*?)```/gs)].map((match) => match[1]!);
+const [setUp, deposit, program, runProgram, watchCommand, withdraw, ...rest] =
+  blocksOf("../../docs/exchange.md");
+const [makeKeys, sweep, ...more] = blocksOf("examples/README.md");
+export { deposit, runProgram, sweep, watchCommand, withdraw };
+export const unused = [...rest, ...more];
+export const byReference = { setUp: setUp!, program: program! };
+export const byAddress = {
+  setUp: makeKeys!,
+  program: readFileSync("examples/deposit-addresses.mjs", "utf8"),
+};
 
-/** Follows the guide's first section in the network's folder, which has a `checkpoint.json`. */
-export async function openExchange(t: TestContext, network: Network, variables: object) {
+/** Follows the first steps of either guide in the network's folder, which has a `checkpoint.json`. */
+export async function openExchange(
+  t: TestContext,
+  network: Network,
+  variables: object,
+  { setUp, program } = byAddress,
+) {
   const env = {
     ...process.env,
     PATH: `${dirname(KESTREL)}:${process.env.PATH}`,
@@ -32,8 +46,8 @@ export async function openExchange(t: TestContext, network: Network, variables: 
     });
   // Otherwise npm would look for a project in the folders above.
   writeFileSync(path("package.json"), "{}");
-  await run(setUp!);
-  writeFileSync(path("deposits.mjs"), program!);
+  await run(setUp);
+  writeFileSync(path("deposits.mjs"), program);
   const customers = readFileSync(path("customers.txt"), "utf8").split(/\s/);
 
   let complaints = "";

@@ -185,7 +185,9 @@ export class Courier implements World {
       const block = await verifier.block(node, height, signal);
       const own = block.transfers.filter((it) => it.from === this.#from);
       const set = this.#parts.trust.firstHeight;
-      const proven = block.transfers.flatMap((it, at) => (it.from === this.#from ? this.#proof(block, at) : []));
+      const proven = block.transfers.flatMap((it, at) =>
+        it.from === this.#from ? this.#proof(block, at) : [],
+      );
       return { block, set, own, proven };
     };
     const { own, proven, ...read } = await nodes.ask(signal, question, () => isHasty);
