@@ -66,7 +66,7 @@ test("the guide works through one URL with a pruned node and a cut-off one, whil
   await deposit(bob, 40n);
 
   const running = start();
-  await run(sweep!, { AMOUNT: "468" });
+  await run(sweep!);
   for (let again = 0; again < 2; again++) await run(withdraw!, { TO: bob });
   await reach((await client.recentAccount(bob)).height);
   assert.deepEqual(books().credit, { alice: "500", bob: "340" });
@@ -76,6 +76,7 @@ test("the guide works through one URL with a pruned node and a cut-off one, whil
 
   // By now the checkpoint is newer than that deposit.
   assert.equal(JSON.parse(read("checkpoint.json")).set.serial, 1);
+  await run(`echo ${alice} > wallet.txt`);
   assert.ok((await run(watchCommand!, { FIRST: "1" })).stdout.includes(early.id));
   for (let again = 0; again < 3; again++) await run(`kestrel transfer ${early.id}`);
 

@@ -92,7 +92,8 @@ fn cancel_parked_payments_are_called_off_at_any_node_and_no_copy_pays() {
         "pay.csv",
         format!("address,amount\n{}", format!("{payee},1000\n").repeat(count + 1)),
     );
-    let line = |file| format!("send --key payer.key --csv pay.csv --once {file} --record {file}");
+    let line =
+        |file| format!("send --key payer.key --csv pay.csv --once {file} --record of-{file}");
     leave_open(shell, &format!("{} --total {}", line("run"), 1000 * (count + 1)), "/v1/transfers");
     shell.write("copy", shell.read("run"));
     // A copy of the key takes the first nonce and the funds, so the other rows are parked.
@@ -117,7 +118,7 @@ fn cancel_parked_payments_are_called_off_at_any_node_and_no_copy_pays() {
     ));
     shell.ok(&format!("submit single --no-wait --api {}", shell.api(2)));
 
-    let results = timed("cancel", || shell.ok("cancel run --key payer.key --record run"));
+    let results = timed("cancel", || shell.ok("cancel run --key payer.key --record of-run"));
     assert_eq!(results.matches(",never,").count(), count + 1);
     let output =
         shell.output(&format!("cancel single --key payer.key --api {}", shell.api(FOLLOWER)));
