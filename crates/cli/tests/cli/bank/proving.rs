@@ -109,7 +109,8 @@ fn liar_no_row_between_anchors_can_be_dropped_altered_repeated_or_substituted() 
     pay(shell, "shop.key", &rich, "--amount 29");
 
     // From the newest, the rows are the debit, the credits of 30 and 7, and the credit of 7 before the anchor.
-    let lies: [(&[usize], fn(&mut Value)); 10] = [
+    type Lie = (&'static [usize], fn(&mut Value));
+    let lies: [Lie; 10] = [
         (&[0, 1], |_| {}),
         (&[2], |_| {}),
         (&[0, 1, 2, 2], |_| {}),
