@@ -42,6 +42,12 @@ impl Fringe<'_> {
         [Self { leaves: leaves.0, stubs: stubs.0 }, Self { leaves: leaves.1, stubs: stubs.1 }]
     }
 
+    /// The same for one without stubs, of which so many leaves are known to be on the left.
+    #[inline]
+    pub fn split_whole_at(self, leaves: usize) -> [Self; 2] {
+        <[_; 2]>::from(self.leaves.split_at(leaves)).map(|leaves| Self { leaves, stubs: &[] })
+    }
+
     /// How many branches its leaves alone make below `position`, without building them. Two keys that
     /// were made to be alike ask for hundreds.
     pub fn branches_among_leaves(&self, position: Position) -> usize {

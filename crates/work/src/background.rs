@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::params::{MAX_WAIT, MIN_REST};
+use crate::params::{CALM, MAX_WAIT, MIN_REST};
 
 use crate::{Throttle, blocking, busy_time};
 
@@ -158,6 +158,17 @@ pub struct Turn<'a> {
 impl Job {
     /// Waits until a piece of work may begin. Keep the result until it is done.
     pub async fn turn(&self) -> Turn<'_> {
+        self.turn_when(|blocks| blocks.paused_for == 0).await
+    }
+
+    /// The same for a piece of a millisecond or two. While blocks have much slack, it may also be done as
+    /// one waits for its paths.
+    pub async fn short_turn(&self) -> Turn<'_> {
+        let is_calm = self.background.throttle.lock().pressure() <= CALM;
+        self.turn_when(|it| it.paused_for == 0 || (is_calm && !it.need_the_cores())).await
+    }
+
+    async fn turn_when(&self, is_free: impl FnMut(&Blocks) -> bool) -> Turn<'_> {
         let place = self.places.acquire().await.expect("it is never closed");
         let rest = self.busy.lock().level(now());
         if rest > MIN_REST {
@@ -165,7 +176,7 @@ impl Job {
         }
         let (rested, mut blocks) = (Instant::now(), self.background.blocks.subscribe());
         let patience = MAX_WAIT.saturating_sub(self.paused.lock().level(now()) / 2);
-        let _ = timeout(patience, blocks.wait_for(|blocks| blocks.paused_for == 0)).await;
+        let _ = timeout(patience, blocks.wait_for(is_free)).await;
         self.paused.lock().add(now(), rested.elapsed() / self.threads);
         Turn { job: self, began: Instant::now(), _place: place }
     }
@@ -266,6 +277,20 @@ mod tests {
         assert!(timeout(MAX_WAIT / 3, background.after_hashing()).await.is_err());
         let _waiting = background.wait_for_paths();
         assert!(timeout(Duration::ZERO, background.after_hashing()).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_waiting_block_leaves_the_cores_and_the_link_to_short_work_only_while_it_has_slack() {
+        for (pressure, has_slack) in [(0.3, true), (0.9, false)] {
+            let background = Background::default();
+            background.report_wait(pressure);
+            let (job, _pause) = (background.job(2), background.pause());
+            assert!(!background.needs_the_link());
+            let _waiting = background.wait_for_paths();
+            assert_eq!(timeout(MAX_WAIT / 4, job.short_turn()).await.is_ok(), has_slack);
+            assert_eq!(background.needs_the_link(), !has_slack);
+            assert!(timeout(MAX_WAIT / 4, job.turn()).await.is_err());
+        }
     }
 
     #[tokio::test(start_paused = true)]

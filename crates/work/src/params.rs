@@ -5,6 +5,8 @@ use std::time::Duration;
 /// A job waits for blocks for at most so long on end, and for at most half of the time. It also
 /// rests for no longer, so that it goes on even where one piece takes seconds.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Up to this pressure, blocks have much slack.
+pub(crate) const CALM: f64 = 0.5;
 /// A shorter rest is saved up, since timers are coarse.
 pub(crate) const MIN_REST: Duration = Duration::from_millis(5);
 

@@ -134,7 +134,14 @@ impl<'a> Rewriter<'a> {
         if is_stub || (!is_above_slot && self.config.fits_cell(fringe, position.depth())) {
             return self.write(id, fringe);
         }
-        let (positions, fringes) = (<[_; 2]>::from(position.children()), fringe.split(position));
+        let is_its = |node: &Node<'_>| std::ptr::eq(node.leaves(), fringe.leaves);
+        let fringes = match revealed.node(hash).filter(is_its).map(|node| node.view()) {
+            Some(View::Branch(left, _)) if fringe.stubs.is_empty() => {
+                fringe.split_whole_at(left.leaves().len())
+            }
+            _ => fringe.split(position),
+        };
+        let positions = <[_; 2]>::from(position.children());
         let hashes = revealed.children_of(hash).or_else(|| {
             let hashes = hashes_below(position, fringe, revealed);
             hashes.filter(|[left, right]| Hash::of_branch(left, right) == hash)

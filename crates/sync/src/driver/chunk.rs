@@ -216,7 +216,7 @@ impl<T: Transport> Job<T> {
             let began = shared.workers.time(clock);
             (work(&shared.store), shared.workers.time(clock).saturating_sub(began))
         };
-        let turn = own.fill.turn().await;
+        let turn = own.fill.short_turn().await;
         let (value, took) = own.workers.run(Purpose::Fill, timed).await;
         turn.charge(took);
         value

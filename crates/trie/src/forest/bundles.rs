@@ -4,7 +4,7 @@
 //! long as hashing them. A *bundle* is such a subtree as one node. It is whole and has its leaves, but
 //! shows as a stub. A lookup in it searches those leaves.
 
-use super::{Forest, Nodes};
+use super::{BARE, Forest, LEAF, Nodes};
 use crate::node::Slot;
 use crate::{Fragment, Fringe, NodeId, Position};
 
@@ -29,6 +29,15 @@ impl Fragment {
 }
 
 impl Nodes {
+    /// The number of the first leaf below a whole `node`.
+    fn first_leaf(&self, mut node: u32) -> Option<u32> {
+        let below = self.below.as_flattened();
+        while let Some([left, right]) = self.children(node) {
+            node = if below[left as usize] == BARE { right } else { left };
+        }
+        below[node as usize].checked_sub(LEAF)
+    }
+
     /// Adds the subtree of `node`, which has this fringe, and returns its top.
     fn add_bundled(
         &self,
@@ -41,7 +50,14 @@ impl Nodes {
         let (hash, is_whole) = (*self.hash(node), fringe.stubs.is_empty());
         let slot = match self.children(node) {
             Some([left, right]) if !(is_bundle(NodeId { position, hash }, fringe) && is_whole) => {
-                let (at, fringes) = (position.children(), fringe.split(position));
+                // A search through the leaves would wait for memory at each step.
+                let on_left =
+                    self.first_leaf(right).zip(self.first_leaf(node)).filter(|_| is_whole);
+                let fringes = on_left.map_or_else(
+                    || fringe.split(position),
+                    |(middle, first)| fringe.split_whole_at((middle - first) as usize),
+                );
+                let at = position.children();
                 let left = self.add_bundled(slots, left, at.0, fringes[0], is_bundle);
                 let right = self.add_bundled(slots, right, at.1, fringes[1], is_bundle);
                 Slot::branch(hash, &left, &right)
