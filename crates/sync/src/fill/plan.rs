@@ -27,7 +27,7 @@ pub(crate) fn estimate_size(proof: &Fragment, keys: &[Key]) -> f64 {
         }
         depth
     };
-    // The path of an absent key ends a third of a level deeper, on average.
+    // This comes out about a quarter too low, and the sizes of chunks allow for that.
     keys.iter().map(depth).sum::<usize>() as f64 / keys.len() as f64 - 1.0 / 3.0
 }
 
