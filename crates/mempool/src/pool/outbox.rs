@@ -185,6 +185,8 @@ pub(crate) struct Outbox {
     dropped: Recent<TransferId, Dropped>,
     penalty: adoption::Penalty,
     last_arrival: u64,
+    /// How many of its records have become final.
+    pub finals: usize,
     clock: u64,
 }
 
@@ -208,6 +210,7 @@ impl Outbox {
             dropped: Recent::new(config.remembered / 4),
             penalty: adoption::Penalty::default(),
             last_arrival: 0,
+            finals: 0,
             clock: 0,
             config,
         }
@@ -391,6 +394,7 @@ impl Outbox {
                     let Entry { client, rest, .. } = self.remove(&id);
                     let queue = self.queues.entry(client).or_default();
                     queue.merit += MERIT_BLOCKS * (1 + rest.len());
+                    self.finals += 1 + rest.len();
                     queue.moves_until = self.clock + STUCK_BLOCKS;
                 }
                 Some(_) if nonce + 1 == next => self.discard(id, Dropped::Conflict),

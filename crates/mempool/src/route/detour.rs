@@ -63,8 +63,9 @@ pub(crate) struct Upstream {
     places: Vec<Place>,
     /// A transfer of each call in the first third of the pass, by which the peer is judged at its end.
     sample: Vec<TransferId>,
-    /// The outbox's newest arrival when the pass began.
+    /// The outbox's newest arrival and its count of final transfers when the pass began.
     newest: u64,
+    finals: usize,
     is_overdue: bool,
     has_failed: bool,
 }
@@ -81,19 +82,20 @@ impl Upstream {
         let is_usable = is_there && !self.has_failed;
         let is_first =
             !is_usable || self.pass.as_ref().is_some_and(|it| now >= it.began + DETOUR_PASS);
+        let mut front = None;
         if is_first {
             let waits = |id: &&TransferId| pool.outbox.fate(id) == Some(Fate::Pending);
             let is_slow = 2 * self.sample.iter().filter(waits).count() > self.sample.len();
+            // Behind a backlog all wait long, but more become final than the other peers were given.
+            let is_slow = is_slow && pool.outbox.finals - self.finals <= ADOPTED;
             let (oldest, newest) = pool.outbox.arrivals();
             self.is_overdue = oldest.is_some_and(|it| it < self.newest);
-            (self.newest, self.sample) = (newest, Vec::new());
+            (self.newest, self.finals, self.sample) = (newest, pool.outbox.finals, Vec::new());
             match &mut self.pass {
                 Some(pass) if is_usable && !is_slow => {
                     pass.began = now;
-                    // The peer may have restarted, or have refused a nonce whose turn has come since.
-                    if self.is_overdue {
-                        pass.cursor = Cursor::default();
-                    }
+                    // The peer may have refused a nonce whose turn has come since.
+                    front = self.is_overdue.then(Cursor::default);
                 }
                 last => *last = Pass::after(last.as_ref(), now, peers),
             }
@@ -101,12 +103,15 @@ impl Upstream {
         let pass = self.pass.as_mut()?;
         // A peer that has failed is only asked whether it is back.
         let most = if self.has_failed { 0 } else { CARRIED_BATCH };
-        let load = pool.outbox.load(&mut pass.cursor, most, |_, _| false);
+        let load = pool.outbox.load(front.as_mut().unwrap_or(&mut pass.cursor), most, |_, _| false);
         if now < pass.began + DETOUR_PASS / 3 {
             self.sample.extend(load.last().map(|(_, (id, _))| *id));
         }
         let transfers: Vec<_>;
         (self.places, transfers) = load.into_iter().map(|(place, (_, it))| (place, it)).unzip();
+        if front.is_some() {
+            self.places.clear();
+        }
         (is_first || !transfers.is_empty()).then(|| (pass.peer.clone(), transfers))
     }
 
@@ -160,6 +165,24 @@ mod tests {
         assert_eq!(call(1, None), Some((b, 100, true)));
         assert_eq!(call(1, Some(0)), Some((a.clone(), 0, true)));
         assert_eq!(call(1, Some(100)), Some((a, 100, true)));
+    }
+
+    #[test]
+    fn behind_a_backlog_that_moves_an_upstream_is_not_sent_again_all_that_it_holds() {
+        let (mut pool, mut upstream) = (Pool::new(Config::default()), Upstream::default());
+        let start = Instant::now();
+        add(&mut pool, 10..30_010);
+        let mut pass = |now, pool: &mut Pool| {
+            let mut sent = 0;
+            while let Some((_, more)) = upstream.next(now, &peers(), pool) {
+                upstream.on_reply(Some(more.len()));
+                sent += more.len();
+            }
+            sent
+        };
+        assert_eq!(pass(start, &mut pool), 30_000);
+        pool.finalize(&Vec::from_iter((10..5010).map(|from| pay(from, 9, 1, 0))));
+        assert_eq!(pass(start + DETOUR_PASS, &mut pool), CARRIED_BATCH);
     }
 
     #[test]
