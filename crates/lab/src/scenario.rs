@@ -231,9 +231,8 @@ pub struct Load {
     pub resend: f64,
     /// The share of accepted requests after which the client moves on to the next node.
     pub rotate: f64,
-    // Behind a backlog it saves most copies, as it does for the shipped clients. It is off because
-    // copies are the harder load. Turn it on to measure what users get. See journal/mempool/one-order.md.
-    /// Whether clients wait while a node says that it holds what is overdue.
+    /// Whether clients wait while a node says that it holds what is overdue, as the shipped ones do. Copies
+    /// are the harder load, so scenarios with faults turn it off.
     pub asks: bool,
 }
 
@@ -261,7 +260,7 @@ impl Default for Load {
             invalid: 0.001,
             resend: 0.0,
             rotate: 0.0,
-            asks: false,
+            asks: true,
         }
     }
 }
