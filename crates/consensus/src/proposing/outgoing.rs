@@ -39,17 +39,17 @@ impl Outgoing {
         if self.slices_left() > 0 { limit.saturating_sub(self.sent.len()) } else { 0 }
     }
 
-    /// Sends what is `chosen` for a child of `parent`, in slices a `spacing` apart, and the rest as soon as
-    /// the channel closes, with the `trailer`. Returns when that was.
+    /// Sends what is `chosen`, in slices a `spacing` apart, and the rest as soon as the channel closes, with
+    /// the `trailer` and the `parent` that it then has. Returns when that was.
     pub async fn send_all(
         &mut self,
         mut chosen: UnboundedReceiver<Vec<Transfer>>,
         mut trailer: oneshot::Receiver<Vec<Transfer>>,
-        parent: (View, Commitment),
+        parent: impl Fn() -> Option<(View, Commitment)>,
         spacing: Duration,
     ) -> std::time::Instant {
         // The others cannot execute a second draft before they know what it leaves out.
-        let parent = Some(parent).filter(|_| self.sent.is_empty());
+        let is_first = self.sent.is_empty();
         let (mut transfers, mut next) = (Vec::new(), Instant::now() + spacing / 2);
         loop {
             tokio::select! {
@@ -66,6 +66,7 @@ impl Outgoing {
         }
         let closed = Instant::now();
         if self.slices_left() > 0 {
+            let parent = parent().filter(|_| is_first);
             let trailer = parent.and(trailer.try_recv().ok()).unwrap_or_default();
             self.send(transfers, trailer, parent).await;
         }

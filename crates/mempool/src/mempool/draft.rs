@@ -19,8 +19,6 @@ use crate::{
 pub struct Draft {
     mempool: Mempool,
     serial: u64,
-    /// The latest that the block may get.
-    timestamp: u64,
     pending: Arc<Spent>,
     picking: Mutex<Picking>,
     /// The second is as if no transfer had to wait for another height, from the first that has to.
@@ -41,7 +39,7 @@ impl Mempool {
         drop(pool);
         let picking = Picking::after(pending.clone()).expecting(likely).into();
         let selections = (Selection::expecting(likely), None).into();
-        Draft { mempool: self.clone(), serial, timestamp: 0, pending, picking, selections }
+        Draft { mempool: self.clone(), serial, pending, picking, selections }
     }
 
     /// Waits for about `most` of the transfers that peers have sent for a coming turn. Each comes once.
@@ -65,12 +63,6 @@ impl Mempool {
 }
 
 impl Draft {
-    /// The same for a block of this `timestamp` at the latest. It leaves out the bundles that have lapsed by then.
-    pub fn stamped(mut self, timestamp: u64) -> Self {
-        self.timestamp = timestamp;
-        self
-    }
-
     /// The trailer for all that was selected, after the `ancestors` that were not final when it began.
     ///
     /// What was selected early went by an older state. A recipient that was new there still is, unless they pay it.
@@ -81,10 +73,6 @@ impl Draft {
             paid.for_each(|place| made[*place] = false);
         }
         Trailer::new(timestamp, made)
-    }
-
-    fn is_in_time(&self, unit: Unit<'_>, rules: Rules) -> bool {
-        unit.is_plain() || unit.is_in_time(rules.height(), self.timestamp)
     }
 
     /// The next candidates, `most` at most. They include what has arrived since the last call, and
@@ -98,6 +86,7 @@ impl Draft {
 
     /// Those of `candidates` that are sure to apply, going by an `earlier` state that only pending blocks
     /// follow, and the others. Accounts that send nothing in those blocks can only have become richer.
+    /// A bundle that lapses at some second waits for the block's timestamp.
     /// The `rules` must not [spare empty accounts](Rules::spares_empty).
     pub fn select_early(
         &self,
@@ -107,7 +96,7 @@ impl Draft {
     ) -> (Vec<Transfer>, Vec<Transfer>) {
         let is_apart = |unit: Unit<'_>| {
             !unit.payments().iter().any(|it| self.pending.touches(it))
-                && self.is_in_time(unit, rules)
+                && is_in_time(unit, rules, u64::MAX)
         };
         let chosen = self.selections.lock().0.select(candidates, is_apart, earlier, rules);
         let others = left_out(candidates, &chosen).flat_map(Unit::records).copied().collect();
@@ -115,11 +104,17 @@ impl Draft {
     }
 
     /// Those of `candidates` that apply to `parent` after all that was selected before, and
-    /// [hide no cost](Rules::hides_cost).
-    pub fn select(&self, candidates: &Candidates, parent: &Paths, rules: Rules) -> Vec<Transfer> {
+    /// [hide no cost](Rules::hides_cost), in a block of this `timestamp` at the latest.
+    pub fn select(
+        &self,
+        candidates: &Candidates,
+        parent: &Paths,
+        rules: Rules,
+        timestamp: u64,
+    ) -> Vec<Transfer> {
         let (selection, unhindered) = &mut *self.selections.lock();
         let is_plain = |it: &Transfer| !rules.hides_cost(it, |key| parent.get(key));
-        let may_go = |it: Unit<'_>| is_plain(&it.records()[0]) && self.is_in_time(it, rules);
+        let may_go = |it: Unit<'_>| is_plain(&it.records()[0]) && is_in_time(it, rules, timestamp);
         if !candidates.iter().all(is_plain) {
             unhindered.get_or_insert_with(|| selection.clone());
         }
@@ -136,6 +131,10 @@ impl Draft {
         }
         chosen
     }
+}
+
+fn is_in_time(unit: Unit<'_>, rules: Rules, timestamp: u64) -> bool {
+    unit.is_plain() || unit.is_in_time(rules.height(), timestamp)
 }
 
 impl Drop for Draft {
@@ -173,7 +172,7 @@ mod tests {
         let (draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]).into());
         let (taken, rules) = (draft.take(1000), Fees { transfer: 0, account: 5 }.in_block(1, 1));
         assert_eq!(
-            (taken.len(), draft.select(&taken.clone().into(), &parent, rules).len()),
+            (taken.len(), draft.select(&taken.clone().into(), &parent, rules, 0).len()),
             (1000, 0)
         );
         let room = pool.lock().credit(other, 1000).room();
@@ -198,7 +197,7 @@ mod tests {
             let (draft, rules) =
                 (mempool.draft(&[]), Fees { transfer: 0, account: 5 }.in_block(1, 1));
             let taken = draft.take(200);
-            assert_eq!(draft.select(&taken.into(), &parent, rules).len(), 100);
+            assert_eq!(draft.select(&taken.into(), &parent, rules, 0).len(), 100);
             let next = draft.take(100);
             assert_eq!(next.iter().filter(|it| it.from == sent[0].1.to).count(), due);
         }
@@ -214,7 +213,7 @@ mod tests {
         let genesis = Committee::new(4, 100, Hash::EMPTY).genesis().clone().with_fees(fees);
         let draft = Mempool::new(&genesis, Config::default()).draft(&[]);
         assert_eq!(
-            draft.select(&paid.to_vec().into(), &parent, rules),
+            draft.select(&paid.to_vec().into(), &parent, rules, 0),
             paid,
             "left out at height {height}"
         );
@@ -253,7 +252,7 @@ mod tests {
         assert_eq!(early, [apart]);
         let after = state([(1, 100, 1), (2, 1000, 0), (3, 900, 0), (5, 1000, 0)]).into();
         assert_eq!(
-            draft.select(&[rest, early].concat().into(), &after, FREE),
+            draft.select(&[rest, early].concat().into(), &after, FREE, 0),
             [to_sender, funded, next]
         );
     }
