@@ -202,7 +202,10 @@ fn run(case: Case) -> Figures {
             match happening {
                 Happening::Enter(entered) => {
                     (round, replan) = (entered, true);
-                    let draft = (Picking::after(Spent::by(&parent)), Selection::default(), vec![]);
+                    let outbox = &nodes[leader(round)].pool.outbox;
+                    let picking =
+                        Picking::after(Spent::by(&parent)).sharing(outbox, chain.head().height());
+                    let draft = (picking, Selection::default(), vec![]);
                     match leader(round) < live {
                         true => after(0, Happening::Slice(draft.into())),
                         false => after(100, Happening::Enter(next_view(round))),

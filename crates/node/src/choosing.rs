@@ -47,11 +47,15 @@ struct Choosing<'a> {
     room: AtomicUsize,
 }
 
+fn largest_batch() -> usize {
+    LARGEST_BATCH.min(BATCH_A_CORE * std::thread::available_parallelism().map_or(1, usize::from))
+}
+
 /// A leader has more to do than a voter, and only part of a block time for it. So it reads what it has
 /// been sent for its turn whenever nobody is subscribed to `busy`.
 pub async fn read_when_idle(state: &State, mempool: &Mempool, busy: watch::Sender<()>) -> ! {
     loop {
-        let transfers = mempool.unread(BATCH_A_CORE).await;
+        let transfers = mempool.unread(largest_batch()).await;
         busy.closed().await;
         if state.is_ready() && !state.syncer.is_disk_slow() {
             state.read_ahead(blocking(move || keys(&transfers)).await).await;
@@ -127,10 +131,9 @@ impl Choosing<'_> {
     /// Takes a batch at intervals and at the cut, and behind a backlog whenever one has been read.
     async fn take(&self, taken: UnboundedSender<Batch>) {
         let Slot { limit, allowed, due, .. } = self.slot;
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let reads = if self.state.store.is_complete() { MOST_READS } else { MOST_FETCHES };
         let (readers, mut size) = (Arc::new(Semaphore::new(reads)), FIRST_BATCH);
-        let mut has_more = false;
+        let (largest, mut has_more) = (largest_batch(), false);
         loop {
             let reader = tokio::select! {
                 biased;
@@ -169,7 +172,7 @@ impl Choosing<'_> {
             if is_over || (is_cut && !has_more) {
                 return;
             }
-            size = (GROWTH * size).min(cores * BATCH_A_CORE).min(LARGEST_BATCH);
+            size = largest.min(GROWTH * size);
             if has_more && !is_held {
                 continue;
             }

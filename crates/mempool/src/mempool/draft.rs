@@ -30,14 +30,16 @@ impl Mempool {
     pub fn draft(&self, pending: &[Arc<Block>]) -> Draft {
         let payments = pending.iter().flat_map(|block| block.payments().map(|(_, it)| it));
         let size = pending.iter().map(|block| block.records().len()).sum();
+        let height = pending.iter().map(|block| block.height()).max().unwrap_or(0);
         let pending = Arc::new(Spent::with_capacity(size, payments));
         let (limit, mut pool) = (self.next_rules().limit(), self.0.pool.lock());
         pool.inbox.limit = limit.min(pool.inbox.limit);
         pool.inbox.rewind();
         let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
         let likely = pool.history.block_size;
+        let picking = Picking::after(pending.clone()).sharing(&pool.outbox, height);
         drop(pool);
-        let picking = Picking::after(pending.clone()).expecting(likely).into();
+        let picking = picking.expecting(likely).into();
         let selections = (Selection::expecting(likely), None).into();
         Draft { mempool: self.clone(), serial, pending, picking, selections }
     }

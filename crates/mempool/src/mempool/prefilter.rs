@@ -32,6 +32,8 @@ const A_BLOCK: Duration = Duration::from_secs(1);
 /// not hold up the other, and each may use half of the cores, or two threads.
 pub(crate) struct Ingress {
     pub workers: Arc<Semaphore>,
+    /// How many those are.
+    pub most: usize,
     /// For transfers that seem useless, with its clock.
     waste: Mutex<(Allowance<Origin>, Instant)>,
     /// Whose forgeries have gone beyond that allowance since the last final block.
@@ -47,10 +49,10 @@ pub(crate) struct Junk(pub Accounts);
 impl Ingress {
     pub fn new(largest_batch: usize) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let workers = (cores / 2).max(2);
+        let most = (cores / 2).max(2);
         let waste = (Allowance::per_second(WASTE_A_BLOCK, A_BLOCK, largest_batch), Instant::now());
-        let workers = Arc::new(Semaphore::new(workers));
-        Self { workers, waste: waste.into(), forgers: Mutex::default() }
+        let workers = Arc::new(Semaphore::new(most));
+        Self { workers, most, waste: waste.into(), forgers: Mutex::default() }
     }
 
     /// Runs `work` on a blocking thread. Its slot is held until it ends, even if the caller gives up.

@@ -31,6 +31,12 @@ impl Picking {
         Self { pending: pending.into(), own, taken, refused, again }
     }
 
+    /// Behind a backlog, it takes last what the next leader is being sent. Its parent has this `height`.
+    pub fn sharing(mut self, outbox: &Outbox, height: u64) -> Self {
+        self.own.puts_last = outbox.has_backlog().then_some(1 - height as usize % 2);
+        self
+    }
+
     /// Makes room for about so many transfers, which would otherwise happen under the pool's lock.
     pub fn expecting(mut self, transfers: usize) -> Self {
         self.taken.reserve(transfers);

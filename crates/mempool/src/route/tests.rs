@@ -7,7 +7,12 @@ use kestrel_ledger::{
 use kestrel_trie::Hash;
 
 use super::*;
-use crate::{Config, pool::Spent, select::Accounts, testing::pay};
+use crate::{
+    Config,
+    pool::{Picking, Spent},
+    select::Accounts,
+    testing::pay,
+};
 
 /// A router with a pool, and ten turns ahead of it.
 struct Bench {
@@ -308,4 +313,38 @@ fn the_transfers_of_a_block_that_is_voted_down_go_to_the_next_leader_at_once() {
     assert_eq!(bench.run(50, COMING), []);
     bench.pool.history.on_nullify(Round { epoch: 0, view: 3 });
     assert_eq!(bench.run(50, COMING), [(4, 5)]);
+}
+
+/// The credit never runs out, as when a leader cannot check signatures as fast as they come.
+#[test]
+fn behind_a_large_backlog_the_second_leader_is_sent_what_the_first_takes_last() {
+    for is_first_own in [false, true] {
+        let mut bench = Bench::in_step();
+        bench.turns[0].leader.take_if(|_| is_first_own);
+        bench.pool.submit(&Vec::from_iter((5..60_000).map(|from| pay(from, 0, 1, 0)))).unwrap();
+        bench.run(40, COMING);
+        let mut picking = Picking::after(Spent::default()).sharing(&bench.pool.outbox, 2);
+        let own =
+            HashSet::from_iter(bench.pool.take(&mut picking, 20_000).iter().map(|it| it.from));
+        let first = if is_first_own { own } else { bench.senders[&3].clone() };
+        let second = &bench.senders[&4];
+        assert!(first.len().min(second.len()) > 4000 && first.is_disjoint(second));
+
+        bench.run(700, COMING);
+        let own = 20_000 + bench.pool.take(&mut picking, 60_000).len();
+        assert_eq!(if is_first_own { own } else { bench.used[&3] }, 60_000);
+    }
+}
+
+#[test]
+fn a_client_that_keeps_up_waits_for_no_half_of_anothers_backlog() {
+    let mut bench = Bench::in_step();
+    let [many, few] =
+        [5..60_000, 60_000..60_020].map(|it| Vec::from_iter(it.map(|from| pay(from, 0, 1, 0))));
+    bench.pool.add_own(1, &many, &Accounts::default()).unwrap();
+    bench.pool.add_own(2, &few, &Accounts::default()).unwrap();
+    bench.run(30, COMING);
+    assert!(
+        bench.used[&3] < 20_000 && few.iter().all(|(_, it)| bench.senders[&3].contains(&it.from))
+    );
 }

@@ -17,7 +17,10 @@ use kestrel_ledger::{Address, Transfer, TransferId};
 
 use super::{Client, Entry, Identified, Outbox, Sender, last_nonce};
 use crate::{
-    params::{DARING, FAILED_LEAPS, LEAP_BLOCKS, LONGEST_GAP, MERIT_BLOCKS, STUCK_BLOCKS},
+    params::{
+        BLOCKS_IN_FLIGHT, DARING, FAILED_LEAPS, LEAP_BLOCKS, LONGEST_GAP, MAX_BATCH, MERIT_BLOCKS,
+        MIN_BATCH, STUCK_BLOCKS,
+    },
     pool::{
         Spent,
         shares::{Clock, in_turn},
@@ -66,6 +69,11 @@ fn half_of(sender: &Address) -> u64 {
     sender.0.iter().map(|byte| u64::from(*byte)).sum::<u64>() % 2
 }
 
+/// Whether more transfers are `due` than `least`, and than the blocks in flight hold of queues with this `merit`.
+fn lags(due: usize, merit: usize, least: usize) -> bool {
+    due > least.max(BLOCKS_IN_FLIGHT * merit / MERIT_BLOCKS.pow(2))
+}
+
 /// Where a reader has found a transfer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Place(Client, Rank);
@@ -78,6 +86,8 @@ pub(crate) struct Cursor {
     strays: HashSet<u64>,
     /// The half that it leaves for later.
     pub defers: Option<usize>,
+    /// The half that it reads last in a queue with a backlog, since the next leader is being sent that.
+    pub puts_last: Option<usize>,
 }
 
 /// In one queue: how far in each of its lists, and the queue's [`Clock`].
@@ -149,13 +159,14 @@ impl Outbox {
         skip: impl Fn(&TransferId, &Transfer) -> bool,
     ) -> Vec<(Place, Identified)> {
         let (shares, mut clocks, mut readers) = (self.shares(), Vec::new(), Vec::new());
-        let Cursor { queues, strays: had, defers } = cursor;
+        let Cursor { queues, strays: had, defers, puts_last } = cursor;
         for (client, queue) in self.queues.iter().filter(|(_, it)| it.len() > 0) {
             let new = Progress { risen: self.last_arrival + 1, ..Progress::default() };
             let at = queues.get(client).copied().unwrap_or(new);
             clocks.push(Clock { time: at.time, step: shares.step(queue.merit) });
-            let lists =
-                (queue.due.range(at.due.rest(*defers)), queue.early.range(at.early.rest(*defers)));
+            let last = puts_last.filter(|_| lags(queue.due.len(), queue.merit, MIN_BATCH));
+            let due = (queue.due.range(at.due.rest(defers.or(last))), last, &queue.due);
+            let lists = (due, queue.early.range(at.early.rest(*defers)));
             readers.push((*client, at, queue.risen.range(at.risen..), lists));
         }
         let mut offer = |client, id: &TransferId, load: &mut Vec<_>| {
@@ -171,16 +182,21 @@ impl Outbox {
             goes.then(|| load.extend(entry.records().map(|it| (place, (*id, *it)))))
         };
         let mut load = in_turn(&mut clocks, most, |reader, load| {
-            let (client, at, risen, (due, _)) = &mut readers[reader];
+            let (client, at, risen, ((due, last, all), _)) = &mut readers[reader];
             let risen = risen.find_map(|(time, (rank, id))| {
                 at.risen = time + 1;
                 at.due.has_passed(*rank).then(|| offer(*client, id, load))?
             });
-            risen.or_else(|| {
-                due.find_map(|(rank, id)| {
-                    at.due.pass(*rank, *defers).then(|| offer(*client, id, load))?
-                })
-            });
+            let mut has_one = risen.is_some();
+            while !has_one {
+                has_one = due.any(|(rank, id)| {
+                    at.due.pass(*rank, defers.or(*last)) && offer(*client, id, load).is_some()
+                });
+                if has_one || last.take().is_none() {
+                    break;
+                }
+                *due = all.range(at.due.rest(*defers));
+            }
         });
         load.extend(in_turn(&mut clocks, most.saturating_sub(load.len()), |reader, load| {
             let (client, at, _, (_, early)) = &mut readers[reader];
@@ -192,6 +208,11 @@ impl Outbox {
         *queues =
             ends.map(|((client, at, ..), it)| (client, Progress { time: it.time, ..at })).collect();
         load
+    }
+
+    /// Whether so much more is due than becomes final that a leader could not be sent its part within its turn.
+    pub fn has_backlog(&self) -> bool {
+        lags(self.due(), self.queues.values().map(|it| it.merit).sum(), MAX_BATCH)
     }
 
     /// Whether any queue goes on beyond `cursor`.
