@@ -133,6 +133,9 @@ impl Choosing<'_> {
         let Slot { limit, allowed, due, .. } = self.slot;
         let reads = if self.state.store.is_complete() { MOST_READS } else { MOST_FETCHES };
         let (readers, mut size) = (Arc::new(Semaphore::new(reads)), FIRST_BATCH);
+        // Until the parent is proposed, this room is kept for the peers that turn to this leader only now. A
+        // block that may come early has no time to take half of its transfers after that.
+        let kept = limit / if self.slot.is_full(*limit) { 8 } else { 2 };
         let (largest, mut has_more) = (largest_batch(), false);
         loop {
             let reader = tokio::select! {
@@ -149,8 +152,7 @@ impl Choosing<'_> {
                 return;
             }
             let room = self.room.load(Relaxed);
-            // Most peers turn to this leader only now, and must not find its block full.
-            let early = if due.peek().is_some() { *limit } else { limit / 2 };
+            let early = if due.peek().is_some() { *limit } else { limit - kept };
             let most = size.min(allowed().min(early).saturating_sub(limit - room));
             let is_held = most < size.min(room);
             let (draft, state) = (self.draft.clone(), self.state.clone());
