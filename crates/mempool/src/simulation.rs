@@ -202,9 +202,9 @@ fn run(case: Case) -> Figures {
             match happening {
                 Happening::Enter(entered) => {
                     (round, replan) = (entered, true);
-                    let outbox = &nodes[leader(round)].pool.outbox;
-                    let picking =
-                        Picking::after(Spent::by(&parent)).sharing(outbox, chain.head().height());
+                    let picking = nodes[leader(round)]
+                        .pool
+                        .picking(Spent::by(&parent), chain.head().height());
                     let draft = (picking, Selection::default(), vec![]);
                     match leader(round) < live {
                         true => after(0, Happening::Slice(draft.into())),

@@ -37,7 +37,7 @@ impl Mempool {
         pool.inbox.rewind();
         let serial = self.0.drafts.fetch_add(1, Relaxed) + 1;
         let likely = pool.history.block_size;
-        let picking = Picking::after(pending.clone()).sharing(&pool.outbox, height);
+        let picking = pool.picking(pending.clone(), height);
         drop(pool);
         let picking = picking.expecting(likely).into();
         let selections = (Selection::expecting(likely), None).into();

@@ -31,9 +31,9 @@ impl Picking {
         Self { pending: pending.into(), own, taken, refused, again }
     }
 
-    /// Behind a backlog, it takes last what the next leader is being sent. Its parent has this `height`.
-    pub fn sharing(mut self, outbox: &Outbox, height: u64) -> Self {
-        self.own.puts_last = outbox.has_backlog().then_some(1 - height as usize % 2);
+    /// With the `share` of an outbox that has a backlog, it takes last what the next leader is being sent. Its parent has this `height`.
+    pub(super) fn sharing(mut self, share: Option<usize>, height: u64) -> Self {
+        (self.own.share, self.own.puts_last) = (share, share.map(|_| 1 - height as usize % 2));
         self
     }
 

@@ -9,7 +9,7 @@ use kestrel_trie::Hash;
 use super::*;
 use crate::{
     Config,
-    pool::{Picking, Spent},
+    pool::{Identified, Spent},
     select::Accounts,
     testing::pay,
 };
@@ -323,7 +323,7 @@ fn behind_a_large_backlog_the_second_leader_is_sent_what_the_first_takes_last() 
         bench.turns[0].leader.take_if(|_| is_first_own);
         bench.pool.submit(&Vec::from_iter((5..60_000).map(|from| pay(from, 0, 1, 0)))).unwrap();
         bench.run(40, COMING);
-        let mut picking = Picking::after(Spent::default()).sharing(&bench.pool.outbox, 2);
+        let mut picking = bench.pool.picking(Spent::default(), 2);
         let own =
             HashSet::from_iter(bench.pool.take(&mut picking, 20_000).iter().map(|it| it.from));
         let first = if is_first_own { own } else { bench.senders[&3].clone() };
@@ -347,4 +347,16 @@ fn a_client_that_keeps_up_waits_for_no_half_of_anothers_backlog() {
     assert!(
         bench.used[&3] < 20_000 && few.iter().all(|(_, it)| bench.senders[&3].contains(&it.from))
     );
+}
+
+#[test]
+fn a_half_that_is_ahead_is_not_taken_first() {
+    let mut bench = Bench::in_step();
+    let senders = |it: &Identified| it.1.from.0.iter().map(|it| u64::from(*it)).sum::<u64>() % 2;
+    let mut backlog = Vec::from_iter((5..140_000).map(|from| pay(from, 0, 1, 0)));
+    backlog.sort_by_key(|it| 1 - senders(it));
+    bench.pool.submit(&backlog).unwrap();
+    let mut picking = bench.pool.picking(Spent::default(), 2);
+    let taken = bench.pool.take(&mut picking, 1000);
+    assert!(backlog[..900].iter().all(|(_, oldest)| taken.contains(oldest)));
 }

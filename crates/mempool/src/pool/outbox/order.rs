@@ -88,6 +88,9 @@ pub(crate) struct Cursor {
     pub defers: Option<usize>,
     /// The half that it reads last in a queue with a backlog, since the next leader is being sent that.
     pub puts_last: Option<usize>,
+    /// Its leader's share of a block, behind a backlog. It passes over neither half for more than a few of those,
+    /// or one half would draw ever further ahead.
+    pub share: Option<usize>,
 }
 
 /// In one queue: how far in each of its lists, and the queue's [`Clock`].
@@ -159,13 +162,16 @@ impl Outbox {
         skip: impl Fn(&TransferId, &Transfer) -> bool,
     ) -> Vec<(Place, Identified)> {
         let (shares, mut clocks, mut readers) = (self.shares(), Vec::new(), Vec::new());
-        let Cursor { queues, strays: had, defers, puts_last } = cursor;
+        let Cursor { queues, strays: had, defers, puts_last, share } = cursor;
         for (client, queue) in self.queues.iter().filter(|(_, it)| it.len() > 0) {
             let new = Progress { risen: self.last_arrival + 1, ..Progress::default() };
             let at = queues.get(client).copied().unwrap_or(new);
             clocks.push(Clock { time: at.time, step: shares.step(queue.merit) });
             let last = puts_last.filter(|_| lags(queue.due.len(), queue.merit, MIN_BATCH));
-            let due = (queue.due.range(at.due.rest(defers.or(last))), last, &queue.due);
+            let share = share.filter(|_| defers.or(last).is_some());
+            let near = share.map(|it| BLOCKS_IN_FLIGHT * shares.part(queue.merit, it));
+            let horizon = near.and_then(|it| queue.due.keys().nth(it));
+            let due = (queue.due.range(at.due.rest(defers.or(last))), last, horizon, &queue.due);
             let lists = (due, queue.early.range(at.early.rest(*defers)));
             readers.push((*client, at, queue.risen.range(at.risen..), lists));
         }
@@ -182,20 +188,21 @@ impl Outbox {
             goes.then(|| load.extend(entry.records().map(|it| (place, (*id, *it)))))
         };
         let mut load = in_turn(&mut clocks, most, |reader, load| {
-            let (client, at, risen, ((due, last, all), _)) = &mut readers[reader];
+            let (client, at, risen, ((due, last, horizon, all), _)) = &mut readers[reader];
             let risen = risen.find_map(|(time, (rank, id))| {
                 at.risen = time + 1;
                 at.due.has_passed(*rank).then(|| offer(*client, id, load))?
             });
             let mut has_one = risen.is_some();
             while !has_one {
-                has_one = due.any(|(rank, id)| {
+                let mut near = due.take_while(|(rank, _)| horizon.is_none_or(|it| *rank < it));
+                has_one = near.any(|(rank, id)| {
                     at.due.pass(*rank, defers.or(*last)) && offer(*client, id, load).is_some()
                 });
                 if has_one || last.take().is_none() {
                     break;
                 }
-                *due = all.range(at.due.rest(*defers));
+                (*due, *horizon) = (all.range(at.due.rest(*defers)), None);
             }
         });
         load.extend(in_turn(&mut clocks, most.saturating_sub(load.len()), |reader, load| {
