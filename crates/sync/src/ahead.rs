@@ -20,7 +20,7 @@ impl Load {
     /// Brings the paths of the sorted `keys` into memory. Without `haste` it is for a partner, and neither asks
     /// another nor waits for one.
     pub async fn ahead(&self, mut keys: Vec<Key>, haste: Option<Haste>) -> Read<()> {
-        let (load, is_hurried) = (self.clone(), haste == Some(Haste::Hurried));
+        let (load, is_hurried) = (self.clone(), matches!(haste, Some(Haste::From(_))));
         let (began, local, target) =
             (tokio::time::Instant::now(), &self.shared.local, self.target());
         let begin = move || {

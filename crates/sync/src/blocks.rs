@@ -38,7 +38,7 @@ impl Load {
         let (load, is_ahead) = (self.clone(), self.priority == Priority::Ahead);
         // Only a load ahead has the time to ask peers for a path that the store might have had.
         let reads = if is_ahead { Reads::Promising } else { Reads::All };
-        let haste = (!is_ahead).then_some(Haste::Hurried);
+        let haste = (!is_ahead).then_some(Haste::From(began));
         let (keys, needs, division, _announced) = self
             .compute(keys.len(), move || {
                 keys.sort_unstable();

@@ -11,13 +11,15 @@ mod lend;
 pub(crate) mod partners;
 pub(crate) mod wire;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::future::join_all;
 use kestrel_store::Reads;
 use kestrel_trie::{Key, LoosePaths};
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 pub use self::lend::Lender;
 use self::partners::{Loan, Ranges};
@@ -26,13 +28,13 @@ use crate::load::{Load, Phase};
 use crate::local::reading::{KeyGroup, Read};
 use crate::params::share::{LEAST_KEYS, LONGEST_QUEUE};
 
-/// Whether anybody waits for a load.
+/// For how long a load waits for its partners.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Haste {
-    /// Not yet. It waits for its partners, and a block that needs its keys sooner reads them.
+    /// Until they fail. A block that needs its keys sooner reads them.
     Patient,
-    /// It reads whatever its partners have not sent.
-    Hurried,
+    /// From this time on, it reads whatever they have not sent.
+    From(Instant),
 }
 
 /// The keys of a load, by who is to read them.
@@ -53,9 +55,12 @@ impl Load {
     pub fn divide(&self, sorted: &[Key], reads: Reads, haste: Option<Haste>) -> Division {
         let (now, partners) = (Instant::now().into_std(), &self.shared.partners);
         let haste = haste.filter(|_| sorted.len() >= LEAST_KEYS && self.shared.may_share());
-        let Some((depth, owners)) = haste.and_then(|haste| {
-            partners.lock().owners(now, (haste == Haste::Hurried).then_some(sorted.len()))
-        }) else {
+        let spare = |haste| match haste {
+            Haste::Patient => Duration::MAX,
+            Haste::From(time) => time.into_std().saturating_duration_since(now),
+        };
+        let owners = haste.and_then(|it| partners.lock().owners(now, sorted.len(), spare(it)));
+        let Some((depth, owners)) = owners else {
             return Division { groups: self.groups(sorted, reads), asks: Vec::new() };
         };
         let (mut own, mut asks) = (Vec::with_capacity(sorted.len()), Vec::new());
@@ -88,35 +93,42 @@ impl Load {
     pub async fn obtain_shared(
         &self,
         Division { groups, asks }: Division,
-        too: Vec<Arc<KeyGroup>>,
+        mut too: Vec<Arc<KeyGroup>>,
         haste: Option<Haste>,
         enter: impl Fn(Phase),
     ) -> Read<Vec<LoosePaths>> {
-        if haste == Some(Haste::Patient) {
-            let own = groups.len() - asks.iter().map(|ask| ask.groups.len()).sum::<usize>();
-            let asked = asks.into_iter().map(async |ask| {
-                let came = self.hand(&ask).await;
-                let pieces = self.obtain(ask.groups.clone(), Vec::new(), |_| {}).await;
-                self.judge(ask, came);
-                pieces
-            });
-            let own = self.obtain(groups[..own].into(), self.tops(), enter);
-            let (asked, own) = tokio::join!(biased; join_all(asked), own);
-            return Ok(asked.into_iter().chain([own]).collect::<Read<Vec<_>>>()?.concat());
-        }
         let (began, keys) = (Instant::now(), groups.iter().map(|it| it.keys.len()).sum());
-        let came = Vec::from_iter(asks.iter().map(|_| std::sync::OnceLock::new()));
-        let asked = asks.iter().zip(&came).map(async |(ask, came)| came.set(self.hand(ask).await));
-        let asked = async {
-            join_all(asked).await;
+        let hurry = if let Some(Haste::From(time)) = haste { Some(time) } else { None };
+        let (came, arrived) = (Vec::from_iter(asks.iter().map(|_| OnceLock::new())), Notify::new());
+        let asking = async {
+            let ask = async |(ask, came): (_, &OnceLock<_>)| {
+                let _ = came.set(self.hand(ask).await);
+                arrived.notify_one();
+            };
+            join_all(asks.iter().zip(&came).map(ask)).await;
             std::future::pending().await
+        };
+        let reading = async {
+            let (mut rest, mut pieces) = (groups.to_vec(), Vec::new());
+            loop {
+                let is_due = hurry.is_some_and(|time| time <= Instant::now());
+                let ready = rest.extract_if(.., |it| is_due || !it.is_awaited.load(Relaxed));
+                pieces.extend(
+                    self.obtain(too.drain(..).chain(ready).collect(), self.tops(), &enter).await?,
+                );
+                match hurry {
+                    _ if rest.is_empty() => return Ok(pieces),
+                    Some(time) => _ = timeout_at(time, arrived.notified()).await,
+                    None => arrived.notified().await,
+                }
+            }
         };
         let pieces = tokio::select! {
             biased;
-            never = asked => never,
-            pieces = self.obtain(too.into_iter().chain(groups.iter().cloned()).collect(), self.tops(), enter) => pieces,
+            never = asking => never,
+            pieces = reading => pieces,
         };
-        if haste.is_some() {
+        if hurry.is_some_and(|time| time <= began) {
             self.shared.partners.lock().on_hurried(keys, began.elapsed());
         }
         let answered = asks.into_iter().zip(came).filter_map(|it| Some((it.0, it.1.into_inner()?)));

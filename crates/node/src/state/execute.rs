@@ -180,9 +180,9 @@ impl State {
         self.read_paths(Haste::Patient, keys).await
     }
 
-    /// The same for keys that somebody waits for. It waits for no node that shares this one's reads.
-    pub async fn read_now(&self, keys: Vec<Key>) -> bool {
-        self.read_paths(Haste::Hurried, keys).await
+    /// The same for keys that somebody waits for. From `hurry` on, it waits for no node that shares this one's reads.
+    pub async fn read_soon(&self, keys: Vec<Key>, hurry: Instant) -> bool {
+        self.read_paths(Haste::From(hurry), keys).await
     }
 
     async fn read_paths(&self, haste: Haste, mut keys: Vec<Key>) -> bool {

@@ -217,9 +217,14 @@ impl Partners {
         self.offered = std::mem::replace(&mut self.offer, offer);
     }
 
-    /// The depth to ask from, and whom to ask for which ranges. A load of so many keys that is in a `hurry`
-    /// asks only those that can answer well before it has read them itself.
-    pub fn owners(&self, now: Instant, hurry: Option<usize>) -> Option<(usize, Vec<Owner>)> {
+    /// The depth to ask from, and whom to ask for which ranges. A load of so many `keys` asks only those that can
+    /// answer in the time that it has to `spare`, or well before it has read them itself.
+    pub fn owners(
+        &self,
+        now: Instant,
+        keys: usize,
+        spare: Duration,
+    ) -> Option<(usize, Vec<Owner>)> {
         let (depth, near) = (self.depth?, self.near(now));
         let mut owners = Vec::from_iter(near.iter().map(|it| (it.0.clone(), Ranges::NONE)));
         for range in (0..RANGES).filter(|range| !self.offer.has(*range)) {
@@ -228,7 +233,7 @@ impl Partners {
                 owners[at].1.0 |= 1 << range;
             }
         }
-        let farthest = hurry.map_or(Duration::MAX, |keys| self.a_hurried_key * keys as u32 / 2);
+        let farthest = spare.saturating_add(self.a_hurried_key * keys as u32 / 2);
         owners.retain(|(it, ranges)| *ranges != Ranges::NONE && it.round_trip() <= farthest);
         (!owners.is_empty()).then_some((depth, owners))
     }

@@ -206,7 +206,7 @@ fn a_load_in_a_hurry_waits_for_no_partner() {
         for _ in 0..3 {
             let (keys, Node { store, syncer, .. }) = (nodes.keys(3000), &nodes.all[1]);
             let (head, began) = (store.head().unwrap(), Instant::now());
-            syncer.read_with(Haste::Hurried, &head, keys.clone(), began + SECOND).await;
+            syncer.read_with(Haste::From(began), &head, keys.clone(), began + SECOND).await;
             assert!(began.elapsed() <= A_READ * 3000 + millis(20), "{:?}", began.elapsed());
             let paths = syncer.in_memory(&head, &keys).await;
             assert!(!paths.get_many(&keys).contains(&Lookup::Missing));
