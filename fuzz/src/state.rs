@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_store::MemoryDisk;
+use kestrel_store::{MemoryDisk, Reads};
 use kestrel_sync::{
     fuzzing,
     wire::{self, Body, Digest, HeldMap, Purpose, Refusal, Reply, Request, Shape},
@@ -20,7 +20,10 @@ use crate::{
 const PATH: Key = Key([0x5a; 32]);
 
 pub fn targets() -> Vec<Target> {
-    vec![fragments(), requests(), replies(), requests_for_pieces(), replies_with_pieces()]
+    let mut all =
+        vec![fragments(), requests(), replies(), requests_for_pieces(), replies_with_pieces()];
+    all.extend(shared_reads());
+    all
 }
 
 /// The first byte is the depth at which the fragment hangs.
@@ -133,6 +136,25 @@ fn replies() -> Target {
         Ok(Reply { body: Body::Export(data), .. }) => 1024 * data.len(),
         _ => 0,
     })
+}
+
+/// Whatever tails a store is handed, it reads the same paths.
+fn shared_reads() -> [Target; 2] {
+    let (head, mut keys) = (fixture::store(MemoryDisk::new()).head().unwrap(), fixture::keys());
+    keys.sort();
+    let paths = head.paths(&keys, Reads::All);
+    let [request, reply] = fuzzing::shared_read(&paths, 1, &keys);
+    let requests = Target::new("share_request", vec![request.to_vec()], |bytes| {
+        is_canonical(bytes, fuzzing::shared_request(bytes))
+    });
+    let replies = Target::new("share_reply", vec![reply.into()], move |bytes| {
+        let read = fuzzing::shared_reply(&request, Bytes::copy_from_slice(bytes));
+        let Some((tails, reply)) = read else { return false };
+        let spliced = head.paths_with(&keys, Reads::All, &tails).0;
+        assert_eq!(spliced.to_fragment(), paths.to_fragment());
+        is_canonical(bytes, Some(reply))
+    });
+    [requests, replies]
 }
 
 fn requests_for_pieces() -> Target {

@@ -4,10 +4,12 @@
 //! base as over one from the disk, and the result is checked in the same way. Scans neither fill
 //! the cache nor look in it. So a fill or a merge evicts nothing, and an audit sees the real disk.
 //!
-//! The least recently used cell goes first. So a cell is not read twice unless about as many bytes
-//! as the cache holds were used in between.
+//! Most cells are wanted once, and to keep one takes a tenth as long as to read it. So a cell is kept only from
+//! its second read on. The least recently used goes first.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -17,6 +19,8 @@ use crate::tree::CellRef;
 
 /// What the cache and the allocator add to a cell.
 const OVERHEAD_BYTES: u64 = 200;
+/// About as many reads are remembered as the cache holds cells of this size.
+const USUAL_BYTES: u64 = 1800;
 /// Each has a lock of its own.
 const SHARDS: usize = 16;
 
@@ -26,6 +30,8 @@ type Location = (Name, u32);
 pub(crate) struct CellCache {
     shards: [Mutex<Shard>; SHARDS],
     bytes_a_shard: u64,
+    /// Marks of the cells that were lately read, each in the place that its hash gives.
+    seen: Box<[AtomicU16]>,
 }
 
 struct Shard {
@@ -36,7 +42,8 @@ struct Shard {
 impl CellCache {
     pub fn new(bytes: u64) -> Self {
         let shard = |_| Mutex::new(Shard { bases: LruCache::unbounded(), bytes: 0 });
-        Self { shards: std::array::from_fn(shard), bytes_a_shard: bytes / SHARDS as u64 }
+        let seen = (0..=bytes / USUAL_BYTES).map(|_| AtomicU16::default()).collect();
+        Self { shards: std::array::from_fn(shard), bytes_a_shard: bytes / SHARDS as u64, seen }
     }
 
     pub fn get(&self, cell_ref: &CellRef) -> Option<Arc<[u8]>> {
@@ -47,6 +54,11 @@ impl CellCache {
     /// `base` was read for this reference, and its checksum was right.
     pub fn offer(&self, cell_ref: &CellRef, base: &[u8]) {
         let Some(location) = location(cell_ref) else { return };
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(location);
+        let (place, mark) = (hash as u32 as usize % self.seen.len(), (hash >> 48) as u16);
+        if self.seen[place].swap(mark, Relaxed) != mark {
+            return;
+        }
         let (base, weight) = (Arc::from(base), |base: &[u8]| base.len() as u64 + OVERHEAD_BYTES);
         let shard = &mut *self.shard(location).lock();
         shard.bytes += weight(&base);

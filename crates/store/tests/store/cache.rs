@@ -20,13 +20,14 @@ fn reads(store: &Store, accounts: impl Iterator<Item = u64>) -> u64 {
 }
 
 #[test]
-fn hot_accounts_and_a_block_that_was_read_ahead_cost_no_reads_among_cold_ones_and_scans() {
+fn hot_accounts_cost_no_reads_among_cold_ones_and_scans() {
     let store = reopened(CONFIG);
-    (0..2).for_each(|_| _ = reads(&store, 0..200));
+    reads(&store, 0..200);
+    assert_eq!(store.stats().cache_bytes, 0, "cells that were read once are kept");
+    (0..200).for_each(|hot| (0..2).for_each(|_| _ = reads(&store, hot..hot + 1)));
     for block in 1..60 {
-        let cold = || block * 1000..block * 1000 + 300;
-        assert!(reads(&store, cold()) > 200);
-        assert_eq!(reads(&store, cold().chain(0..200)), 0, "block {block}");
+        assert!(reads(&store, block * 1000..block * 1000 + 300) > 200);
+        assert_eq!(reads(&store, 0..200), 0, "block {block}");
         if block % 20 == 0 {
             store.head().unwrap().subtree(Position::ROOT, ALL).unwrap();
         }

@@ -208,8 +208,7 @@ async fn keep_partners<T: Transport>(shared: Weak<Shared>, transport: Arc<T>) {
         (partners.depth, partners.candidates) = (depth, candidates);
         partners.choose_offer(now(), seed);
         if partners.offer != partners.offered {
-            let (offer, near) = (format!("{:024b}", partners.offer.0), partners.near(now()).len());
-            tracing::debug!(offer, near, "offers other ranges");
+            tracing::debug!(offer = format!("{:024b}", partners.offer.0), "offers other ranges");
         }
     }
 }

@@ -186,27 +186,28 @@ impl Partners {
         }
     }
 
-    /// The nearest that can be asked, with their offers. Distant ones count only while there are few.
-    pub fn near(&self, now: Instant) -> Vec<(&Arc<Partner>, Ranges)> {
+    /// Those that can be asked, the nearest first, each with its offer and how many steps away it is.
+    fn usable(&self, now: Instant) -> Vec<(u128, &Arc<Partner>, Ranges)> {
         let usable = |partner| {
             let record = Arc::<Partner>::as_ref(partner).record.lock();
             (record.offer != Ranges::NONE && record.paused_until <= Some(now)).then_some((
-                record.round_trip,
+                record.round_trip.as_micros() / AS_NEAR.as_micros(),
                 partner,
                 record.offer,
             ))
         };
         let mut all = Vec::from_iter(self.candidates.iter().filter_map(usable));
-        all.sort_by_key(|it| (it.0.as_micros() / AS_NEAR.as_micros(), it.1.salt));
-        let farthest = all.get(FEWEST_PARTNERS - 1).map_or(Duration::MAX, |it| it.0 + AS_NEAR);
-        let near = all.into_iter().take(MOST_PARTNERS).filter(|it| it.0 <= farthest);
-        near.map(|(_, partner, offer)| (partner, offer)).collect()
+        all.sort_by_key(|(steps, partner, _)| (*steps, partner.salt));
+        all
     }
 
     /// Offers a fair part, and up to a quarter if that much is offered by nobody near.
     pub fn choose_offer(&mut self, now: Instant, salt: u64) {
-        let near = self.near(now);
-        let offers = |range: usize| near.iter().filter(|(_, offer)| offer.has(range)).count();
+        // Distant ones count only while there are few.
+        let mut near = self.usable(now);
+        let farthest = near.get(FEWEST_PARTNERS - 1).map_or(u128::MAX, |it| it.0 + 1);
+        near.truncate(near.partition_point(|it| it.0 <= farthest).min(MOST_PARTNERS));
+        let offers = |range: usize| near.iter().filter(|it| it.2.has(range)).count();
         let mut ranges = Vec::from_iter(0..RANGES);
         ranges.sort_by_key(|&it| (offers(it), !self.offer.has(it), drawn(salt, it)));
         let [least, most] =
@@ -225,11 +226,13 @@ impl Partners {
         keys: usize,
         spare: Duration,
     ) -> Option<(usize, Vec<Owner>)> {
-        let (depth, near) = (self.depth?, self.near(now));
-        let mut owners = Vec::from_iter(near.iter().map(|it| (it.0.clone(), Ranges::NONE)));
+        let (depth, all) = (self.depth?, self.usable(now));
+        let mut owners = Vec::from_iter(all.iter().map(|it| (it.1.clone(), Ranges::NONE)));
+        // Fewer partners make fewer calls.
+        let rank = |at: usize| (all[at].0, at >= MOST_PARTNERS);
         for range in (0..RANGES).filter(|range| !self.offer.has(*range)) {
-            let offering = (0..near.len()).filter(|at| near[*at].1.has(range));
-            if let Some(at) = offering.min_by_key(|at| drawn(near[*at].0.salt, range)) {
+            let offering = (0..all.len()).filter(|at| all[*at].2.has(range));
+            if let Some(at) = offering.min_by_key(|at| (rank(*at), drawn(all[*at].1.salt, range))) {
                 owners[at].1.0 |= 1 << range;
             }
         }
@@ -241,4 +244,71 @@ impl Partners {
 
 fn drawn(salt: u64, range: usize) -> u64 {
     XxHash3_64::oneshot_with_seed(salt, &[range as u8])
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use rand::seq::{IteratorRandom, SliceRandom};
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// The mean and the greatest share that a node reads, and the most that one is asked for. Each of so many
+    /// nodes, at so many sites, knows 16 others.
+    fn settled(count: usize, sites: usize) -> [f64; 3] {
+        let (mut rng, now) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), Instant::now());
+        let mut nodes = Vec::from_iter((0..count).map(|own| {
+            let known = (0..count).filter(|it| *it != own).sample(&mut rng, 16);
+            let candidates = Vec::from_iter(known.iter().map(|peer| {
+                let call = Box::new(|_, _| async { Err(Unreachable) }.boxed());
+                let (partner, is_far) =
+                    (Partner::new(call, rng.random()), peer % sites != own % sites);
+                partner.record.lock().round_trip =
+                    Duration::from_millis(if is_far { 80 } else { 1 });
+                partner
+            }));
+            (known, Partners { depth: Some(25), candidates, ..Partners::default() })
+        }));
+        let hear = |nodes: &[(Vec<usize>, Partners)], own: usize| {
+            let peers = nodes[own].0.iter().zip(&nodes[own].1.candidates);
+            peers.for_each(|(peer, partner)| partner.record.lock().offer = nodes[*peer].1.offer);
+        };
+        let mut order = Vec::from_iter(0..count);
+        for _ in 0..6 {
+            order.shuffle(&mut rng);
+            for &own in &order {
+                hear(&nodes, own);
+                nodes[own].1.choose_offer(now, own as u64);
+            }
+        }
+        let (mut read, mut asked) = (vec![1.0; count], vec![0.0; count]);
+        for (own, (known, node)) in nodes.iter().enumerate() {
+            hear(&nodes, own);
+            for (partner, ranges) in node.owners(now, 0, Duration::MAX).unwrap().1 {
+                let at = node.candidates.iter().position(|it| Arc::ptr_eq(it, &partner)).unwrap();
+                read[own] -= ranges.share();
+                asked[known[at]] += ranges.share();
+            }
+        }
+        let most = |all: &[f64]| all.iter().copied().fold(0.0, f64::max);
+        [read.iter().sum::<f64>() / count as f64, most(&read), most(&asked)]
+    }
+
+    #[test]
+    fn nodes_that_all_know_each_other_read_equal_parts_or_at_most_a_quarter() {
+        for count in [2, 3, 4, 6, 8] {
+            let [_, most, _] = settled(count, 1);
+            assert!(most < 1.001 / count.min(4) as f64, "{count}: {most}");
+        }
+    }
+
+    #[test]
+    fn among_300_a_node_reads_about_a_quarter() {
+        for sites in [1, 3, 10] {
+            let [mean, most, asked] = settled(300, sites);
+            println!("{sites} sites: {mean:.2} {most:.2} {asked:.2}");
+            assert!(mean < 0.28 && most <= 0.5, "{sites} sites: {mean}, {most}");
+        }
+    }
 }
