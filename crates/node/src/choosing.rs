@@ -161,11 +161,7 @@ impl Choosing<'_> {
             // The next bundle may not have fitted.
             has_more = room > 0 && (count == most || count > 0 && count + Unit::LONGEST > most);
             // A leader that keeps up has the time to wait for the nodes that share its reads.
-            let hurry = if has_more || std::env::var("X").is_ok() {
-                began
-            } else {
-                Instant::from(*cut) - TAKE_INTERVAL
-            };
+            let hurry = if has_more { began } else { Instant::from(*cut) - TAKE_INTERVAL };
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
                 let candidates = candidates_of(transfers).await;

@@ -243,5 +243,5 @@ fn decode_cell(
     };
     next.1 = next.1.checked_add(length.into())?;
     let id = NodeId { position, hash };
-    Some(CellRef { id, missing: Share::NONE, base, edits, is_for_key: false })
+    Some(CellRef { id, missing: Share::NONE, base, edits, is_for_key: false, is_path_kept: false })
 }

@@ -86,12 +86,16 @@ impl Version {
 
     /// The same in the form in which a block is executed.
     pub fn paths(&self, keys: &[Key], reads: Reads) -> Paths {
-        self.paths_with(keys, reads, &LoosePaths::default()).0
+        self.read(keys, reads, None).0
     }
 
-    /// The same, but no cell is read if its only key has a tail among those that were `handed`, below that
-    /// cell's hash. So they may be of any version, or made up. Also returns how many keys had one.
+    /// The same for a caller that keeps them. No cell is read if its only key has a tail among those that were
+    /// `handed`, below that cell's hash. So they may be of any version, or made up. Also returns how many keys had one.
     pub fn paths_with(&self, keys: &[Key], reads: Reads, handed: &LoosePaths) -> (Paths, usize) {
+        self.read(keys, reads, Some(handed))
+    }
+
+    fn read(&self, keys: &[Key], reads: Reads, handed: Option<&LoosePaths>) -> (Paths, usize) {
         let keys = &*sorted(keys);
         let Some(first) = keys.first() else { return (Paths::stub(self.root()), 0) };
         let mut witnesses = self.0.witnesses.lock().clone();

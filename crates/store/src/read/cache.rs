@@ -4,8 +4,8 @@
 //! base as over one from the disk, and the result is checked in the same way. Scans neither fill
 //! the cache nor look in it. So a fill or a merge evicts nothing, and an audit sees the real disk.
 //!
-//! Most cells are wanted once, and to keep one takes a tenth as long as to read it. So a cell is kept only from
-//! its second read on. The least recently used goes first.
+//! Most cells are wanted once, and to keep one takes a tenth as long as to read it. So if its reader keeps the
+//! path, a cell is kept only from its second read on. The least recently used goes first.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
@@ -56,7 +56,7 @@ impl CellCache {
         let Some(location) = location(cell_ref) else { return };
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(location);
         let (place, mark) = (hash as u32 as usize % self.seen.len(), (hash >> 48) as u16);
-        if self.seen[place].swap(mark, Relaxed) != mark {
+        if cell_ref.is_path_kept && self.seen[place].swap(mark, Relaxed) != mark {
             return;
         }
         let (base, weight) = (Arc::from(base), |base: &[u8]| base.len() as u64 + OVERHEAD_BYTES);

@@ -37,7 +37,7 @@ pub(crate) fn read(
     snapshot: &Snapshot,
     keys: &[Key],
     reads: Reads,
-    handed: &LoosePaths,
+    handed: Option<&LoosePaths>,
 ) -> Vec<(Paths, usize)> {
     let parts = Vec::from_iter(keys.chunks(MOST_PREFETCHED_KEYS));
     let read = |keys: &&[Key]| Plan::new(snapshot, keys, reads, handed).run(cells);
@@ -67,7 +67,7 @@ pub(crate) fn time_bare_reads(
     snapshot: &Snapshot,
     keys: &[Key],
 ) -> std::time::Duration {
-    let cell_refs = Plan::new(snapshot, keys, Reads::All, &LoosePaths::default()).cell_refs;
+    let cell_refs = Plan::new(snapshot, keys, Reads::All, None).cell_refs;
     let parts = cell_refs.chunks(cell_refs.len().div_ceil(threads_for(keys.len())).max(1));
     let began = std::time::Instant::now();
     kestrel_trie::side_by_side(parts, |cell_refs| cells.read_and_discard(cell_refs));
@@ -94,9 +94,14 @@ enum Step<'k> {
 }
 
 impl<'k> Plan<'k> {
-    fn new(snapshot: &Snapshot, keys: &'k [Key], reads: Reads, handed: &'k LoosePaths) -> Self {
+    fn new(
+        snapshot: &Snapshot,
+        keys: &'k [Key],
+        reads: Reads,
+        handed: Option<&'k LoosePaths>,
+    ) -> Self {
         let steps = Vec::with_capacity(STEPS_A_KEY * keys.len());
-        let (tails, found) = ((!handed.is_empty()).then(|| handed.tails()), Vec::new());
+        let (tails, found) = (handed.map(LoosePaths::tails), Vec::new());
         let mut plan =
             Self { steps, cell_refs: Vec::with_capacity(keys.len()), reads, tails, found };
         snapshot.root().prefetch(keys);
@@ -124,7 +129,8 @@ impl<'k> Plan<'k> {
                     return self.found.push(tail);
                 }
                 self.steps.push(Step::Cell(keys));
-                self.cell_refs.push(CellRef { is_for_key: true, ..cell.cell_ref() });
+                let is_path_kept = self.tails.is_some();
+                self.cell_refs.push(CellRef { is_for_key: true, is_path_kept, ..cell.cell_ref() });
             }
             _ => self.steps.push(Step::Hash(cursor.hash())),
         });

@@ -83,6 +83,8 @@ pub(crate) struct CellRef {
     pub edits: Vec<u8>,
     /// The cell is wanted for a key and not for a scan, so it may well be wanted again soon.
     pub is_for_key: bool,
+    /// But whoever wants it keeps that key's path.
+    pub is_path_kept: bool,
 }
 
 impl CellRef {
@@ -117,6 +119,7 @@ impl CellAt<'_> {
             base,
             edits: self.index.edits(self.address),
             is_for_key: false,
+            is_path_kept: false,
         }
     }
 }

@@ -403,9 +403,11 @@ impl Index {
     }
 }
 
-/// Makes room by an eighth at a time. Doubling would leave gigabytes unused.
+/// Makes room by an eighth at a time. Doubling would leave gigabytes unused. It stops at a power of two,
+/// since the cells of a large state all have one depth.
 fn grow<T>(items: &mut Vec<T>, more: usize) {
     if items.capacity() - items.len() < more {
-        items.reserve_exact((items.len() / 8).max(more).max(64));
+        let most = (items.len() + more).next_power_of_two() - items.len();
+        items.reserve_exact((items.len() / 8).min(most).max(more).max(64));
     }
 }

@@ -20,14 +20,13 @@ fn reads(store: &Store, accounts: impl Iterator<Item = u64>) -> u64 {
 }
 
 #[test]
-fn hot_accounts_cost_no_reads_among_cold_ones_and_scans() {
+fn hot_accounts_and_a_block_that_was_read_ahead_cost_no_reads_among_cold_ones_and_scans() {
     let store = reopened(CONFIG);
-    reads(&store, 0..200);
-    assert_eq!(store.stats().cache_bytes, 0, "cells that were read once are kept");
-    (0..200).for_each(|hot| (0..2).for_each(|_| _ = reads(&store, hot..hot + 1)));
+    (0..2).for_each(|_| _ = reads(&store, 0..200));
     for block in 1..60 {
-        assert!(reads(&store, block * 1000..block * 1000 + 300) > 200);
-        assert_eq!(reads(&store, 0..200), 0, "block {block}");
+        let cold = || block * 1000..block * 1000 + 300;
+        assert!(reads(&store, cold()) > 200);
+        assert_eq!(reads(&store, cold().chain(0..200)), 0, "block {block}");
         if block % 20 == 0 {
             store.head().unwrap().subtree(Position::ROOT, ALL).unwrap();
         }
@@ -40,4 +39,18 @@ fn a_state_that_fits_the_page_cache_is_not_kept_twice() {
     let store = reopened(Config { page_cache_bytes: u64::MAX, ..CONFIG });
     reads(&store, 0..200);
     assert_eq!(store.stats().cache_bytes, 0);
+}
+
+#[test]
+fn a_cell_whose_reader_keeps_the_path_is_kept_from_its_second_read_on() {
+    let store = reopened(CONFIG);
+    let read = |_| {
+        store.head().unwrap().paths_with(
+            &[leaf(7, 0).key],
+            kestrel_store::Reads::All,
+            &Default::default(),
+        );
+        store.stats().cache_bytes > 0
+    };
+    assert_eq!([1, 2].map(read), [false, true]);
 }

@@ -15,7 +15,7 @@ use kestrel_trie::{Key, LoosePaths, Paths, Update};
 
 use super::prefixes::Prefixes;
 use crate::params::load::{
-    AHEAD_HEIGHTS, KEPT_HEIGHTS, MOST_READS_FOR_PEERS, REPLACED_HEIGHTS, TOP_BLOCKS,
+    AHEAD_HEIGHTS, KEPT_HEIGHTS, LARGE_BLOCK, MOST_READS_FOR_PEERS, REPLACED_HEIGHTS, TOP_BLOCKS,
 };
 use crate::wire::{Target, top_of};
 
@@ -77,12 +77,14 @@ pub(crate) struct Recent {
     most_bytes: usize,
     /// As of the last block.
     is_filling: bool,
+    /// Whether the paths of blocks are kept only while they lead to others, and not for their own keys.
+    is_sparing: bool,
 }
 
 impl Recent {
     pub fn new(most_bytes: usize) -> Self {
         let (reads, blocks, leftovers) = Default::default();
-        Self { reads, blocks, leftovers, most_bytes, is_filling: false }
+        Self { reads, blocks, leftovers, most_bytes, is_filling: false, is_sparing: false }
     }
 
     /// `paths` settle `keys` under the version at `height`. They replace older ones of those keys alone.
@@ -138,14 +140,18 @@ impl Recent {
     ///
     /// A node that `is_filling` has the least to spare for memory that is not yet mapped, and serves few
     /// peers. It keeps only the blocks that give the top of the trie, or lead to paths that it has read.
+    /// So does any node while its blocks are large, but for those that its peers ask about.
     pub fn add_block(&mut self, height: u64, keys: Prefixes, update: &Update, is_filling: bool) {
         let (before, after) = (update.before().clone(), update.after().clone());
         self.is_filling = is_filling;
+        self.is_sparing = is_filling || LARGE_BLOCK * after.heap_bytes() > self.most_bytes;
+        let kept = if is_filling { TOP_BLOCKS } else { REPLACED_HEIGHTS + 1 };
         let target = Target { height, root: after.hash() };
         self.forget_reads_of(&keys);
         self.blocks.retain(|block| block.target != target);
         let oldest_read = self.reads.iter().map(|it| it.height).min().unwrap_or(u64::MAX);
-        let is_needed = |at| !is_filling || at + TOP_BLOCKS > height || at > oldest_read;
+        let is_sparing = self.is_sparing;
+        let is_needed = |at| !is_sparing || at + kept > height || at > oldest_read;
         self.blocks.retain(|block| is_needed(block.target.height));
         self.forget_replaced(height.saturating_sub(if is_filling { 0 } else { REPLACED_HEIGHTS }));
         self.blocks.push_back(Block { target, keys, after: Some(after), before: Some(before) });
@@ -217,7 +223,7 @@ impl Recent {
     /// Those of the sorted `keys` that may not be in memory a few blocks after `target`.
     pub fn lacking_soon(mut self, target: Target, keys: &[Key]) -> Vec<Key> {
         self.forget_below((target.height + AHEAD_HEIGHTS).saturating_sub(KEPT_HEIGHTS));
-        if self.is_filling {
+        if self.is_sparing {
             self.blocks.iter_mut().for_each(|block| block.keys = Prefixes::default());
         }
         self.cover(target, keys).rest
