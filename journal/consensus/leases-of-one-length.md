@@ -27,7 +27,7 @@ Tenure needs f + 1 leases at every moment, so no rule can ask less often than (f
 Answers may take almost 3 s, as before, or 2 s while a third is connected and silent. A process that has heard of a twin needs 2f leases, and asks twice as often. Sets of up to 40 behave as before.
 
 **The cost.** Among 67 of 100, a validator sent about 260 packets and 17.5 kB for an empty block, against 215 and 12.5 kB. Two runs of each build, on a busy machine.
-Among 100 of 150 it was 317 packets a second against 256, in one run each. So a question and its answer take about 3 packets and 330 bytes, and the change adds about 200 packets a second among 300, and 900 among 1,000.
+Among 100 of 150 it was 317 packets a second against 256, in one run each. So a question and its answer take about 3 packets and 330 bytes, and the change should add about 200 packets a second among 300, and 900 among 1,000.
 That is as much as [narrower votes](widening-votes.md) save under overload, and it is paid always. Half the rate would do, but then a stall of 2 s would cost the tenure, which only a quorum can give back. We kept the slack.
 
 ## Beside `728ee5cb`

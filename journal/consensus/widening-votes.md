@@ -28,9 +28,12 @@ The last step has everyone, after 11.75 s among 300, so the guarantee is the old
 
 ## Measured
 
-`cost_of_a_slow_quorum` in `tests/cluster/figures.rs` runs exactly a quorum in one process, with empty blocks, and then makes one validator slow. The machine was busy, so only counts are given. They are for one validator and block.
+`cost_of_a_slow_quorum` in `tests/cluster/figures.rs` runs exactly a quorum in one process, with empty blocks, and then makes one validator slow. The machine was busy. Counts are for one validator and block.
 
 **The first comparisons misled.** The builds also differed in [their leases](leases-of-one-length.md), whose cost goes by the second, and so grows with a slow block. With both changes, 100 of 150 validators sent 1,027 packets for a slow block, against 754.
+
+**The gain was not shown by measurement.** Two builds that differed only in this change ran in turn with 81 of 120 validators, on four cores that they overloaded. A slow block took 927 and 942 packets with the old rule, in 3.0 s,
+and 1,826 and 1,012 with the new, in 6.3 and 3.5 s. That is 290 to 310 a second for both, most of them for leases. The calculated gain at that size is only 46 messages. It takes a count of votes alone, in a set of 300.
 
 **The first version would have gained nothing among 100** (calculated). It let all thirty collectors send the certificate to everyone, where ten had. That is 20 more messages for each validator, and so were the two earlier steps' repeats.
 Now the further twenty each tell a random fifth of the set. With gossip that misses well under 1%, who get the next certificate.
