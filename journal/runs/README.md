@@ -30,6 +30,7 @@
 - [Blank joins with terms and the mark in memory](joins-with-terms.md). A blank validator votes as soon as it did at `728ee5cb`: after 1.66 s on average, and within 2.2 s, in 60 joins with each build.
 - [The model of 300 validators, after streaming](model-of-300-after-streaming.md). Streamed blocks, the mempool's credit and the skipping of absent leaders had never run among more than 31 validators.
 - [The model of 300 validators, with halves](model-of-300-with-halves.md). All of the model's scenarios now run with 300 validators, in 108 GB.
+- [The model of 300, after the changes for large sets](model-of-300-with-one-budget.md). None.
 - [Where a whole node's CPU time goes](profile-of-a-node.md). Two thirds of a full node's CPU time are in the state layer, and the rest has no large part but the signatures, which are near their library's floor.
 - [The real size after streaming, credit and the faster state layer](real-size-after-streaming.md). Votes of full validators take a third of the time and their heaps are a quarter smaller, but payments are final no sooner, and the peak is carried by half.
 - [The results, the costs of fixes and the limits at `07caa5fc`](results-and-costs-at-07caa5fc.md). A summary of all headline runs up to that commit, and of what the fixes for the audit cost.
