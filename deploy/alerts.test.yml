@@ -169,6 +169,23 @@ tests:
         eval_time: 8h
         exp_samples: [{labels: '{instance="history"}', value: 1}]
 
+  - name: an archive that is away, and one that works
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_archive_up{instance="away"}', values: 0x90}
+      - {series: 'kestrel_archive_missing_blocks{instance="away"}', values: 40+60x90}
+      - {series: 'kestrel_history_bytes{instance="away"}', values: 130e9x90}
+      - {series: 'kestrel_history_bound_bytes{instance="away"}', values: 100e9x90}
+      - {series: 'kestrel_disk_full_in_seconds{instance="away"}', values: 200000x90}
+      - {series: 'kestrel_archive_up{instance="works"}', values: 1x90}
+      - {series: 'kestrel_archive_missing_blocks{instance="works"}', values: 49x90}
+      - {series: 'kestrel_history_bytes{instance="works"}', values: 102e9x90}
+      - {series: 'kestrel_history_bound_bytes{instance="works"}', values: 100e9x90}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{labels: '{instance="away"}', value: 4}]
+
   - name: a host that is unfit for long, and one whose disk had a bad moment
     interval: 1m
     input_series:

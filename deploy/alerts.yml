@@ -114,14 +114,40 @@ groups:
         expr: kestrel_disk_low == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The disk is nearly full, and the node stops when it is. Make room, or set history_blocks."}
+        annotations: {summary: "The disk is nearly full, and the node stops when it is. Make room, or name two archives."}
 
       - alert: KestrelDiskFilling
         # Old versions of the state pile up for minutes after a start, so this looks at hours.
         expr: predict_linear(kestrel_disk_free_bytes[3h], 2 * 86400) < 0
         for: 3h
         labels: {severity: ticket}
-        annotations: {summary: "At this rate the disk is full within two days. Make room, or set history_blocks."}
+        annotations: {summary: "At this rate the disk is full within two days. Make room, or name two archives."}
+
+      - alert: KestrelHistoryFillsDisk
+        expr: kestrel_disk_full_in_seconds < 7 * 86400
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Blocks will fill the disk within a week. Name two archives, or mend them."}
+
+      - alert: KestrelHistoryOverBound
+        # A file of blocks has 2 GB at 15,000 transfers a second, and goes as a whole.
+        expr: kestrel_history_bytes > 1.2 * (kestrel_history_bound_bytes > 0)
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Old blocks stay on the disk, since two places do not hold them or the state needs them. See the node's log."}
+
+      - alert: KestrelArchiveDown
+        expr: kestrel_archive_up == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.archive }} fails, or is not independent of another archive. Old blocks may have one copy left. The node's log says why."}
+
+      - alert: KestrelArchiveBehind
+        # It trails the tip by under 50 blocks.
+        expr: kestrel_archive_missing_blocks > 60
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.archive }} lacks blocks. Unless it is being filled, find out why before any machine is wiped."}
 
       - alert: KestrelVotesMissed
         expr: |

@@ -88,6 +88,8 @@ spec:
             - --listen-operators=0.0.0.0:9090
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            # Without archives, 15,000 transfers a second fill the volume in under three days.
+            - {name: KESTREL_ARCHIVE, valueFrom: {secretKeyRef: {name: kestrel-archive, key: KESTREL_ARCHIVE, optional: true}}}
           securityContext: &confined
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -126,12 +128,14 @@ spec:
             - {name: home, mountPath: /var/lib/kestrel}
             - {name: data, mountPath: /var/lib/kestrel/data}
             - {name: marks, mountPath: /run/kestrel}
+            - {name: archive, mountPath: /etc/kestrel/archive}
       volumes:
         # For the mark in memory. It outlives a container. To the node, a new pod is a reboot.
         - {name: marks, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: chain, configMap: {name: kestrel-chain}}
         # The mode is 0440.
         - {name: keys, secret: {secretName: kestrel-keys, defaultMode: 288}}
+        - {name: archive, secret: {secretName: kestrel-archive, defaultMode: 288, optional: true}}
   # Before Kubernetes 1.32, fsGroup may not apply to ReadWriteOncePod. The node locks its home itself.
   volumeClaimTemplates:
     # It keeps the settings and a recent checkpoint when the data is replaced.

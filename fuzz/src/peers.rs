@@ -34,6 +34,7 @@ pub fn targets() -> Vec<Target> {
         Target::canonical("chain_request", chain::requests(), chain::request),
         Target::canonical("chain_reply", of_tips(chain::replies).concat(), chain::reply),
         Target::canonical("chain_record", of_tips(chain::records).concat(), chain::record),
+        Target::stable("chain_object", of_tips(chain::object_of).concat(), chain::object),
         Target::canonical("mempool_message", forwarded, mempool::message),
         Target::canonical("consensus_inquiry", consensus::inquiries(), consensus::inquiry),
         Target::canonical(

@@ -6,6 +6,7 @@
 
 - [What a governor's approval binds to](approvals.md). A change of the validator set names the digest of the set that it applies to.
 - [The block archive](archive.md). Final blocks are kept in one file for each 1,024 heights, with a table of positions at its start.
+- [Old blocks go to two archives, and any block is fetched on demand](archives-off-the-disk.md). A node that is given an `archive` writes every block there, and deletes a file of its own only right after two independent places have given each of its blocks back.
 - [Attacking freshness, the mesh's rates and the mempool's sample](attacking-freshness.md). After a start or a pause, a node needs signatures from a quorum of validators before it answers, where f + 1 had been enough.
 - [Current without a clock](current-without-a-clock.md). A node may answer queries and begin to vote only while it is current: it has recent evidence that no newer block is final.
 - [Finding the head, and knowing that it is current](finding-the-head.md). A starting node asks about 16 peers at once for the head, their newest certified block header, and for the changes of the validator set that lead to it from genesis.

@@ -22,16 +22,20 @@ impl Chain {
         });
     }
 
-    /// Whether reading this block may wait for a folder of backups. It never waits itself.
-    pub fn is_only_backed_up(&self, height: u64) -> bool {
-        self.shared.is_only_backed_up(height)
+    /// Whether [this block](Self::block_in_history) may have to come from a backup, an archive or a peer. It never waits.
+    pub fn is_elsewhere(&self, height: u64) -> bool {
+        let is_here = self.shared.archive.blocks.inventory().holds(height);
+        !is_here && height <= self.shared.height() && self.shared.remembered(height).is_none()
     }
 }
 
 impl Shared {
+    /// Whether peers get this block from a backup or an archive.
     pub(crate) fn is_only_backed_up(&self, height: u64) -> bool {
-        let is_archived = self.archive.blocks.inventory().holds(height);
-        !is_archived && !self.backups.held(height..=height).is_empty()
+        let is_here = self.archive.blocks.inventory().holds(height);
+        !is_here
+            && (!self.backups.held(height..=height).is_empty()
+                || self.offered_from_archives().contains(&height))
     }
 
     /// The proven block at `height`, with a true certificate if any folder has one. Blocks on the disk.

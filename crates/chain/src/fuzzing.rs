@@ -10,6 +10,7 @@ use crate::{
     folders::Folders,
     framing::{decode_list, encode_list},
     history::claim::Kept,
+    offsite::pack,
     poll::answers::Answers,
     record::Record,
     wire::{HeadReply, HeadRequest, MAX_HEADERS, Slot, Span, Want},
@@ -54,6 +55,22 @@ pub fn replies(tip: &Tip) -> Vec<Vec<u8>> {
 pub fn record(bytes: &[u8]) -> Option<Vec<u8>> {
     let record = Record::decode(Bytes::copy_from_slice(bytes)).ok()?;
     Some(Record::new(record.block, record.certificate).bytes().to_vec())
+}
+
+/// An archive's object, with those of its records that decode and are in their places.
+pub fn object(bytes: &[u8]) -> Option<Vec<u8>> {
+    let object = Bytes::copy_from_slice(bytes);
+    let record = |place| {
+        let record = Record::decode(pack::record_in(&object, place)?).ok()?;
+        (record.height() % pack::HEIGHTS == place).then_some(record)
+    };
+    let records = Vec::from_iter((0..pack::HEIGHTS).filter_map(record));
+    (!records.is_empty()).then(|| pack::encode(records.iter()).into())
+}
+
+/// One with the tip alone.
+pub fn object_of(tip: &Tip) -> Vec<Vec<u8>> {
+    vec![pack::encode([record_of(tip)].iter()).into()]
 }
 
 /// The tip's record, with and without its certificate.

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use kestrel_gates::{
     CheckedCopies, Expectation, HistoryCopies, Leaver,
-    copies::{Lacking, Rule},
+    copies::{Lacking, Rule, without},
 };
 use kestrel_ledger::{Change, unix_ms};
 use kestrel_net::Peer;
@@ -155,7 +155,7 @@ impl Chain {
 
     /// Whether this node is set to keep every block.
     pub fn keeps_all_blocks(&self) -> bool {
-        self.shared.keep_blocks.is_none()
+        self.shared.keeps() == u64::MAX
     }
 
     /// How many other validators have themselves told this node that they hold the whole state. In a
@@ -174,7 +174,7 @@ impl Chain {
 
     /// The blocks that this node holds, proven or not, and that fewer than two peers say they keep.
     pub fn scarce_history(&self) -> Option<Vec<Lacking>> {
-        let (held, rule) = (own_blocks(&self.shared)?, rule(&self.shared));
+        let (held, rule) = (own::unarchived_blocks(&self.shared)?, rule(&self.shared));
         self.shared.copies.offers.lock().scarce(held, rule)
     }
 
@@ -217,7 +217,8 @@ impl Chain {
         let since = asked.checked_sub(waited)?;
         let latest = shared.copies.wipe_since().map_or(since, |other| other.max(since));
         *shared.copies.wipe.lock() = Some(Wipe { since: latest, asked });
-        let (blocks, headers) = (own_blocks(shared)?, own::own_headers(shared));
+        let blocks = without(own_blocks(shared)?, &shared.offsite.read_back_since(since));
+        let headers = own::own_headers(shared);
         let is_listed =
             shared.archive.headers.inventory().unlisted(1..=shared.height()).next().is_none();
         let offers = shared.copies.offers.lock();

@@ -7,10 +7,16 @@ use kestrel_ledger::{FinalProof, MAX_PROOF_HEADERS};
 use crate::{error::Absent, history::shortcut, shared::Shared};
 
 pub(crate) async fn of(shared: &Arc<Shared>, height: u64) -> Result<FinalProof, Absent> {
-    let mut headers = Vec::new();
+    let (mut headers, mut fetches) = (Vec::new(), true);
     for height in (height..=u64::MAX).take(MAX_PROOF_HEADERS) {
         shortcut::prove(shared, height..=height).await;
-        match shared.record_to_prove(height).await {
+        let mut found = shared.record_to_prove(height).await;
+        if found.is_err() && fetches {
+            // One wait in vain is enough, as headers can stand in for the later blocks.
+            found = shared.demand(height).await.or(found);
+            fetches = found.is_ok();
+        }
+        match found {
             Ok(record) => {
                 headers.push(record.block.header().clone());
                 if let Some(certificate) = record.certificate {

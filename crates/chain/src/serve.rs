@@ -18,6 +18,7 @@ use tokio::{
 
 use self::slots::{Slots, slots_for_a_crowd};
 use crate::{
+    archive::clip,
     framing::encode_list,
     params::{FOLLOWER_SLOTS, LONG_POLL, SHORT_GAP, VALIDATOR_SLOTS},
     poll::attestation::attestation_signature,
@@ -42,7 +43,7 @@ const READERS: usize = 2;
 /// A caller that would wait longer for its turn is sent elsewhere.
 const QUEUE_TIME: Duration = Duration::from_secs(1);
 
-type Read = fn(&Shared, Span) -> Vec<Bytes>;
+type Read = fn(&Arc<Shared>, Span) -> Vec<Bytes>;
 
 pub(crate) struct Server {
     shared: Arc<Shared>,
@@ -88,7 +89,8 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
                 let mut first = span.heights().rev().take(MAX_BLOCKS);
                 let uses_backups =
                     service == BLOCKS && first.any(|it| server.shared.is_only_backed_up(it));
-                let read = move |it: &Shared| read(it, span);
+                let shared = server.shared.clone();
+                let read = move |_: &Shared| read(&shared, span);
                 encode_list(server.in_turn(caller, lane, uses_backups, read).await.iter())
             }
         });
@@ -102,13 +104,19 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
     server
 }
 
-fn read_blocks(shared: &Shared, span: Span) -> Vec<Bytes> {
-    let records = span.heights().rev().map_while(|height| shared.read(height).ok());
+fn read_blocks(shared: &Arc<Shared>, span: Span) -> Vec<Bytes> {
+    let archived = |height| {
+        shared.offered_from_archives().contains(&height).then_some(())?;
+        let record = tokio::runtime::Handle::current().block_on(shared.fetch(height, false))?;
+        Some(record.bytes().clone())
+    };
+    let records =
+        span.heights().rev().map_while(|it| shared.read(it).ok().or_else(|| archived(it)));
     first_within(records, MAX_BLOCKS, BLOCK_BYTES, Bytes::len)
 }
 
 /// They need not be proven, since the caller follows the hashes itself.
-fn read_headers(shared: &Shared, span: Span) -> Vec<Bytes> {
+fn read_headers(shared: &Arc<Shared>, span: Span) -> Vec<Bytes> {
     let headers = shared.archive.headers.read_down(span.heights());
     first_within(headers, MAX_HEADERS, HEADER_BYTES, Bytes::len)
 }
@@ -118,6 +126,7 @@ fn read_headers(shared: &Shared, span: Span) -> Vec<Bytes> {
 fn held(shared: &Shared, span: Span) -> Option<Bytes> {
     let kept = span.bottom.max(shared.lowest_kept())..=span.top.min(shared.height());
     let mut served = shared.backups.held(span.bottom..=*kept.end());
+    served.extend(clip(&shared.offered_from_archives(), span.heights()));
     let inventory = shared.archive.blocks.inventory();
     let archived = inventory.held(kept.clone());
     served.extend(archived.clone());

@@ -213,9 +213,14 @@ fn history(status: &Status) -> String {
     }
 }
 
-fn disk(DiskSpace { free_bytes, total_bytes, low }: DiskSpace) -> String {
+fn disk(DiskSpace { free_bytes, total_bytes, low, full_in_s }: DiskSpace) -> String {
     let [free, total] = [free_bytes, total_bytes].map(|bytes| bytes as f64 / 1e9);
-    format!("{free:.2} of {total:.2} GB free{}", if low { ", NEARLY FULL" } else { "" })
+    let days = full_in_s.map(|it| format!(", for {:.1} days of blocks", it as f64 / 86_400.0));
+    format!(
+        "{free:.2} of {total:.2} GB free{}{}",
+        days.unwrap_or_default(),
+        if low { ", NEARLY FULL" } else { "" }
+    )
 }
 
 /// The key space from left to right, darker where more of it is held.

@@ -94,7 +94,7 @@ impl Report<'_> {
     pub fn keeps_the_history(&self) -> Verdict {
         self.durable()?;
         require(self.history_blocks_left == Some(0), "it lacks blocks that are declared lost")?;
-        require(self.keeps_all_blocks, "it has history_blocks")
+        require(self.keeps_all_blocks, "it has history_blocks or an archive")
     }
 
     /// The chain goes on without it, and somebody else can supply the state.

@@ -17,6 +17,7 @@
 mod admitted;
 #[cfg(feature = "adversary")]
 mod adversary;
+mod archives;
 mod backend;
 mod backups;
 pub mod census;

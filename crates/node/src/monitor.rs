@@ -2,6 +2,7 @@
 //! depends on it, and of the votes only a blank validator's first.
 
 pub mod disk;
+mod forecast;
 pub mod host;
 mod lateness;
 pub mod participation;

@@ -310,7 +310,7 @@ impl<'a> Segment<'a> {
         self.file.sync()
     }
 
-    fn size(&self) -> Option<u64> {
+    pub(super) fn size(&self) -> Option<u64> {
         self.drive.or_missing(self.file.size())
     }
 

@@ -310,6 +310,12 @@ impl Shelf {
         self.inventory().gaps(within)
     }
 
+    /// The heights and the bytes of each file, ascending.
+    pub(crate) fn sizes(&self) -> Vec<(Heights, u64)> {
+        let size = |number| self.segments(number).filter_map(|it| it.size()).sum();
+        self.numbers().into_iter().map(|it| (heights_of(it), size(it))).collect()
+    }
+
     /// The heights of the lowest file.
     pub(super) fn oldest_file(&self) -> Option<Heights> {
         self.files.lock().keys().next().copied().map(heights_of)

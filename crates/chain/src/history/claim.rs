@@ -60,7 +60,7 @@ impl Kept {
         };
         Self {
             key: shared.key.mesh_key(),
-            keeps: shared.keep_blocks.unwrap_or(u64::MAX),
+            keeps: shared.keeps(),
             has_state: copies.has_state() == Some(true),
             state_read_ms: ms(copies.state_readings.last_began()),
             archive_read_ms: ms(copies.archive_readings.last_began()),
@@ -154,18 +154,39 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     });
 }
 
-/// `None` if the peer gives no answer, or one in this node's own name.
-pub(crate) async fn ask(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Claim> {
-    let (at, request) = (Instant::now(), vec![wanted.state.into(), wanted.archive.into()]);
+/// Also notes a named keeper's answer. It stands in for an archive only if it deletes nothing and is not about to be
+/// wiped, or two nodes could each leave a block to the other.
+async fn call(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Kept> {
+    let request = vec![wanted.state.into(), wanted.archive.into()];
     let call = shared.network.call_within(peer, KEPT, Lane::Urgent, request.into(), SURVEY_PERIOD);
     let kept = Kept::decode(call.await.ok()?).ok()?;
+    let is_other = kept.key != shared.key.mesh_key();
+    let stays = kept.keeps == u64::MAX && !kept.intent.is_some_and(|it| it.wipes);
+    if is_other && stays && shared.copies.keepers.lock().contains(peer) {
+        let blocks = kept.blocks.iter().cloned().collect();
+        shared.offsite.keepers.lock().insert(peer.clone(), (kept.key, blocks));
+    } else {
+        shared.offsite.keepers.lock().remove(peer);
+    }
+    is_other.then_some(kept)
+}
+
+/// The key of a named keeper, and the blocks that it now says are on its disk for good.
+pub(crate) async fn of_a_keeper(shared: &Shared, peer: &Peer) -> Option<(MeshKey, Set)> {
+    call(shared, peer, Request::default()).await?;
+    shared.offsite.keepers.lock().get(peer).cloned()
+}
+
+/// `None` if the peer gives no answer, or one in this node's own name.
+pub(crate) async fn ask(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Claim> {
+    let (at, kept) = (Instant::now(), call(shared, peer, wanted).await?);
     let read = |ms| match at.checked_sub(Duration::from_millis(ms)) {
         Some(began) if ms < u64::MAX => ReadBack::Since(began),
         _ => ReadBack::Never,
     };
     let (lineage, tip) = (shared.lineage(), shared.height());
     let member = lineage.latest().index_of(&kept.key).and_then(|index| lineage.latest().get(index));
-    (kept.key != shared.key.mesh_key()).then(|| Claim {
+    Some(Claim {
         key: kept.key,
         is_validator: member.and_then(address).as_ref() == Some(peer),
         is_named: shared.copies.keepers.lock().contains(peer),
@@ -175,7 +196,7 @@ pub(crate) async fn ask(shared: &Shared, peer: &Peer, wanted: Request) -> Option
         has_state: kept.has_state,
         state_read: read(kept.state_read_ms),
         archive_read: read(kept.archive_read_ms),
-        blocks: kept.copied_blocks(tip, shared.keep_blocks.unwrap_or(u64::MAX)),
+        blocks: kept.copied_blocks(tip, shared.keeps()),
         headers: with_the_newest(&kept.headers, tip),
     })
 }

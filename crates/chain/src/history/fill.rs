@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesOrdered};
+use kestrel_gates::copies::{Set, without};
 use kestrel_net::Peer;
 use tokio::time::{Instant, sleep};
 
@@ -25,14 +26,15 @@ use crate::{
 /// Fetches every block at `heights` that is missing and is to be kept, and proves those that are held. A
 /// block that no peer gives does not hold up the older ones, but is an error in the end.
 pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> Result<(), Absent> {
-    let floor = if mode.goes_below_floor { shared.lowest_kept() } else { shared.floor() };
-    let (bottom, top) = (floor.max(*heights.start()), shared.height().min(*heights.end()));
+    let (bottom, top) = to_keep(shared, heights, mode).into_inner();
     if let Err(error) = mode.run(shared, move |it| it.archive.blocks.recover(bottom..=top)).await {
         tracing::warn!(%error, "cannot write damaged blocks again");
     }
     fill_from_backups(shared, bottom..=top, mode).await;
     let (mut wanted, mut offers) = (set_of(bottom..=top), None::<kestrel_gates::copies::Offers<_>>);
-    while let Some(range) = wanted.last().cloned() {
+    loop {
+        wanted = to_fetch(shared, wanted, mode);
+        let Some(range) = wanted.last().cloned() else { break };
         let Some(gap) = shared.newest_gap(range.clone()).await else {
             wanted.remove(range);
             continue;
@@ -61,9 +63,38 @@ pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> 
     Ok(())
 }
 
+fn to_keep(shared: &Shared, heights: Heights, mode: Mode) -> Heights {
+    let floor = if mode.goes_below_floor { shared.lowest_kept() } else { shared.floor() };
+    floor.max(*heights.start())..=shared.height().min(*heights.end())
+}
+
+fn to_fetch(shared: &Shared, heights: Set, mode: Mode) -> Set {
+    if mode.goes_below_floor { heights } else { without(heights, &shared.left_to_archives()) }
+}
+
+/// [`fill`], with the archives for what no peer gives. They may hang, so it is not for blocks that a vote waits for.
+pub(crate) async fn fill_from_anywhere(
+    shared: &Arc<Shared>,
+    heights: Heights,
+    mode: Mode,
+) -> Result<(), Absent> {
+    let Err(absent) = fill(shared, heights.clone(), mode).await else { return Ok(()) };
+    let kept = to_keep(shared, heights, mode);
+    let gaps = Set::from_iter(shared.blocking(|it| it.archive.blocks.gaps(kept)).await);
+    let archived = || Set::from_iter(shared.offsite.remotes().iter().flat_map(|it| it.held()));
+    for height in to_fetch(shared, &gaps & &archived(), mode).into_iter().flatten().rev() {
+        match shared.fetch(height, false).await {
+            Some(record) => keep_within_room(shared, vec![record], mode).await?,
+            None if !archived().contains(&height) => {}
+            None => break,
+        }
+    }
+    Err(absent)
+}
+
 /// Whatever fails here is left to the peers.
 async fn fill_from_backups(shared: &Arc<Shared>, heights: Heights, mode: Mode) {
-    for held in shared.backups.held(heights).into_iter().rev() {
+    for held in to_fetch(shared, shared.backups.held(heights), mode).into_iter().rev() {
         let gaps = mode.run(shared, |it| it.archive.blocks.gaps(held)).await;
         if let Some(lowest) = gaps.first() {
             link_down_to(shared, *lowest.start(), mode).await;

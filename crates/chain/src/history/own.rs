@@ -16,7 +16,7 @@ pub(crate) fn rule(shared: &Shared) -> Rule {
 }
 
 pub(crate) fn holdings(shared: &Shared) -> Holdings {
-    let (blocks, wanted_blocks) = (own_blocks(shared), wanted_blocks(shared));
+    let (blocks, wanted_blocks) = (unarchived_blocks(shared), wanted_blocks(shared));
     Holdings { blocks, wanted_blocks, wanted_headers: wanted_headers(shared) }
 }
 
@@ -25,6 +25,11 @@ pub(crate) fn own_blocks(shared: &Shared) -> Option<Set> {
     let (kept, inventory) = (kept(shared), shared.archive.blocks.inventory());
     let is_listed = inventory.unlisted(kept.clone()).next().is_none();
     is_listed.then(|| Set::from_iter(inventory.held(kept)))
+}
+
+/// Those of them that are not [archived](Shared::archived).
+pub(crate) fn unarchived_blocks(shared: &Shared) -> Option<Set> {
+    Some(without(own_blocks(shared)?, &shared.archived()))
 }
 
 /// The lowest height from which this node has the handovers.

@@ -57,7 +57,7 @@ impl Mode {
 
 /// The first reply of `service` with anything in it, asking one peer after another. A late peer's reply
 /// is still taken. Those that have `failed` at these heights already are not asked.
-pub(super) async fn download(
+pub(crate) async fn download(
     shared: &Shared,
     service: ServiceId,
     span: Span,

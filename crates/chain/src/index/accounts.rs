@@ -13,6 +13,7 @@ mod section;
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use kestrel_disk::Disk;
+use kestrel_gates::copies::without;
 use kestrel_ledger::BLOCK_TIME;
 use kestrel_work::{blocking, finished};
 use tokio::{
@@ -124,10 +125,16 @@ impl AccountIndex {
         } else if let Some(due) = due {
             blocking(move || this.join(&due)).await?;
         } else {
-            let Some(height) = newest_missing(shared, &runs.covered(), window).await else {
-                return Ok(false);
+            let archived =
+                || Some(*without(shared.offered_from_archives(), &runs.covered()).last()?.end());
+            let record = match newest_missing(shared, &runs.covered(), window.clone()).await {
+                Some(height) => shared.record(height).await.ok(),
+                None => match archived().filter(|it| window.contains(it)) {
+                    Some(height) => shared.fetch(height, false).await,
+                    None => None,
+                },
             };
-            let Ok(record) = shared.record(height).await else { return Ok(false) };
+            let Some(record) = record else { return Ok(false) };
             let chain = *self.chain.genesis().chain_id();
             let run = blocking(move || Run::of(&record.block, &chain, salt)).await;
             self.runs.send_if_modified(|runs| Arc::make_mut(runs).add(run.into()));

@@ -19,7 +19,9 @@ pub fn verify(home: &Home) -> Result<()> {
     // Damage to one does not hide damage to the other.
     let missing = state.and(verify_blocks(home, height))?;
     say!("sound");
-    if missing > 0 {
+    if missing > 0 && !home.config.chain.archive.is_empty() {
+        say!("but not whole: the archives were not read, and may have the missing blocks");
+    } else if missing > 0 {
         say!("but not whole: start the node to fetch the missing blocks");
     }
     Ok(())

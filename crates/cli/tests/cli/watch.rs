@@ -91,18 +91,20 @@ fn streams_outlive_a_liar_a_wiped_node_a_short_history_and_their_own_restart() {
     first_run.stop(Signal::KILL);
     let mut verified = printed(&shell, "first.log");
 
-    // Without its fill it fetches no old blocks. It must say so, and not begin where it can.
+    // Without its fill it stores no old blocks. It must fetch them, and not begin where it can.
     let next = verified.last().unwrap().height + 1;
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(next + 5));
     fs::remove_dir_all(shell.path("net/node1/data")).unwrap();
     let _wiped = start(1, "--fill off");
     shell.await_status("net/node1", |status| status["ready"] == true);
     shell.await_status("net/node4", |status| status["height"].as_u64() > Some(4));
-    let refusal = |node| {
+    let first = |node| {
         let client = Client::new(&shell.api(node)).unwrap();
-        Runtime::new().unwrap().block_on(client.payments(&watched, 1)).unwrap_err().code()
+        let read = async { client.payments(&watched, 1).await?.next().await };
+        Runtime::new().unwrap().block_on(read).map_err(|it| it.code())
     };
-    assert_eq!([1, 4].map(refusal), [Some(ErrorCode::NotYetAvailable), Some(ErrorCode::Gone)]);
+    eventually(|| first(1).inspect(|it| assert_eq!(it.as_ref(), verified.first())).is_ok());
+    assert_eq!(first(4), Err(Some(ErrorCode::Gone)));
     let only_pruning = format!("watch {} --home net/node4 --from-height 1", watched[0]);
     shell.fails(&only_pruning, "cannot get block 1");
 

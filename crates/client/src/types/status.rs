@@ -221,6 +221,10 @@ pub struct DiskSpace {
     pub total_bytes: u64,
     /// Whether so little is left that the operator should make room. A full disk ends the node.
     pub low: bool,
+    /// In how many seconds blocks like the last day's will have filled their disk. Absent in a node's first five
+    /// minutes, and while its history is bounded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub full_in_s: Option<u64>,
 }
 
 /// Bytes exchanged with peers.

@@ -27,21 +27,23 @@ use super::{
 
 /// Blocks that are read and written out at once.
 const WRITERS: usize = 2;
+/// And those that must be fetched first.
+const FETCHERS: usize = 4;
 /// A transfer in JSON with the longest numbers.
 const JSON_TRANSFER_BYTES: usize = 354;
 const HEADER_BYTES: usize = 4096;
 
 pub(super) struct Budget {
     writers: Arc<Semaphore>,
-    /// For blocks in a folder of backups, which may be slow.
-    backups_writer: Arc<Semaphore>,
+    /// For blocks that are not on the disk, which may be slow.
+    fetchers: Arc<Semaphore>,
     pub downloads: Downloads,
 }
 
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        let [writers, backups_writer] = [WRITERS, 1].map(Semaphore::new).map(Arc::new);
-        Self { writers, backups_writer, downloads: Downloads::new(bytes) }
+        let [writers, fetchers] = [WRITERS, FETCHERS].map(Semaphore::new).map(Arc::new);
+        Self { writers, fetchers, downloads: Downloads::new(bytes) }
     }
 
     /// A large reply, which counts against the budget until the socket has taken it.
@@ -159,8 +161,8 @@ async fn write(
     let encode = move |(block, proof): (Arc<Block>, _)| {
         encode(&block, proof, HEADER_BYTES + block.records().len() * transfer_bytes)
     };
-    let Budget { writers, backups_writer, .. } = &api.0.blocks;
-    let writers = if chain.is_only_backed_up(height) { backups_writer } else { writers };
+    let Budget { writers, fetchers, .. } = &api.0.blocks;
+    let writers = if chain.is_elsewhere(height) { fetchers } else { writers };
     send(api, sender, writers, read, encode).await
 }
 

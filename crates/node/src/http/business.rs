@@ -1,5 +1,5 @@
 //! The metrics that tell whether payments get through and are safe: final transfers, the oldest that waits, the
-//! backups' age, and proofs against validators. What may wait for a disk is looked at between scrapes.
+//! backups' age, the archives, and proofs against validators. What may wait for a disk is looked at between scrapes.
 
 use std::{
     path::PathBuf,
@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use kestrel_chain::{ArchiveState, HistoryReport};
 use kestrel_disk::{Disk, Impatient};
 use kestrel_ledger::{Block, unix_ms};
 use kestrel_mempool::Waiting;
@@ -32,10 +33,29 @@ pub(super) struct Business {
     final_transfers: Counter,
     oldest_waiting: Seconds,
     backups: Family<Label, Seconds>,
+    archives_up: Family<Label, Gauge>,
+    archives_missing: Family<Label, Gauge>,
+    history_bytes: Gauge,
+    history_bound: Gauge,
     conflicts: Mutex<Family<Label, Gauge>>,
 }
 
+fn label(name: &'static str, value: &str) -> Label {
+    [(name, value.replace(['"', '\\', '\n'], "_"))]
+}
+
 impl Business {
+    fn show(&self, history: HistoryReport) {
+        self.history_bytes.set(history.bytes as i64);
+        self.history_bound.set(history.bound.map_or(0, |it| it.min(i64::MAX as u64) as i64));
+        for ArchiveState { name, problem, missing_blocks } in history.archives {
+            let (label, is_up) =
+                (label("archive", &name), problem.is_none() && missing_blocks.is_some());
+            self.archives_up.get_or_create(&label).set(is_up.into());
+            missing_blocks.map(|it| self.archives_missing.get_or_create(&label).set(it as i64));
+        }
+    }
+
     pub fn register(&self, registry: &mut Registry) {
         let help = "Payments in the final blocks that its state has stepped through";
         registry.register("final_transfers", help, self.final_transfers.clone());
@@ -43,6 +63,13 @@ impl Business {
         registry.register("mempool_oldest_seconds", help, self.oldest_waiting.clone());
         let help = "The age of the newest block that each folder under `backups` restores, or of 1970 if none";
         registry.register("backup_age_seconds", help, self.backups.clone());
+        let help = "1 if each archive works, and is independent of the others";
+        registry.register("archive_up", help, self.archives_up.clone());
+        let help = "Final blocks that each archive lacks, the newest too";
+        registry.register("archive_missing_blocks", help, self.archives_missing.clone());
+        let help = "The size of the blocks on its disk, or 0 without a bound in bytes";
+        registry.register("history_bytes", help, self.history_bytes.clone());
+        registry.register("history_bound_bytes", "That bound, or 0", self.history_bound.clone());
         let help = "Proofs in evidence/ that a validator has signed conflicting votes";
         registry.register("conflicting_votes", help, self.conflicts.lock().clone());
     }
@@ -64,6 +91,7 @@ impl Api {
                 mempool = self.0.mempool.clone();
                 (age, waiting) = blocking(move || (waiting.look(&mempool), waiting)).await;
                 business.oldest_waiting.set(age.as_secs_f64());
+                self.0.node.get().inspect(|it| business.show(it.chain.history_report()));
                 sleep(LOOK_AT_THE_POOL).await;
             }
         };
@@ -73,8 +101,7 @@ impl Api {
             loop {
                 for (path, folder) in &backups {
                     let stamp_ms = self.backed_up_to(folder.clone()).await.unwrap_or(0);
-                    let label =
-                        [("folder", path.display().to_string().replace(['"', '\\', '\n'], "_"))];
+                    let label = label("folder", &path.display().to_string());
                     business
                         .backups
                         .get_or_create(&label)

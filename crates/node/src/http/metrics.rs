@@ -206,6 +206,13 @@ fn register_status(registry: &mut Registry, api: &Api) {
         gauge("disk_free_bytes", "Room on the disk that holds its data", disk.free_bytes as f64);
         gauge("disk_size_bytes", "The size of that disk", disk.total_bytes as f64);
         gauge("disk_low", "1 if that disk is nearly full", disk.low.into());
+        if let Some(left) = disk.full_in_s {
+            gauge(
+                "disk_full_in_seconds",
+                "Until blocks like the last day's have filled their disk",
+                left as f64,
+            );
+        }
     }
     if let Some(age) = api.block_age() {
         let time = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(age).as_secs_f64();

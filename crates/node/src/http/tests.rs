@@ -38,7 +38,7 @@ impl Backend for State {
             connected_validators: Some(3),
             quorum_margin: Some(0),
             complete_validators: Some(2),
-            disk: Some(DiskSpace { free_bytes: 1, total_bytes: 2, low: false }),
+            disk: Some(DiskSpace { free_bytes: 1, total_bytes: 2, low: false, full_in_s: Some(3) }),
             host_warnings: vec![HostWarning { code: "few_files".into(), message: String::new() }],
             // What a node counts under `blocks` can fall.
             bytes_by_purpose: [("blocks".into(), Traffic { received: 1000 - height, sent: 0 })]

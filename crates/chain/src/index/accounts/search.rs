@@ -68,7 +68,7 @@ struct Read {
 }
 
 pub(super) struct Search<'a> {
-    shared: &'a Shared,
+    shared: &'a Arc<Shared>,
     wanted: Wanted,
     /// The positions that are still to be searched.
     rest: RangeInclusive<u64>,
@@ -80,7 +80,7 @@ pub(super) struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(shared: &'a Shared, wanted: Wanted) -> Self {
+    pub fn new(shared: &'a Arc<Shared>, wanted: Wanted) -> Self {
         let (rest, rows, receipts) = (wanted.positions.clone(), Vec::new(), Vec::new());
         Self { shared, wanted, rest, rows, receipts, strangers: 0, last: None, damaged: None }
     }
@@ -196,7 +196,7 @@ impl<'a> Search<'a> {
         };
         let records = match part.and_then(decode).filter(fits) {
             Some(records) => records,
-            None => match self.shared.read_believed(height) {
+            None => match self.shared.demand_blocking(height) {
                 Ok(whole) => {
                     let records = whole.block.records().get(places).map(Vec::from);
                     records.filter(fits).ok_or(io::ErrorKind::InvalidData)?

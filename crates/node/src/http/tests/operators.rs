@@ -19,11 +19,24 @@ async fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
     let (home, key) = (rig.folder.path(), node_key(1).mesh_key());
     std::fs::create_dir(home.join("evidence")).unwrap();
     std::fs::write(home.join(format!("evidence/{key}-notarize-notarize-0-1.json")), "").unwrap();
+    let places = vec![kestrel_chain::Place::folder(home.into()).unwrap()];
+    rig.chains[0].0.use_archives(kestrel_chain::Archives {
+        places,
+        bound: 1,
+        newest: 1,
+        own_device: None,
+    });
     tokio::spawn(rig.api.clone().watch_business(home.into(), vec![home.join("backup")]));
     let has_looked = async {
         loop {
             match rig.client.metrics().await.unwrap() {
-                scrape if scrape.contains("conflicting_votes{") => break scrape,
+                scrape
+                    if ["conflicting_votes{", "archive_missing_blocks{"]
+                        .iter()
+                        .all(|it| scrape.contains(it)) =>
+                {
+                    break scrape;
+                }
                 _ => tokio::time::sleep(Duration::from_millis(50)).await,
             }
         }

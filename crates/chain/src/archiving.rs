@@ -1,0 +1,145 @@
+//! Leaves old blocks to [archives](crate::offsite), which are trusted no more than a peer.
+//!
+//! `tend` keeps each whole, `prune` deletes this node's files once two places have been read back, and
+//! [`crate::demand`] reads from them. See journal/chain/archives-off-the-disk.md.
+
+mod prune;
+mod tend;
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use kestrel_gates::copies::{Set, without};
+use parking_lot::Mutex;
+
+use crate::{
+    archive::{length, set_of},
+    chain::Chain,
+    offsite::{Remote, Setup, place::Place, twice},
+    shared::Shared,
+};
+
+/// What a node claims to keep if it deletes only what two places hold.
+const UNTIL_ARCHIVED: u64 = u64::MAX - 1;
+
+/// Where a node's old blocks go.
+pub struct Archives {
+    /// The archives.
+    pub places: Vec<Place>,
+    /// Above so many bytes of blocks, the oldest that two places hold are deleted. It means nothing beside
+    /// [`keep_blocks`](crate::Config::keep_blocks).
+    pub bound: u64,
+    /// So many of the newest blocks are on this node's disk in any case.
+    pub newest: u64,
+    /// The device of that disk. A folder on it is no archive.
+    pub own_device: Option<u64>,
+}
+
+/// The room that the blocks take, and the state of the archives.
+#[derive(Clone, Debug, Default)]
+pub struct HistoryReport {
+    /// Of the files of blocks on this node's disk. It is measured only beside a bound.
+    pub bytes: u64,
+    /// What [`Archives::bound`] says, if it applies.
+    pub bound: Option<u64>,
+    /// Whether the last round found files beyond the bound that two places did not hold.
+    pub is_stuck: bool,
+    /// The mean size of the newest blocks.
+    pub block_bytes: u64,
+    /// In the order in which they were named.
+    pub archives: Vec<ArchiveState>,
+}
+
+/// One archive, as last seen.
+#[derive(Clone, Debug)]
+pub struct ArchiveState {
+    /// Its path or URL.
+    pub name: String,
+    /// Why it cannot be used now, or is no copy of its own.
+    pub problem: Option<String>,
+    /// How many final blocks it lacks, the newest too. `None` until it has been listed.
+    pub missing_blocks: Option<u64>,
+}
+
+impl Shared {
+    /// For how many blocks this node keeps each one, as it tells its peers.
+    pub(crate) fn keeps(&self) -> u64 {
+        self.keep_blocks.or(self.offsite.bound().map(|_| UNTIL_ARCHIVED)).unwrap_or(u64::MAX)
+    }
+
+    /// The heights that need not be on this node's disk, once they are archived.
+    fn old_heights(&self) -> Set {
+        let newest = self.offsite.setup.get().map_or(u64::MAX, |it| it.newest);
+        set_of(1..=self.height().saturating_sub(newest.max(self.states_kept.load(Relaxed))))
+    }
+
+    /// The old blocks that this node offers its peers from an archive.
+    pub(crate) fn offered_from_archives(&self) -> Set {
+        let working = self.offsite.remotes().iter().filter(|it| !it.is_failing());
+        &Set::from_iter(working.flat_map(|it| it.held())) & &self.old_heights()
+    }
+
+    /// The old blocks that a bounded node does not lack, since two independent places list them.
+    pub(crate) fn archived(&self) -> Set {
+        if self.offsite.bound().is_none() {
+            return Set::new();
+        }
+        let archives = Vec::from_iter(self.offsite.remotes().iter().map(|it| (&**it, it.held())));
+        let keepers = Vec::from_iter(self.offsite.keepers.lock().values().cloned());
+        &twice(&archives, &keepers) & &self.old_heights()
+    }
+
+    /// The old blocks that it does not fetch unasked. One archive is enough, since the other places are filled from
+    /// that directly, and an outage must not make it copy the history.
+    pub(crate) fn left_to_archives(&self) -> Set {
+        let remotes = self.offsite.remotes();
+        if self.offsite.bound().is_none() || remotes.len() + self.copies.keepers.lock().len() < 2 {
+            return Set::new();
+        }
+        let in_one: Set = remotes.iter().flat_map(|it| it.may_hold()).collect();
+        &(&in_one & &self.old_heights()) | &self.archived()
+    }
+}
+
+impl Chain {
+    /// From now on it keeps these archives whole, and reads from them. Call it once, before any backfill.
+    pub fn use_archives(&self, archives: Archives) {
+        let (shared, Archives { places, bound, newest, own_device }) = (&self.shared, archives);
+        let remote = |place| {
+            let mark =
+                format!("{}/marks/{:032x}", self.genesis().chain_id(), rand::random::<u128>());
+            Arc::new(Remote { place, mark, known: Mutex::default() })
+        };
+        let (remotes, bound) =
+            (Vec::from_iter(places.into_iter().map(remote)), shared.keep_blocks.xor(Some(bound)));
+        if remotes.is_empty()
+            || shared.offsite.setup.set(Setup { remotes, bound, newest, own_device }).is_err()
+        {
+            return;
+        }
+        for remote in shared.offsite.remotes() {
+            self.spawn(tend::run(shared.clone(), remote.clone()));
+        }
+        self.spawn(prune::run(shared.clone()));
+    }
+
+    /// It never waits.
+    pub fn history_report(&self) -> HistoryReport {
+        let (offsite, all) = (&self.shared.offsite, set_of(1..=self.shared.height()));
+        let state = |remote: &Arc<Remote>| {
+            let (missing, known) = (without(all.clone(), &remote.held()), remote.known.lock());
+            let twin = known.twin.as_ref().map(|it| format!("it is not independent of {it}"));
+            ArchiveState {
+                name: remote.place.to_string(),
+                problem: known.failure.clone().or(twin),
+                missing_blocks: known.is_listed.then(|| missing.iter().map(length).sum()),
+            }
+        };
+        HistoryReport {
+            bytes: offsite.bytes.load(Relaxed),
+            bound: offsite.bound(),
+            is_stuck: offsite.is_stuck.load(Relaxed),
+            block_bytes: self.shared.usual_record_size() as u64,
+            archives: offsite.remotes().iter().map(state).collect(),
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Deletes this node's oldest files of blocks while they exceed the bound.
+//!
+//! A file goes only right after two independent places have each given back every block of it, verified. No listing,
+//! claim or earlier reading counts, and nothing is noted on disk, so a kill at any point only has it read again.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use kestrel_gates::copies::{Set, without};
+use kestrel_ledger::MeshKey;
+use kestrel_net::{Lane, Peer};
+use tokio::time::{Instant, sleep};
+
+use super::tend;
+use crate::{
+    archive::{HEIGHTS, Heights, set_of},
+    framing::decode_list,
+    history::claim,
+    offsite::{Remote, pack, twice},
+    params::{ARCHIVE_ROUND, CALL_TIMEOUT, RETRY_PAUSE},
+    shared::Shared,
+    wire::{BLOCKS, MAX_BLOCKS, Span},
+};
+
+/// A file that was read in vain rests twice as long each time, up to this.
+const LONGEST_REST: Duration = Duration::from_mins(30);
+/// A keeper that is busy gives nothing, and is asked so many times in a row.
+const TRIES: usize = 8;
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let prune = async {
+        let mut rests = HashMap::new();
+        while let Some(bound) = shared.offsite.bound() {
+            let began = Instant::now();
+            let files = shared.blocking(|it| it.archive.blocks.sizes()).await;
+            // An idle chain can have a hundred thousand files within the bound.
+            let pause = (began.elapsed() * 20).clamp(ARCHIVE_ROUND, 30 * ARCHIVE_ROUND);
+            round(&shared, files, bound, &mut rests).await;
+            sleep(pause).await;
+            shared.offsite.pruned.send_replace(false);
+        }
+    };
+    tokio::join!(prune, read_back_for_a_wipe(&shared));
+}
+
+async fn round(
+    shared: &Arc<Shared>,
+    files: Vec<(Heights, u64)>,
+    bound: u64,
+    rests: &mut HashMap<Heights, (Instant, Duration)>,
+) {
+    let offsite = &shared.offsite;
+    let mut bytes: u64 = files.iter().map(|it| it.1).sum();
+    offsite.bytes.store(bytes, Relaxed);
+    let mut stuck = None;
+    for (file, size) in files {
+        if bytes <= bound || !may_go(shared, &file) {
+            break;
+        }
+        let heights = *file.start().max(&1)..=*file.end();
+        let (rest, all) = (rests.get(&heights).copied(), heights.clone());
+        let is_due = rest.is_none_or(|(since, pause)| since.elapsed() >= pause);
+        let Some(safe) = (if is_due { read_back(shared, all.clone()).await } else { None }) else {
+            stuck.get_or_insert(heights);
+            continue;
+        };
+        let delete = move |it: &Shared| {
+            let gaps = Set::from_iter(it.archive.blocks.gaps(all.clone()));
+            let lost = &gaps & &it.copies.declared_lost.lock();
+            without(without(set_of(all), &lost), &safe).is_empty()
+                && may_go(it, &file)
+                && it.archive.drop_file(file)
+        };
+        if shared.blocking(delete).await {
+            tracing::debug!(?heights, "deleted blocks that two places hold");
+            rests.remove(&heights);
+            offsite.pruned.send_replace(true);
+            bytes -= size;
+            offsite.bytes.store(bytes, Relaxed);
+        } else {
+            let pause = rest.map_or(ARCHIVE_ROUND, |it| LONGEST_REST.min(it.1 * 2));
+            rests.insert(heights.clone(), (Instant::now(), pause));
+            stuck.get_or_insert(heights);
+        }
+    }
+    let stuck = stuck.filter(|_| bytes > bound);
+    if !offsite.is_stuck.swap(stuck.is_some(), Relaxed)
+        && let Some(heights) = stuck
+    {
+        tracing::warn!(
+            ?heights,
+            "the history exceeds its bound until two independent archives or keepers hold these"
+        );
+    }
+}
+
+/// Neither the newest blocks go, nor those that a piece of the state needs, nor evidence.
+fn may_go(shared: &Shared, file: &Heights) -> bool {
+    shared.old_heights().contains(file.end())
+        && *file.end() < shared.needed_from.load(Relaxed)
+        && !shared.conflict.initialized()
+}
+
+/// A wipe deletes blocks too, so it counts on the archives by the same rule.
+async fn read_back_for_a_wipe(shared: &Arc<Shared>) {
+    loop {
+        sleep(ARCHIVE_ROUND).await;
+        let Some(since) = shared.copies.wipe_since() else { continue };
+        let earlier = shared.offsite.read_back.lock().clone().filter(|it| it.0 >= since);
+        let (began, mut safe) = earlier.unwrap_or((Instant::now(), Set::new()));
+        let end = shared.height() - shared.height() % pack::HEIGHTS;
+        let held = shared.archive.blocks.inventory().held(1..=end.saturating_sub(1));
+        for range in without(Set::from_iter(held), &safe) {
+            for first in range.clone().step_by(HEIGHTS as usize) {
+                if shared.copies.wipe_since().is_some() {
+                    safe.extend(
+                        read_back(shared, first..=*range.end().min(&(first + HEIGHTS - 1)))
+                            .await
+                            .unwrap_or_default(),
+                    );
+                    *shared.offsite.read_back.lock() = Some((began, safe.clone()));
+                }
+            }
+        }
+    }
+}
+
+/// Those of `heights` that two independent places give back now. `None` if too few are in reach to try.
+async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<Set> {
+    let working = shared.offsite.remotes().iter().filter(|it| !it.is_failing());
+    let (working, all) = (Vec::from_iter(working.map(|it| &**it)), set_of(heights.clone()));
+    let mut named = shared.offsite.keepers.lock().clone();
+    named.retain(|_, (_, held)| held.overlaps(&heights));
+    let archives = Vec::from_iter(working.iter().map(|it| (*it, all.clone())));
+    if twice(&archives, &Vec::from_iter(named.values().cloned())).is_empty() {
+        return None;
+    }
+    let read = async |remote: &Remote| {
+        let mut held = Set::new();
+        for part in pack::covering(heights.clone()) {
+            let found = tend::ensure(shared, remote, part).await;
+            held.extend(
+                found
+                    .inspect_err(
+                        |error| tracing::warn!(%error, "cannot read back {}", remote.place),
+                    )
+                    .ok()?,
+            );
+        }
+        Some(held)
+    };
+    let held = join_all(working.iter().map(|it| read(it))).await;
+    let mut archives =
+        Vec::from_iter(working.into_iter().zip(held).filter_map(|(it, held)| Some((it, held?))));
+    let mut keepers = Vec::new();
+    for peer in named.keys() {
+        if !without(all.clone(), &twice(&archives, &keepers)).is_empty() {
+            keepers.extend(from_keeper(shared, peer, heights.clone()).await);
+        }
+    }
+    // Last, since a name may have come to stand for another place meanwhile.
+    let mut looks = join_all(archives.iter().map(|it| tend::look(shared, it.0))).await.into_iter();
+    archives.retain(|_| looks.next().is_some_and(|it| it.is_ok()));
+    Some(twice(&archives, &keepers))
+}
+
+/// What a keeper gives of `heights`, and afterwards says is on its own disk for good. It may serve an archive's blocks too.
+async fn from_keeper(
+    shared: &Arc<Shared>,
+    peer: &Peer,
+    heights: Heights,
+) -> Option<(MeshKey, Set)> {
+    let (key, claimed) = claim::of_a_keeper(shared, peer).await?;
+    let mut given = Set::new();
+    for range in &claimed & &set_of(heights) {
+        let (mut span, mut tries) = (Span::from(range), 0);
+        while span.top >= span.bottom {
+            let call =
+                shared.network.call_within(peer, BLOCKS, Lane::Bulk, span.encode(), CALL_TIMEOUT);
+            let reply = decode_list(call.await.ok()?, MAX_BLOCKS).unwrap_or_default();
+            tries = if reply.is_empty() { tries + 1 } else { 0 };
+            if tries > 0 {
+                (tries < TRIES).then_some(())?;
+                sleep(RETRY_PAUSE).await;
+            }
+            let this = shared.clone();
+            let check = move || {
+                let sound = span.heights().rev().zip(reply).map(|(height, bytes)| {
+                    let (own, theirs) = tend::both(&this, height, Some(bytes));
+                    theirs.filter(|it| tend::is_as_good(it, own.as_ref())).map(|_| height..=height)
+                });
+                sound.collect::<Option<Vec<_>>>()
+            };
+            let sound = shared.backfill.run(check).await?;
+            span.top -= sound.len() as u64;
+            given.extend(sound);
+        }
+    }
+    let (_, claimed) = claim::of_a_keeper(shared, peer).await.filter(|it| it.0 == key)?;
+    Some((key, &given & &claimed))
+}

@@ -1,0 +1,160 @@
+//! Fetches a block that somebody asks for and the disk lacks, from an archive or a peer, as a cold account is.
+//!
+//! It stays in memory for a while and is not written, so no client can fill the disk.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use kestrel_ledger::ProofError;
+use tokio::time::timeout;
+
+use crate::{
+    error::{Absent, Fault},
+    history::{URGENT, download, link_down_to, shortcut},
+    offsite::{Remote, pack},
+    params::{DEMAND_PATIENCE, HEDGE, MAX_LIES},
+    record::Record,
+    shared::Shared,
+    wire::{BLOCK_BYTES, BLOCKS, MAX_BLOCKS, Span},
+};
+
+/// The first read of an object takes so much, and one that is no larger than `WHOLE_BYTES` is then read whole.
+const FIRST_BYTES: usize = 64 << 10;
+const WHOLE_BYTES: usize = 4 << 20;
+
+impl Shared {
+    /// A final block that this node believes, from wherever it is. Peers are asked for none beyond the history.
+    pub(crate) async fn demand(self: &Arc<Self>, height: u64) -> Result<Record, Absent> {
+        shortcut::prove(self, height..=height).await;
+        let absent = match self.believed_record(height).await {
+            Err(absent) if (1..=self.height()).contains(&height) => absent,
+            own => return own,
+        };
+        let found = self.fetch(height, height >= self.floor()).await;
+        found.ok_or(if self.offsite.sources_of(height).is_empty() {
+            absent
+        } else {
+            Absent::NotYet
+        })
+    }
+
+    /// The same for a thread of the runtime that may block.
+    pub(crate) fn demand_blocking(self: &Arc<Self>, height: u64) -> Result<Record, Absent> {
+        tokio::runtime::Handle::current().block_on(self.demand(height))
+    }
+
+    /// From the first source that gives it. Each has a head start on the next.
+    pub(crate) async fn fetch(self: &Arc<Self>, height: u64, asks_peers: bool) -> Option<Record> {
+        let race = async {
+            if let Some(record) = self.demanded.cache.lock().records.get(&height) {
+                return Some(record.clone());
+            }
+            let archives = self.offsite.sources_of(height).into_iter();
+            let (failing, working): (Vec<_>, Vec<_>) = archives.partition(|it| it.is_failing());
+            let read = |remote| from_archive(self, remote, height).boxed();
+            let mut sources = Vec::from_iter(working.into_iter().map(read));
+            sources.extend(asks_peers.then(|| from_peers(self, height).boxed()));
+            sources.extend(failing.into_iter().map(read));
+            let mut calls = FuturesUnordered::new();
+            for source in sources {
+                calls.push(source);
+                if let Ok(Some(Some(record))) = timeout(HEDGE, calls.next()).await {
+                    return Some(record);
+                }
+            }
+            calls.filter_map(std::future::ready).next().await
+        };
+        timeout(DEMAND_PATIENCE, race).await.ok()?.filter(|_| !self.conflict.initialized())
+    }
+
+    /// The record in `bytes`, if it has the proven header of `height` or a certificate of the newest set. The fault is
+    /// no lie if it has neither for lack of that header. Blocks on the disk.
+    pub(crate) fn verify_record(&self, height: u64, bytes: Bytes) -> Result<Record, Fault> {
+        let (record, digest) = (Record::decode(bytes)?, self.digest_at(height));
+        if record.height() != height || digest.is_some_and(|it| it != record.block.digest()) {
+            return Err(Fault::OffChain);
+        }
+        let is_of_newest_set = record.block.header().set == self.lineage().latest().digest();
+        let record = (digest.is_some() || is_of_newest_set).then(|| self.check_certificate(record));
+        let record = record.transpose()?.filter(|it| digest.is_some() || it.certificate.is_some());
+        record.ok_or(ProofError::UnknownSet.into())
+    }
+}
+
+/// Verifies the record of `height`, and keeps it in memory with those of its `neighbours` that are true.
+async fn take(
+    shared: &Arc<Shared>,
+    (height, bytes): (u64, Bytes),
+    neighbours: Vec<(u64, Bytes)>,
+) -> Result<Record, Fault> {
+    let verify = async |bytes| shared.blocking(move |it| it.verify_record(height, bytes)).await;
+    let record = match verify(bytes.clone()).await {
+        Err(fault) if !fault.is_lie() => {
+            let _walk = shared.demanded.walk.lock().await;
+            link_down_to(shared, height, URGENT).await;
+            verify(bytes).await?
+        }
+        verified => verified?,
+    };
+    let wanted = record.clone();
+    let keep = move |it: &Shared| {
+        let others =
+            neighbours.into_iter().filter_map(|(at, bytes)| it.verify_record(at, bytes).ok());
+        // A certificate from before the checkpoint is left out until its set is known.
+        let is_final =
+            |record: &Record| record.certificate.is_some() || it.lineage().reaches_genesis();
+        others
+            .chain([wanted])
+            .filter(is_final)
+            .for_each(|record| it.demanded.cache.lock().insert(&record));
+    };
+    shared.blocking(keep).await;
+    Ok(record)
+}
+
+async fn from_archive(shared: &Arc<Shared>, remote: Arc<Remote>, height: u64) -> Option<Record> {
+    let name = pack::name(shared.genesis.chain_id(), height);
+    let get = async |part| remote.place.get(&name, Some(part)).await.ok();
+    let (mut start, size) = get(0..FIRST_BYTES).await?.unwrap_or_default();
+    if (start.len() + 1..=WHOLE_BYTES).contains(&size) {
+        start = get(0..size).await?.unwrap_or_default().0;
+    }
+    let mut bytes = pack::record_in(&start, height);
+    if let Some(part) =
+        pack::place_of(height, &start).filter(|it| bytes.is_none() && it.end <= size)
+    {
+        bytes = get(part).await?.map(|it| it.0);
+    }
+    let others = pack::around(height).filter(|it| *it != height);
+    let others = others.filter_map(|at| Some((at, pack::record_in(&start, at)?))).collect();
+    let taken = take(shared, (height, bytes.unwrap_or_default()), others).await;
+    if taken.as_ref().is_err_and(Fault::is_lie) {
+        remote.doubt(height..=height);
+    }
+    taken.ok()
+}
+
+/// A stream wants the next blocks too, so it asks for as many as would have fitted the last reply.
+async fn from_peers(shared: &Arc<Shared>, height: u64) -> Option<Record> {
+    let size = shared.demanded.cache.lock().order.back().map_or(BLOCK_BYTES, |it| it.1);
+    let more = (BLOCK_BYTES / size).clamp(1, MAX_BLOCKS) as u64 - 1;
+    let (mut span, mut liars) =
+        (Span { top: shared.height().min(height + more), bottom: height }, Vec::new());
+    while liars.len() < MAX_LIES {
+        let reply = download(shared, BLOCKS, span, URGENT, &liars).await;
+        let Some((peer, mut reply)) = reply.filter(|it| it.1.len() as u64 > span.top - height)
+        else {
+            (std::mem::replace(&mut span.top, height) > height).then_some(())?;
+            continue;
+        };
+        let bytes = reply.pop()?;
+        match take(shared, (height, bytes), span.heights().rev().zip(reply).collect()).await {
+            Err(lie) if lie.is_lie() => shared.distrust(&peer, &lie),
+            Err(_) => {}
+            Ok(record) => return Some(record),
+        }
+        liars.push(peer);
+    }
+    None
+}
