@@ -161,7 +161,8 @@ impl Choosing<'_> {
             // The next bundle may not have fitted.
             has_more = room > 0 && (count == most || count > 0 && count + Unit::LONGEST > most);
             // A leader that keeps up has the time to wait for the nodes that share its reads.
-            let hurry = if has_more { began } else { Instant::from(*cut) - TAKE_INTERVAL };
+            let cut = due.peek().map_or(began + 3 * TAKE_INTERVAL, |due| due.cut.into());
+            let hurry = if has_more { began } else { cut - TAKE_INTERVAL };
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
                 let candidates = candidates_of(transfers).await;
