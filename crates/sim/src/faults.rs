@@ -85,6 +85,20 @@ async fn change_set(world: &World, fault: Fault, node: &Node) {
         let key = &world.genesis["validators"][node.index]["mesh_key"];
         format!("remove {}", key.as_str().unwrap_or_default())
     };
+    govern(world, &change).await;
+}
+
+/// Tries amid the faults to bring a chain of protocol 2 to the next, until a block has a trailer.
+pub async fn switch_protocol(world: &World) {
+    while world.genesis["protocol"] == 2 && !world.record.borrow().has_trailers() {
+        sleep(any_micros(3_000_000..15_000_000)).await;
+        let epoch = (world.record.borrow().height() + 8) / world.plan.epoch_blocks + 1;
+        govern(world, &format!("switch --protocol 3 --epoch {epoch}")).await;
+        sleep(Duration::from_secs(8 + world.plan.epoch_blocks)).await;
+    }
+}
+
+async fn govern(world: &World, change: &str) {
     let keys = "--key /net/governance/0.key --key /net/governance/1.key";
     let chain = format!("--genesis /net/genesis.json --api http://{}", world.any_node().api());
     let command = world.start(&world.operator, &format!("validator {change} {keys} {chain}"));

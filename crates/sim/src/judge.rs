@@ -15,7 +15,7 @@ use crate::record::{Breach, Hash, Loss, Record, Seen, Step, Vote};
 /// For how long a height may have been overtaken when a node answers from it, or says `ready` at it.
 const FRESH_FOR: Duration = Duration::from_millis(5500);
 const READY_FOR: Duration = Duration::from_millis(7500);
-/// Where a header has its parent's digest and its state root. Its height comes first.
+/// Where a header has its parent's digest and its state root. Its height comes first, and its timestamp between.
 const PARENT_AT: usize = 8;
 const ROOT_AT: usize = 48;
 const HEADER_TAG: &[u8] = b"kestrel/header/v1";
@@ -76,11 +76,9 @@ impl Judge<'_> {
             self.require(follows, "one-chain", || {
                 format!("block {height} is not its parent's child")
             });
-            for transfer in &block.transfers {
-                let is_valid = self.record.sent.contains(transfer) && ledger.apply(transfer);
-                self.require(is_valid, "valid-blocks", || {
-                    format!("block {height} has {transfer:?}")
-                });
+            let stamped = (height, &block.header[ROOT_AT - 8..ROOT_AT]);
+            if let Err(flaw) = ledger.execute(stamped, &block.transfers, &self.record.sent) {
+                self.require(false, "valid-blocks", || format!("block {height} has {flaw}"));
             }
             let is_right = has(ROOT_AT, &ledger.root().0);
             self.require(is_right, "own-root", || format!("block {height} has a wrong root"));

@@ -1,7 +1,7 @@
 //! All that clients sent and got back, and when.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fmt,
     time::Duration,
 };
@@ -25,7 +25,8 @@ impl fmt::Debug for Hash {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+/// Any record of a block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Transfer {
     pub from: Hash,
     pub to: Hash,
@@ -33,6 +34,35 @@ pub struct Transfer {
     pub amount: u64,
     #[serde(deserialize_with = "decimal")]
     pub nonce: u64,
+    /// A signature, terms, or a note's data.
+    #[serde(rename = "signature", with = "hex")]
+    pub tail: [u8; 64],
+}
+
+impl Transfer {
+    const MARK: Hash = Hash(*b"kestrel/note/v1\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0");
+
+    pub fn notes(tag: Hash, data: &[u8]) -> impl Iterator<Item = Self> {
+        data.chunks(64).zip(0..).map(move |(part, nonce)| {
+            let tail = std::array::from_fn(|at| part.get(at).copied().unwrap_or(0));
+            Self { from: Self::MARK, to: tag, amount: 0, nonce, tail }
+        })
+    }
+
+    pub fn is_note(&self) -> bool {
+        self.from == Self::MARK
+    }
+
+    pub fn bytes(&self) -> Vec<u8> {
+        let numbers = [self.amount, self.nonce].map(u64::to_be_bytes);
+        [&self.from.0[..], &self.to.0, numbers.as_flattened(), &self.tail].concat()
+    }
+}
+
+impl fmt::Debug for Transfer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} from {:?} to {:?} with nonce {}", self.amount, self.from, self.to, self.nonce)
+    }
 }
 
 #[derive(Clone, PartialEq, Deserialize)]
@@ -102,7 +132,8 @@ pub struct Breach {
 
 #[derive(Clone, Default)]
 pub struct Record {
-    pub sent: BTreeSet<Transfer>,
+    /// The records of each plain transfer and bundle, by the first of them.
+    pub sent: BTreeMap<Transfer, Vec<Transfer>>,
     /// The first that any node gave for each height.
     pub blocks: BTreeMap<u64, Block>,
     /// From events, statuses and answers, each with the time of its arrival.
@@ -133,6 +164,11 @@ impl Record {
     /// The highest that any node has called final.
     pub fn height(&self) -> u64 {
         self.finals.iter().map(|seen| seen.what.height).max().unwrap_or(0)
+    }
+
+    /// Whether the chain has been seen to take bundles.
+    pub fn has_trailers(&self) -> bool {
+        self.blocks.values().rev().any(|it| it.transfers.last().is_some_and(Transfer::is_note))
     }
 
     /// Whether pages of the node's disk have ever been harmed.

@@ -6,14 +6,14 @@ use anyhow::Result;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    clients::Client,
+    clients::{Client, parse},
     faults,
     judge::{Ledger, judge},
     payers::Payers,
     plan::Plan,
     population::FIRST_BALANCE,
     progress,
-    record::Breach,
+    record::{Breach, Transfer},
     scheduler::{now, simulate, sleep, unless},
     world::World,
 };
@@ -28,6 +28,7 @@ pub struct Verdict {
     nodes: usize,
     time: Duration,
     blocks: usize,
+    bundles: usize,
     votes: usize,
     answers: usize,
     /// Blocks and syncs.
@@ -57,6 +58,7 @@ pub fn run(plan: Plan, folder: PathBuf, prints_log: bool) -> Result<Verdict> {
 async fn background(world: &World, payers: &Payers<'_>) {
     let mut tasks = FuturesUnordered::new();
     tasks.extend([payers.keep_paying().boxed_local(), payers.keep_reading_blocks().boxed_local()]);
+    tasks.push(faults::switch_protocol(world).boxed_local());
     for node in &world.nodes {
         tasks.push(world.supervise(node).boxed_local());
         tasks.push(Client { world, node }.keep_listening().boxed_local());
@@ -93,12 +95,16 @@ async fn calm(World { nodes, plan, record, .. }: &World) -> Option<[usize; 2]> {
 fn verdict(world: &World, in_calm: Option<[usize; 2]>) -> Verdict {
     let (plan, record, nodes) = (&world.plan, world.record.borrow(), world.nodes.len());
     let addresses = (0..plan.accounts).map(|index| world.population.address(index));
-    let genesis = Ledger::new(addresses, FIRST_BALANCE, plan.fees);
+    let mut genesis = Ledger::new(addresses, FIRST_BALANCE, plan.fees);
+    genesis.chain_id = parse(&world.genesis["chain_id"]);
+    genesis.has_trailers = world.genesis["protocol"] == 3;
+    let is_last_row = |it: &&Transfer| !it.is_note() && it.tail[63] == 0xff && it.tail[24] > 0;
     Verdict {
         breaches: judge(&record, genesis, nodes - (nodes - 1) / 3),
         nodes,
         time: now(),
         blocks: record.blocks.len(),
+        bundles: record.blocks.values().flat_map(|it| &it.transfers).filter(is_last_row).count(),
         votes: record.votes.len(),
         answers: record.answers.len(),
         in_calm,
@@ -108,11 +114,11 @@ fn verdict(world: &World, in_calm: Option<[usize; 2]>) -> Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { breaches, nodes, time, blocks, votes, answers, in_calm, traffic_hash } = self;
+        let Self { breaches, nodes, time, blocks, bundles, votes, answers, in_calm, traffic_hash } = self;
         let outcome = if breaches.is_empty() { "passed" } else { "FAILED" };
         write!(
             f,
-            "{outcome}, {nodes} nodes, {} s, {blocks} blocks, {votes} votes, ",
+            "{outcome}, {nodes} nodes, {} s, {blocks} blocks, {bundles} bundles, {votes} votes, ",
             time.as_secs()
         )?;
         write!(f, "{answers} answers, traffic {traffic_hash:016x}")?;

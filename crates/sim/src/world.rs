@@ -184,8 +184,10 @@ fn testnet_arguments(plan: &Plan) -> String {
     let Plan { seed, validators, followers, blank, accounts, epoch_blocks, retain_blocks, .. } =
         plan;
     let [transfer_fee, account_fee] = plan.fees;
+    // Only a build with the feature `adversary` heeds that.
+    let release = if seed % 4 == 2 { "KESTREL_AS_EARLIER_RELEASE=1" } else { "" };
     format!(
-        "testnet /net --hosts /hosts --seed {seed} --validators {validators} --followers {followers} \
+        "{release} testnet /net --hosts /hosts --seed {seed} --validators {validators} --followers {followers} \
          --blank {blank} --accounts {accounts} --spenders {SPENDERS} --epoch-blocks {epoch_blocks} \
          --retain-blocks {retain_blocks} --transfer-fee {transfer_fee} --account-fee {account_fee} \
          --memory-mb 64"

@@ -25,6 +25,11 @@ fn a_seed_repeats_all_traffic_with_or_without_the_log_and_another_seed_does_not(
     assert_ne!(passes("6"), first);
 }
 
+#[test]
+fn a_chain_of_protocol_2_switches_amid_faults_and_then_carries_bundles() {
+    assert!(figure(&passes("2 --validators 4"), "bundles") > 0);
+}
+
 /// The blocks and the syncs of 20 s.
 fn in_20_seconds(arguments: &str) -> [u64; 2] {
     let figures = passes(&format!("1 --validators 4 --calm 20 {arguments}"));

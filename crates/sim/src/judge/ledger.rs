@@ -10,6 +10,10 @@ pub struct Ledger {
     fees: [u64; 2],
     accounts: BTreeMap<Hash, Account>,
     trie: Trie,
+    pub chain_id: Hash,
+    /// Whether the chain is known to have protocol 3, and the fees since.
+    pub has_trailers: bool,
+    burned: u64,
 }
 
 impl Ledger {
@@ -23,10 +27,58 @@ impl Ledger {
         self.accounts.get(&address).copied().unwrap_or_default()
     }
 
-    /// Returns whether the transfer was valid.
-    pub fn apply(&mut self, transfer: &Transfer) -> bool {
-        let Transfer { from, to, amount, nonce } = *transfer;
-        let cost = amount + self.fees[0] + if self.account(to).exists { 0 } else { self.fees[1] };
+    /// Applies the `body` of a block, which may hold only the units that were `sent`.
+    pub fn execute(
+        &mut self,
+        (height, timestamp): (u64, &[u8]),
+        body: &[Transfer],
+        sent: &BTreeMap<Transfer, Vec<Transfer>>,
+    ) -> Result<(), String> {
+        let (mut rest, mut made) = (body, Vec::new());
+        while let Some(first) = rest.first().filter(|it| !it.is_note()) {
+            let unit = sent.get(first).filter(|it| rest.starts_with(it));
+            let unit = unit.ok_or(format!("{first:?}, but not as it was sent"))?;
+            let rows = unit.iter().filter(|it| !it.is_note()).count();
+            for (row, it) in unit[..rows].iter().enumerate() {
+                made.push(!self.account(it.to).exists);
+                let seals = if row + 1 == rows { unit.len() - rows } else { 0 };
+                self.apply(it, seals as u64).then_some(()).ok_or(format!("{it:?}"))?;
+            }
+            made.resize(made.len() + unit.len() - rows, false);
+            rest = &rest[unit.len()..];
+        }
+        self.has_trailers |= body.iter().any(Transfer::is_note);
+        if !self.has_trailers || body.is_empty() {
+            return Ok(());
+        }
+        let pack = |bits: &[bool]| (0..).zip(bits).map(|(at, bit)| u8::from(*bit) << at).sum();
+        let (bits, height) = (Vec::<u8>::from_iter(made.chunks(8).map(pack)), height.to_be_bytes());
+        let (tag, data) = (Hash::of(&[b"kestrel/trailer/v1", &height]), [timestamp, &bits].concat());
+        if made.is_empty() || !Transfer::notes(tag, &data).eq(rest.iter().copied()) {
+            return Err("a wrong trailer".into());
+        }
+
+        let page = |((records, bits), number): ((&[Transfer], u8), u16)| {
+            let bytes = Vec::from_iter(records.iter().flat_map(Transfer::bytes));
+            Hash::of(&[&[0], &number.to_be_bytes(), &[bits], &bytes])
+        };
+        let mut level = Vec::from_iter(body[..made.len()].chunks(8).zip(bits).zip(0..).map(page));
+        while level.len() > 1 {
+            let pair = |it: &[Hash]| it.get(1).map_or(it[0], |b| Hash::of(&[&[1], &it[0].0, &b.0]));
+            level = level.chunks(2).map(pair).collect();
+        }
+        let value = Hash::of(&[timestamp, &(made.len() as u16).to_be_bytes(), &level[0].0]);
+        self.put(Hash::of(&[b"kestrel/block/v1", &self.chain_id.0, &height]), &value.0);
+        self.burned += made.iter().map(|it| self.fees[0] + u64::from(*it) * self.fees[1]).sum::<u64>();
+        self.put(Hash::of(&[b"kestrel/fees/v1"]), &[varint(self.burned), vec![0]].concat());
+        Ok(())
+    }
+
+    /// Returns whether the transfer, which also pays for so many `seals`, was valid.
+    pub fn apply(&mut self, transfer: &Transfer, seals: u64) -> bool {
+        let Transfer { from, to, amount, nonce, .. } = *transfer;
+        let making = if self.account(to).exists { 0 } else { self.fees[1] };
+        let cost = amount + self.fees[0] * (1 + seals) + making;
         let sender = self.account(from);
         if nonce != sender.nonce || amount == 0 || cost > sender.balance {
             return false;
@@ -43,9 +95,12 @@ impl Ledger {
 
     fn set(&mut self, address: Hash, account: Account) {
         self.accounts.insert(address, account);
-        let key = Hash::of(&[&address.0]);
-        let hash = Hash::of(&[&[0], &key.0, &varint(account.balance), &varint(account.nonce)]);
-        self.trie.insert(0, key, hash);
+        let value = [varint(account.balance), varint(account.nonce)].concat();
+        self.put(Hash::of(&[&address.0]), &value);
+    }
+
+    fn put(&mut self, key: Hash, value: &[u8]) {
+        self.trie.insert(0, key, Hash::of(&[&[0], &key.0, value]));
     }
 }
 

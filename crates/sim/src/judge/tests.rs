@@ -21,12 +21,12 @@ fn vote(node: usize, second: u64, step: Step, block: Hash) -> Seen<Vote> {
 fn broken_by(change: impl FnOnce(&mut Record)) -> Vec<&'static str> {
     let (mut record, mut ledger, mut parent) = (Record::default(), genesis(), Hash::default());
     for height in 1..=2u64 {
-        let transfer = Transfer { from: ALICE, to: BOB, amount: 5, nonce: height - 1 };
-        assert!(ledger.apply(&transfer));
+        let transfer = Transfer { from: ALICE, to: BOB, amount: 5, nonce: height - 1, tail: [0; 64] };
+        assert!(ledger.apply(&transfer, 0));
         let state_root = ledger.root();
         let header = [&height.to_be_bytes()[..], &parent.0, &[0; 8], &state_root.0].concat();
         parent = Hash::of(&[HEADER_TAG, &header]);
-        record.sent.insert(transfer);
+        record.sent.insert(transfer, vec![transfer]);
         record.blocks.insert(height, Block { header, transfers: vec![transfer] });
         record.finals.push(seen(0, height, Final { height, state_root, block: Some(parent) }));
     }
@@ -48,6 +48,10 @@ fn false_blocks_and_answers_are_found() {
     assert_eq!(broken_by(|it| it.finals[1].what.state_root = BOB), ["final-height"]);
     assert_eq!(broken_by(|it| it.answers[0].what.height = 1), ["right-answer"]);
     assert!(broken_by(|it| it.sent.clear()).contains(&"valid-blocks"));
+    let with_rest = |it: &mut Record| it.sent.values_mut().for_each(|unit| unit.push(unit[0]));
+    assert!(broken_by(with_rest).contains(&"valid-blocks"), "a part of a bundle");
+    let note = |it: &mut Record| it.blocks.get_mut(&2).unwrap().transfers.extend(Transfer::notes(BOB, &[1]));
+    assert_eq!(broken_by(note), ["valid-blocks"]);
     let flip = |at: usize| {
         move |it: &mut Record| {
             it.finals.clear();

@@ -67,10 +67,13 @@ pub struct Captive {
 
 impl Captive {
     /// The program's name, arguments and environment are on its stack, and some hash tables are
-    /// seeded with addresses. So it is started from its own folder, and is given only `RUST_LOG`.
+    /// seeded with addresses. So it is started from its own folder, and is given only `RUST_LOG`
+    /// and the variables with which the `arguments` begin.
     pub fn start(folder: &Path, name: &str, arguments: &str) -> io::Result<Self> {
         let mut command = Command::new(name);
-        command.current_dir(folder).args(arguments.split_whitespace()).env_clear();
+        let mut words = arguments.split_whitespace().peekable();
+        let variables = std::iter::from_fn(|| words.next_if(|it| it.contains('='))?.split_once('='));
+        command.current_dir(folder).env_clear().envs(variables).args(words);
         command.envs(env::var_os("RUST_LOG").map(|filter| ("RUST_LOG", filter)));
         let mut filter = filter();
         // SAFETY: the closure only makes system calls, and neither allocates nor locks.
