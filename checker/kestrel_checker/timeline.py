@@ -67,9 +67,9 @@ class Condition:
     def byzantine(self) -> bool:
         """Whether it may sign, stamp, send and withhold anything, and report none of it."""
         named_only = ("starve", "no_block", "late_block", "junk_block", "unbacked_parent")
-        voting = ("late_votes", "small_wishes")
+        others = ("late_votes", "small_wishes", "bad_body")
         return not self.modes.isdisjoint(
-            ["byzantine", "collude", *named_only, *voting, *BEHAVIOURS]
+            ["byzantine", "collude", *named_only, *others, *BEHAVIOURS]
         )
 
     @property

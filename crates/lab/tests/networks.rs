@@ -56,7 +56,8 @@ fn run(scenario: &str) -> Passed {
 fn run_with(scenario: &str, arguments: &[&str]) -> Passed {
     let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join(scenario);
     let _turn = wait_for_cores();
-    let output = lab(scenario, &out).args(arguments).output().unwrap();
+    let logs = ("RUST_LOG", "info,kestrel_sync::blocks=debug");
+    let output = lab(scenario, &out).args(arguments).envs([logs]).output().unwrap();
     let told = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     assert!(output.status.success(), "{told}\nThe record and the logs are in {}", out.display());
 
@@ -71,6 +72,10 @@ fn run_with(scenario: &str, arguments: &[&str]) -> Passed {
 impl Passed {
     fn joins(&self) -> &[Value] {
         self.report["joins"].as_array().unwrap()
+    }
+
+    fn log(&self, node: usize) -> String {
+        fs::read_to_string(self.out.join(format!("node{node}.log"))).unwrap()
     }
 
     fn record(&self) -> impl Iterator<Item = Value> {
@@ -199,6 +204,24 @@ fn a_joiner_needs_no_true_slices_and_its_own_blocks_have_transfers() {
         }
     }
     assert!(!proposed.is_disjoint(&with_transfers), "{proposed:?}");
+}
+
+#[test]
+fn a_wrong_bit_no_trailer_a_lifted_transfer_and_a_passed_height_are_each_refused() {
+    let run = run("bad-bodies");
+    let reasons = ["wrong bit", "trailer is missing", "just its seals", "last height has passed"];
+    for (node, reason) in (0..3).flat_map(|node| reasons.map(|it| (node, it))) {
+        assert!(run.log(node).contains(reason), "node {node} did not say: {reason}");
+    }
+}
+
+/// A block's own leaf is never among its slices' keys, so a vote that had to fetch it would always lack a path.
+#[test]
+fn a_joiner_votes_on_bundles_of_16_signers_with_paths_that_it_has_read_ahead() {
+    let run = run("join-bundles");
+    let log = run.log(3);
+    let mut loads = log.lines().filter(|it| it.contains("loaded paths") && it.contains("Witness"));
+    assert!(loads.any(|it| it.contains(" lacking=0 ")), "{log}");
 }
 
 #[test]

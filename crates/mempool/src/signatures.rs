@@ -153,6 +153,22 @@ mod tests {
     }
 
     #[test]
+    fn a_good_bundle_vouches_for_no_part_of_it_and_for_no_other_terms() {
+        for keys in [1, 3] {
+            let bundle = crate::testing::bundle(keys, &[8, 9], 0, kestrel_ledger::Deadline::NONE);
+            let whole = Vec::from_iter(bundle.iter().map(|it| it.1));
+            let signatures = Signatures::new(ChainId([0; 32]));
+            assert!(signatures.all_hold_in_parallel(&whole.repeat(400)));
+            let mut dearer = whole.clone();
+            dearer[0].amount += 1;
+            for forged in [&whole[..1], &whole[..2], &whole[1..], &whole[2..], &dearer] {
+                assert!(!signatures.all_hold(forged));
+                assert_eq!(signatures.bad(forged), [0]);
+            }
+        }
+    }
+
+    #[test]
     fn a_good_block_vouches_for_no_other_signatures() {
         let (signatures, mut transfers) = (Signatures::new(CHAIN), payments(4));
         let header = Committee::new(4, 60, Hash::EMPTY).genesis().block().header().clone();

@@ -111,7 +111,13 @@ impl<'a> Payers<'a> {
         let mut records = Vec::from_iter((0..=any_below(4)).map(|_| self.draw(sender)));
         let (last, far) = (records.len() - 1, (1u64 << 40).to_be_bytes());
         for (row, Transfer { tail, .. }) in records.iter_mut().enumerate() {
-            let seals = if row < last { 0 } else if sender == SHARED { 4 } else { 1 };
+            let seals = if row < last {
+                0
+            } else if sender == SHARED {
+                4
+            } else {
+                1
+            };
             let terms = [&far[..], &far, &[7; 8], &[seals], b"an invoice"].concat();
             tail[..terms.len()].copy_from_slice(&terms);
             tail[63] = 0xff;
@@ -133,7 +139,8 @@ impl<'a> Payers<'a> {
 
     /// The shared account's, and its spenders in the order of their keys.
     fn policy(&self) -> (Vec<u8>, Vec<usize>) {
-        let (mut signers, address) = (vec![0, 1, 2], |it: &usize| self.world.population.address(*it).0);
+        let (mut signers, address) =
+            (vec![0, 1, 2], |it: &usize| self.world.population.address(*it).0);
         signers.sort_by_key(address);
         ([2, 0, 3].into_iter().chain(signers.iter().flat_map(address)).collect(), signers)
     }

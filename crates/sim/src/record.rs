@@ -1,10 +1,6 @@
 //! All that clients sent and got back, and when.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::Deserialize;
 

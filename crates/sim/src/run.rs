@@ -114,7 +114,8 @@ fn verdict(world: &World, in_calm: Option<[usize; 2]>) -> Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { breaches, nodes, time, blocks, bundles, votes, answers, in_calm, traffic_hash } = self;
+        let Self { breaches, nodes, time, blocks, bundles, votes, answers, in_calm, traffic_hash } =
+            self;
         let outcome = if breaches.is_empty() { "passed" } else { "FAILED" };
         write!(
             f,

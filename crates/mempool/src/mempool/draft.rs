@@ -150,15 +150,15 @@ impl Drop for Draft {
 #[cfg(test)]
 mod tests {
     use kestrel_ledger::{
-        Fees, execute,
+        Account, Deadline, Fees, Transition, execute,
         testing::{Committee, FREE},
     };
-    use kestrel_trie::Hash;
+    use kestrel_trie::{Hash, Leaf};
 
     use super::*;
     use crate::{
         Config, Round,
-        testing::{pay, state},
+        testing::{bundle, pay, state},
     };
 
     #[test]
@@ -236,6 +236,37 @@ mod tests {
     #[should_panic(expected = "left out at height 8")]
     fn paying_an_empty_account_under_protocol_1_waits_for_no_height() {
         assert_pays_an_empty_account(6, 8);
+    }
+
+    #[test]
+    fn a_recipient_that_the_parent_pays_is_not_new_although_it_seemed_so() {
+        let (chain, fees) = (Committee::new(4, 60, Hash::EMPTY), Fees { transfer: 1, account: 10 });
+        let block = |records| Block::seal(chain.genesis().block().header().clone(), records);
+        let (parent, rules) = ([block(vec![pay(1, 3, 9, 0).1]).into()], fees.in_block(3, 2));
+        let draft = Mempool::new(chain.genesis(), Config::default()).draft(&parent);
+        let sent = vec![pay(2, 3, 5, 0).1, pay(2, 4, 5, 1).1, pay(2, 4, 5, 2).1];
+        let before = state([(1, 100, 0), (2, 100, 0)]).into();
+        let (early, _) = draft.select_early(&sent.clone().into(), &before, rules);
+        assert_eq!(early, sent);
+        let child = block([early, draft.trailer(&parent, 0).records(2)].concat());
+        Transition::compute(state([(1, 80, 1), (2, 100, 0), (3, 9, 0)]), &child, rules).unwrap();
+    }
+
+    #[test]
+    fn a_bundle_is_chosen_whole_in_its_time_and_only_under_protocol_3() {
+        let deadline = Deadline { last_height: 5, last_second: 7 };
+        let sent = Vec::from_iter(bundle(1, &[8, 9], 0, deadline).iter().map(|it| it.1));
+        let chosen = |balance, protocol, height, timestamp| {
+            let value = Account { balance, nonce: 0 }.to_value();
+            let parent = state([]).updated(&[Leaf { key: sent[0].from.key(), value }]).unwrap();
+            let chain = Committee::new(4, 60, Hash::EMPTY);
+            let draft = Mempool::new(chain.genesis(), Config::default()).draft(&[]);
+            let rules = Fees { transfer: 1, account: 10 }.in_block(protocol, height);
+            draft.stamped(timestamp).select(&sent.clone().into(), &parent.into(), rules).len()
+        };
+        assert_eq!(chosen(25, 3, 5, 7999), 3);
+        let others = [(24, 3, 5, 0), (25, 2, 5, 0), (25, 3, 6, 0), (25, 3, 5, 8000)];
+        assert_eq!(others.map(|(a, b, c, d)| chosen(a, b, c, d)), [0; 4]);
     }
 
     #[test]

@@ -48,6 +48,7 @@ impl Blocks for NodeBlocks {
     }
 
     async fn block(&self, height: u64) -> Option<Arc<Block>> {
+        self.world.counts.lock().read_blocks += 1;
         if let Some(time) = self.own(|archive| archive.read_time) {
             sleep(time).await;
         }

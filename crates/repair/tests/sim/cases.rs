@@ -28,6 +28,7 @@ pub const FOUR: Setup = Setup {
     upgrade_at: u64::MAX,
     pays_empty_from: 0,
     switch_at: u64::MAX,
+    trailers_from: u64::MAX,
     store: STORE,
     roll_bytes: 1 << 20,
     history: u64::MAX,
@@ -267,6 +268,23 @@ fn a_roll_waits_for_the_handovers_of_old_blocks_if_their_fees_depend_on_those() 
             assert!(run.settle().await);
         });
     }
+}
+
+#[test]
+fn a_pinned_node_rolls_across_three_protocols_once_it_has_their_handovers() {
+    simulate(async {
+        let setup = Setup { nodes: 1, upgrade_at: 0, switch_at: 7, trailers_from: 14, ..FOUR };
+        let mut run = Run::new(Setup { least_balance: 0, ..setup }, 1);
+        run.pay(20, 100, 0..1).await;
+        run.inflict(0, WIPE_STATE).await;
+        run.world.machine(0).backup = run.backup(0, Position::ROOT);
+        run.world.machine(0).archive.lacks_handovers = true;
+        run.start(0);
+        run.wait(60 * SECOND).await;
+        assert_eq!(run.report(0).missing, [Missing::Handovers]);
+        run.world.machine(0).archive.lacks_handovers = false;
+        assert!(run.settle().await);
+    });
 }
 
 #[test]

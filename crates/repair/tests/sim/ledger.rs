@@ -1,10 +1,12 @@
 //! A chain of random transfers, and every state of it as a plain table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use kestrel_ledger::testing::Committee;
-use kestrel_ledger::{Account, Address, Block, Fees, Header, Signature, Transfer};
+use kestrel_ledger::{
+    Account, Address, Block, Body, ChainId, Fees, Header, Signature, Trailer, Transfer, fees_key,
+};
 use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, Position};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -22,6 +24,9 @@ pub struct Ledger {
     upgrade_at: u64,
     pays_empty_from: u64,
     switch_at: u64,
+    trailers_from: u64,
+    /// Those of the blocks, by their heights.
+    leaves: BTreeMap<u64, Leaf>,
     pub no_new_accounts_in: Option<Position>,
     rng: ChaCha8Rng,
     /// In the order in which they got their accounts.
@@ -54,6 +59,8 @@ impl Ledger {
             upgrade_at,
             pays_empty_from,
             switch_at,
+            trailers_from: setup.trailers_from,
+            leaves: BTreeMap::new(),
             rng,
             addresses,
             no_new_accounts_in: None,
@@ -76,12 +83,13 @@ impl Ledger {
     }
 
     pub fn state(&self, height: u64) -> Fragment {
-        trie(&self.heights[height as usize].1)
+        trie(&self.heights[height as usize].1, self.leaves.range(..=height).map(|it| *it.1))
     }
 
     pub fn get(&self, key: &Key, height: u64) -> Lookup {
         let account = self.heights[height as usize].1.get(key);
-        account.map_or(Lookup::Absent, |account| Lookup::Present(account.to_value()))
+        let leaf = || self.leaves.range(..=height).find(|it| it.1.key == *key).map(|it| it.1.value);
+        account.map(|it| it.to_value()).or_else(leaf).map_or(Lookup::Absent, Lookup::Present)
     }
 
     /// One address is far busier than the rest, and so are the newest.
@@ -98,7 +106,7 @@ impl Ledger {
     pub fn grow(&mut self, most: usize) {
         let mut table = self.heights.last().unwrap().1.clone();
         let is_choosy = (self.upgrade_at..self.switch_at).contains(&(self.tip() + 1));
-        let before = is_choosy.then(|| trie(&table));
+        let before = is_choosy.then(|| trie(&table, []));
         let transfers = (0..most).filter_map(|_| self.pay(&mut table, before.as_ref())).collect();
         self.push(transfers, table);
     }
@@ -172,14 +180,29 @@ impl Ledger {
         Some(transfer)
     }
 
-    fn push(&mut self, transfers: Vec<Transfer>, table: Table) {
-        let (height, state_root) = (self.heights.len() as u64, trie(&table).hash());
+    fn push(&mut self, mut transfers: Vec<Transfer>, mut table: Table) {
+        let height = self.heights.len() as u64;
+        if height >= self.trailers_from && !transfers.is_empty() {
+            let (before, mut paid) = (&self.heights[height as usize - 1].1, BTreeSet::new());
+            let is_new = |to: Address| before.get(&to.key()).is_none_or(|it| it.is_empty());
+            let made =
+                Vec::from_iter(transfers.iter().map(|it| is_new(it.to) && paid.insert(it.to)));
+            let fees =
+                made.iter().map(|it| self.fees.transfer + u64::from(*it) * self.fees.account);
+            table.entry(fees_key()).or_default().balance += fees.sum::<u64>();
+            transfers.extend(Trailer::new(height, &made).records(height));
+            let body = Body::of_final(&transfers, ChainId([0; 32]), height, self.fees).unwrap();
+            self.leaves.insert(height, body.leaf().unwrap());
+        }
+        let state_root = trie(&table, self.leaves.values().copied()).hash();
         let header = Header { height, state_root, ..ANY_HEADER.clone() };
         self.heights.push((Arc::new(Block::seal(header, transfers)), table));
     }
 }
 
-fn trie(table: &Table) -> Fragment {
+fn trie(table: &Table, others: impl IntoIterator<Item = Leaf>) -> Fragment {
     let leaves = table.iter().map(|(key, account)| Leaf { key: *key, value: account.to_value() });
-    Fragment::from_leaves(Position::ROOT, &Vec::from_iter(leaves)).unwrap()
+    let mut leaves = Vec::from_iter(leaves.chain(others));
+    leaves.sort_by_key(|leaf| leaf.key);
+    Fragment::from_leaves(Position::ROOT, &leaves).unwrap()
 }

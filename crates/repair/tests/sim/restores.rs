@@ -53,7 +53,10 @@ fn scatter(world: &World, all: RangeInclusive<u64>) -> Vec<Arc<MemoryDisk>> {
 }
 
 fn grown(seed: u64) -> Arc<World> {
-    let switch_at = [0, u64::MAX][seed as usize % 2];
+    grown_with([0, u64::MAX][seed as usize % 2], u64::MAX, seed)
+}
+
+fn grown_with(switch_at: u64, trailers_from: u64, seed: u64) -> Arc<World> {
     // With so high a fee, many accounts hold less than it until a later payment.
     let fees = Fees { transfer: 3, account: 30_000 };
     let store = kestrel_store::Config { file_bytes: 2 << 10, ..FOUR.store };
@@ -64,6 +67,7 @@ fn grown(seed: u64) -> Arc<World> {
         fees,
         store,
         switch_at,
+        trailers_from,
         ..FOUR
     }));
     for height in 1..=TIP {
@@ -94,9 +98,10 @@ fn config(world: &World, disks: Vec<Arc<MemoryDisk>>) -> Config {
 
 #[test]
 fn pieces_of_any_heights_in_any_order_roll_to_the_executed_state() {
-    for seed in 0..24 {
+    for seed in 0..36 {
         simulate(async {
-            let world = grown(seed);
+            let world =
+                if seed < 24 { grown(seed) } else { grown_with(seed % 2 * 3, seed - 21, seed) };
             let (disks, root) = (scatter(&world, 0..=TIP), world.ledger.lock().root(TIP));
             let config = config(&world, disks);
             let store = Store::open_on(MemoryDisk::new(), world.setup.store).unwrap();
@@ -106,6 +111,21 @@ fn pieces_of_any_heights_in_any_order_roll_to_the_executed_state() {
             assert_eq!(store.head().unwrap().root(), root);
         });
     }
+}
+
+#[test]
+fn a_chain_with_trailers_rolls_in_one_sweep_and_needs_no_handover() {
+    simulate(async {
+        let world = grown_with(0, 0, 2);
+        world.machine(0).archive.lacks_handovers = true;
+        let config = Config { memory_bytes: 64 << 20, ..config(&world, scatter(&world, 2..=2)) };
+        let store = Store::open_on(MemoryDisk::new(), world.setup.store).unwrap();
+        let (root, blocks) =
+            (world.ledger.lock().root(TIP), NodeBlocks { world: world.clone(), node: 0 });
+        let missing = roll_alone(store.clone(), root, blocks, config, |_| ()).await.unwrap();
+        assert!(missing.is_empty() && store.is_complete(), "{missing:?}");
+        assert_eq!(world.counts.lock().read_blocks, TIP - 2);
+    });
 }
 
 /// Damages the middle of every third range, at all heights.

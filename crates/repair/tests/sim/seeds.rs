@@ -28,6 +28,9 @@ struct Outcome {
     trace: u64,
 }
 
+/// From this seed on, chains come to protocol 3.
+const TRAILERS: u64 = 100_000;
+
 fn pick<T: Copy>(rng: &mut ChaCha8Rng, among: &[T]) -> T {
     *among.choose(rng).unwrap()
 }
@@ -49,6 +52,7 @@ fn draw_setup(seed: u64, rng: &mut ChaCha8Rng) -> Setup {
         pays_empty_from: 0,
         upgrade_at,
         switch_at,
+        trailers_from: if seed >= TRAILERS { switch_at + 20 * (seed % 3) } else { u64::MAX },
         store: kestrel_store::Config {
             retain: pick(rng, &[2, 4, 30]),
             memory_bytes: pick(rng, &[1 << 20, 1 << 30]),
@@ -187,6 +191,12 @@ fn no_node_loses_what_the_faults_have_left() {
     if chosen_seeds().is_none() {
         assert!(counts.iter().all(|(_, count)| *count >= 10), "the storm tests too little");
     }
+}
+
+#[test]
+fn chains_with_trailers_are_rolled_through_the_same_faults() {
+    let outcomes = (TRAILERS..TRAILERS + 60).map(run_seed);
+    assert!(outcomes.filter(|it| it.counts.rolled_accounts > 0).count() >= 10);
 }
 
 #[test]

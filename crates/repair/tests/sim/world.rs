@@ -35,6 +35,8 @@ pub struct Setup {
     pub pays_empty_from: u64,
     /// The first height of protocol 2.
     pub switch_at: u64,
+    /// The first of protocol 3, which is no lower.
+    pub trailers_from: u64,
     pub store: kestrel_store::Config,
     pub roll_bytes: usize,
     /// How many blocks nodes keep that nothing else needs.
@@ -43,7 +45,8 @@ pub struct Setup {
 
 impl Setup {
     pub fn rules(&self, height: u64) -> kestrel_ledger::Rules {
-        self.fees.in_block(if height < self.switch_at { 1 } else { 2 }, height)
+        let switches = [self.switch_at, self.trailers_from].into_iter().filter(|it| *it <= height);
+        self.fees.in_block(1 + switches.count() as u32, height)
     }
 }
 
@@ -67,6 +70,7 @@ pub struct Counts {
     pub deleted_pieces: u64,
     pub dropped_last_blocks: u64,
     pub jumps: u64,
+    pub read_blocks: u64,
     pub rolled_accounts: u64,
     pub piece_bytes: u64,
 }

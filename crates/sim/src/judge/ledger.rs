@@ -53,7 +53,8 @@ impl Ledger {
         }
         let pack = |bits: &[bool]| (0..).zip(bits).map(|(at, bit)| u8::from(*bit) << at).sum();
         let (bits, height) = (Vec::<u8>::from_iter(made.chunks(8).map(pack)), height.to_be_bytes());
-        let (tag, data) = (Hash::of(&[b"kestrel/trailer/v1", &height]), [timestamp, &bits].concat());
+        let (tag, data) =
+            (Hash::of(&[b"kestrel/trailer/v1", &height]), [timestamp, &bits].concat());
         if made.is_empty() || !Transfer::notes(tag, &data).eq(rest.iter().copied()) {
             return Err("a wrong trailer".into());
         }
@@ -69,7 +70,8 @@ impl Ledger {
         }
         let value = Hash::of(&[timestamp, &(made.len() as u16).to_be_bytes(), &level[0].0]);
         self.put(Hash::of(&[b"kestrel/block/v1", &self.chain_id.0, &height]), &value.0);
-        self.burned += made.iter().map(|it| self.fees[0] + u64::from(*it) * self.fees[1]).sum::<u64>();
+        self.burned +=
+            made.iter().map(|it| self.fees[0] + u64::from(*it) * self.fees[1]).sum::<u64>();
         self.put(Hash::of(&[b"kestrel/fees/v1"]), &[varint(self.burned), vec![0]].concat());
         Ok(())
     }

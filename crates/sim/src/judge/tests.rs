@@ -21,7 +21,8 @@ fn vote(node: usize, second: u64, step: Step, block: Hash) -> Seen<Vote> {
 fn broken_by(change: impl FnOnce(&mut Record)) -> Vec<&'static str> {
     let (mut record, mut ledger, mut parent) = (Record::default(), genesis(), Hash::default());
     for height in 1..=2u64 {
-        let transfer = Transfer { from: ALICE, to: BOB, amount: 5, nonce: height - 1, tail: [0; 64] };
+        let transfer =
+            Transfer { from: ALICE, to: BOB, amount: 5, nonce: height - 1, tail: [0; 64] };
         assert!(ledger.apply(&transfer, 0));
         let state_root = ledger.root();
         let header = [&height.to_be_bytes()[..], &parent.0, &[0; 8], &state_root.0].concat();
@@ -50,7 +51,9 @@ fn false_blocks_and_answers_are_found() {
     assert!(broken_by(|it| it.sent.clear()).contains(&"valid-blocks"));
     let with_rest = |it: &mut Record| it.sent.values_mut().for_each(|unit| unit.push(unit[0]));
     assert!(broken_by(with_rest).contains(&"valid-blocks"), "a part of a bundle");
-    let note = |it: &mut Record| it.blocks.get_mut(&2).unwrap().transfers.extend(Transfer::notes(BOB, &[1]));
+    let note = |it: &mut Record| {
+        it.blocks.get_mut(&2).unwrap().transfers.extend(Transfer::notes(BOB, &[1]))
+    };
     assert_eq!(broken_by(note), ["valid-blocks"]);
     let flip = |at: usize| {
         move |it: &mut Record| {

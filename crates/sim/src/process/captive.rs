@@ -72,7 +72,8 @@ impl Captive {
     pub fn start(folder: &Path, name: &str, arguments: &str) -> io::Result<Self> {
         let mut command = Command::new(name);
         let mut words = arguments.split_whitespace().peekable();
-        let variables = std::iter::from_fn(|| words.next_if(|it| it.contains('='))?.split_once('='));
+        let variables =
+            std::iter::from_fn(|| words.next_if(|it| it.contains('='))?.split_once('='));
         command.current_dir(folder).env_clear().envs(variables).args(words);
         command.envs(env::var_os("RUST_LOG").map(|filter| ("RUST_LOG", filter)));
         let mut filter = filter();
