@@ -21,7 +21,8 @@
 - [A payroll states its total](payroll-totals.md). A payroll and a genesis file are checked against a sum that their author states, and their addresses need checksums.
 - [A payroll is the one way to pay](payroll.md). `kestrel send` pays a list of rows, and a single payment is a list of one.
 - [Nothing is final without a poll from the last minute](poll-rule.md). A client gives a block, a receipt or an account at a named height only if it has verified a poll of that chain within the last minute.
-- [The ledger's side of protocol 3, and what is left to wire](protocol-3-ledger.md). The ledger can read, judge, execute and prove the bodies of protocol 3, and agrees with an independent model on 12,000 random blocks and 154,780 bodies near them.
+- [Protocol 3 in the node](protocol-3-in-the-node.md). New chains begin with protocol 3, and old ones switch under load.
+- [The ledger's side of protocol 3](protocol-3-ledger.md). The ledger can read, judge, execute and prove the bodies of protocol 3, and agrees with an independent model on 12,000 random blocks and 154,780 bodies near them.
 - [Protocol 3: references, deadlines, shared accounts and receipts](protocol-3.md). Protocol 3 puts all that a bank lacks into records of 144 bytes, so a block is still a header and a list of those, and today's clients keep working.
 - [A spare request beside one that hangs](spare-requests.md). After 1.5 s without a reply, a client sends the request again beside the first, with one such spare at a time for each URL.
 - [Paying in bulk from TypeScript](typescript-in-bulk.md). The client follows only a sender's lowest open nonce, and each block settles all that it holds, so 10,000 payments are signed, final and verified in 11 to 12 s.

@@ -1,6 +1,6 @@
-# The ledger's side of protocol 3, and what is left to wire
+# The ledger's side of protocol 3
 
-**The ledger can read, judge, execute and prove the bodies of [protocol 3](protocol-3.md), and agrees with an independent model on 12,000 random blocks and 154,780 bodies near them.** Nothing calls that code yet, so the new records are invalid on every chain.
+**The ledger can read, judge, execute and prove the bodies of [protocol 3](protocol-3.md), and agrees with an independent model on 12,000 random blocks and 154,780 bodies near them.**
 Building it found one hole in the model, through which money vanished, and two gaps in the design.
 
 ## The problem
@@ -51,7 +51,7 @@ The first came from bundles that have one flaw and are signed as they are. Chang
 
 | In `ledger` | Does |
 |---|---|
-| `Unit::cut` | Cuts records into units, and checks all of their form. `Unit::all` still makes each record a unit |
+| `Unit::cut` | Cuts records into units, and checks all of their form. |
 | `units_signed` | One batch for the signatures of plain transfers and of bundles |
 | `Unit::is_in_time`, `Unit::apply`, `Trailer::new` | A leader's choice. A bundle applies whole or changes nothing |
 | `Body::read` | Rules 1, 2 and 4, and the amounts. It makes the trailer anew and compares, so there is one encoding |
@@ -60,7 +60,6 @@ The first came from bundles that have one flaw and are signed as they are. Chang
 | `Unsealed`, `Policy`, `Reference`, `Deadline` | A payer, and each of several signers |
 | `Group`, `Receipt`, `is_complete` | Receipts from the hashes that [the index](index-by-account.md) keeps, and statements. The largest receipt has 1,625 bytes |
 
-The rules are not tied to the number 3 yet, because the feature `next-protocol` uses that number for plain blocks.
 A plain transfer takes the same steps as before. Its execution shares `Account::settle` with bundles, and its signature's claim is 80 bytes larger while a batch is checked.
 
 ## How it was checked
@@ -71,51 +70,4 @@ A plain transfer takes the same steps as before. Its execution shares `Account::
 - 23 rules were switched off in turn. At first eight went unnoticed, among them that a bundle has one sender: its vector also had a wrong nonce. The test now demands a refusal without the state where the model needs none, and each rule has a vector that only it refuses.
 - The fuzz targets `ledger_body`, `ledger_receipt` and `ledger_receipt_check` assert that no money is made or lost, and that nothing false is proven.
 
-No node has run these rules, and nobody but their author has attacked the Rust.
-
-## What is left to wire
-
-Paths are below `crates/`. Keep plain blocks of protocol 2 on today's code until the last step.
-
-### Part 3: the trailer, the leaves and the switch
-
-| File | Change |
-|---|---|
-| Everything with the feature `next-protocol` | Delete it first: `chain/src/record{.rs,/next_protocol.rs}`, `net/src/handshake.rs`, the manifests, `lab/src/{local*,scenario/step.rs,run/suite.rs}`, `xtask`, `cli/tests/cli/{upgrade,runbook}.rs`. The real switch then serves `scenarios/upgrade.toml`. `Record::in_protocol` keeps one encoding |
-| `ledger/src/rules/in_force.rs` | From protocol 3, `Rules::check` is `Body::read` with the header's timestamp. It must run for each header: a cached `Transition` knows only the body. Until part 4 or 6 lands, refuse units with terms, or with over one seal |
-| `ledger/src/block.rs` | `payments` leaves out notes, and `units` is `Unit::cut` of `Trailer::split(..).0`. `Touched` is of the payments alone. With a trailer, `keys` adds `fees_key` and `block_key`, so it needs the chain id |
-| `ledger/src/block/transition.rs` | `Body::execute` with `Paths::get_many`, then `Update::new`. It calls `Touched::by` itself, so give it the block's cached one. Add the block's key to the paths, though it is not read. A `BodyFault` is `ExecuteError::Invalid` |
-| `node/src/state/open.rs` | It calls `execute` on the records directly. Use `Transition` |
-| `node/src/choosing.rs`, `mempool/src/select.rs` | Keep a bit for each record. After the parent is executed, look up again the recipients that seemed new, and then call `Trailer::new`. The timestamp must be chosen before the root. Cap the records at `MAX_RECORDS` |
-| `consensus/src/blocks/slices.rs`, `proposing/{builder,outgoing}.rs` | The trailer is a field of the slice that names the parent, and of the header's. It never enters `sent`, since a second draft needs another. Limits and pacing count records without it |
-| `node/src/validator.rs`, `consensus/src/voting/review{.rs,/ahead.rs}` | Check no signature of a trailer, and fetch no path for a note. A joiner fetches both leaves' paths two blocks ahead |
-| `consensus/src/adversary/leader.rs` | It changes timestamps and keeps the body, which is now invalid. Add a wrong bit, no trailer, a lifted record and a passed `last_height` |
-| `repair/src/effects/{scan,sum,fees}.rs`, `roll/{chunk,top,payees,doubts,salvager}.rs`, `catch_up.rs` | With a trailer, use `Body::effects` and `Body::leaf`, and guess no fee. `sum.rs` reads a value that is no account as an empty one, which would overwrite a block's leaf. The sum of fees saturates |
-| Whatever else applies a block's effects to held keys without executing it | The same two calls |
-| `chain/src/lineage.rs`, `cli/src/db/restore.rs` | An old block without a trailer is of protocol 2 if genesis is at least that |
-| `cli/src/db/{total,verify}.rs`, `setup/continuing.rs` | Values of 32 bytes and the leaf of fees are no accounts. `db total` fails on the first today, and would count the second. A refounding keeps both |
-| `client/src/types/payments.rs`, `node/src/http/fates.rs`, `watch.ts` | Give `Fees::shown` the trailer's bit. The index does so already |
-| `ledger/src/params.rs` | `PROTOCOL` becomes 3. `mempool/src/pool/history.rs` reads it too |
-| `lab/src/judge`, `sim`, `checker/kestrel_checker/{ledger,replay}.py` | Replay both leaves. The checker can take its rules from the model |
-
-### Parts 4 and 6: bundles and policies
-
-| File | Change |
-|---|---|
-| `ledger/src/payments/{unit,rules}.rs` | `Unit::batches` and `Rules::admits` use `Unit::cut`. Then delete `Unit::all`, and `Transfer::{cost,effects}` where `Fees::of` serves, since those know no seals |
-| `node/src/http/transfers.rs`, `mempool/src/{wire.rs,mempool/admission.rs}` | Cut at every way in, from clients and from peers. Add `POST /v1/bundles` |
-| `mempool/src/signatures.rs` | Use `units_signed`. Remember a bundle by the hash of all its records: other signers give the same id, and a remembered transfer with terms would pass alone |
-| `mempool/src/pool*` | A bundle is one entry, known by `Unit::id` and queued under its first nonce. Rivals share a first nonce. Room and credit count records. Drop it at `last_height`. `History` must remember the id of its first seal, and `held` gives the whole unit |
-| `mempool/src/select.rs` | `Unit::is_in_time`, then `Unit::apply` |
-| `consensus/src/voting/review/ahead.rs`, `blocks/slices.rs` | No slice, batch or list of kept records cuts a unit |
-| `client/src/payment/{courier,settler}.rs`, and TypeScript's | A rival may be a bundle, which `is_signed` calls unsigned. Judge its unit |
-| `client/src/types/payments.rs`, `cli/src/statement.rs` | Add `reference`. In CSV, one that begins with `=`, `+`, `-` or `@` must stay text |
-| `cli/src/send*`, new `policy`, `sign` and `submit` | `Unsealed` has no file format yet, and no way to be read back from its records |
-
-### Part 5: receipts
-
-| File | Change |
-|---|---|
-| `chain/src/index/accounts/{run,search}.rs` | `Search::read` has the checked group. Read the block's other hashes, which lie side by side, and call `Receipt::new`. A node without the index hashes the block, with `Group::all` |
-| `node/src/http/history.rs` | `proof=true` adds the receipts, and one proof of the account and the leaves. A node that asks its upstream verifies them against its own state |
-| `client/src/statement.rs`, `statement.ts` | `Receipt::verify` for each row, and `is_complete` between anchors |
+What it took to run these rules is in [its own entry](protocol-3-in-the-node.md).

@@ -1,7 +1,7 @@
 # Protocol 3: references, deadlines, shared accounts and receipts
 
-**Protocol 3 puts all that a bank lacks into records of 144 bytes, so a block is still a header and a list of those, and today's clients keep working.** The ledger has its rules, and no chain can switch to it yet.
-This entry is the design, with every byte. [Building it](protocol-3-ledger.md) has the reasons, the holes that were found, and what is left to wire.
+**Protocol 3 puts all that a bank lacks into records of 144 bytes, so a block is still a header and a list of those, and today's clients keep working.**
+This entry is the design, with every byte. [Building it](protocol-3-ledger.md) has the reasons and the holes that were found, and [running it](protocol-3-in-the-node.md) what the node needed.
 
 Headers, ids, account values and plain transfers do not change. The notation is that of [protocol.md](../../docs/protocol.md), and `H` is SHA-256.
 [A model](../../checker/tests/model3.py) runs sections 1 to 3. Of sections 5 and 6, only what [the API](../../docs/api.md) and [the guide](../../docs/payments.md) describe is built.

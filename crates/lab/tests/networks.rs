@@ -215,13 +215,12 @@ fn a_wrong_bit_no_trailer_a_lifted_transfer_and_a_passed_height_are_each_refused
     }
 }
 
-/// A block's own leaf is never among its slices' keys, so a vote that had to fetch it would always lack a path.
+/// No slice names the two leaves of its block. A joiner looks for them alone when it leads, and must have them by then.
 #[test]
 fn a_joiner_votes_on_bundles_of_16_signers_with_paths_that_it_has_read_ahead() {
     let run = run("join-bundles");
     let log = run.log(3);
-    let mut loads = log.lines().filter(|it| it.contains("loaded paths") && it.contains("Witness"));
-    assert!(loads.any(|it| it.contains(" lacking=0 ")), "{log}");
+    assert!(log.contains("Witness keys=2 lacking=0 "), "{log}");
 }
 
 #[test]

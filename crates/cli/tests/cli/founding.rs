@@ -107,8 +107,8 @@ fn a_founder_with_another_limit_or_protocol_is_named_and_ends_once_a_quorum_diff
         shell.start_node(&home(3), "")
     };
     let (_first, mut odd) = (shell.start_node(&home(0), ""), start_with("block_limit", 999));
-    eventually(|| shell.read("net/node0.log").contains("protocol 2 and block_limit 999"));
-    eventually(|| shell.read("net/node3.log").contains("protocol 2 and block_limit 32000"));
+    eventually(|| shell.read("net/node0.log").contains("protocol 3 and block_limit 999"));
+    eventually(|| shell.read("net/node3.log").contains("protocol 3 and block_limit 32000"));
     assert!(odd.is_running(), "one validator has ended another");
     odd.stop(Signal::TERM);
 

@@ -31,6 +31,9 @@ fn a_chain_is_upgraded_and_switched_as_the_runbook_says() {
     machines[4].follow(&mut shell, "Roll back", &[]);
     await_margin(&shell, [0], 2);
     assert_eq!(shell.ok("validator list --ask --home net/node4").matches("-earlier").count(), 3);
+    let client = kestrel_client::Client::new(&shell.api(0)).unwrap();
+    let early = tokio::runtime::Runtime::new().unwrap().block_on(client.submit_bundles(&[]));
+    assert!(early.unwrap_err().to_string().contains("need protocol 3"));
     shell.fails(&switch(3, 1000), "only 4 validators are ready for that protocol, and 5 must be");
     shell.fails(&format!("{} --force", switch(3, 1000)), "are ready");
     shell.fails(&switch(4, 1000), "cannot switch");

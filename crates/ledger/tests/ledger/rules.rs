@@ -93,3 +93,18 @@ fn units_cover_the_records_and_effects_add_up_to_what_applying_does() {
     assert_eq!(sums, [(40, 5), (45, 0)]);
     assert_eq!(sums, accounts.map(|it| (it.unwrap().balance.into(), it.unwrap().nonce)));
 }
+
+/// All that protocol 3 adds to plain traffic, beside one more hash of each record.
+#[test]
+fn a_full_block_of_plain_transfers_grows_by_one_record_in_500_and_two_keys() {
+    use kestrel_ledger::{ChainId, Trailer, Transfer, keys, testing::account_key};
+    let paid = account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, 0);
+    let plain = Vec::from_iter((0..32_000).map(|nonce| Transfer { nonce, ..paid }));
+    let trailer = Trailer::new(0, &vec![false; plain.len()]).records(0);
+    let header = Committee::new(4, 8, kestrel_trie::Hash::EMPTY).genesis().block().header().clone();
+    let block = kestrel_ledger::Block::seal(header, [&plain[..], &trailer].concat());
+    assert_eq!(kestrel_ledger::Fees::ZERO.in_block(3, 0).check(&block), Ok(()));
+    assert_eq!(kestrel_ledger::Fees::ZERO.in_block(2, 0).check(&block), Err(BodyError::Sender));
+    assert!(trailer.len() <= plain.len() / 500 && block.units().count() == plain.len());
+    assert_eq!(block.keys(&ChainId([0; 32])).len(), keys(&plain).len() + 2);
+}

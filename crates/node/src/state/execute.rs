@@ -21,7 +21,9 @@ use kestrel_work::{blocking, finished};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::State;
-use super::params::{AWAIT_FINALITY, BARE_LAG, LEAVES_AHEAD, MAX_EXECUTIONS, PATIENCE};
+use super::params::{
+    AWAIT_FINALITY, AWAIT_LEAVES, BARE_LAG, LEAVES_AHEAD, MAX_EXECUTIONS, PATIENCE,
+};
 use crate::stages::round_of;
 
 /// Why there is no state after a block.
@@ -183,6 +185,16 @@ impl State {
     /// The same for keys that somebody waits for. From `hurry` on, it waits for no node that shares this one's reads.
     pub async fn read_soon(&self, keys: Vec<Key>, hurry: Instant) -> bool {
         self.read_paths(Haste::From(hurry), keys).await
+    }
+
+    /// Whether the paths of the two leaves that a block at `height` writes are at hand. As a rule they were read
+    /// some blocks ago.
+    pub async fn has_leaves(&self, height: u64) -> bool {
+        let Some(head) = self.head().filter(|_| !self.store.is_complete()) else { return true };
+        let mut keys = vec![block_key(&self.chain_id(), height), fees_key()];
+        keys.sort_unstable();
+        let paths = self.syncer.witness(&head, keys, Instant::now() + AWAIT_LEAVES, |_| {});
+        matches!(timeout(AWAIT_LEAVES, paths).await, Ok(Ok(_)))
     }
 
     async fn read_paths(&self, haste: Haste, mut keys: Vec<Key>) -> bool {

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kestrel_ledger::execute;
+use kestrel_ledger::Transition;
 use kestrel_repair::{Blocks, Lag, Repair, Step};
 use kestrel_store::{Disk, Error, Store};
 use kestrel_sync::{Misbehave, Priority, ServerConfig, Spoil, Syncer, Threads};
@@ -209,7 +209,8 @@ impl Node {
                 break;
             };
             let setup = &self.world.setup;
-            let update = execute(witness, block.records(), setup.rules(block.height())).unwrap();
+            let (_, update) =
+                Transition::compute(witness, &block, setup.rules(block.height())).unwrap();
             let next = self.syncer.stage(&head, update)?;
             assert_eq!(next.root(), block.header().state_root, "a node computed a wrong root");
             self.store.finalize(&next)?;
