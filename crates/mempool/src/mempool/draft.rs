@@ -262,7 +262,7 @@ mod tests {
             let chain = Committee::new(4, 60, Hash::EMPTY);
             let draft = Mempool::new(chain.genesis(), Config::default()).draft(&[]);
             let rules = Fees { transfer: 1, account: 10 }.in_block(protocol, height);
-            draft.stamped(timestamp).select(&sent.clone().into(), &parent.into(), rules).len()
+            draft.select(&sent.clone().into(), &parent.into(), rules, timestamp).len()
         };
         assert_eq!(chosen(25, 3, 5, 7999), 3);
         let others = [(24, 3, 5, 0), (25, 2, 5, 0), (25, 3, 6, 0), (25, 3, 5, 8000)];
