@@ -26,8 +26,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let client = self.remote.connect_verifying().await?.with_retry_timeout(LOOKUP_TIMEOUT);
-        let mut client = if self.stale { client.accept_stale() } else { client };
+        let mut client = self.remote.connect_for(LOOKUP_TIMEOUT, self.stale).await?;
         let (height, total) = client.fees(self.height).await.context("no sum of the fees")?;
         let genesis = client.trust().genesis();
         if self.json {

@@ -216,6 +216,16 @@ impl Remote {
         Ok(client)
     }
 
+    /// The same with this timeout, and without polls if `stale`.
+    pub async fn connect_for(
+        &self,
+        retry_timeout: Duration,
+        stale: bool,
+    ) -> Result<VerifyingClient> {
+        let client = self.connect_verifying().await?.with_retry_timeout(retry_timeout);
+        Ok(if stale { client.accept_stale() } else { client })
+    }
+
     /// The first node to answer that it is on the right chain. Calls that retry would take long to
     /// find that none is there.
     pub async fn connect(&self, genesis: Option<&Genesis>) -> Result<Client> {

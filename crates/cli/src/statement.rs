@@ -81,8 +81,7 @@ fn parse_month(text: &str) -> Result<Date, &'static str> {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let client = self.remote.connect_verifying().await?.with_retry_timeout(LOOKUP_TIMEOUT);
-        let mut client = if self.stale { client.accept_stale() } else { client };
+        let mut client = self.remote.connect_for(LOOKUP_TIMEOUT, self.stale).await?;
         let (chain_id, address) = (*client.trust().genesis().chain_id(), self.address);
         let file = self.anchors.clone().map(files::resolve).transpose()?;
         let mut saved: Vec<Saved> =

@@ -47,11 +47,7 @@ impl Args {
         }
         let (first, last) = (self.from_height.max(1), self.to_height.unwrap_or(u64::MAX));
         ensure!(first <= last, "--to-height is below the first block");
-        let mut client = self.remote.connect_verifying().await?.with_retry_timeout(RETRY_TIMEOUT);
-        if self.stale {
-            client = client.accept_stale();
-        }
-
+        let client = self.remote.connect_for(RETRY_TIMEOUT, self.stale).await?;
         let mut watch = client.watch(self.addresses, first);
         watch = self.after.into_iter().fold(watch, Watch::after);
         watch = self.chain.into_iter().fold(watch, Watch::on_chain);

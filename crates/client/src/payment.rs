@@ -16,6 +16,8 @@ mod run;
 mod send;
 mod settler;
 mod signer;
+#[cfg(test)]
+mod vectors;
 
 use std::{collections::BTreeSet, sync::Arc};
 

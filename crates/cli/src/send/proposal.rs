@@ -170,9 +170,7 @@ impl Submit {
         }
         let (mut run, open) =
             (proposal.seal()?, "it may or may not be paid, and this command finds out safely");
-        let client =
-            self.remote.connect_verifying().await.context(open)?.with_retry_timeout(RETRY_TIMEOUT);
-        let mut client = if self.stale { client.accept_stale() } else { client };
+        let mut client = self.remote.connect_for(RETRY_TIMEOUT, self.stale).await.context(open)?;
         say!("transfer {}\nnonce    {}", run.first.id(), proposal.nonce);
         if self.no_wait {
             client.submit_row(&run.first).await.context(open)?;

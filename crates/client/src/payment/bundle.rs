@@ -1,9 +1,10 @@
 //! What a caller asks to have paid, and the bundles that do it. No I/O but the signer's.
 
-use std::ops::RangeInclusive;
+use std::{io, ops::RangeInclusive};
 
 use kestrel_ledger::{
-    Address, ChainId, Deadline, MAX_ROWS, Reference, Transfer, Unit, Unsealed, Wire, decimal,
+    Address, ChainId, Deadline, MAX_ROWS, Reference, Signature, Transfer, Unit, Unsealed, Wire,
+    decimal,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -71,8 +72,7 @@ impl Bundle {
     ) -> Result<Self, Error> {
         let mut bundle =
             Unsealed::new(signer.address(), nonce, &Part::rows(parts), deadline, salt)?;
-        let signature = signer.sign(chain, &bundle).map_err(Error::Signer)?;
-        bundle.add(chain, signer.address(), signature)?;
+        add_signature(&mut bundle, chain, signer)?;
         Ok(Self(bundle.seal()?))
     }
 
@@ -111,6 +111,20 @@ impl Bundle {
             (Deadline::NONE, terms.salt),
         )
     }
+}
+
+/// A signature from elsewhere is checked, which takes twice as long as making one.
+pub(super) fn add_signature(
+    bundle: &mut Unsealed,
+    chain: &ChainId,
+    signer: &dyn Signer,
+) -> Result<Signature, Error> {
+    if let Some(key) = signer.key() {
+        return Ok(bundle.sign(chain, key)?);
+    }
+    let signature = signer.sign(chain, bundle).map_err(Error::Signer)?;
+    let added = bundle.add(chain, signer.address(), signature).map(|()| signature);
+    added.map_err(|_| Error::Signer(io::Error::other("the signer's signature does not hold")))
 }
 
 /// Whether this is its sender's word that the payments with its nonces are called off.

@@ -167,10 +167,12 @@ impl<'a, R: Record> Courier<'a, R> {
 
     /// Fails unless a cancel can reach the first open payment, which has this nonce, and the sender can pay for it.
     async fn admit_cancel(&mut self, nonce: u64) -> Result<(), Error> {
-        let (sender, count) = (self.sender(), nonce - self.next + 1);
-        if count > MAX_ROWS as u64 {
+        let (sender, most) = (self.sender(), MAX_ROWS as u64);
+        if nonce - self.next >= most {
             return Err(Error::InvalidPayment(InvalidPayment::Uncancellable(self.next)));
         }
+        let count =
+            self.places.last_key_value().map_or(1, |(last, _)| most.min(last - self.next + 1));
         // Each payment hands its 1 on to the next, so the others cost what a seal does.
         let (verified, _) = self.client.funded(&sender, &[(sender, 1)], count).await?;
         self.client.require_bundles(verified.height)

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use kestrel_ledger::{Address, ChainId, Deadline, FormError, Policy, Signature, Unsealed, decimal};
 use serde::{Deserialize, Serialize};
 
-use super::{Part, Payment, Row, Run, Signer, bundle::Bundle};
+use super::{
+    Part, Payment, Row, Run, Signer,
+    bundle::{Bundle, add_signature},
+};
 use crate::{Error, InvalidPayment, VerifyingClient};
 
 /// One bundle, with the signatures that it has so far. It holds no secret, and is never signed anew: however often
@@ -66,9 +69,7 @@ impl Proposal {
         if !self.policy.as_ref().map_or(key == self.from, |it| it.keys().contains(&key)) {
             return Err(Error::InvalidPayment(InvalidPayment::Signature(key)));
         }
-        let signature = signer.sign(&self.chain_id, &bundle).map_err(Error::Signer)?;
-        bundle.add(&self.chain_id, key, signature)?;
-        self.signatures.insert(key, signature);
+        self.signatures.insert(key, add_signature(&mut bundle, &self.chain_id, signer)?);
         Ok(())
     }
 

@@ -27,7 +27,7 @@ use tokio::time::timeout;
 use super::{
     Api, Wanted,
     pauses::reading,
-    reply::{JSON, Path, Query, Refusal, Reply},
+    reply::{BadBody, JSON, Path, Query, Refusal, Reply},
     sender::{A_QUERY, Sender},
     uploads::Kind,
 };
@@ -108,10 +108,8 @@ async fn answer_one(api: &Api, sender: &Sender, query: PlainQuery) -> Reply<Json
 #[utoipa::path(post, path = "/v1/accounts", request_body = AccountsQuery, responses(
     (status = 200, description = "Right for the height that it names", body = AccountsAnswer),
     (status = 400, description = "Malformed", body = ApiError),
-    (status = 408, description = "The body came too slowly", body = ApiError),
+    BadBody,
     (status = 410, description = "The state at that height is not kept", body = ApiError),
-    (status = 413, description = "Too many addresses", body = ApiError),
-    (status = 415, description = "Not JSON", body = ApiError),
     (status = 503, description = "No right answer can be given now", body = ApiError),
 ))]
 pub(super) async fn accounts(

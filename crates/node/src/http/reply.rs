@@ -19,6 +19,21 @@ pub(super) type Reply<T> = Result<T, Refusal>;
 #[derive(Clone)]
 pub(super) struct Urgent;
 
+/// For the API's description: what every route with a body may answer.
+#[derive(utoipa::IntoResponses)]
+#[expect(dead_code, reason = "no value is ever made")]
+pub(super) enum BadBody {
+    /// The body came too slowly
+    #[response(status = 408)]
+    Slow(ApiError),
+    /// The body is too long, or lists too much
+    #[response(status = 413)]
+    Long(ApiError),
+    /// The route takes another content type
+    #[response(status = 415)]
+    OtherType(ApiError),
+}
+
 /// An error on its way to a client.
 pub(super) struct Refusal(pub ApiError);
 

@@ -15,7 +15,7 @@ use utoipa::IntoParams;
 use super::{
     Api,
     pauses::reading,
-    reply::{Query, Refusal, Reply},
+    reply::{BadBody, Query, Refusal, Reply},
     sender::Sender,
     uploads::{Kind, MAX_JSON_BYTES},
 };
@@ -75,9 +75,7 @@ impl TryFrom<serde_json::Value> for Submitted {
 #[utoipa::path(post, path = "/v1/validators/changes", request_body = schema::Change, responses(
     (status = 202, description = "It is on its way to a block", body = ChangeAccepted),
     (status = 400, description = "Malformed, unauthorized, replayed or impossible", body = ApiError),
-    (status = 408, description = "The body came too slowly", body = ApiError),
-    (status = 413, description = "The body is too long", body = ApiError),
-    (status = 415, description = "Not JSON", body = ApiError),
+    BadBody,
     (status = 503, description = "Its number is not due, or the node is out of touch", body = ApiError),
 ))]
 pub(super) async fn change(
