@@ -1,9 +1,9 @@
 //! The ledger's binary encodings, and the rules that meet a decoded value first.
 
 use kestrel_ledger::{
-    Account, Block, Body, BodyFault, Certificate, Change, Deadline, Fees, FinalProof,
-    Handover, Header, Policy, ProvenReceipt, Receipt, Reference, Trailer, Transfer, Trust, Unit, Unsealed, Wire,
-    execute, testing::account_key, units_signed,
+    Account, Block, Body, BodyFault, Certificate, Change, Deadline, Fees, FinalProof, Handover,
+    Header, Policy, ProvenReceipt, Receipt, Reference, Trailer, Transfer, Trust, Unit, Unsealed,
+    Wire, execute, testing::account_key, units_signed,
 };
 use kestrel_trie::{Position, Value};
 

@@ -16,6 +16,7 @@
 - [Many balances at one height](many-balances.md). `POST /v1/accounts` reads up to 10,000 accounts through the same function as one, and a joiner with no state proves 1,000 cold ones of 20 million in 66 to 190 ms.
 - [A payment that reports success is paid, once](paid-once.md). Each payment gets a randomized signature, and a client gives a receipt only if a final block holds those very bytes.
 - [One state machine pays, and transcripts test it](paying-machine.md). The library and `kestrel send` now settle payments with one state machine that does no I/O.
+- [Paying once with references, deadlines, splits and cancels](paying-with-bundles.md). The machine that pays knows a bundle by its first nonce, and needed only two new steps.
 - [Streams of payments](payment-streams.md). The API streams one event for every final block, and ends the stream where the node lacks a block.
 - [A saved payment goes on to the chain that continues its own](payments-across-a-refounding.md). A payment at or below the old chain's last kept block stands.
 - [A payroll states its total](payroll-totals.md). A payroll and a genesis file are checked against a sum that their author states, and their addresses need checksums.

@@ -1,7 +1,7 @@
 # An index by account, on followers
 
 **A follower can keep sorted files that give an account's last 50 payments among 50 million in 3 ms, and 1,000 in 50 ms.** They take 25 bytes a transfer. Validators keep none, and pass the question on.
-Until [protocol 3](protocol-3.md) has receipts, the rows are the node's word, and `kestrel statement` says so.
+Its rows were the node's word until [protocol 3](paying-with-bundles.md#receipts-and-statements) gave them receipts.
 
 ## The problem
 
