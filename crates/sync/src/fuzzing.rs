@@ -9,7 +9,7 @@ use kestrel_trie::{Fragment, Hole, Key, Leaf, LoosePaths, Paths};
 use crate::check;
 use crate::local::Local;
 use crate::serve::answer::Draft;
-use crate::share::wire;
+use crate::tails;
 use crate::wire::{Body, Extent, Refusal, Request};
 
 /// What a server answers from the head of its store.
@@ -35,20 +35,20 @@ pub fn believed(body: &Body, hole: &Hole, old: &[Leaf]) -> Vec<Fragment> {
 
 /// A request for shared reads, as it is understood.
 pub fn shared_request(bytes: &[u8]) -> Option<Bytes> {
-    Some(wire::Request::decode(bytes)?.encode())
+    Some(tails::Request::decode(bytes)?.encode())
 }
 
 /// The request for the tails of the sorted `keys`, and the reply from these `paths`.
 pub fn shared_read(paths: &Paths, depth: usize, keys: &[Key]) -> [Bytes; 2] {
-    let request = wire::Request::new(depth, keys);
+    let request = tails::Request::new(depth, keys);
     let tails =
         request.encode_tails(&Vec::from_iter(request.keys.iter().map(|it| (*it, Some(paths)))));
     let (offer, took) = Default::default();
-    [request.encode(), wire::Reply { offer, took, tails }.encode()]
+    [request.encode(), tails::Reply { offer, took, tails }.encode()]
 }
 
 /// The tails in a `reply` to that `request`, and the reply as it is understood.
 pub fn shared_reply(request: &[u8], reply: Bytes) -> Option<(LoosePaths, Bytes)> {
-    let reply = wire::Reply::decode(reply)?;
-    Some((wire::Request::decode(request)?.decode_tails(&reply.tails)?, reply.encode()))
+    let reply = tails::Reply::decode(reply)?;
+    Some((tails::Request::decode(request)?.decode_tails(&reply.tails)?, reply.encode()))
 }

@@ -54,11 +54,13 @@ mod fill;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod imports;
+mod lend;
 mod lists;
 mod load;
 mod local;
 mod lookup;
 mod params;
+mod partners;
 mod peers;
 mod priority;
 mod queries;
@@ -69,6 +71,7 @@ mod shared;
 mod slow_disk;
 mod stats;
 mod syncer;
+mod tails;
 mod transport;
 mod unavailable;
 pub mod wire;
@@ -78,13 +81,14 @@ pub use allowances::Asker;
 pub use changes::Skipping;
 pub use config::Config;
 pub use kestrel_limit::{Downlink, Flow};
+pub use lend::Lender;
 pub use load::Phase;
 pub use priority::Priority;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};
 pub use serve::{Server, ServerConfig};
-pub use share::{Haste, Lender};
+pub use share::Haste;
 #[cfg(feature = "adversary")]
 pub use slow_disk::SlowDisk;
 pub use stats::{ServerStats, Stats, Traffic};

@@ -1,15 +1,11 @@
 //! Shared reads. All complete nodes read and hash the same cells, so a few near ones divide that work.
 //!
 //! Each *offers* to read some ranges of keys (`partners`). A load asks those *partners* for the *tails* of its
-//! other keys: their paths below the cells, which take an eighth of the hashing and no disk (`wire`, `lend`).
+//! other keys: their paths below the cells, which take an eighth of the hashing and no disk (`tails`, `lend`).
 //!
 //! A tail counts only if it has the hash of the asker's own cell. Whatever is false, stale or late is read
 //! from the own disk, and a load that somebody waits for reads all that has not come by then. So partners can
 //! take no more from a node than they gave it.
-
-mod lend;
-pub(crate) mod partners;
-pub(crate) mod wire;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -21,12 +17,11 @@ use kestrel_trie::{Key, LoosePaths};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-pub use self::lend::Lender;
-use self::partners::{Loan, Ranges};
-use self::wire::{MAX_KEYS, Reply, Request};
 use crate::load::{Load, Phase};
 use crate::local::reading::{KeyGroup, Read};
 use crate::params::share::{LEAST_KEYS, LONGEST_QUEUE};
+use crate::partners::Loan;
+use crate::tails::{MAX_KEYS, Ranges, Reply, Request};
 
 /// For how long a load waits for its partners.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

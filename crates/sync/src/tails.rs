@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::{Key, LoosePaths, Paths, PathsVerifier, Position};
 
-use super::partners::Ranges;
 use crate::params::serve::USUAL_PATH_BYTES;
 use crate::wire::{NOT_HELD, VERSION};
 
@@ -18,6 +17,35 @@ const MAX_TAIL_NODES: usize = 64;
 const REPLY_HEAD_BYTES: usize = 7;
 pub const MAX_REQUEST_BYTES: usize = 2 + 8 * MAX_KEYS;
 pub const MAX_REPLY_BYTES: usize = REPLY_HEAD_BYTES + MAX_TAIL_BYTES * MAX_KEYS;
+
+/// So many parts can be dealt out evenly to 2, 3, 4, 6 or 8.
+pub const RANGES: usize = 24;
+
+/// Some of the equal parts of the key space, with the first in the lowest bit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ranges(pub u32);
+
+impl Ranges {
+    pub const NONE: Self = Self(0);
+
+    #[inline]
+    pub fn covers(self, key: &Key) -> bool {
+        self.has((((key.start() >> 32) * RANGES as u64) >> 32) as usize)
+    }
+
+    pub fn with(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// Their part of all keys.
+    pub fn share(self) -> f64 {
+        f64::from(self.0.count_ones()) / RANGES as f64
+    }
+
+    pub fn has(self, range: usize) -> bool {
+        self.0 >> range & 1 == 1
+    }
+}
 
 /// Asks for the tails of some keys. Without keys, it asks only what the server offers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

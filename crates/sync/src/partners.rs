@@ -8,45 +8,15 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use kestrel_trie::Key;
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 
-use super::wire::{Reply, Request};
 use crate::Unreachable;
 use crate::params::share::{
     AS_NEAR, FEWEST_PARTNERS, FIRST_PAUSE, FORGIVEN_AFTER, LEAST_KEYS, LEAST_PACE, MANY_KEYS,
     MAX_STRIKES, MOST_PARTNERS, PACE_SECONDS, PATIENCE, WINDOW,
 };
-
-/// So many parts can be dealt out evenly to 2, 3, 4, 6 or 8.
-const RANGES: usize = 24;
-
-/// Some of the equal parts of the key space, with the first in the lowest bit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Ranges(pub u32);
-
-impl Ranges {
-    pub const NONE: Self = Self(0);
-
-    #[inline]
-    pub fn covers(self, key: &Key) -> bool {
-        self.has((((key.start() >> 32) * RANGES as u64) >> 32) as usize)
-    }
-
-    pub fn with(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    /// Their part of all keys.
-    pub fn share(self) -> f64 {
-        f64::from(self.0.count_ones()) / RANGES as f64
-    }
-
-    fn has(self, range: usize) -> bool {
-        self.0 >> range & 1 == 1
-    }
-}
+use crate::tails::{RANGES, Ranges, Reply, Request};
 
 pub(crate) type Call =
     Box<dyn Fn(Bytes, usize) -> BoxFuture<'static, Result<Bytes, Unreachable>> + Send + Sync>;

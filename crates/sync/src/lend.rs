@@ -19,15 +19,15 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::partners::{Call, Partner};
-use super::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request};
 use crate::local::Holder;
 use crate::local::reading::Reading;
 use crate::params::share::{
     AS_NEAR, BURST, FARTHEST, LOOK_AGAIN, MOST_CANDIDATES, READ_FOR_OTHERS, SENT, TICK,
 };
+use crate::partners::{Call, Partner};
 use crate::priority::Priority;
 use crate::shared::Shared;
+use crate::tails::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request};
 use crate::{Lane, Syncer, Transport};
 
 /// Lets a complete node [share its reads](Self::start) with near ones. Clones share one budget.
