@@ -63,6 +63,7 @@ impl Mempool {
                 pause = TICK;
             }
             needs_help.store(upstream.needs_help(), Relaxed);
+            self.0.has_upstream.store(upstream.answers(), Relaxed);
         }
     }
 
@@ -146,9 +147,7 @@ impl Mempool {
             return Some(end);
         }
         let transfers = Vec::from_iter(records(&batch).copied());
-        let Ok(mut accounts) = self.prefilter(ingress, origin, &transfers).await else {
-            return Some(end);
-        };
+        let mut accounts = self.prefilter(ingress, origin, &transfers).await.ok()?;
         let batch = only(&batch, |unit| !accounts.refutes(records(unit)));
         let transfers = Vec::from_iter(records(&batch).copied());
         if !has_earned && !batch.is_empty() {

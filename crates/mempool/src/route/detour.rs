@@ -68,6 +68,8 @@ pub(crate) struct Upstream {
     finals: usize,
     is_overdue: bool,
     has_failed: bool,
+    /// Once the peer has refused some, half of what the next call may carry.
+    short: Option<usize>,
 }
 
 impl Upstream {
@@ -102,7 +104,9 @@ impl Upstream {
         }
         let pass = self.pass.as_mut()?;
         // A peer that has failed is only asked whether it is back.
-        let most = if self.has_failed { 0 } else { CARRIED_BATCH };
+        let most =
+            self.short.map_or(CARRIED_BATCH, |it| (2 * it).clamp(DETOUR_BATCH, CARRIED_BATCH));
+        let most = if self.has_failed { 0 } else { most };
         let load = pool.outbox.load(front.as_mut().unwrap_or(&mut pass.cursor), most, |_, _| false);
         if now < pass.began + DETOUR_PASS / 3 {
             self.sample.extend(load.last().map(|(_, (id, _))| *id));
@@ -122,12 +126,22 @@ impl Upstream {
         if let Some(pass) = &mut self.pass {
             refused.iter().for_each(|place| pass.cursor.rewind(*place));
         }
-        !self.has_failed && refused.is_empty()
+        let is_whole = !self.has_failed && refused.is_empty();
+        self.short = if is_whole {
+            self.short.map(|it| (2 * it).clamp(DETOUR_BATCH, CARRIED_BATCH))
+        } else {
+            taken
+        };
+        is_whole
+    }
+
+    pub fn answers(&self) -> bool {
+        self.pass.is_some() && !self.has_failed
     }
 
     /// Whether other peers should be tried as well.
     pub fn needs_help(&self) -> bool {
-        self.pass.is_none() || self.has_failed || self.is_overdue
+        !self.answers() || self.is_overdue
     }
 }
 

@@ -6,7 +6,7 @@
 //! become final, so that a sentry soon has all that it needs. Nothing that is parked here wakes by being handed over, or two nodes could keep it alive for ever.
 
 use foldhash::HashMap;
-use kestrel_ledger::{Account, Address, Transfer};
+use kestrel_ledger::{Account, Address, Transfer, Unit};
 
 use super::{Client, History, Identified, Origin, Outbox, Queue, last_nonce, records, units};
 use crate::{
@@ -44,7 +44,10 @@ impl Outbox {
     /// Whether so many more of this peer's transfers may be taken as a client's are, after a sample.
     pub fn has_earned(&self, origin: Origin, more: usize) -> bool {
         self.queues.get(&Client::Peer(origin)).is_some_and(|queue| {
-            queue.len() + more <= earned(queue) && FINAL_TO_A_PARKED * queue.junk <= queue.merit
+            // A peer that has earned as much as a stranger gets is believed for that part of its room too.
+            let room =
+                earned(queue) + if earned(queue) >= ADOPTED { ADOPTED + Unit::LONGEST } else { 0 };
+            queue.len() + more <= room && FINAL_TO_A_PARKED * queue.junk <= queue.merit
         })
     }
 
