@@ -16,6 +16,7 @@
 - [Paths are kept in memory, and a proof is gathered from them](paths-in-memory.md). The trie paths that a node reads or fetches stay in memory for five blocks.
 - [Beside QMDB and nomt](peers.md). We keep our own store, because it can serve and hold a partial state.
 - [A cache of cells, and disks that fail](reading-cells.md). When the state is too large for the page cache, the store keeps recently read cells (its units of about 45 accounts) in a least-recently-used cache.
+- [Near full nodes divide the reading of a block](shared-reads.md). Each complete validator reads some ranges of keys, and asks near ones for the paths below its other cells.
 - [The state layer as crates that stand alone](standalone-state.md). The trie has its own code for sixteen SHA-256 hashes at once, in place of a library's.
 - [A store for 1.5 billion accounts](store-cells.md). The trie is stored as cells, which are subtrees of about 45 leaves, in immutable files.
 - [Making the store readable, and two faults that this turned up](store-walks.md). The store's walks got plain names, worked examples with pictures, and assertions where they rely on an invariant.
