@@ -123,7 +123,7 @@ pub fn paths(bytes: &[u8]) -> Option<()> {
     let (name, disk) = (Name::Paths(1), MemoryDisk::new());
     disk.create(&name.to_string()).ok()?.write(0, &record).ok()?;
     let files = Files::new(Arc::new(disk), &[name.to_string()]);
-    let (log, _) = PathLog::open(&files, &[name], u64::MAX, u64::MAX);
+    let (log, _) = PathLog::open(Vec::from_iter(files.get(name)), u64::MAX, u64::MAX);
     log.batch(log.oldest(0..=u8::MAX)?, u64::MAX)?.read().1.then_some(())
 }
 

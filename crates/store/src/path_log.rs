@@ -18,7 +18,7 @@ use kestrel_trie::{Fragment, Hash};
 
 use self::record::{Entry, Head, MAX_HEAD_BYTES, verify_slice};
 use crate::error::{Error, Result};
-use crate::files::{CellFile, Extent, Files, Name};
+use crate::files::{CellFile, Extent, Files};
 use crate::slots::{SLOTS, Slots};
 
 /// The paths that one change brought in one slot.
@@ -95,12 +95,10 @@ impl Default for PathLog {
 }
 
 impl PathLog {
-    /// Reads the heads in the files among the sorted `names`, for a store that has recovered this frame
-    /// and height.
-    pub fn open(files: &Files, names: &[Name], sequence: u64, height: u64) -> (Self, Flaws) {
+    /// Reads the heads in the sorted `files`, for a store that has recovered this frame and height.
+    pub fn open(files: Vec<Arc<CellFile>>, sequence: u64, height: u64) -> (Self, Flaws) {
         let (mut log, mut has_void_note, mut has_gap) = (Self::default(), false, false);
-        let names = names.iter().filter(|name| matches!(name, Name::Paths(_)));
-        for file in names.filter_map(|name| files.get(*name)) {
+        for file in files {
             has_gap |= !each_head(&file, |head, offset| match head {
                 Head::Paths { height, entries } => log.index(&file, offset, height, &entries),
                 Head::Opening { height, entries } => {
@@ -120,6 +118,13 @@ impl PathLog {
         let has_void_record = log.drop_above(height) | has_void_note;
         log.release_files();
         (log, Flaws { has_void_record, has_gap })
+    }
+
+    /// A `file` has been left out. What came before it is then folded by itself, and stays as stale state.
+    pub fn break_at(&mut self, file: &CellFile) {
+        let first_after = |slice: &&mut Slice| slice.address > start_of(file);
+        let slices = self.slots.iter_mut().filter_map(|it| it.iter_mut().find(first_after));
+        slices.for_each(|slice| slice.entry.follows = false);
     }
 
     /// Notes for all later openings what this one has found: that no record counts which is beyond this frame
@@ -210,6 +215,20 @@ impl PathLog {
         (self.files[at].clone(), *slice)
     }
 
+    /// The fragments in a `file` that is no part of a log, for each slot, and whether that is all that it had.
+    pub fn all_in(file: &Arc<CellFile>) -> impl Iterator<Item = (Vec<Fragment>, bool)> {
+        let mut log = Self::default();
+        each_head(file, |head, offset| {
+            if let Head::Paths { height, entries } = head {
+                log.index(file, offset, height, &entries);
+            }
+        });
+        log.slots.into_iter().map(|slices| {
+            let slices = slices.into_iter().map(|slice| (file.clone(), slice)).collect();
+            Batch { slices, hash: Hash::EMPTY }.read()
+        })
+    }
+
     /// Whether the slices of a `batch` still wait to be folded.
     pub fn has(&self, batch: &Batch) -> bool {
         batch.slices.iter().all(|(_, it)| it.address >= self.folded[usize::from(it.entry.slot)])
@@ -294,9 +313,19 @@ fn length_of(file: &CellFile) -> u64 {
     file.bytes().min(u32::MAX.into())
 }
 
+/// Whether a sound head follows a damaged one. At the end, that could be a record that a crash has torn.
+pub(crate) fn has_damaged_head(file: &CellFile) -> bool {
+    let (mut end, mut has_gap) = (0, false);
+    each_head(file, |head, offset| {
+        has_gap |= offset != end + head.encode().len() as u64;
+        end = offset + head.bytes_of_slices();
+    });
+    has_gap
+}
+
 /// Calls `visit` with each sound head, and the offset at which it ends. Returns whether that was all of the file.
 fn each_head(file: &CellFile, mut visit: impl FnMut(Head, u64)) -> bool {
-    let (mut offset, mut bytes, mut is_whole) = (0, Vec::new(), !file.is_rotten());
+    let (mut offset, mut bytes, mut is_whole) = (0, Vec::new(), true);
     while offset < length_of(file) {
         bytes.resize(MAX_HEAD_BYTES.min((length_of(file) - offset) as usize), 0);
         file.handle.read_what_is_left(offset, &mut bytes);
@@ -305,12 +334,7 @@ fn each_head(file: &CellFile, mut visit: impl FnMut(Head, u64)) -> bool {
             continue;
         };
         let end = offset + length as u64;
-        offset = match &head {
-            Head::Paths { entries, .. } => {
-                entries.iter().fold(end, |end, entry| end + u64::from(entry.length))
-            }
-            Head::Note { .. } | Head::Opening { .. } => end,
-        };
+        offset = end + head.bytes_of_slices();
         visit(head, end);
     }
     is_whole

@@ -1,13 +1,14 @@
 //! What the head needs to move over a block that is not executed, and to lose nothing.
 //!
 //! That is the new paths of the keys that the store holds, and the new hashes of the holes that hide the others.
+//! Only whole paths are sure to lead to those that the store has logged, since it cannot look them up.
 //! What the fill has set out to fetch counts as held: it comes as it was before the block, and fits the new
 //! head only below those paths. The fill sets out for nothing more until the head has moved.
 
 use std::sync::Arc;
 
-use kestrel_store::{Error, Version};
-use kestrel_trie::{Fragment, Key, LoosePaths, Paths, Position};
+use kestrel_store::{Error, Store, Version};
+use kestrel_trie::{Fragment, Hole, Key, LoosePaths, Paths, Position};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
@@ -33,12 +34,11 @@ impl Load {
         let Ok(Ok(reach)) = timeout_at(self.deadline, reach).await else { return Ok(None) };
         let (store, root) = (self.shared.store.clone(), self.version.root());
         let local = self.shared.local.clone();
-        let head = move || store.head().unwrap_or_else(|| store.bare(0, root));
         let sorted = move || {
             // The block has overtaken all that was read ahead for it.
             let changed = Prefixes::of(keys.iter());
             local.recent.lock().forget_reads_of(&changed);
-            sort_out(&head(), &keys, &reach)
+            sort_out(&store, &store.head().unwrap_or_else(|| store.bare(0, root)), &keys, &reach)
         };
         let [whole, tops] = self.shared.reader.run(Priority::Witness, sorted).await?;
         let (whole, tops) = tokio::join!(
@@ -53,11 +53,18 @@ impl Load {
 }
 
 /// The keys whose whole paths are needed, and the [tops](top_of) that do for the others.
-fn sort_out(head: &Version, keys: &[Key], reach: &Reach) -> Result<[Vec<Key>; 2], Error> {
+fn sort_out(
+    store: &Store,
+    head: &Version,
+    keys: &[Key],
+    reach: &Reach,
+) -> Result<[Vec<Key>; 2], Error> {
     let mut ends = vec![Position::MAX_DEPTH; keys.len()];
     let first_at = |position: Position| keys.partition_point(|key| *key < position.first_key());
     for part in keys.chunk_by(|a, b| a.shared_bits(b) >= HELD_RANGE_DEPTH) {
-        for hole in head.holes(part)? {
+        // In this order, a fold that ends meanwhile hides nothing from both.
+        let is_logged = store.is_logging_paths_at(Position::of(&part[0], HELD_RANGE_DEPTH));
+        for hole in head.holes(part)?.iter().filter(|hole| !is_logged || !is_in_one_range(hole)) {
             let first = keys.partition_point(|key| *key < hole.keys[0]);
             ends[first..][..hole.keys.len()].fill(hole.id.position.depth());
         }
@@ -76,6 +83,20 @@ fn sort_out(head: &Version, keys: &[Key], reach: &Reach) -> Result<[Vec<Key>; 2]
     }
     tops.dedup();
     Ok([whole, tops])
+}
+
+/// The share of all keys for which a skip would take whole paths, because of the log. It blocks.
+pub(crate) fn logged_share(store: &Store) -> Result<f64, Error> {
+    let ranges = (0..=u8::MAX).map(|first| Position::of(&Key([first; 32]), HELD_RANGE_DEPTH));
+    let logged = ranges.filter(|range| store.is_logging_paths_at(*range));
+    let keys = Vec::from_iter(logged.map(|range| range.first_key()));
+    let holes = store.head().map(|head| head.holes(&keys)).transpose()?.unwrap_or_default();
+    Ok(holes.iter().filter(|hole| is_in_one_range(hole)).count() as f64 / 256.0)
+}
+
+/// A higher hole is that of a jump, and what is logged below it is stale already.
+fn is_in_one_range(hole: &Hole) -> bool {
+    hole.id.position.depth() >= HELD_RANGE_DEPTH
 }
 
 /// A [top](top_of) can name no deeper end.

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Hash, Key, NodeId, Paths, Update};
@@ -11,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use crate::allowances::{Asker, ColdKeys};
-use crate::changes::Skipping;
+use crate::changes::{Skipping, logged_share};
 use crate::command::Command;
 use crate::driver;
 use crate::load::{Load, Phase};
@@ -109,6 +110,14 @@ impl Syncer {
     ) -> Result<(Vec<Arc<Fragment>>, Skipping), Unavailable> {
         let load = self.prepare(child.clone(), Priority::Witness, deadline);
         load.changes(keys).await?.ok_or_else(|| late(child, 1))
+    }
+
+    /// About the share of a block's paths that [`Self::changes`] would fetch, after the store has folded its
+    /// log of paths for up to this `time`. It blocks.
+    pub fn cost_of_a_skip(&self, time: Duration) -> Result<f64, kestrel_store::Error> {
+        let (store, began) = (&self.shared.store, std::time::Instant::now());
+        while logged_share(store)? > 0.0 && began.elapsed() < time && store.fold()? {}
+        Ok(store.progress() + logged_share(store)?)
     }
 
     /// [`Self::load`] as a query. The keys that must be asked of peers count against the asker's share.

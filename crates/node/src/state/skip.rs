@@ -3,6 +3,7 @@
 //! To execute a block takes the paths of all its keys. A follower has no use for those, and nor has a validator
 //! whose vote would be late. So while a node holds under half of the state, it fetches only what the block changed
 //! of the part that it stores, and takes the rest on the certificate's word. All that it held still counts.
+//! Where it has logged paths that takes whole ones, so a node that logs most of them executes the block after all.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -66,6 +67,12 @@ impl State {
         if self.is_executed_in_time(&block).await {
             return Ok(Next::Executed);
         }
+        // A node that does not vote has the time to fold, and would otherwise log every block from now on.
+        let (state, time) = (self.clone(), AWAIT_VOTE * u32::from(!self.is_voting(height)));
+        let cost = move || state.backlog.drain().and_then(|()| state.syncer.cost_of_a_skip(time));
+        if blocking(cost).await? >= SKIPS_BELOW {
+            return Ok(Next::Open);
+        }
         under_way.send_replace(Some(height));
         // That ends an execution, unless it has its paths already.
         let outcome = self.executions.lock().get(&block);
@@ -84,9 +91,13 @@ impl State {
         }
     }
 
-    async fn is_executed_in_time(&self, block: &Block) -> bool {
+    fn is_voting(&self, height: u64) -> bool {
         let judged = self.skips.judged.load(Relaxed);
-        let is_voting = judged > 0 && judged + BARE_LAG >= block.height();
+        judged > 0 && judged + BARE_LAG >= height
+    }
+
+    async fn is_executed_in_time(&self, block: &Block) -> bool {
+        let is_voting = self.is_voting(block.height());
         // A blank node may not vote in its first second, and a large block would make its next vote late.
         let is_too_early = self.skips.began.lock().is_some_and(|it| it.elapsed() < BLOCK_TIME)
             && block.records().len() >= MANY_TRANSFERS;

@@ -1,6 +1,8 @@
 //! Sending paths to the [log of paths](crate::path_log), and folding that into the cells.
 
 use std::borrow::Borrow;
+use std::sync::Arc;
+use std::time::Instant;
 
 use kestrel_trie::{Fragment, Position};
 use parking_lot::Mutex;
@@ -11,7 +13,7 @@ use crate::cores::Cores;
 use crate::cut::{BySlot, cut, top_from};
 use crate::draft::{Target, collides};
 use crate::error::{Error, Result};
-use crate::files::Name;
+use crate::files::{CellFile, Name};
 use crate::merge::Caller;
 use crate::params::{DRAFTS_A_FOLD, SPARSE_CELL_SHARE, TURNS_WITHOUT_PATHS};
 use crate::path_log::recurrence::Recurrence;
@@ -30,6 +32,8 @@ pub(super) struct Logged {
     roles: Mutex<Roles>,
     /// Whoever holds one of these may fold that slot.
     folding: Vec<Mutex<()>>,
+    /// The parts that an opening has had to leave out, oldest first.
+    pub unread: Mutex<Vec<Arc<CellFile>>>,
 }
 
 /// No slot has both.
@@ -47,16 +51,14 @@ pub(super) struct Held {
     /// For how many idle turns folding may yet be put off, unless another large change comes.
     patience: u32,
     recurrence: Recurrence,
-    /// Whether anything has been folded since the head last moved.
-    pub has_folded: bool,
     /// Kept from record to record, since fresh memory costs more than to fill it.
     buffer: Vec<u8>,
 }
 
 impl Default for Logged {
     fn default() -> Self {
-        let (log, roles) = Default::default();
-        Self { log, roles, folding: (0..SLOTS).map(|_| Mutex::default()).collect() }
+        let (log, roles, unread) = Default::default();
+        Self { log, roles, unread, folding: (0..SLOTS).map(|_| Mutex::default()).collect() }
     }
 }
 
@@ -118,6 +120,17 @@ impl Store {
         self.fold_at(Position::ROOT)
     }
 
+    /// Folds on all cores until the log is empty, or up to about the `deadline`. A release without that log
+    /// finds only what has been folded.
+    pub fn fold_all(&self, deadline: Option<Instant>) -> Result<()> {
+        let fold = |slot: &u8| {
+            while deadline.is_none_or(|it| Instant::now() < it) && self.fold_at(top_of(*slot))? {}
+            Ok(())
+        };
+        let closed = Vec::from_iter(self.0.logged.log.lock().log.closed().iter());
+        Cores::share(closed.len(), |cores| cores.map(&closed, fold)).into_iter().collect()
+    }
+
     /// Whether the log may have paths below `position`. It never waits.
     pub fn is_logging_paths_at(&self, position: Position) -> bool {
         let closing = self.0.logged.roles.lock().closing;
@@ -151,10 +164,17 @@ impl Store {
     pub(super) fn open_paths(&self, names: &[Name], writer: &mut Writer) -> Result<()> {
         let (files, last) = (&self.0.files, writer.log.last);
         let (sequence, height) = (*writer.stored.sequence, last.map_or(u64::MAX, |it| it.height));
-        let (mut log, flaws) = PathLog::open(files, names, sequence, height);
-        if flaws.has_gap && files.is_away() {
+        let is_unread =
+            |it: &Arc<CellFile>| it.is_rotten() || names.contains(&Name::Unread(it.name.number()));
+        let all = names.iter().filter(|name| matches!(name, Name::Paths(_)));
+        let (unread, sound): (Vec<_>, _) =
+            all.filter_map(|name| files.get(*name)).partition(is_unread);
+        let (mut log, flaws) = PathLog::open(sound, sequence, height);
+        if (flaws.has_gap || !unread.is_empty()) && files.is_away() {
             return Err(Error::DiskAway);
         }
+        unread.iter().for_each(|file| log.break_at(file));
+        self.set_aside(unread, names);
         // A process that was killed may not have synced them.
         log.files().for_each(|file| writer.log.sync_too(&file.handle));
         // Cells are newer than the log if a note is lost, or a build without this log has run since.
@@ -189,6 +209,49 @@ impl Store {
         self.0.logged.roles.lock().closing = log.closed();
         *self.0.logged.log.lock() = Held { log, patience: TURNS_WITHOUT_PATHS, ..Held::default() };
         Ok(())
+    }
+
+    /// Marks the `unread` parts, since the notes to come will pass them as if they had been folded.
+    fn set_aside(&self, unread: Vec<Arc<CellFile>>, names: &[Name]) {
+        let files = &self.0.files;
+        let marks = Vec::from_iter(unread.iter().map(|file| Name::Unread(file.name.number())));
+        for mark in marks.iter().filter(|mark| !names.contains(mark)) {
+            let error = files.create(*mark).and_then(|_| files.sync_names()).err();
+            tracing::warn!(%mark, ?error, "some logged paths cannot be read, and will be tried again");
+        }
+        let is_left_over = |name: &&Name| matches!(name, Name::Unread(_)) && !marks.contains(name);
+        names.iter().filter(is_left_over).for_each(|name| files.remove(name));
+        *self.0.logged.unread.lock() = unread;
+    }
+
+    /// Takes the paths of the newest unread part that opens by now, and returns whether there was one.
+    pub(super) fn read_unread(&self) -> Result<bool> {
+        let (files, mut unread) = (&self.0.files, self.0.logged.unread.lock());
+        for at in (0..unread.len()).rev() {
+            let name = unread[at].name;
+            // Until the older slices are folded, each opening must learn of the gap after them.
+            if self.0.logged.log.lock().log.files().any(|file| file.name < name) {
+                continue;
+            }
+            match files.disk.open(&name.to_string()).map(|handle| CellFile::new(name, handle)) {
+                _ if self.is_complete() => {}
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                Ok(file) if !file.is_rotten() => {
+                    for (pieces, is_whole) in PathLog::all_in(&file) {
+                        if !is_whole && files.is_away() {
+                            return Ok(false);
+                        }
+                        self.keep_paths(&pieces)?;
+                    }
+                    self.flush()?;
+                }
+                _ => continue,
+            }
+            // The next opening removes its mark.
+            unread.remove(at);
+            return Ok(true);
+        }
+        Ok(false)
     }
 
     /// Writes to the log those paths of a change that belong there. `None` if the cells are to get all.
@@ -297,7 +360,6 @@ impl Store {
         let head = self.head().expect("a store never loses its head");
         self.write_frame(&mut writer, head.height(), Target::bare(head.root()), draft, Cores::ONE)?;
         held.log.remove(&batch);
-        held.has_folded = true;
         logged.roles.lock().closing = held.log.closed();
         if !is_whole {
             tracing::warn!(slot, "some logged paths are damaged, and will be fetched again");

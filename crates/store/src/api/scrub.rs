@@ -19,6 +19,7 @@ use crate::files::{CellFile, Name, or_unopened};
 use crate::keys::{Edge, Keys, below};
 use crate::log::Segment;
 use crate::params::SCRUB_SLICE_BYTES;
+use crate::path_log::has_damaged_head;
 use crate::piece::Piece;
 use crate::read::audit::{Report, audit};
 use crate::run::Outline;
@@ -117,14 +118,20 @@ impl Store {
         Ok(Report { damaged_files: Vec::from_iter(damaged), ..report })
     }
 
-    /// Returns the files of the log of paths that have a damaged slice, which folding will drop.
+    /// Returns the files of the log of paths that are damaged, or cannot be opened.
     fn check_logged_paths(&self) -> Result<Vec<String>> {
         let (mut slices, mut buffer) = (self.0.logged.log.lock().log.slices(), Vec::new());
         slices.retain(|(file, slice)| slice.read(file, &mut buffer).is_none());
-        if !slices.is_empty() && self.0.files.is_away() {
+        let mut damaged = Vec::from_iter(self.0.logged.log.lock().log.files().cloned());
+        damaged.retain(|file| has_damaged_head(file));
+        damaged.extend(slices.into_iter().map(|(file, _)| file));
+        let mut unread = self.0.logged.unread.lock().clone();
+        unread.retain(|file| self.0.files.disk.open(&file.name.to_string()).is_err());
+        damaged.extend(unread);
+        if !damaged.is_empty() && self.0.files.is_away() {
             return Err(Error::DiskAway);
         }
-        Ok(slices.iter().map(|(file, _)| file.name.to_string()).collect())
+        Ok(damaged.iter().map(|file| file.name.to_string()).collect())
     }
 
     /// Cells that no piece has are checked by the checksums in their frames. Returns the heaps that fail.
@@ -134,6 +141,7 @@ impl Store {
         top.each_range(Position::ROOT, &mut |_, index| {
             used.extend(index.files().map(|file| (file.name, file.clone())))
         });
+        let of_paths = Vec::from_iter(self.0.logged.log.lock().log.files().map(|file| file.name));
         for needed in self.needed() {
             let Needed::Segment(segment, _) = needed else { continue };
             let frames = segment.read(&*or_unopened(files.disk.open(&segment.name())));
@@ -146,6 +154,14 @@ impl Store {
                     }
                     heap.mark_rotten();
                     damaged.push(heap.name.to_string());
+                }
+                // A frame shows that the last record of such a file was not just torn.
+                let name = Name::Paths(!span.heap);
+                if of_paths.contains(&name)
+                    && span.intact_in(files).is_none()
+                    && files.get(name).is_some()
+                {
+                    damaged.push(name.to_string());
                 }
             }
         }

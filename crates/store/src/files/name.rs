@@ -19,6 +19,8 @@ pub(crate) enum Name {
     Heap(u32),
     /// A part of the log of paths.
     Paths(u32),
+    /// An empty file. That part could not be opened, and the log went on without it.
+    Unread(u32),
     /// A run that is not finished.
     Draft(u32),
     /// A seal that is not finished, or a test of the device.
@@ -38,6 +40,7 @@ impl Name {
             ("run", Some((a, b))) => Self::Run { sequence: sequence(a)?, number: number(b)? },
             ("heap", None) => Self::Heap(number(stem)?),
             ("paths", None) => Self::Paths(number(stem)?),
+            ("unread", None) => Self::Unread(number(stem)?),
             ("draft", None) => Self::Draft(number(stem)?),
             ("scratch", None) => Self::Scratch(number(stem)?),
             ("synced", None) => Self::Synced(sequence(stem)?),
@@ -50,7 +53,7 @@ impl Name {
     pub fn number(self) -> u32 {
         match self {
             Self::Run { number, .. } | Self::Heap(number) | Self::Paths(number) => number,
-            Self::Draft(number) | Self::Scratch(number) => number,
+            Self::Unread(number) | Self::Draft(number) | Self::Scratch(number) => number,
             Self::Format(_) | Self::Segment(_) | Self::Synced(_) => 0,
         }
     }
@@ -64,6 +67,7 @@ impl fmt::Display for Name {
             Self::Run { sequence, number } => write!(f, "{sequence:016x}-{number:08x}.run"),
             Self::Heap(number) => write!(f, "{number:08x}.heap"),
             Self::Paths(number) => write!(f, "{number:08x}.paths"),
+            Self::Unread(number) => write!(f, "{number:08x}.unread"),
             Self::Draft(number) => write!(f, "{number:08x}.draft"),
             Self::Scratch(number) => write!(f, "{number:08x}.scratch"),
             Self::Synced(sequence) => write!(f, "{sequence:016x}.synced"),

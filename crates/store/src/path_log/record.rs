@@ -50,6 +50,12 @@ impl Head {
         START_BYTES + slices * ENTRY_BYTES + CHECKSUM_BYTES
     }
 
+    /// How many bytes follow it in its record.
+    pub fn bytes_of_slices(&self) -> u64 {
+        let Self::Paths { entries, .. } = self else { return 0 };
+        entries.iter().map(|entry| u64::from(entry.length)).sum()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let (mark, stamp, count) = match self {
             Self::Paths { height, entries } => (PATHS, height, entries.len()),

@@ -208,36 +208,6 @@ fn a_crash_at_any_write_keeps_the_paths_of_every_block_up_to_the_head() {
     }
 }
 
-/// The store skips a block with hashes that were fetched before a fold. Also gives the share held before.
-fn after_a_skip() -> (Rig, f64) {
-    let mut rig = Rig::new(9);
-    rig.block(LARGE);
-    let changes = rig.changes(100);
-    apply(&rig.full, &changes);
-    let head = rig.full.head().unwrap();
-    let top = head.subtree(Position::ROOT, Limit::Levels(9)).unwrap().unwrap();
-    rig.fold();
-    let held = rig.store.progress();
-    rig.store.jump_with(head.height(), head.root(), vec![top.into()]).unwrap();
-    (rig, held)
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "more is reported than can be read")]
-fn the_share_that_is_reported_after_a_skip_can_all_be_read() {
-    let store = after_a_skip().0.store;
-    while store.fold().unwrap() {}
-    assert!(store.progress() <= store.held_map(0).unwrap()[0], "more is reported than can be read");
-}
-
-#[test]
-fn a_skip_that_a_fold_has_overtaken_lowers_no_report() {
-    let (rig, held) = after_a_skip();
-    let holes = rig.store.head().unwrap().holes(&rig.keys).unwrap();
-    assert!(!holes.is_empty() && rig.store.progress() == held);
-}
-
 #[test]
 fn a_power_cut_that_takes_a_blocks_paths_takes_the_block() {
     let mut rig = Rig::new(4);

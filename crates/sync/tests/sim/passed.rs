@@ -194,6 +194,20 @@ fn nor_is_what_the_log_of_paths_has() {
 }
 
 #[test]
+fn logged_paths_that_no_skipped_block_has_changed_are_not_fetched_again() {
+    simulate(async {
+        let world = world(200_000, 0.0);
+        let (joiner, first) = (world.join(config(1, false)), world.chain.grow(2000));
+        joiner.execute(&first).await.unwrap();
+        assert!(joiner.syncer.cost_of_a_skip(Duration::ZERO).unwrap() > 0.99);
+        skip(&joiner, &world.chain.grow(2000)).await;
+        assert!(joiner.syncer.cost_of_a_skip(60 * SECOND).unwrap() < 0.1);
+        assert_eq!(joiner.store.head().unwrap().holes(&first.keys()).unwrap().len(), 0);
+        assert!(joiner.store.progress() <= joiner.store.held_map(0).unwrap()[0]);
+    });
+}
+
+#[test]
 fn what_is_held_beside_logged_paths_is_still_reported_after_a_skip_and_is_there_once_they_are_folded()
  {
     simulate(async {
@@ -232,6 +246,20 @@ fn what_was_read_ahead_for_a_skipped_block_leaves_the_memory() {
         assert_eq!(joiner.syncer.not_in_memory(&head, &sorted(&block)), []);
         skip(&joiner, &block).await;
         assert_eq!(joiner.syncer.not_in_memory(&head, &sorted(&block)), sorted(&block));
+    });
+}
+
+#[test]
+fn many_small_blocks_give_more_of_the_top_than_two() {
+    simulate(async {
+        let world = world(400_000, 0.0);
+        let (joiner, mut sizes) = (world.join(config(1, false)), Vec::new());
+        for _ in 0..10 {
+            let before = received(&joiner);
+            joiner.execute(&world.chain.grow(1100)).await.unwrap();
+            sizes.push(received(&joiner) - before);
+        }
+        assert!(joiner.store.is_logging_paths() && sizes[9] < sizes[2] * 17 / 20, "{sizes:?}");
     });
 }
 

@@ -130,6 +130,65 @@ fn a_check_finds_a_damaged_slice() {
 }
 
 #[test]
+fn a_check_finds_a_damaged_head_of_a_block_or_a_query() {
+    for is_query in [false, true] {
+        let mut rig = Rig::new(18);
+        rig.block(LARGE);
+        rig.restart(rig.disk.clone());
+        if is_query {
+            (0..2).for_each(|_| rig.query(20))
+        } else {
+            rig.block(LARGE)
+        }
+        rig.store.flush().unwrap();
+        let last = rig.logs().into_iter().max().unwrap();
+        rig.disk.rot(&last, 10);
+        rig.restart(rig.disk.clone());
+        assert_eq!(rig.store.check().unwrap().damaged_files, [last]);
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_opened_is_kept_and_read_once_it_can_be() {
+    for (which, restarts) in [(0, false), (1, false), (2, false), (1, true)] {
+        let mut rig = Rig::new(19);
+        (0..3).for_each(|_| rig.block(LARGE));
+        rig.store.flush().unwrap();
+        let name = rig.logs()[which].clone();
+        rig.disk.set_unopenable(&name, true);
+        rig.restart(rig.disk.clone());
+        assert_eq!(rig.store.check().unwrap().damaged_files, std::slice::from_ref(&name));
+        rig.block(LARGE);
+        rig.fold();
+        assert!(rig.lost() > 0);
+        rig.disk.set_unopenable(&name, false);
+        if restarts {
+            rig.restart(rig.disk.clone());
+        }
+        rig.fold();
+        rig.assert_holds_as_much_as_the_other();
+        assert!(rig.logs().is_empty());
+    }
+}
+
+#[test]
+fn a_rollback_finds_all_that_was_folded_for_it() {
+    let mut rig = Rig::new(20);
+    (0..2).for_each(|_| rig.block(LARGE));
+    rig.store.fold_all(None).unwrap();
+    rig.rolled_back(|rig| assert_eq!(rig.lost(), 0));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "logged paths are hidden")]
+fn a_rollback_straight_after_a_crash_finds_the_logged_paths() {
+    let mut rig = Rig::new(20);
+    rig.block(LARGE);
+    rig.rolled_back(|rig| assert_eq!(rig.lost(), 0, "logged paths are hidden"));
+}
+
+#[test]
 fn an_outage_while_the_log_is_opened_drops_nothing() {
     let mut rig = Rig::new(14);
     (0..2).for_each(|_| rig.block(LARGE));
