@@ -15,7 +15,8 @@ use kestrel_trie::{Key, LoosePaths, Paths, Update};
 
 use super::prefixes::Prefixes;
 use crate::params::load::{
-    AHEAD_HEIGHTS, KEPT_HEIGHTS, LARGE_BLOCK, MOST_READS_FOR_PEERS, REPLACED_HEIGHTS, TOP_BLOCKS,
+    AHEAD_HEIGHTS, KEPT_HEIGHTS, LARGE_BLOCK, MOST_READS_FOR_PEERS, MOST_TOP_BLOCKS,
+    REPLACED_HEIGHTS, TOP_BLOCKS, TOP_BYTES,
 };
 use crate::wire::{Target, top_of};
 
@@ -72,6 +73,8 @@ pub(crate) struct Recent {
     /// Both have the oldest first.
     reads: VecDeque<Read>,
     blocks: VecDeque<Block>,
+    /// The paths after the newest blocks of a filling node, newest first, as long as those are small.
+    small_blocks: VecDeque<Paths>,
     /// They wait to be stored.
     pub leftovers: Vec<Leftover>,
     most_bytes: usize,
@@ -83,8 +86,16 @@ pub(crate) struct Recent {
 
 impl Recent {
     pub fn new(most_bytes: usize) -> Self {
-        let (reads, blocks, leftovers) = Default::default();
-        Self { reads, blocks, leftovers, most_bytes, is_filling: false, is_sparing: false }
+        let (reads, blocks, small_blocks, leftovers) = Default::default();
+        Self {
+            reads,
+            blocks,
+            small_blocks,
+            leftovers,
+            most_bytes,
+            is_filling: false,
+            is_sparing: false,
+        }
     }
 
     /// `paths` settle `keys` under the version at `height`. They replace older ones of those keys alone.
@@ -148,6 +159,12 @@ impl Recent {
         let kept = if is_filling { TOP_BLOCKS } else { REPLACED_HEIGHTS + 1 };
         let target = Target { height, root: after.hash() };
         self.forget_reads_of(&keys);
+        self.small_blocks.push_front(after.clone());
+        let mut room = if is_filling { TOP_BYTES.min(self.most_bytes / 2) } else { 0 };
+        let fits =
+            |it: &&Paths| room.checked_sub(it.heap_bytes()).map(|left| room = left).is_some();
+        let fitting = self.small_blocks.iter().take(MOST_TOP_BLOCKS).take_while(fits).count();
+        self.small_blocks.truncate(fitting);
         self.blocks.retain(|block| block.target != target);
         let oldest_read = self.reads.iter().map(|it| it.height).min().unwrap_or(u64::MAX);
         let is_sparing = self.is_sparing;
@@ -240,7 +257,8 @@ impl Recent {
                 self.reads.iter().flat_map(Read::paths).filter(|it| it.hash() == target.root),
             );
         }
-        tops.into_iter().map(|paths| paths.clone().into()).collect()
+        let older = self.small_blocks.iter().filter(|it| !tops.iter().any(|top| top.is_same(it)));
+        tops.iter().copied().chain(older).map(|paths| paths.clone().into()).collect()
     }
 
     /// The blocks that led to `target`, newest first, as far back as all are known. Below one that

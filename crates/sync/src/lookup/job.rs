@@ -437,10 +437,11 @@ impl<W> Job<W> {
         actions.push(Action::Call(call));
 
         let call = Pending::new(now, id, choice, stripe.holes.clone(), self.keys);
-        let overdue = now + choice.outlook.time_for(share).mul_f64(OVERDUE) + PATIENCE;
+        let expected = choice.outlook.time_for(share);
+        let overdue = now + expected.mul_f64(OVERDUE) + PATIENCE;
         stripe.calls.push(Pending { by_hash, overdue, ..call });
         if priority != Priority::Query {
-            peers.called(now, &choice, id, stripe::count_keys(&stripe.holes));
+            peers.called(now, &choice, id, stripe::count_keys(&stripe.holes), expected);
         }
     }
 }

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crate::params::pace::{
-    FIRST_KEYS, KEYS_A_FIRST_ROUND_TRIP, LEAST_A_KEY, MAX_OPEN, MEMORY, ROUND_TRIPS,
+    FIRST_KEYS, KEYS_A_FIRST_ROUND_TRIP, LEAST_A_KEY, LEAST_KEYS, MAX_OPEN, MEMORY, ROUND_TRIPS,
+    THIN_LINK,
 };
 
 /// Names a call: its job, and its number within that.
@@ -18,12 +19,27 @@ pub(crate) struct CallId(pub u64, pub u32);
 #[derive(Default)]
 pub(super) struct Pace {
     open: BTreeMap<CallId, Open>,
-    /// The keys that it has lately been asked for, how long it kept each, and how long all took to pass.
-    keys: f64,
-    kept: f64,
-    passing: f64,
+    /// How long it has lately kept each key's request, and how long each key then took to pass.
+    kept: Sum,
+    passing: Sum,
     /// When the last call ended. The sums fade from then on.
     ended: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    keys: f64,
+    seconds: f64,
+}
+
+impl Sum {
+    fn plus(self, keys: f64, seconds: f64) -> Self {
+        Self { keys: self.keys + keys, seconds: self.seconds + seconds }
+    }
+
+    fn mean(self) -> Duration {
+        Duration::from_secs_f64(self.seconds / self.keys)
+    }
 }
 
 struct Open {
@@ -50,40 +66,63 @@ impl Outlook {
 }
 
 impl Pace {
-    pub fn outlook(&self, now: Instant, round_trip: Duration) -> Outlook {
-        let [keys, kept, passing] = self.sums(now);
-        let first = (round_trip / KEYS_A_FIRST_ROUND_TRIP).max(LEAST_A_KEY).as_secs_f64();
-        let mean = |sum: f64| Duration::from_secs_f64(sum / (keys + FIRST_KEYS));
-        let a_key = mean(passing + FIRST_KEYS * first);
+    /// The time that a key has lately taken to pass, if enough have.
+    pub fn measured(&self, now: Instant) -> Option<Duration> {
+        let [_, passing] = self.sums(now);
+        (passing.keys >= LEAST_KEYS).then(|| passing.mean())
+    }
+
+    /// Of a peer that has not been measured, it expects no key in less than the time `common` to the others.
+    pub fn outlook(&self, now: Instant, round_trip: Duration, common: Duration) -> Outlook {
+        let [kept, passing] = self.sums(now);
+        let first = (round_trip / KEYS_A_FIRST_ROUND_TRIP).max(LEAST_A_KEY).max(common);
+        let (a_key, kept) = match common > THIN_LINK {
+            true => (common, Duration::ZERO),
+            false => (
+                passing.plus(FIRST_KEYS, FIRST_KEYS * first.as_secs_f64()).mean(),
+                kept.plus(FIRST_KEYS, 0.0).mean(),
+            ),
+        };
         let owed: usize = self.open.values().map(|call| call.keys).sum();
         // A peer that stalls has no new measurement, so this is what first turns calls away from it.
         let overdue =
             self.open.values().map(|call| (now - call.sent).saturating_sub(call.expected));
-        let wait = round_trip.mul_f64(ROUND_TRIPS) + mean(kept) + overdue.max().unwrap_or_default();
+        let wait = round_trip.mul_f64(ROUND_TRIPS) + kept + overdue.max().unwrap_or_default();
         let room = MAX_OPEN.saturating_sub(self.open.len());
         Outlook { wait: wait + a_key * owed as u32, a_key, room }
     }
 
-    pub fn on_call(&mut self, now: Instant, id: CallId, keys: usize, round_trip: Duration) {
-        let expected = self.outlook(now, round_trip).time_for(keys);
+    pub fn on_call(
+        &mut self,
+        now: Instant,
+        id: CallId,
+        keys: usize,
+        round_trip: Duration,
+        expected: Duration,
+    ) {
         self.open.insert(id, Open { sent: now, keys, round_trip, expected });
     }
 
     /// The server says that it `kept` the request so long. `None` if the call ends with no reply.
     pub fn on_end(&mut self, now: Instant, id: CallId, kept: Option<Duration>) {
         let Some(Open { sent, keys, round_trip, expected }) = self.open.remove(&id) else { return };
-        let beyond = (now - sent).saturating_sub(round_trip);
-        let Some(kept) = kept.or((now - sent > expected).then_some(beyond)) else { return };
-        let kept = kept.min(beyond);
+        if kept.is_none() && now - sent <= expected {
+            return;
+        }
+        let (keys, beyond) = (keys as f64, (now - sent).saturating_sub(round_trip));
+        let waited = kept.unwrap_or(beyond).min(beyond);
+        [self.kept, self.passing] = self.sums(now);
+        self.kept = self.kept.plus(keys, keys * waited.as_secs_f64());
         // Replies share their connection, so each is charged only the time since the one before.
-        let passing = (beyond - kept).min(now - self.ended.unwrap_or(sent));
-        let (keys, sums) = (keys as f64, self.sums(now));
-        (self.keys, self.kept) = (sums[0] + keys, sums[1] + keys * kept.as_secs_f64());
-        (self.passing, self.ended) = (sums[2] + passing.as_secs_f64(), Some(now));
+        let passed = beyond
+            .saturating_sub(kept.unwrap_or_default())
+            .min(now - self.ended.replace(now).unwrap_or(sent));
+        // A call that was given up may have waited for either, and has brought no keys.
+        self.passing = self.passing.plus(kept.map_or(0.0, |_| keys), passed.as_secs_f64());
     }
 
-    fn sums(&self, now: Instant) -> [f64; 3] {
-        let faded = (now - self.ended.unwrap_or(now)).div_duration_f64(MEMORY).exp();
-        [self.keys, self.kept, self.passing].map(|sum| sum / faded)
+    fn sums(&self, now: Instant) -> [Sum; 2] {
+        let left = (-(now - self.ended.unwrap_or(now)).div_duration_f64(MEMORY)).exp();
+        [self.kept, self.passing].map(|it| Sum { keys: it.keys * left, seconds: it.seconds * left })
     }
 }
