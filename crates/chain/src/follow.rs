@@ -27,7 +27,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     let mut feed = None;
     loop {
         // Consensus that is working through a backlog is no reason to leave the head unknown.
-        let heard = shared.consensus_heard.lock().filter(|_| shared.is_in_touch());
+        let heard = shared.consensus_heard.borrow().filter(|_| shared.is_in_touch());
         match heard.map(|heard| heard + CONSENSUS_PATIENCE).filter(|due| *due > Instant::now()) {
             Some(due) => {
                 feed = None;
@@ -45,7 +45,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
     let mut calls = FuturesUnordered::new();
     let mut peer_changes = shared.network.peer_changes();
     let (started, mut rotate_at) = (Instant::now(), Instant::now() + ROTATION.start);
-    let mut tip = shared.tip.subscribe();
+    let (mut tip, mut consensus) = (shared.tip.subscribe(), shared.consensus_heard.subscribe());
     while shared.height() == after {
         let (now, current) = (Instant::now(), shared.is_in_touch());
         let peers = shared.peers();
@@ -63,6 +63,8 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
         let (peer, want, reply) = tokio::select! {
             Some(finished) = calls.next() => finished,
             _ = tip.changed() => continue,
+            // A second copy of its block would share the link with that block's paths.
+            _ = consensus.changed(), if current => return None,
             _ = peer_changes.changed() => continue,
             () = sleep(RETRY_PAUSE / if selection.has_offers() { 10 } else { 1 }) => continue,
         };

@@ -126,3 +126,22 @@ async fn a_sets_last_block_stands_in_for_its_handover_with_no_peer() {
     eventually(async || copies.iter().all(|copy| copy.exists())).await;
     assert!(!node.dir.path().join("blank").exists());
 }
+
+#[tokio::test]
+async fn a_block_that_consensus_has_is_fetched_only_if_that_does_not_bring_it() {
+    let mut world = World::new();
+    world.grow(3);
+    let nodes = [world.start_full(0).await, world.start_full(1).await, world.start_full(2).await];
+    eventually(async || nodes[0].chain.is_current()).await;
+    // As after a failed turn, consensus has been silent for so long that peers are asked.
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    let tip = world.grow(1).last().unwrap().clone();
+    nodes[0].chain.keep_voted(tip.block.clone()).await.unwrap();
+    let received = || nodes[0].height() == 4;
+    let began = std::time::Instant::now();
+    for node in &nodes[1..] {
+        node.add(slice::from_ref(&tip)).await;
+    }
+    eventually(async || received()).await;
+    assert!(began.elapsed() > Duration::from_secs(1), "it was fetched at once");
+}

@@ -284,6 +284,10 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
                 return Err(Invalid);
             }
             arrivals.admit(label, piece.signature.clone());
+            // By the label, since a node that is new gets no other piece of a debtor's slice than its own.
+            if !stream.is_doubted {
+                self.unproven.sent(leader, stream.round, label.size as usize);
+            }
         }
         let arrival = &mut arrivals.each[number];
         // Only that signature has been checked, and whoever passes on a bad one is shut out.

@@ -1,4 +1,4 @@
-//! What each leader's word has made this node read, and no block has borne out.
+//! What each leader's word has made this node take in, and no block has borne out.
 //!
 //! Slices cost a leader little. They cost each validator twice their bytes, and a joiner the paths of all their keys.
 //! So a leader that is in debt has its slices left unread, and few of them passed on before it proposes. Its blocks
@@ -8,10 +8,14 @@ use std::collections::HashMap;
 
 use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
+use kestrel_ledger::Transfer;
 use parking_lot::Mutex;
 
 /// An honest leader's turn may fail too, and so few transfers delay nobody.
 pub(super) const FORGIVEN: usize = 4096;
+
+/// More than a header takes, or a slice besides its transfers.
+const FREE_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Unproven(Mutex<HashMap<PublicKey, Account>>);
@@ -20,7 +24,7 @@ pub(crate) struct Unproven(Mutex<HashMap<PublicKey, Account>>);
 #[derive(Default)]
 struct Account {
     debt: usize,
-    /// The newest turn that was read, and its part of the debt.
+    /// The newest turn that was charged, and its part of the debt.
     newest: (Round, usize),
 }
 
@@ -33,7 +37,9 @@ impl Unproven {
         })
     }
 
-    pub fn read(&self, leader: &PublicKey, round: Round, transfers: usize) {
+    /// The leader has signed the label of a slice of so many `bytes`.
+    pub fn sent(&self, leader: &PublicKey, round: Round, bytes: usize) {
+        let transfers = bytes.saturating_sub(FREE_BYTES) / Transfer::SIZE;
         let mut accounts = self.0.lock();
         let Account { debt, newest } = accounts.entry(leader.clone()).or_default();
         *newest = (round, transfers + if newest.0 == round { newest.1 } else { 0 });

@@ -123,9 +123,18 @@ async fn a_view_gets_one_slice_for_each_number_and_the_bytes_of_one_block() {
 }
 
 #[tokio::test]
+async fn a_node_that_gets_only_its_own_pieces_learns_of_the_debt() {
+    let bench = Bench::among(SIZE);
+    for number in 0..2 {
+        assert!(bench.passes_on(&bench.pieces(1, number, &bench.transfers(MANY))[0]));
+    }
+    assert!(bench.relay.unproven.is_in_debt(bench.leader(1), round(0, 2)));
+}
+
+#[tokio::test]
 async fn a_leader_in_debt_has_little_passed_on_or_asked_for_until_it_proposes() {
     let bench = Bench::among(SIZE);
-    bench.relay.unproven.read(bench.leader(1), round(0, 0), 2 * MANY);
+    bench.relay.unproven.sent(bench.leader(1), round(0, 0), 2 * MANY * Transfer::SIZE);
     let pieces = [0, 1, 2, 3].map(|it| bench.pieces(1, it, &bench.transfers(MANY)).remove(0));
     assert_eq!([0, 1, 2].map(|it| bench.passes_on(&pieces[it])), [true, false, false]);
     assert_eq!(bench.lacks(1), 0);
@@ -144,7 +153,7 @@ async fn a_leader_in_debt_has_little_passed_on_or_asked_for_until_it_proposes() 
 async fn a_leader_with_two_turns_in_a_row_is_not_in_debt_for_the_one_under_way() {
     let bench = Bench::among(SIZE);
     let (_, now) = bench.relay.progress.current().unwrap();
-    bench.relay.unproven.read(bench.leader(9), now, 10 * MANY);
+    bench.relay.unproven.sent(bench.leader(9), now, 10 * MANY * Transfer::SIZE);
     assert!(!bench.relay.open(&bench.roster, round(0, 9)).is_doubted);
     assert!(bench.relay.unproven.is_in_debt(bench.leader(9), round(0, 9)));
 }
@@ -155,7 +164,7 @@ async fn a_leader_with_two_turns_in_a_row_is_not_in_debt_for_the_one_under_way()
 async fn a_leader_in_debt_cannot_fill_every_link_by_proposing_its_junk() {
     let bench = Bench::among(SIZE);
     let limit = bench.roster.set.block_limit(&bench.relay.genesis);
-    bench.relay.unproven.read(bench.leader(1), round(0, 0), 100 * limit);
+    bench.relay.unproven.sent(bench.leader(1), round(0, 0), 100 * limit * Transfer::SIZE);
     bench.sees_proposal(1);
     let piece = bench.pieces(1, 0, &bench.transfers(limit)).remove(0);
     assert!(!bench.passes_on(&piece), "a full block of junk was passed on");

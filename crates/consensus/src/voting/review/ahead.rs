@@ -46,7 +46,6 @@ impl Reviews {
                 tokio::select! {
                     biased;
                     () = reviews.progress.wait_for(|now| now.round > stream.round) => {}
-                    never = reviews.charge(&stream) => match never {},
                     Some((draft, parent)) = reviews.draft(&stream) => {
                         let tell = async {
                             reviews.progress.wait_for(|now| now.round >= stream.round).await;
@@ -62,15 +61,6 @@ impl Reviews {
             });
         }
         Error::Stopped(Part::Blocks)
-    }
-
-    async fn charge(&self, stream: &Stream) -> Infallible {
-        let (leader, mut number) = (stream.roster.leader(stream.round), 0);
-        while let Some(Slice::Transfers(transfers, _)) = stream.slice(number).await {
-            self.blocks.relay.unproven.read(leader, stream.round, transfers.len());
-            number += 1;
-        }
-        std::future::pending().await
     }
 
     /// A read that has begun is finished unless its view fails, since this node's execution of the block may be
