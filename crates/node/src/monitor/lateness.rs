@@ -1,4 +1,4 @@
-//! Why a validator misses its votes. No I/O.
+//! Why a validator misses its votes.
 //!
 //! Blocks are not made smaller for a validator that the quorum can do without, so its operator must be told
 //! whether its link or its cores fall short.
@@ -28,10 +28,23 @@ pub struct Lateness(VecDeque<Outcome>);
 
 struct Outcome {
     at: Instant,
-    /// The CPU time of the process by then, for each of its cores.
+    /// [`used_or_lost`] by then.
     used: Duration,
     /// Where the time went, if it was too long.
     missed: Option<Stages>,
+}
+
+/// A clock that keeps real time while the process uses all that it gets of its cores.
+pub fn used_or_lost() -> Duration {
+    let statistics = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    kestrel_work::cpu_time_a_core() + stolen_a_core(&statistics).unwrap_or_default()
+}
+
+/// The time that a virtual machine's host has kept from its average core.
+fn stolen_a_core(statistics: &str) -> Option<Duration> {
+    let mut lines = statistics.lines().take_while(|line| line.starts_with("cpu"));
+    let hundredths: u64 = lines.next()?.split_whitespace().nth(8)?.parse().ok()?;
+    Duration::from_millis(10 * hundredths).checked_div(lines.count() as u32)
 }
 
 impl Lateness {
@@ -107,6 +120,12 @@ mod tests {
         assert_eq!(code_after(&[THIN; 4], 950).as_deref(), Some("slow_cores"));
         let starved = [(Stage::Hashing, 900), (Stage::Witness, 300)];
         assert_eq!(code_after(&[&starved[..]; 4], 200).as_deref(), Some("slow_cores"));
+    }
+
+    #[test]
+    fn the_time_that_a_host_takes_is_shared_among_the_cores() {
+        let statistics = "cpu  9 0 9 9 9 0 9 300 0 0\ncpu0 1\ncpu1 1\nintr 5\n";
+        assert_eq!(stolen_a_core(statistics), Some(Duration::from_millis(1500)));
     }
 
     #[test]

@@ -27,7 +27,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use self::signers::{Certified, OwnVotes, Signers};
-use super::lateness::Lateness;
+use super::lateness::{Lateness, used_or_lost};
 use crate::census::{
     PARTICIPATION,
     standing::{Standing, decode},
@@ -154,7 +154,7 @@ impl Participation {
 
     /// Takes the same events once they say where a vote's time went.
     pub fn observe_stages(&self, event: &kestrel_client::Event) {
-        self.0.lock().lateness.observe(event, Instant::now(), kestrel_work::cpu_time_a_core);
+        self.0.lock().lateness.observe(event, Instant::now(), used_or_lost);
     }
 
     /// Why this node misses its votes, if it does.
