@@ -9,6 +9,7 @@
 - [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
 - [A joiner behind a backlog works on the newest block](behind-a-backlog.md). An incomplete node weighs a jump again at each new tip, by the witnesses that its lag would take.
 - [A blank validator skips the blocks that it is too late for](behind-a-burst.md). A blank node jumps over the large blocks that were on their way when it started.
+- [Three ways in which logged paths were fetched again](bugs-of-the-log-of-paths.md). A skipped block, a file that could not be opened, and a rollback each cost paths that a joiner had verified and logged.
 - [A joiner votes without executing the parent, and skips what it does not sign](certified-parent.md). An incomplete validator executes a block from its parent's certified root if its own work on that parent is not done.
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
 - [The fill as flat leaves](fill-as-flat-leaves.md). A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
@@ -28,6 +29,7 @@
 - [Coming back with an old state](returning.md). Nothing that a returning node does for its old state may delay its votes.
 - [The room that a fill needs](room-for-a-fill.md). To keep a joiner's disk small, the store deletes a temporary file as soon as no kept version needs it, and postpones merging while the download (the fill) is fast.
 - [Serving state](serving.md). A node serves state to its peers within one budget for bytes and CPU time.
+- [Paths are asked of each server by what it delivers](sharing-by-pace.md). A joiner measures how long each peer keeps a request and how fast its replies pass, and counts what it still owes.
 - [A disk that is too slow is raced against peers](slow-disks.md). When reading a block's keys from disk would take too long, a node also asks its peers for whatever is still unread.
 - [A crowd of followers feeds itself](swarm.md). When hundreds of followers join at once (a crowd), the validators together give them a fixed total rate.
 - [Back after ten minutes](ten-minutes-away.md). A returning node fetches the blocks that it skipped in the background, and after its state if that is quickly mended.
@@ -51,6 +53,7 @@
 - [A height that a node holds in part is neither answered nor called `gone`](bug-partial-height-neither-answered-nor-gone.md). If no peer keeps that height any more, the node refuses with `not_yet_available` until the height leaves `retain_blocks`.
 - [Restarted leaders forgot the floor](bug-restarted-leaders-forgot-the-floor.md). After all leaders restarted beside one slow validator, they held a steady load of 2,000 transfers a second at 500 a block for a minute.
 - [A starved fill may never end](bug-starved-fill-never-ends.md). With a fifteenth of a core, a joiner fetched 1 to 3 MB in 240 s, and each jump set it back.
+- [A joiner on 50 Mbit/s beside two faulty leaders](bug-thin-link-beside-faulty-leaders.md). It still does not come on duty in `leaders-waste.toml`.
 - [A joiner's vote waited for peers, for paths that were on its own disk](bug-vote-waited-for-its-own-paths.md). With stalled peers, a vote waited up to 2 s for paths in sparse cells.
 
 ## Replaced

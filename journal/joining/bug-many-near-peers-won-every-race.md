@@ -1,7 +1,7 @@
 # Many near liars got every stripe and every race
 
 **Twenty near peers that sent right data late made every large witness take over a second.** A slow witness is now raced against a peer that is drawn at random.
-At most the first is then late. **That rest is open.**
+At most the first is then late. **That rest is open** for dozens of liars. [Earlier hedges](sharing-by-pace.md) ended it for five on a link of 100 Mbit/s.
 
 **How it showed.** [A simulation](luring-peers.md#what-remains) had shown it, and a review of the journal found that it had neither an attempt nor a test.
 
@@ -24,4 +24,4 @@ We simulated twelve witnesses of 30,000 keys among 500,000 leaves, with 15 hones
 **What remains.** A liar looks honest until it is first late, and a draw may meet another. Racing all stripes at once would find an honest peer sooner, but would double the load of servers that are only busy, so we did not build it.
 At 100 Mbit/s a witness takes 560 ms with no liar, so the 250 ms until a race are already too many. Strikes fade, so a liar that serves well for a while gets another chance.
 
-**Tests.** `twenty_lying_peers_that_are_by_far_the_nearest_are_found_out`, with a planted bug. `five_lying_peers_make_no_witness_late_on_a_link_with_little_room` is expected to fail.
+**Tests.** `twenty_lying_peers_that_are_by_far_the_nearest_are_found_out`, with a planted bug. `forty_five_lying_peers_that_are_by_far_the_nearest_make_no_witness_late` is expected to fail.
