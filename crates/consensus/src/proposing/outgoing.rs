@@ -20,6 +20,10 @@ use crate::blocks::{
 };
 use crate::coding::shard_counts;
 
+/// So many slices may go before the parent is proposed. Its leader decides how long that takes, and with
+/// none left, most of the block would come with its proposal.
+const EARLY_SLICES: u8 = 3;
+
 pub(super) struct Outgoing {
     relay: Arc<Relay>,
     pub stream: Arc<Stream>,
@@ -60,7 +64,9 @@ impl Outgoing {
                 },
                 () = sleep_until(next), if !transfers.is_empty() && self.slices_left() > 1 => {
                     next = Instant::now() + spacing;
-                    self.send(std::mem::take(&mut transfers), Vec::new(), None).await;
+                    if self.slices < EARLY_SLICES || parent().is_some() {
+                        self.send(std::mem::take(&mut transfers), Vec::new(), None).await;
+                    }
                 }
             }
         }

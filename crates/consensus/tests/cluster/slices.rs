@@ -11,7 +11,7 @@ use kestrel_consensus::{
 };
 use kestrel_ledger::{Address, Block, Transfer, testing::node_key};
 
-use crate::{UNHURRIED, byzantine::is_by, network::Network, record::Log};
+use crate::{UNHURRIED, application::EARLY, byzantine::is_by, network::Network, record::Log};
 
 /// So many transfers do not travel whole in any set.
 const MANY: usize = 2400;
@@ -283,4 +283,22 @@ async fn a_leader_that_began_on_false_slices_begins_again_on_the_true_parent() {
         })
     };
     network.until("such a block", began_again).await;
+}
+
+/// The parent's leader ends its slices about a block time before it proposes.
+#[tokio::test]
+async fn a_leader_keeps_most_of_its_slices_for_after_the_proposal_of_its_parent() {
+    let mut network = Network::new(4, 0, 1000);
+    network.block_time = UNHURRIED;
+    network.behaviour(0).trickles_early.store(true, SeqCst);
+    network.start(0..4);
+    let slices_of = |log: &Log, block: &Block| {
+        let is_of = |it: &Transfer| it.to.0 == [EARLY; 32] && it.nonce == block.header().view();
+        log.batches_read.iter().filter(|(node, it)| *node == 1 && is_of(it)).count()
+    };
+    let is_long = |log: &Log, it: &Block| it.records().len() > 30 && slices_of(log, it) >= 4;
+    network.until("a long turn", |log| has_final(log, 0, |it| is_long(log, it))).await;
+    let log = network.record.lock();
+    // Three, one that may be due just after that proposal, and the last.
+    assert!(log.finals.values().all(|(block, _)| slices_of(&log, block) <= 5));
 }
