@@ -203,10 +203,11 @@ fn a_load_in_a_hurry_waits_for_no_partner() {
     simulate(async {
         let mut nodes = Nodes::warm(3, millis(2)).await;
         (2..=3).for_each(|host| nodes.spoil(host, &[Spoil::Stall], 1.0));
-        for _ in 0..3 {
+        // The first has the time to ask.
+        for spare in [20, 0, 0].map(millis) {
             let (keys, Node { store, syncer, .. }) = (nodes.keys(3000), &nodes.all[1]);
             let (head, began) = (store.head().unwrap(), Instant::now());
-            syncer.read_with(Haste::From(began), &head, keys.clone(), began + SECOND).await;
+            syncer.read_with(Haste::From(began + spare), &head, keys.clone(), began + SECOND).await;
             assert!(began.elapsed() <= A_READ * 3000 + millis(20), "{:?}", began.elapsed());
             let paths = syncer.in_memory(&head, &keys).await;
             assert!(!paths.get_many(&keys).contains(&Lookup::Missing));
