@@ -54,6 +54,7 @@ All on a busy machine, once each.
 | One server stopped for 70 s | The longest gap between blocks was 1.06 s, against 1.05 s before. Each validator voted for all 140 blocks |
 | The same server stopped while the first file ended | All kept it, at ten times their bound. 13 s after its return, with six kills among them in that time, all had deleted it |
 | A blank follower then | It served block 1 after 0.2 s and was durable 2.1 s later. All 1,118 blocks, asked for one by one, took 3.8 s |
+| The tester's script of the stream after a cut of 15 s, with the fill off | It went on at the first try, though the node still lacked 14 blocks |
 | `safe-to-wipe`, and then `voting` on the empty disk | 12.6 s and 3.1 s |
 
 ## Mistakes on the way
@@ -72,4 +73,5 @@ The first two were found by reading.
 - `/health/ready` takes two listings for two copies, also the last listing of an archive that has since failed. Only deleting and `safe-to-wipe` read back.
 - Every node reads every block back. With 300 nodes and paid egress that is dear, and a few keepers beside one's own servers are cheaper.
 - Each start leaves an empty object in `marks/`, and a kill while writing to a folder leaves a `.draft`. Both can be deleted, though a running node whose mark goes lists the archive again.
+- A start on a full disk waits for the first file to go, but no run has filled a disk beside archives. If every validator's disk is full and its store cannot open, all blocks count as needed.
 - Nothing ran against Amazon's S3, over TLS, on NFS, or at the real size.
