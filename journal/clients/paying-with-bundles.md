@@ -54,6 +54,10 @@ The tests in `crates/cli/tests/cli/bank/` with `JOB_SIZE`, once each: five real 
 | Wallet, with the index at a node whose fill is off | The last 50 in 108 and 27 ms, and 1,001 rows in 0.56 and 0.63 s. Each includes a poll, which can take half a second. The chain was tiny, so a receipt had 1,168 bytes |
 | Cancel, 100 parked payments | All, in 7.0 s. No copy paid, with either release |
 
+On such a network a payroll of 50,000 rows took 6.0 s plain and 5.6 s with references, and the payee's proven statement 8.1 s (one run each).
+
+Nine bugs were planted in turn, and each failed a test. Three are kept in `mutants/payers.toml`.
+
 ## What is left
 
 - Statements with receipts were not timed among 50 million transfers, where [the rows alone](index-by-account.md) took 50 ms for 1,000.
