@@ -51,6 +51,12 @@ pub fn whole() -> Result<()> {
         &|| _ = stages.run("larger model check", || larger_model_check(&computing)),
     ]);
     stages.run("simulator", sim::fixed_batch);
+    stages.run("programs for the tests of keys", || {
+        let needed =
+            [("softhsm2", "softhsm2-util"), ("opensc", "pkcs11-tool"), ("openssl", "openssl")];
+        let mut missing = needed.into_iter().filter(|it| !crate::tools::succeeds("which", &[it.1]));
+        missing.try_for_each(|(package, _)| crate::tools::install_package(package))
+    });
     side_by_side(&[&|| run(&stages, 2, &networks), &|| {
         stages.run("the checker's tests", checker::test);
         stages.run("API", api::check);

@@ -75,7 +75,7 @@ pub fn read_addresses(file: &Path) -> Result<Vec<Address>> {
     let name = file.display();
     // Only its mode tells a key from one address in hex. A pipe has that mode too.
     ensure!(
-        !(file.is_file() && Secret::read(file).is_ok()),
+        !(Secret::is_encrypted(file) || file.is_file() && Secret::read(file).is_ok()),
         "{name} looks like a key file: `kestrel address {name}` prints its address. If it \
          holds an address, give that as an argument"
     );

@@ -10,14 +10,15 @@ use kestrel_node::home::{GENESIS_FILE, KEY_FILE, Secret, read_json};
 
 pub struct Resident {
     chain_id: ChainId,
-    /// `None` for a user who may not read it.
+    /// `None` for a user who may not read it, and if it is encrypted.
     key: Option<MeshKey>,
 }
 
 impl Resident {
     pub fn of(home: &Path) -> Result<Self> {
         let chain_id = *read_json::<Genesis>(&home.join(GENESIS_FILE))?.chain_id();
-        let key = Secret::read(&home.join(KEY_FILE)).ok().map(|it| it.node_key().mesh_key());
+        let file = Some(home.join(KEY_FILE)).filter(|it| !Secret::is_encrypted(it));
+        let key = file.and_then(|it| Secret::read(&it).ok()).map(|it| it.node_key().mesh_key());
         Ok(Self { chain_id, key })
     }
 

@@ -26,8 +26,11 @@ pub struct Cancel {
     /// The payment's name or ticket, or its file of --once or --out
     name: String,
     /// The sender's key file
-    #[arg(long, value_name = "FILE", required_unless_present = "out")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["out", "signer"])]
     key: Option<PathBuf>,
+    /// A program that signs in place of a key file, such as deploy/pkcs11-signer
+    #[arg(long, value_name = "COMMAND", conflicts_with = "key")]
+    signer: Option<String>,
     /// Send nothing: write the cancel to this new file, for a shared account's keys to sign and submit
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -50,7 +53,7 @@ impl Record for Unsaved {
 impl Cancel {
     pub async fn run(self) -> Result<()> {
         let (file, key) =
-            (Path::new(&self.name), self.key.as_deref().map(signer::open).transpose()?);
+            (Path::new(&self.name), signer::open(self.key.as_deref(), self.signer.as_deref())?);
         let mut client = self.remote.connect_verifying().await?.with_retry_timeout(RETRY_TIMEOUT);
         if let Some(out) = &self.out {
             let target = proposal::read(file)?;
@@ -68,7 +71,7 @@ impl Cancel {
             eprintln!("Once this is final, it has ended every payment with one of its nonces.");
             return proposal::show(&cancel);
         }
-        let (key, key_file) = key.zip(self.key.as_deref()).context("give --key")?;
+        let (key, key_file) = (key.context("give --key")?, self.key.as_deref());
         let mut payer = Payer::take_turn(key, key_file, self.record.clone(), client)?;
         payer.folder.take_in_record(&payer.key.address())?;
         let named = payer.folder.find(&self.name, &[])?;

@@ -101,7 +101,9 @@ impl Folder {
         let (record, stem) = match (record.map(files::resolve).transpose()?, &key_file) {
             (Some(record), _) => (record.clone(), record),
             (None, key) => {
-                let key = key.as_ref().context("a key that comes through a pipe needs --record")?;
+                let key = key.as_ref().context(
+                    "a key that comes through a pipe needs --record, and so does --signer",
+                )?;
                 let stem = key.with_added_extension(chain);
                 (files::resolve(stem.with_added_extension("last-payment"))?, stem)
             }

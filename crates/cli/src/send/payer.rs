@@ -35,12 +35,13 @@ impl Payer {
     /// Waits until no other command pays with this key file or this record.
     pub fn take_turn(
         key: Box<dyn Signer>,
-        key_file: &Path,
+        key_file: Option<&Path>,
         record: Option<PathBuf>,
         client: VerifyingClient,
     ) -> Result<Self> {
         let genesis = client.trust().genesis().clone();
-        let (mut folder, clone) = (Folder::open(key_file, record, &genesis)?, client.clone());
+        let (mut folder, clone) =
+            (Folder::open(key_file.unwrap_or(Path::new("")), record, &genesis)?, client.clone());
         folder.chain_ms = Box::new(move || clone.latest_timestamp());
         Ok(Self {
             key,

@@ -49,13 +49,12 @@ pub fn read(path: &Path) -> Result<Proposal> {
 /// `send --out`. A second try finds its file, and leaves it as it is.
 pub async fn write(
     out: &Path,
-    [policy, key]: [Option<&Path>; 2],
+    (policy, key): (Option<&Path>, Option<Box<dyn kestrel_client::Signer>>),
     parts: &[Part],
     (nonce, until): (Option<u64>, Option<u64>),
     remote: &Remote,
 ) -> Result<()> {
-    let (policy, key) =
-        (policy.map(read_json::<Policy>).transpose()?, key.map(signer::open).transpose()?);
+    let policy = policy.map(read_json::<Policy>).transpose()?;
     let from = policy
         .as_ref()
         .map(Policy::address)
@@ -113,13 +112,18 @@ pub struct Sign {
     /// The signer's key file. Without it, the payment is only shown
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    /// A program that signs in place of a key file, such as deploy/pkcs11-signer
+    #[arg(long, value_name = "COMMAND", conflicts_with = "key")]
+    signer: Option<String>,
 }
 
 impl Sign {
     pub fn run(self) -> Result<()> {
         let mut proposal = read(&self.file)?;
         show(&proposal)?;
-        let Some(key) = self.key.as_deref().map(signer::open).transpose()? else { return Ok(()) };
+        let Some(key) = signer::open(self.key.as_deref(), self.signer.as_deref())? else {
+            return Ok(());
+        };
         if io::stdin().is_terminal() {
             eprintln!("Sign this as {}? Type yes.", key.address());
             ensure!(

@@ -11,8 +11,8 @@ use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountKey, Action, ChainId, ChangeError, DecodeError, Digest, Governance, MAX_GOVERNORS,
-    Readiness, Signature, Wire,
+    AccountKey, Action, Address, ChainId, ChangeError, DecodeError, Digest, Governance,
+    MAX_GOVERNORS, Readiness, Signature, Wire,
     payments::signatures,
     wire::{encode_fields, list_size, read_list, write_list},
 };
@@ -61,11 +61,39 @@ impl Change {
         governors: &Governance,
         key: &AccountKey,
     ) -> Result<(), ChangeError> {
-        let new = self.sign(&namespace(chain), governors, key)?;
+        self.add(self.sign(&namespace(chain), governors, key)?);
+        Ok(())
+    }
+
+    /// What a governor's device signs with plain Ed25519: for the approval, and for the [notice](Self::notice).
+    pub fn to_be_signed(&self, chain: &ChainId) -> [Vec<u8>; 2] {
+        [namespace(chain), notice_namespace(chain)]
+            .map(|namespace| commonware_utils::union_unique(&namespace, &self.message()))
+    }
+
+    /// Checks a governor's signatures of [those](Self::to_be_signed), adds the approval, and returns the notice.
+    pub fn approve_by(
+        &mut self,
+        chain: &ChainId,
+        governors: &Governance,
+        key: Address,
+        signatures: [Signature; 2],
+    ) -> Result<Approval, ChangeError> {
+        let governor = number_of(governors, key)?;
+        let [approval, notice] = signatures.map(|signature| Approval { governor, signature });
+        if !self.is_signed(&namespace(chain), governors, &approval)
+            || !self.is_signed(&notice_namespace(chain), governors, &notice)
+        {
+            return Err(ChangeError::BadApproval(governor));
+        }
+        self.add(approval);
+        Ok(notice)
+    }
+
+    fn add(&mut self, new: Approval) {
         self.approvals.retain(|approval| approval.governor != new.governor);
         self.approvals.push(new);
         self.approvals.sort_by_key(|approval| approval.governor);
-        Ok(())
     }
 
     /// A governor's word that this change may be on its way. It approves nothing, so anyone may see it.
@@ -89,10 +117,7 @@ impl Change {
         governors: &Governance,
         key: &AccountKey,
     ) -> Result<Approval, ChangeError> {
-        let (governor, _) = (0..)
-            .zip(&governors.keys)
-            .find(|(_, address)| **address == key.address())
-            .ok_or(ChangeError::NotGovernor(key.address()))?;
+        let governor = number_of(governors, key.address())?;
         Ok(Approval { governor, signature: key.sign(namespace, &self.message()) })
     }
 
@@ -150,6 +175,11 @@ impl fmt::Display for Change {
 
 fn namespace(chain: &ChainId) -> Vec<u8> {
     [b"kestrel/change/v2".as_slice(), &chain.0].concat()
+}
+
+fn number_of(governors: &Governance, key: Address) -> Result<u8, ChangeError> {
+    let found = (0..).zip(&governors.keys).find(|(_, address)| **address == key);
+    found.map(|(number, _)| number).ok_or(ChangeError::NotGovernor(key))
 }
 
 fn notice_namespace(chain: &ChainId) -> Vec<u8> {
