@@ -13,6 +13,8 @@
 - [Transfers that never apply](mempool-junk.md). Junk is transfers that will never apply.
 - [One order in the outbox](one-order.md). A node serves first the transfers that have no gap before them, by age, and a transfer that fills a gap takes the place of the one that waits for it.
 - [Overlapping calls to the next leader](overlapping-calls.md). A node sends the next leader what is new as often as that leader asks, without waiting for its last answer.
+- [Sentries: a hidden node feeds one peer, which gives it room as its payments become final](sentries.md). A node that reaches few validators feeds its outbox to one upstream peer.
+- [Signatures in the four lanes of AVX2](signatures-in-four-lanes.md). On processors with AVX2 and without AVX-512, batches of 24 or more are checked by arithmetic of our own, which has one point in each lane.
 - [Checking transfers](signatures.md). Signatures of transfers are checked in batches, under the rules of ZIP 215.
 
 ## Bugs

@@ -28,4 +28,4 @@ CI checks advisories where RustSec's database is in reach, and says so where it 
 
 Governors could use any signer today. Payers cannot: paying once rests on *hedged* signatures, by which two equal payments differ and all copies of a payer derive the same successor (`AccountKey::unique_transfer` and
 `successor`). Those mix bytes into Ed25519's secret nonce, which PKCS#11 does not offer. With a device's plain signatures, two machines that make an equal payment at one nonce would both report it paid.
-So `--signer` for payers has to wait until they pay with protocol 3's references, and `AccountKey`'s signing must become fallible.
+So `--signer` for payers has to wait until they pay with protocol 3's references, and `AccountKey`'s signing must become fallible. It [has been built since](guarded-keys.md).

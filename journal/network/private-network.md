@@ -1,0 +1,33 @@
+# A private network: TLS with the nodes' own keys, and a list
+
+- **Decision.** A node whose config has `admitted` dials with TLS 1.3, and deals only with the validators of its newest set and the keys on that list. Other nodes stay unencrypted, and speak TLS when asked.
+- **Main figure.** A private joiner behind sentries was on duty after 1.5 and 1.7 s, [on a busy machine](../mempool/sentries.md).
+- **Status.** Current.
+
+Code: `crates/net/src/{privacy,tls,pipe}.rs`, and `crates/node/src/admitted.rs`.
+
+## The problem
+
+An independent reviewer (a model) started a follower that nobody had admitted, and it held every account after 3.6 s. All of that passed unencrypted. A firewall was no answer either, since payments then [crawled](../mempool/sentries.md).
+
+## Options
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| The cipher | The mesh's handshake; QUIC's; TLS | **TLS from `rustls`, with raw public keys.** The mesh's must know the listener's key before it dials, and a blank node knows none of today's. QUIC carries only part of the connections. TLS lies above the move to QUIC, which therefore needed no change, at the price of encrypting those bytes twice, as the mesh does |
+| Who is admitted | A list on the chain; one in each node | **In each node.** A list on the chain needs the governors for every follower, and a new record. The price is that one validator can admit whom it likes. It could pass the data on anyway |
+| Encrypt everywhere | Always; only when private | **Only when private.** A cold call takes three round trips in place of two, and an open node gives the same bytes to whoever asks. It would also need a fallback for `728ee5cb`, which whoever can overhear could force |
+| Where the list is | A file of its own; the config | **The config,** which is read again each second. That is no new format |
+
+## What took thought
+
+- **A follower that is admitted but not private would serve everybody.** So a private node refuses a follower that does not say that it is private too. It only logs that of a validator, or no running network could be closed one node at a time.
+- **A blank node cannot tell a validator of today from an impostor.** It may ask any configured address for `peers` and `head`, whose requests hold no secret. The handovers in the reply name the keys. It sends queries and transfers only to keys that it admits.
+- **Governors have no node key.** Their commands call `census`, `participation`, and `head` without blocks. Those stay open, also without TLS, so the commands of `728ee5cb` still work. Whoever reaches the port therefore sees headers and validator sets.
+- **A key that is struck off keeps its connections,** so each call is judged anew.
+- **The server can no longer speak first,** since the caller's first byte says whether TLS follows. A test had waited for the server's settings to learn that it was accepted. It now opens one more connection and waits for those.
+
+## Not done
+
+A handshake waits in the strangers' queue, so under a flood a private validator's new connection can wait up to 2 s. An open one shows its pass out of turn.
+The API has no TLS, and `deploy/nginx.conf` remains the way. Archives and backups are not encrypted.
