@@ -19,7 +19,7 @@ use super::{Client, Entry, Identified, Outbox, Sender, last_nonce};
 use crate::{
     params::{
         BLOCKS_IN_FLIGHT, DARING, FAILED_LEAPS, LEAP_BLOCKS, LONGEST_GAP, MAX_BATCH, MERIT_BLOCKS,
-        MIN_BATCH, STUCK_BLOCKS,
+        STUCK_BLOCKS,
     },
     pool::{
         Spent,
@@ -69,11 +69,6 @@ fn half_of(sender: &Address) -> u64 {
     sender.0.iter().map(|byte| u64::from(*byte)).sum::<u64>() % 2
 }
 
-/// Whether more transfers are `due` than `least`, and than the blocks in flight hold of queues with this `merit`.
-fn lags(due: usize, merit: usize, least: usize) -> bool {
-    due > least.max(BLOCKS_IN_FLIGHT * merit / MERIT_BLOCKS.pow(2))
-}
-
 /// Where a reader has found a transfer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Place(Client, Rank);
@@ -86,7 +81,7 @@ pub(crate) struct Cursor {
     strays: HashSet<u64>,
     /// The half that it leaves for later.
     pub defers: Option<usize>,
-    /// The half that it reads last in a queue with a backlog, since the next leader is being sent that.
+    /// The half that it reads last in each queue, since the next leader is being sent that.
     pub puts_last: Option<usize>,
     /// Its leader's share of a block, behind a backlog. It passes over neither half for more than a few of those,
     /// or one half would draw ever further ahead.
@@ -167,7 +162,7 @@ impl Outbox {
             let new = Progress { risen: self.last_arrival + 1, ..Progress::default() };
             let at = queues.get(client).copied().unwrap_or(new);
             clocks.push(Clock { time: at.time, step: shares.step(queue.merit) });
-            let last = puts_last.filter(|_| lags(queue.due.len(), queue.merit, MIN_BATCH));
+            let last = *puts_last;
             let share = share.filter(|_| defers.or(last).is_some());
             let near = share.map(|it| BLOCKS_IN_FLIGHT * shares.part(queue.merit, it));
             let horizon = near.and_then(|it| queue.due.keys().nth(it));
@@ -219,7 +214,8 @@ impl Outbox {
 
     /// Whether so much more is due than becomes final that a leader could not be sent its part within its turn.
     pub fn has_backlog(&self) -> bool {
-        lags(self.due(), self.queues.values().map(|it| it.merit).sum(), MAX_BATCH)
+        let a_block = self.queues.values().map(|it| it.merit).sum::<usize>() / MERIT_BLOCKS.pow(2);
+        self.due() > MAX_BATCH.max(BLOCKS_IN_FLIGHT * a_block)
     }
 
     /// Whether any queue goes on beyond `cursor`.
