@@ -69,6 +69,9 @@ A chain of trailers is rolled with one read of each block.
 The feature `next-protocol` had a made-up protocol 3 with another encoding of stored blocks. It is gone. The first block with a trailer leaves the file `needs-protocol-3`, which keeps
 `728ee5cb` from the data. A build with the feature `adversary` plays that release if `KESTREL_AS_EARLIER_RELEASE` is set.
 
+A network of the real `728ee5cb`, with fees, was upgraded one node at a time and switched while that release's command paid 28 payrolls of 50 rows, and the new one four bundles.
+The old `balance`, the old `watch` (1,408 rows) and the old program for an exchange, on the old TypeScript client, each gave the sum that was paid. The old node then refused its data, and said why.
+
 ## The judges
 
 | Judge | Sends | Holds the chain to |

@@ -213,6 +213,8 @@ fn a_wrong_bit_no_trailer_a_lifted_transfer_and_a_passed_height_are_each_refused
     for (node, reason) in (0..3).flat_map(|node| reasons.map(|it| (node, it))) {
         assert!(run.log(node).contains(reason), "node {node} did not say: {reason}");
     }
+    // The leader after the liar begins on a parent that loses, and needs a second trailer.
+    assert!(!run.log(3).contains("refused an invalid proposal"), "an honest block was invalid");
 }
 
 /// No slice names the two leaves of its block. A joiner looks for them alone when it leads, and must have them by then.

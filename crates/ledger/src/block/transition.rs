@@ -98,8 +98,6 @@ fn execute(
         return Ok(hollow.execute(before, touched.keys.len()));
     }
     if !rules.has_bundles() {
-        let is_plain = records.iter().all(|it| it.is_plain());
-        is_plain.then_some(()).ok_or(ExecuteError::Form)?;
         return execute_touching(before, records, touched, rules);
     }
     let read = |keys: &[Key]| {

@@ -57,6 +57,7 @@ pub(crate) fn execute_touching(
     Touched { keys, places }: &Touched,
     rules: Rules,
 ) -> Result<Update, ExecuteError> {
+    transfers.iter().all(Transfer::is_plain).then_some(()).ok_or(ExecuteError::Form)?;
     let mut accounts = Vec::with_capacity(keys.len());
     for found in before.get_many(keys) {
         accounts.push(match found {

@@ -505,6 +505,12 @@ fn with_the_fill_off_a_damaged_piece_keeps_its_blocks() {
             assert!(run.world.machine(0).jumped.is_some() && run.world.is_durable(0, 30));
 
             run.inflict_on(0..1, &[KILL, Fault::Damage(damage)]).await;
+            // Rot at random may meet only a run's hashes, which its cells give again. So a cell rots too.
+            if matches!(damage, Damage::RotInEveryFile(".run")) {
+                let disk = run.world.machine(0).disk.clone();
+                let runs = disk.list().unwrap().into_iter().filter(|it| it.ends_with(".run"));
+                runs.for_each(|name| disk.rot(&name, 10));
+            }
             run.start(0);
             run.wait(30 * SECOND).await;
             assert_eq!(run.world.process(0).unwrap().store.sealed().whole_from, None);
