@@ -11,7 +11,7 @@ reached through an honest peer.
 
 **Cause.** Transfers went only straight to the coming leaders.
 
-**Fix.** [The service `adopt`](../../docs/network.md#the-service-adopt), which also carries changes of the set. We ran the
+**Fix.** [The service `adopt`](../../docs/network.md#the-services-carry-and-adopt), which also carries changes of the set. We ran the
 audit's script again, and its payment was final.
 
 To relay the calls to the leaders would have needed no state. But a leader shares its block by its callers' addresses,

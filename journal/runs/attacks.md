@@ -160,7 +160,7 @@ each, at a load average of 47 to 60. With only the 1,000 honest transfers a seco
   [forwards little](../mempool/bug-junk-delays-other-clients.md) for an hour from addresses whose transfers do not become
   final. That also slows a sudden burst of honest ones by two rounds of forwarding. An address that mixes its junk with
   100 valid transfers a second gets past that, and delayed the others by 12 to 17 s, again and again.
-  Whoever has the funds for them can also have any node [adopt](../../docs/network.md#the-service-adopt) thousands of
+  Whoever has the funds for them can also have any node [adopt](../../docs/network.md#the-services-carry-and-adopt) thousands of
   transfers, and turn those into junk for one fee.
   That works once an hour at each node, and with at most 320 transfers meanwhile.
 - **Junk can pass for a backlog.** While blocks are 70% full, or hold 1,400 transfers in a follower's view, 16,384

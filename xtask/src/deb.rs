@@ -16,13 +16,14 @@ use crate::{
 };
 
 /// Each file of the repository that goes in, and its place.
-const FILES: [(&str, &str); 10] = [
+const FILES: [(&str, &str); 11] = [
     ("deploy/kestrel.service", "lib/systemd/system/kestrel.service"),
     ("deploy/kestrel-backup.service", "lib/systemd/system/kestrel-backup.service"),
     ("deploy/kestrel-backup.timer", "lib/systemd/system/kestrel-backup.timer"),
     ("deploy/90-kestrel.conf", "usr/lib/sysctl.d/90-kestrel.conf"),
     ("deploy/alerts.yml", "usr/share/kestrel/alerts.yml"),
     ("deploy/grafana-dashboard.json", "usr/share/kestrel/grafana-dashboard.json"),
+    ("deploy/pkcs11-signer", "usr/bin/kestrel-pkcs11-signer"),
     ("deploy/debian/postinst", "DEBIAN/postinst"),
     ("deploy/debian/prerm", "DEBIAN/prerm"),
     ("deploy/debian/postrm", "DEBIAN/postrm"),
@@ -68,8 +69,9 @@ pub fn build() -> Result<()> {
 
     for entry in WalkDir::new(&root) {
         let path = entry?.into_path();
-        let is_program =
-            ["bin/kestrel", "postinst", "prerm", "postrm"].iter().any(|it| path.ends_with(it));
+        let is_program = ["bin/kestrel", "kestrel-pkcs11-signer", "postinst", "prerm", "postrm"]
+            .iter()
+            .any(|it| path.ends_with(it));
         let mode = if is_program || path.is_dir() { 0o755 } else { 0o644 };
         fs::set_permissions(&path, Permissions::from_mode(mode))?;
     }
