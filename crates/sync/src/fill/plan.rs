@@ -4,8 +4,8 @@
 use kestrel_trie::{Fragment, Key, Position, Side, View};
 
 use crate::params::fill::{
-    CHUNK_LEVELS, FIRST_REPAIR_SHARE, HASH_BYTES, LARGE_CHUNKS, LEAF_BYTES, MAX_CHUNK_DEPTH,
-    MOST_LEVELS_HIGHER, MOST_STORED, TOP_BELOW_CHUNKS, WORTH_A_DIGEST,
+    CHUNK_LEVELS, FIRST_REPAIR_SHARE, HASH_BYTES, LEAF_BYTES, MAX_CHUNK_DEPTH, MOST_LEVELS_HIGHER,
+    MOST_STORED, TOP_BELOW_CHUNKS, WORTH_A_DIGEST,
 };
 use crate::wire::{HeldMap, MAX_LEVELS};
 
@@ -64,11 +64,7 @@ impl Plan {
         let has_most = stored_bytes as f64 >= MOST_STORED * LEAF_BYTES * log_size.exp2();
         // One request gives the top of a part.
         let deepest = if has_most { MAX_CHUNK_DEPTH } else { HeldMap::DEPTH + MAX_LEVELS };
-        let chunk_depth = match log_size >= LARGE_CHUNKS.0 && !has_most {
-            true => (log_size - LARGE_CHUNKS.1).ceil(),
-            false => (log_size - CHUNK_LEVELS).round(),
-        };
-        let chunk_depth = (chunk_depth as usize).min(deepest);
+        let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(deepest);
         // A pass of its own would cost more time than the levels save.
         let most = if has_most { chunk_depth.next_multiple_of(MAX_LEVELS) } else { HeldMap::DEPTH };
         let top_depth = (chunk_depth + TOP_BELOW_CHUNKS).min(most);
