@@ -13,8 +13,10 @@
 - [A joiner votes without executing the parent, and skips what it does not sign](certified-parent.md). An incomplete validator executes a block from its parent's certified root if its own work on that parent is not done.
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
 - [The fill as flat leaves](fill-as-flat-leaves.md). A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
+- [The fill and merges as stored bytes](fill-as-stored-bytes.md). A server and a merge splice a cell's edits into its stored bytes, and decode nothing.
 - [The fill's pace](fill-pace.md). The fill, a joiner's background download of the state, has no fixed rate.
 - [Measuring the link's queue with probes](fill-probes.md). The fill, a joiner's background download, limits its requests in flight (its window) by the queue on its link.
+- [The fill under pressure, on both sides](fill-under-pressure.md). Votes that only wait for paths leave the fill a third of the idle time, and take the link from it while they wait.
 - [The fill](fill.md). The fill, which downloads the rest of the state in the background, keeps no record of its progress.
 - [A herd of validators](herds.md). When many validators join at once (a herd), each reply says how much its server has been sending.
 - [A wiped validator keeps its checkpoint, and a new one needs one word](joining-an-old-chain.md). A node writes its own checkpoint to `trust/` as well as to `data/`, so a wipe no longer stops it on a chain that is older than the trusting period.
