@@ -72,6 +72,28 @@ The feature `next-protocol` had a made-up protocol 3 with another encoding of st
 A network of the real `728ee5cb`, with fees, was upgraded one node at a time and switched while that release's command paid 28 payrolls of 50 rows, and the new one four bundles.
 The old `balance`, the old `watch` (1,408 rows) and the old program for an exchange, on the old TypeScript client, each gave the sum that was paid. The old node then refused its data, and said why.
 
+## What it costs
+
+Both tables are from a busy machine and a build for tests, with the runs of a row or a table side by side on the same cores. Each has four validators and a million accounts.
+No release build, idle machine or block of the real size has been compared.
+
+CPU for a plain transfer, as the mean of the four nodes over 22 s at 5,000 a second:
+
+| Run | Protocol 2 | Protocol 3 | |
+|---|---|---|---|
+| 1 | 55.7 µs | 55.2 µs | -0.9% |
+| 2 | 54.9 µs | 56.5 µs | +2.9% |
+| 3 | 59.8 µs | 59.7 µs | -0.1% |
+
+A joiner with the fill off, 100 ms from its peers, on blocks at a limit of 3,000 records. It was one run each, cut off after 55 s:
+
+| Blocks | Votes on time | p50 | Slowest | The full nodes' p50 |
+|---|---|---|---|---|
+| Plain, protocol 2 | 46 of 46 | 78 ms | 384 ms | 71 ms |
+| Plain | 46 of 46 | 87 ms | 611 ms | 79 ms |
+| 30% of payments in bundles | 46 of 46 | 77 ms | 341 ms | 73 ms |
+| Only bundles with 16 of 16 signers | 46 of 46 | 85 ms | 309 ms | 72 ms |
+
 ## The judges
 
 | Judge | Sends | Holds the chain to |
@@ -84,3 +106,5 @@ The adversary's `bad_body` makes the four bad blocks in turn. A wrong bit also c
 Its `two_blocks` got two valid blocks by changing the timestamp, which now changes the root. Under protocol 3 both are empty.
 
 No judge sends a bundle whose deadline may or may not be met, since each takes a valid payment for one that must become final. The command's tests do.
+
+The fuzzer found that the ledger's helper for plain transfers took a record with terms, and charged for its seals. A node could not get there, since the check lay one level higher. It is now in the helper.
