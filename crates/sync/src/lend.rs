@@ -22,7 +22,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::local::Holder;
 use crate::local::reading::Reading;
 use crate::params::share::{
-    AS_NEAR, BURST, FARTHEST, LOOK_AGAIN, MOST_CANDIDATES, READ_FOR_OTHERS, SENT, TICK,
+    AS_NEAR, BURST, FARTHEST, LEAST_CHARGED_KEYS, LEAST_PACE, LOOK_AGAIN, MOST_CANDIDATES,
+    MOST_SETS, READ_FOR_OTHERS, SENT, TICK,
 };
 use crate::partners::{Call, Partner};
 use crate::priority::Priority;
@@ -80,10 +81,12 @@ impl Lender {
             let partners = shared.partners.lock();
             (partners.offer.with(partners.offered), partners.offer.share(), partners.pace(now()))
         };
+        // After a pause it may be next to nothing, and one request would be charged for days.
+        let pace = pace.max(LEAST_PACE / 4.0);
         let keys = Vec::from_iter(request.keys.iter().filter(|it| ranges.covers(it)).copied());
         let may = |budget: usize, rate: f64, keys: usize| {
             let mut budget = self.budgets[budget].lock();
-            let cost = Duration::try_from_secs_f64(keys as f64 / rate);
+            let cost = Duration::try_from_secs_f64(keys.max(LEAST_CHARGED_KEYS) as f64 / rate);
             let cost = cost.ok().filter(|_| budget.admits(now(), caller, Duration::ZERO));
             cost.map(|cost| budget.charge(now(), caller, cost, 1)).is_some()
         };
@@ -95,7 +98,10 @@ impl Lender {
             pool.run(move || local.holders(keys))
         };
         let (mut holders, mut rest) = search(keys).await;
-        if !rest.is_empty() && may(1, READ_FOR_OTHERS * share * pace, rest.len()) {
+        if !rest.is_empty()
+            && shared.local.sets() < MOST_SETS
+            && may(1, READ_FOR_OTHERS * share * pace, rest.len())
+        {
             // This node's own loads count on it, even if the caller hangs up.
             let (syncer, keys) = (self.syncer.clone(), rest.clone());
             finished(tokio::spawn(async move { syncer.read_for_partner(keys).await })).await;

@@ -112,6 +112,12 @@ impl Local {
         self.recent.lock().add_pieces(height, keys, pieces);
     }
 
+    /// How many sets of paths are in memory or under way.
+    pub fn sets(&self) -> usize {
+        let under_way = self.under_way.lock().len();
+        under_way + self.recent.lock().reads()
+    }
+
     /// Who has which of the sorted `keys`, under whatever version, and those that nobody has or is reading.
     pub fn holders(&self, mut keys: Vec<Key>) -> (Vec<(Vec<Key>, Holder)>, Vec<Key>) {
         let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());

@@ -18,7 +18,7 @@ use crate::driver;
 use crate::load::{Load, Phase};
 use crate::local::prefixes::Prefixes;
 use crate::local::reading::Read;
-use crate::params::load::UNWRITTEN_HEIGHTS;
+use crate::params::load::{IN_TIME, UNWRITTEN_HEIGHTS};
 use crate::params::queries::SHORT_LIST;
 use crate::priority::Priority;
 use crate::shared::Shared;
@@ -213,9 +213,10 @@ impl Syncer {
         let _ = self.prepare(version, Priority::Ahead, deadline).ahead(keys, Some(haste)).await;
     }
 
+    /// Peers get a fair race against a slow disk, since the winner is then used for blocks too.
     pub(crate) async fn read_for_partner(&self, sorted: Vec<Key>) {
         if let Some(head) = self.shared.store.head() {
-            let load = self.prepare(head, Priority::Ahead, Instant::now());
+            let load = self.prepare(head, Priority::Ahead, Instant::now() + IN_TIME);
             let _ = load.ahead(sorted, None).await;
         }
     }

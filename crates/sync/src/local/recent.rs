@@ -142,6 +142,10 @@ impl Recent {
         self.make_room(height);
     }
 
+    pub fn reads(&self) -> usize {
+        self.reads.len()
+    }
+
     /// Whether paths that only a peer wants would displace nothing.
     pub fn has_room_to_spare(&self) -> bool {
         self.reads.len() < MOST_READS_FOR_PEERS && self.bytes() < self.most_bytes / 2

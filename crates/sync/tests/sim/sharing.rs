@@ -6,14 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use kestrel_store::{MemoryDisk, Store};
-use kestrel_sync::{Config, Haste, Lender, Misbehave, SlowDisk, Spoil, Syncer};
+use kestrel_sync::{Config, Haste, Lender, Misbehave, Server, SlowDisk, Spoil, Syncer};
 use kestrel_trie::{Key, Leaf, Lookup, Update, Value};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep};
 
 use crate::net::{Net, ToLenders};
-use crate::world::{SECOND, config, millis, simulate};
+use crate::world::{SECOND, config, millis, server_config, simulate};
 
 const LEAVES: usize = 300_000;
 /// A block's keys come in so many slices, a tenth of a second apart.
@@ -68,7 +68,10 @@ impl Nodes {
             let config = Config { slow_disk: Some(disk.clone()), ..config(host as u64, false) };
             let syncer = Syncer::spawn(store.clone(), net.link(host), config).unwrap();
             let lender = (host > 0).then(|| Lender::start(&syncer, ToLenders(net.link(host))));
-            net.host(host, |host| (host.delay, host.lender) = (round_trip / 2, lender));
+            let server = Server::beside(&syncer, server_config()).ok();
+            net.host(host, |it| {
+                (it.delay, it.lender, it.server) = (round_trip / 2, lender, server)
+            });
             Node { store, syncer, disk }
         };
         Self { all: (0..=count).map(node).collect(), net, rng: ChaCha8Rng::seed_from_u64(2) }
@@ -77,6 +80,19 @@ impl Nodes {
     fn spoil(&self, host: usize, modes: &[Spoil], share: f64) {
         let misbehave = Misbehave { modes: modes.to_vec(), share, seed: host as u64 };
         self.net.host(host, |it| it.lender = it.lender.take().map(|it| it.misbehaving(misbehave)));
+    }
+
+    /// Asks node 1 for so many random keys, again and `again`.
+    fn flood(&self, keys: u64, again: Duration) {
+        let lender = self.net.host(1, |host| host.lender.clone()).unwrap();
+        let mut rng = ChaCha8Rng::seed_from_u64(3);
+        tokio::spawn(async move {
+            loop {
+                let (lender, request) = (lender.clone(), request(&mut rng, keys));
+                tokio::spawn(async move { lender.handle(9usize, request).await });
+                sleep(again).await;
+            }
+        });
     }
 
     /// One in twenty is new.
@@ -136,6 +152,13 @@ impl Node {
         crate::chain::maintain(&self.store);
         took
     }
+}
+
+/// For so many keys, each at another position of depth 13.
+fn request(rng: &mut ChaCha8Rng, keys: u64) -> Bytes {
+    let apart = u64::MAX / keys;
+    let key = |at: u64| (at * apart + rng.random_range(0..apart / 2)).to_be_bytes();
+    [1, 13].into_iter().chain((0..keys).flat_map(key)).collect()
 }
 
 /// Of those that share, each reads at most this part of what one does alone, and waits at most so much longer.
@@ -239,22 +262,47 @@ fn a_thin_link_is_not_filled_with_tails() {
 fn a_greedy_partner_makes_a_node_read_less_than_it_would_alone() {
     simulate(async {
         let mut nodes = Nodes::warm(4, millis(2)).await;
-        let lender = nodes.net.host(1, |host| host.lender.clone()).unwrap();
-        let mut rng = ChaCha8Rng::seed_from_u64(3);
-        tokio::spawn(async move {
-            loop {
-                // Each at another position of depth 13.
-                let key = |at: u64| ((at << 54) | rng.random::<u64>() >> 10).to_be_bytes();
-                let request: Bytes = [1, 13].into_iter().chain((0..1024).flat_map(key)).collect();
-                let lender = lender.clone();
-                tokio::spawn(async move { lender.handle(9, request).await });
-                sleep(millis(10)).await;
-            }
-        });
+        nodes.flood(1024, millis(10));
         let before = nodes.all[1].syncer.stats().sharing.sent;
         assert_costs(&nodes.blocks(6).await, 0.95, 60);
         let sent = nodes.all[1].syncer.stats().sharing.sent - before;
         assert!(sent < 6 * 2 * 240 * KEYS as u64, "{sent}");
+    });
+}
+
+#[test]
+fn requests_for_single_keys_leave_few_sets_of_paths_for_each_load_to_search() {
+    simulate(async {
+        let mut nodes = Nodes::warm(2, millis(2)).await;
+        nodes.flood(1, millis(1));
+        let before = nodes.all[1].disk.keys_read();
+        sleep(SECOND).await;
+        let read = nodes.all[1].disk.keys_read() - before;
+        assert!((1..=256).contains(&read), "{read}");
+        assert_costs(&nodes.blocks(2).await, 1.1, 100);
+    });
+}
+
+#[test]
+fn a_request_that_meets_a_node_after_a_pause_does_not_count_against_its_caller_for_long() {
+    simulate(async {
+        let mut nodes = Nodes::warm(2, millis(2)).await;
+        let lender = nodes.net.host(1, |host| host.lender.clone()).unwrap();
+        tokio::time::advance(40 * SECOND).await;
+        lender.handle(2usize, request(&mut nodes.rng, 256)).await;
+        nodes.blocks(8).await;
+        assert_costs(&nodes.blocks(2).await, 0.7, 5);
+    });
+}
+
+#[test]
+fn a_disk_that_turns_slow_during_a_read_for_a_partner_is_found_out() {
+    simulate(async {
+        let mut nodes = Nodes::warm(3, millis(2)).await;
+        nodes.all[1].disk.set(30 * A_READ);
+        let lender = nodes.net.host(1, |host| host.lender.clone()).unwrap();
+        lender.handle(2usize, request(&mut nodes.rng, 400)).await;
+        assert_costs(&nodes.blocks(4).await, 1.02, 500);
     });
 }
 
