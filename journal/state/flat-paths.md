@@ -103,7 +103,7 @@ The arenas were not timed apart.
 
 ## What is left
 
-- **Paths from peers in place of cells.** The types are ready for it. `Version::paths` with `Reads::None` gives the hash of each key's cell, `Paths::encode_below` the bytes below it, and `PathsVerifier` checks those against that hash.
+- **Paths from peers in place of cells,** [since built](shared-reads.md). The types are ready for it. `Version::paths` with `Reads::None` gives the hash of each key's cell, `Paths::encode_below` the bytes below it, and `PathsVerifier` checks those against that hash.
 - **Keys that a block only reads.** An update then gathers its result once more, so that it reveals all that it was given. To spare that, pass them as changes to the same value.
 - **Half a cell's hashing for 1 GB** (reasoned). Keep the XOR of the hashes of each cell's halves. One half's hash then gives the other's, and the cell's hash checks both. It would have to be learnt from reads, since no file has it.
 - At the real size, walking the tree in memory was a tenth of a real node's samples: it misses the cache at each of three passes.

@@ -6,7 +6,7 @@
   about 45 accounts) in a least-recently-used cache. That takes an eighth of `memory_mb`, and at most 256 MB. A read
   error either counts as damage, or passes within 10 s, or ends the node.
 - **Main figure.** On skewed traffic at 20 million accounts, disk reads fell from 1.00 to 0.62 for each key.
-- **Status.** Current.
+- **Status.** Current, but a block's cells now go in only [at their second read](shared-reads.md#a-node-without-partners).
 
 ## The problem
 

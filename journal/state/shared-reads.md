@@ -56,3 +56,78 @@ The most popular node is then asked for 1.7 to 2.3 tails for each key. It sends 
 - **A partner is trusted with 512 keys at first,** and with one more for each tail that is used. A reply that is over half useless, 400 ms late, or 150 ms longer on its way than the round trip, ends that and pauses the partner.
 - **What callers can take follows the blocks:** 1.5 tails for each of their keys, and 1.5 early reads for each key in the node's own ranges, shared fairly. Only validators are served.
 - **Nodes with small cells or small blocks send nothing.** A cell of 15 leaves from the page cache takes little longer than a tail over the network (reckoned).
+
+## Bad partners, against reading alone
+
+`crates/sync/tests/sim/sharing.rs` runs the real store and syncer on a simulated network, where only reading takes time. A block is seven slices, 0.1 s apart, and follows the last at once.
+Reading all of it takes 430 ms, which is about a full block on four cores with a disk. A node that does not share runs beside the others in every case, and reads 93% of the keys. The rest are in its memory.
+
+| | Keys read, % | Longest wait for a block's paths, ms |
+|---|--:|--:|
+| **Alone** | **93** | **58** |
+| Four, 2 ms apart. The floor is 36 | 36 | 60 |
+| Three, 150 ms apart | 41 to 45 | 61 |
+| Six, of which two crash: the next four blocks; then | 40; 35 | 117; 58 |
+| Both partners turn to junk, whose first reads the simulation does not count, or to sending nothing | 88 to 93 | 59 |
+| Both flip a bit in each reply | 41 to 53 | 58 |
+| Both stall: the first four blocks; then | 93 | **180**; 86 |
+| Both answer just before they would be late | 58 | 140 |
+| Three partners, and a link that would take 2 s for their tails | 78 | 72, and a mean queue of 30 |
+| A partner asks for 100,000 random keys a second. Without the budget: 1,592 and 15,770 | 81 | 70 |
+
+So the worst case costs a vote 0.12 s. By construction it cannot cost more than reading what came in the last 0.4 s and a round trip. **That is a delay, and a vote with less to spare would be late.**
+Seven real nodes at 4,000 a second, of which two stalled, dawdled or sent junk in a tenth of their replies and then crashed, cast 225 votes. The slowest took 0.71 s, at a load average of 250. That run had no control.
+Two nodes shared their reads beside two of `728ee5cb`, which were never asked for a tail.
+
+## On a busy machine
+
+A Zen 5 with AVX-512, at a load average of 70 to 240. **Each row is one run.** In those with three figures, the nodes ran side by side in one network, by [this patch](shared-reads/trials.patch).
+*Before* gathers each slice and caches every cell, as the build before did. All states have cells of the real size.
+
+| µs of CPU a transfer | Before | Alone | Sharing |
+|---|--:|--:|--:|
+| Six nodes 2 ms apart, four of which share; 187 million computed; 15,000 a second. The filler, left out, took 5; 5; 2 | 54 | 52 | 48 |
+| The same number at two sites 50 ms apart; 12 million stored, read directly and merging; 6,000 a second | 151 | 147 | 96 to 98 |
+| Three nodes, 50 to 150 ms apart, computed, 15,000 a second: the leader reads alone; it waits for partners while it keeps up | | | 56 to 59; 54 to 57 |
+
+In the last row the bytes from partners rose from 181 to 225 a transfer. Payments took 832 and 845 ms at the median, and 1,395 and 1,417 at p99.
+Three runs at 55,000 a second, on cores that others used too, carried 12,000 to 25,000. They say nothing, so **a leader that also waits behind a backlog is untried.** It is the word `patient` in the patch.
+
+## A node without partners
+
+| Change | |
+|---|---|
+| A load ahead keeps its groups of 256 keys as they were read, so only the block gathers | With the next, 2 µs |
+| It reads under the store's head if the version is one block newer. A version that is not written yet gathered each group once more | |
+| The cache of cells takes a cell only at its second read, if the reader keeps the path | The cache was about 2 µs of a profile, and held 256 MB that cold traffic never uses. With the two above, 4 µs |
+
+We first applied the last rule to all reads. A test then showed that the cache is what spares a server the second read of a key that a joiner asked for first.
+The rule has a price on steep skew. In a model of the cache alone, over blocks 60 to 90 of 30,000 Zipf draws, a key took these reads before and after: 0.95 and 0.95 at an exponent of 0.8, 0.79 and 0.78 at 1, and **0.43 and 0.49** at 1.2.
+The cache was then at most a fifth full.
+
+## The heap
+
+`heaptrack` on a full node with 187 million computed accounts at 7,500 a second found 1,075 MiB live:
+
+| MiB | | At the real size and 15,000, reckoned |
+|--:|---|--:|
+| 465 | The tree, its old versions and its edits. The tree needs 384 | 3,070, and 12% of slack; 480 for 120 versions; 1.5 a block until merging begins |
+| 250 | Paths of recent blocks, and spare arenas | 450 |
+| 141 | The filler, which no real node has | |
+| 219 | Queues of the mesh and QUIC, the mempool, blocks | 250 |
+
+So the suspected paths and arenas are under a tenth of the 6.0 GB. Two things changed:
+
+- A range's nodes grew by eighths, past the 16,383 that it has in the end. They now stop at powers of two. That should be up to 0.4 GB for a tree that was filled or computed, and nothing for one that was read from runs.
+- While blocks are large, a node keeps the paths of three and not six. That should be 0.35 GB at 50,000 a second, and is nothing at 15,000.
+
+**5 GB at 15,000 is out of reach of this layout.** In the steady state the tree, 120 versions and the edits that await merging alone take 4.8 to 5.5 GB (reckoned).
+
+## What we got wrong
+
+- **The rate of keys sags between two blocks,** so near the threshold sharing went on and off with each. Four near nodes read 46 to 69% until stopping took less than starting.
+- **A node waited for its silent peers before it chose its offer.** The others' offers were then 0.4 s old. It now waits one round trip.
+- **A read for a partner had no time to ask peers,** so a slow disk won its race, and was then used alone for blocks too. One waited 17 s. We found that and the next two by reading, and each has a test.
+- **After a pause of 40 s the budget was next to nothing,** and one request was charged for days.
+- **Requests for single keys were cheap,** but each left a set of paths that every later load searched.
+- We expected most of the reviewer's 21 µs without a disk. On this processor a transfer's two cells take about 10, and its tails 2 to 3. The gain is mostly the disk's.
