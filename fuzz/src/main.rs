@@ -11,6 +11,7 @@
 mod command;
 mod disk;
 mod fixture;
+mod lanes;
 mod ledger;
 #[allow(dead_code)]
 #[path = "../../crates/cli/src/params.rs"]
@@ -64,6 +65,7 @@ fn choose() {
         state::targets,
         peers::targets,
         ledger::targets,
+        lanes::targets,
         text::targets,
         disk::targets,
         command::targets,

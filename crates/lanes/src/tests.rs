@@ -65,9 +65,31 @@ fn the_field_agrees_with_big_numbers_at_the_largest_limbs_that_the_types_allow()
     }
 }
 
+#[test]
+fn a_number_with_a_single_bit_is_not_zero() {
+    for (limb, bit) in cases(10).flat_map(|it| (0..bits(it % 10)).map(move |bit| (it % 10, bit))) {
+        let limbs = from_fn(|at| u64::from(at == limb) << bit);
+        assert_eq!(unsafe { numbers(Fe::<1>::splat(&limbs).is_zero()) }, [0; 4]);
+    }
+}
+
+/// The y for an x next to 0 or p, if there is one. Only such an x can come out of a product unreduced.
+fn beside_a_small_x() -> [u8; 32] {
+    let (p, xx) = (&p(), BigUint::from(random_range(1..40u8)).pow(2));
+    let inverse = (121_666u32 + 121_665u32 * &xx).modinv(p).expect("it is below p");
+    let yy = 121_666u32 * (1u8 + xx) * inverse % p;
+    let mut y = yy.modpow(&((p + 3u8) / 8u8), p);
+    if y.pow(2) % p != yy {
+        y = y * BigUint::from(2u8).modpow(&(p / 4u8), p) % p;
+    }
+    let bytes = if random() { y } else { p - y }.to_bytes_le();
+    from_fn(|at| bytes.get(at).copied().unwrap_or(0))
+}
+
 /// Half of them are no points. Many have a y next to 0, p or 2^255.
 fn any_encoding() -> [u8; 32] {
-    let mut bytes = match random_range(0..4) {
+    let mut bytes = match random_range(0..5) {
+        3 => beside_a_small_x(),
         0 => EIGHT_TORSION[random_range(0..8)].compress().0,
         1 => from_fn(|at| if at == 0 { random() } else { 0xff }),
         2 => from_fn(|at| if at == 0 { random() } else { 0 }),
