@@ -1,8 +1,8 @@
 # Near full nodes divide the reading of a block
 
 - **Decision.** Each complete validator reads some ranges of keys, and asks near ones for the paths below its other cells. There are no groups and no setting. A vote waits for no partner.
-- **Main figure.** Four near nodes each read 39% of what one reads alone, in a simulation.
-- **Status.** Current.
+- **Main figure.** In the steady state without AVX-512, a full node takes 95 µs a transfer where one that reads alone takes 120. Seven nodes that were offered 42,000 a second carried 40,900 in place of 33,600. Each is one run.
+- **Status.** Current. The aims of 50 µs, and of 72 alone, are missed, and so is a heap of 5 GB.
 
 Code: `crates/sync/src/{share,partners,lend,tails,ahead}.rs`, `crates/trie/src/paths/tails.rs` and `crates/store/src/read/paths.rs`.
 
@@ -79,10 +79,38 @@ So the worst case costs a vote 0.12 s. By construction it cannot cost more than 
 Seven real nodes at 4,000 a second, of which two stalled, dawdled or sent junk in a tenth of their replies and then crashed, cast 225 votes. The slowest took 0.71 s, at a load average of 250. That run had no control.
 Two nodes shared their reads beside two of `728ee5cb`, which were never asked for a tail.
 
+## On an idle machine
+
+32 virtual cores without AVX-512, four for each node, at `d9858f5d` with [a patch](shared-reads/trials.patch) that turns sharing off. **Each column is one run, and none was repeated.**
+
+[The steady state](shared-reads/steady.toml) has 94 million stored accounts in cells of the real size, read directly and merging, at 10,000 a second. Its six nodes are at two sites 50 ms apart, and ran side by side.
+The one *before* gathers each slice and caches every cell, as earlier builds did.
+
+| A transfer | Before | Alone | The four that share |
+|---|--:|--:|--:|
+| µs of CPU | 121 | 120 | **94 to 95** |
+| KB read from the disk, with merging | 8.5 | 9.0 | 6.1 |
+| Bytes from partners | 0 | 0 | 325 |
+
+[The peak](shared-reads/peak.toml) has 1.5 billion computed accounts, and seven nodes at three sites 50 to 150 ms apart. They are offered 42,000 a second for 16 s, and for 14 s more after two have crashed.
+
+| Before the crash; after it | All alone | All sharing |
+|---|--:|--:|
+| Transfers a second | 33,600; 38,200 | **40,900; 43,600** |
+| µs of CPU a transfer | 77 to 82; 67 to 73 | 63 to 70; 59 to 61 |
+| The filler's, left out of that | 6; 6 | 2; 2 |
+| A vote at the median, ms | 278; 355 | 283; 325 |
+| At p99 | 620; 718 | 641; 567 |
+| Votes over 1 s | 0 of 258 | 0 of 220 |
+| A payment at p99, s | 11.9; 11.0 | 6.3; 3.1 |
+| Heap, GB | 7.1; 7.6 | **7.5; 7.9** |
+
+So the crash of two made no vote late, and sharing still paid with five. Part of the gain in throughput is the filler's, which stands in for a disk. The larger heap came with larger blocks.
+
 ## On a busy machine
 
-A Zen 5 with AVX-512, at a load average of 70 to 240. **Each row is one run.** In those with three figures, the nodes ran side by side in one network, by [this patch](shared-reads/trials.patch).
-*Before* gathers each slice and caches every cell, as the build before did. All states have cells of the real size.
+A Zen 5 with AVX-512, at a load average of 70 to 240. **Each row is one run.** In those with three figures, the nodes ran side by side in one network.
+All states have cells of the real size.
 
 | µs of CPU a transfer | Before | Alone | Sharing |
 |---|--:|--:|--:|
@@ -94,6 +122,8 @@ In the last row the bytes from partners rose from 181 to 225 a transfer. Payment
 Three runs at 55,000 a second, on cores that others used too, carried 12,000 to 25,000. They say nothing, so **a leader that also waits behind a backlog is untried.** It is the word `patient` in the patch.
 
 ## A node without partners
+
+**These gained little:** 1 µs on the idle machine, which is within its noise. The figures below are the busy machine's.
 
 | Change | |
 |---|---|
@@ -122,6 +152,8 @@ So the suspected paths and arenas are under a tenth of the 6.0 GB. Two things ch
 - While blocks are large, a node keeps the paths of three and not six. That should be 0.35 GB at 50,000 a second, and is nothing at 15,000.
 
 **5 GB at 15,000 is out of reach of this layout.** In the steady state the tree, 120 versions and the edits that await merging alone take 4.8 to 5.5 GB (reckoned).
+Nor have we seen either change in a whole node. Afterwards other runs had 6.4 GB at 16,000 a second and 8.4 to 8.8 at the peak, beside a joiner, where earlier ones had 5.6 to 6.0 and 8.4. We ran no pair.
+We suspect the allocator of about 0.5 GB, and did not get to try it without huge pages.
 
 ## What we got wrong
 
@@ -131,3 +163,19 @@ So the suspected paths and arenas are under a tenth of the 6.0 GB. Two things ch
 - **After a pause of 40 s the budget was next to nothing,** and one request was charged for days.
 - **Requests for single keys were cheap,** but each left a set of paths that every later load searched.
 - We expected most of the reviewer's 21 µs without a disk. On this processor a transfer's two cells take about 10, and its tails 2 to 3. The gain is mostly the disk's.
+
+## What stands in the way
+
+A profile of three sharing nodes on the busy machine, at 12,000 a second, had 58 µs with the filler's 3. A leader then still read alone.
+
+| µs | |
+|--:|---|
+| 13 | Reading 64% of the cells, and the tree above all of them. That tree takes about 3, shared or not |
+| 5 | Gathering the block and the leader's batches, and finding keys in memory |
+| 7 | Executing and storing |
+| 30 | Signatures, the API, the mempool, the network and the kernel |
+
+1. **Over half of a node is not the state.** With no reads at all, the steady state above would still take about 80 µs (reckoned from its two figures). Merging and the fixed costs at 10,000 a second are in that.
+2. **A joiner undoes much of the sharing** (reasoned). It asks each server for any keys, and that reads them at once. It should ask each for the ranges that it offers.
+3. **A leader behind a backlog reads alone** unless its partners are within some 10 ms.
+4. A direct read took about 7 µs in the kernel, of which registered buffers might spare a tenth.
