@@ -59,7 +59,7 @@ async fn cost_of_a_block() {
             let prove = |it: &Candidates| state.prove(Position::ROOT, it.keys()).unwrap().into();
             let parents = Vec::from_iter(slices.iter().map(prove));
             let began = Instant::now();
-            let select = |(it, parent)| draft.select(it, parent, kestrel_ledger::testing::FREE, 0);
+            let select = |(it, parent)| draft.select(it, parent, kestrel_ledger::testing::FREE);
             let chosen = Vec::from_iter(slices.iter().zip(&parents).flat_map(select));
             note("select", began);
             let began = Instant::now();

@@ -1,11 +1,11 @@
 //! A leader chooses its block's transfers, a batch at a time.
 //!
-//! From the arrival of the parent's transfers until the *cut*, it takes what is new in its mempool, reads the accounts,
+//! From the arrival of the parent until the *cut*, it takes what is new in its mempool, reads the accounts,
 //! and hands those transfers that apply to consensus, which sends them on. A batch that has not been read
 //! in time is left to the next leader, and no more is taken than the link carries. So a slow disk, peer or
 //! link makes a block smaller, and hardly later.
 //!
-//! Most transfers do not depend on the parent. Those leave before it is proposed and executed, so the others are never idle.
+//! Most transfers do not depend on the parent. Those leave before it is executed, so the others are never idle.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::{BoxFuture, Either::Left, Shared, select};
 use futures::{FutureExt, StreamExt, stream};
-use kestrel_consensus::{Due, Slot};
+use kestrel_consensus::Slot;
 use kestrel_ledger::{Transfer, Unit, keys};
 use kestrel_mempool::{Candidates, Draft, Mempool};
 use kestrel_store::Version;
@@ -72,7 +72,7 @@ pub struct Chosen {
     pub draft: Arc<Draft>,
 }
 
-/// Chooses the transfers of a child of `parent`, which is not ready before [`Slot::due`].
+/// Chooses the transfers of a child of `parent`.
 pub async fn choose(
     state: &Arc<State>,
     draft: Draft,
@@ -85,7 +85,7 @@ pub async fn choose(
     let sift = async {
         let mut chosen = choosing.select(candidates_of(slot.sent.clone()).await).await?;
         let limit = chosen.len() + slot.limit;
-        let too_late = choosing.time_is_up(false).then(|()| sleep(CUT_GRACE)).shared();
+        let too_late = choosing.time_is_up(None).then(|()| sleep(CUT_GRACE)).shared();
         let in_time = |batch: Batch| {
             select(batch, too_late.clone())
                 .map(|it| if let Left((read, _)) = it { Some(read) } else { None })
@@ -130,39 +130,33 @@ async fn candidates_of(transfers: Vec<Transfer>) -> Arc<Candidates> {
 impl Choosing<'_> {
     /// Takes a batch at intervals and at the cut, and behind a backlog whenever one has been read.
     async fn take(&self, taken: UnboundedSender<Batch>) {
-        let Slot { limit, allowed, due, .. } = self.slot;
+        let Slot { cut, limit, allowed, .. } = self.slot;
         let reads = if self.state.store.is_complete() { MOST_READS } else { MOST_FETCHES };
         let (readers, mut size) = (Arc::new(Semaphore::new(reads)), FIRST_BATCH);
-        // Until the parent is proposed, this room is kept for the peers that turn to this leader only now. A
-        // block that may come early has no time to take half of its transfers after that.
-        let kept = limit / if self.slot.is_full(*limit) { 8 } else { 2 };
         let (largest, mut has_more) = (largest_batch(), false);
         loop {
             let reader = tokio::select! {
                 biased;
                 reader = readers.clone().acquire_owned() => reader,
-                () = self.time_is_up(false) => return,
+                () = self.time_is_up(None) => return,
             };
             let began = Instant::now();
-            let times = self.parent.peek().and(due.peek()).map(|it| [it.cut, self.deadline(it)]);
-            let [is_cut, is_over] =
-                times.map_or([false; 2], |it| it.map(|at| began.into_std() >= at));
+            let [is_cut, is_over] = [*cut, self.deadline()]
+                .map(|at| self.parent.peek().is_some() && began.into_std() >= at);
             // Behind the reads under way it would come too late, and take the cores that finish the block.
             if is_over && has_more && readers.available_permits() < reads - 1 {
                 return;
             }
             let room = self.room.load(Relaxed);
-            let early = if due.peek().is_some() { *limit } else { limit - kept };
-            let most = size.min(allowed().min(early).saturating_sub(limit - room));
-            let is_held = most < size.min(room);
+            let most = size.min(room).min(allowed().saturating_sub(limit - room));
+            let waits_for_link = most < size.min(room);
             let (draft, state) = (self.draft.clone(), self.state.clone());
             let transfers = blocking(move || draft.take(most)).await;
             let count = transfers.len();
             // The next bundle may not have fitted.
             has_more = room > 0 && (count == most || count > 0 && count + Unit::LONGEST > most);
             // A leader that keeps up has the time to wait for the nodes that share its reads.
-            let cut = due.peek().map_or(began + 3 * TAKE_INTERVAL, |due| due.cut.into());
-            let hurry = if has_more { began } else { cut - TAKE_INTERVAL };
+            let hurry = if has_more { began } else { Instant::from(*cut) - TAKE_INTERVAL };
             // It outlasts the turn, since the next leader may send what this one leaves.
             let read = tokio::spawn(async move {
                 let candidates = candidates_of(transfers).await;
@@ -178,13 +172,13 @@ impl Choosing<'_> {
                 return;
             }
             size = largest.min(GROWTH * size);
-            if has_more && !is_held {
+            if has_more && !waits_for_link {
                 continue;
             }
             tokio::select! {
                 () = sleep_until(began + TAKE_INTERVAL) => {}
                 () = sleep(TAKE_INTERVAL / 8), if has_more => {}
-                () = self.time_is_up(!is_cut) => {}
+                () = self.time_is_up(Some(*cut).filter(|_| !is_cut)) => {}
             }
         }
     }
@@ -197,8 +191,7 @@ impl Choosing<'_> {
         let parent = self.parent.clone().await?;
         let accounts = self.state.syncer.in_memory(&parent, candidates.keys()).await;
         let (draft, rules) = (self.draft.clone(), self.slot.rules);
-        let latest = self.slot.due.clone().await.timestamp;
-        Ok(blocking(move || draft.select(&candidates, &accounts, rules, latest)).await)
+        Ok(blocking(move || draft.select(&candidates, &accounts, rules)).await)
     }
 
     /// Those that apply whatever the parent's execution finds, and the others.
@@ -213,18 +206,16 @@ impl Choosing<'_> {
     }
 
     /// That for all that has been taken.
-    fn deadline(&self, due: &Due) -> std::time::Instant {
-        let Slot { sent, limit, .. } = self.slot;
-        due.deadline.at(sent.len() + limit - self.room.load(Relaxed))
+    fn deadline(&self) -> std::time::Instant {
+        let Slot { deadline, sent, limit, .. } = self.slot;
+        deadline.at(sent.len() + limit - self.room.load(Relaxed))
     }
 
-    /// Waits for the deadline, `or_the_cut` if that is earlier. The block cannot be executed before its parent, so until
+    /// Waits for the deadline, or for an earlier `cut`. The block cannot be executed before its parent, so until
     /// then there is always time.
-    async fn time_is_up(&self, or_the_cut: bool) {
+    async fn time_is_up(&self, cut: Option<std::time::Instant>) {
         let _ = self.parent.clone().await;
-        let due = self.slot.due.clone().await;
-        let cut = or_the_cut.then_some(due.cut);
-        let time = || Instant::from(cut.into_iter().fold(self.deadline(&due), Ord::min));
+        let time = || Instant::from(cut.into_iter().fold(self.deadline(), Ord::min));
         // The deadline comes nearer with each batch.
         while Instant::now() < time() {
             sleep_until(time().min(Instant::now() + TAKE_INTERVAL / 4)).await;

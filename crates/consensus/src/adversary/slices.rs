@@ -18,7 +18,7 @@ const FLOOD_SLICES: usize = 6;
 impl Adversary {
     /// Comes between the application and the slices of `slot`.
     pub(super) fn divert_slices(self: &Arc<Self>, slot: &mut Slot, junk: &[Transfer]) {
-        let round = slot.round;
+        let round = slot.context.round;
         let mut behaviours = [JunkBlock, SliceFlood, FalseSlices, LateSlices].into_iter();
         let Some(behaviour) = behaviours.find(|it| self.plan.has(*it, round)) else { return };
         let (adversary, mut dice) = (self.clone(), self.plan.dice(Some(behaviour), round));

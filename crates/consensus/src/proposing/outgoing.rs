@@ -20,10 +20,6 @@ use crate::blocks::{
 };
 use crate::coding::shard_counts;
 
-/// So many slices may go before the parent is proposed. Its leader decides how long that takes, and with
-/// none left, most of the block would come with its proposal.
-const EARLY_SLICES: u8 = 3;
-
 pub(super) struct Outgoing {
     relay: Arc<Relay>,
     pub stream: Arc<Stream>,
@@ -43,17 +39,17 @@ impl Outgoing {
         if self.slices_left() > 0 { limit.saturating_sub(self.sent.len()) } else { 0 }
     }
 
-    /// Sends what is `chosen`, in slices a `spacing` apart, and the rest as soon as the channel closes, with
-    /// the `trailer` and the `parent` that it then has. Returns when that was.
+    /// Sends what is `chosen` for a child of `parent`, in slices a `spacing` apart, and the rest as soon as
+    /// the channel closes, with the `trailer`. Returns when that was.
     pub async fn send_all(
         &mut self,
         mut chosen: UnboundedReceiver<Vec<Transfer>>,
         mut trailer: oneshot::Receiver<Vec<Transfer>>,
-        parent: impl Fn() -> Option<(View, Commitment)>,
+        parent: (View, Commitment),
         spacing: Duration,
     ) -> std::time::Instant {
         // The others cannot execute a second draft before they know what it leaves out.
-        let is_first = self.sent.is_empty();
+        let parent = Some(parent).filter(|_| self.sent.is_empty());
         let (mut transfers, mut next) = (Vec::new(), Instant::now() + spacing / 2);
         loop {
             tokio::select! {
@@ -64,15 +60,12 @@ impl Outgoing {
                 },
                 () = sleep_until(next), if !transfers.is_empty() && self.slices_left() > 1 => {
                     next = Instant::now() + spacing;
-                    if self.slices < EARLY_SLICES || parent().is_some() {
-                        self.send(std::mem::take(&mut transfers), Vec::new(), None).await;
-                    }
+                    self.send(std::mem::take(&mut transfers), Vec::new(), None).await;
                 }
             }
         }
         let closed = Instant::now();
         if self.slices_left() > 0 {
-            let parent = parent().filter(|_| is_first);
             let trailer = parent.and(trailer.try_recv().ok()).unwrap_or_default();
             self.send(transfers, trailer, parent).await;
         }

@@ -35,11 +35,6 @@ impl Certified {
         self.0.borrow().iter().any(|(certified, _)| *certified == round)
     }
 
-    /// Whether no other block has a certificate from a later round than `block`.
-    pub fn is_newest(&self, block: Commitment) -> bool {
-        self.0.borrow().last().is_some_and(|(_, newest)| *newest == block)
-    }
-
     /// Waits until `block` has a certificate from `round`.
     pub async fn in_round(&self, round: Round, block: Commitment) {
         let _ = self.0.subscribe().wait_for(|known| known.contains(&(round, block))).await;

@@ -11,7 +11,7 @@ use kestrel_consensus::{
 };
 use kestrel_ledger::{Address, Block, Transfer, testing::node_key};
 
-use crate::{UNHURRIED, application::EARLY, byzantine::is_by, network::Network, record::Log};
+use crate::{UNHURRIED, byzantine::is_by, network::Network, record::Log};
 
 /// So many transfers do not travel whole in any set.
 const MANY: usize = 2400;
@@ -253,52 +253,4 @@ async fn a_draft_whose_parent_lost_goes_on_with_the_transfers_that_it_has_sent()
     network
         .until("such a block", |log| (1..4).any(|node| has_final(log, node, is_second_draft)))
         .await;
-}
-
-/// A test's leader has chosen all of its transfers long before its block is due.
-#[tokio::test]
-async fn a_leader_begins_on_the_slices_of_its_parent_and_goes_on_when_that_is_proposed() {
-    let mut network = Network::new(4, 0, 1000);
-    network.block_time = UNHURRIED;
-    (0..4).for_each(|node| network.behaviour(node).transfers.store(5, SeqCst));
-    network.start(0..4);
-    let went_on = |log: &Log| {
-        log.finals.values().zip(log.finals.values().skip(1)).any(|((parent, _), (child, _))| {
-            let begun = (child.header().view(), parent.header().body);
-            log.begun_on_drafts.contains(&begun) && log.turns_begun[&begun.0] == 1
-        })
-    };
-    network.until("a block that was begun once, on a draft", went_on).await;
-}
-
-/// Its header leaves half of its slices out.
-#[tokio::test]
-async fn a_leader_that_began_on_false_slices_begins_again_on_the_true_parent() {
-    let (network, _) = attacked(Behaviour::FalseSlices, 4, 5);
-    let began_again = |log: &Log| {
-        log.finals.values().zip(log.finals.values().skip(1)).any(|((parent, _), (child, _))| {
-            let view = child.header().view();
-            let is_false = |it: &(u64, _)| it.0 == view && it.1 != parent.header().body;
-            log.begun_on_drafts.iter().any(is_false) && log.turns_begun[&view] > 1
-        })
-    };
-    network.until("such a block", began_again).await;
-}
-
-/// The parent's leader ends its slices about a block time before it proposes.
-#[tokio::test]
-async fn a_leader_keeps_most_of_its_slices_for_after_the_proposal_of_its_parent() {
-    let mut network = Network::new(4, 0, 1000);
-    network.block_time = UNHURRIED;
-    network.behaviour(0).trickles_early.store(true, SeqCst);
-    network.start(0..4);
-    let slices_of = |log: &Log, block: &Block| {
-        let is_of = |it: &Transfer| it.to.0 == [EARLY; 32] && it.nonce == block.header().view();
-        log.batches_read.iter().filter(|(node, it)| *node == 1 && is_of(it)).count()
-    };
-    let is_long = |log: &Log, it: &Block| it.records().len() > 30 && slices_of(log, it) >= 4;
-    network.until("a long turn", |log| has_final(log, 0, |it| is_long(log, it))).await;
-    let log = network.record.lock();
-    // Three, one that may be due just after that proposal, and the last.
-    assert!(log.finals.values().all(|(block, _)| slices_of(&log, block) <= 5));
 }

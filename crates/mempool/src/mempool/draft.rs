@@ -19,6 +19,8 @@ use crate::{
 pub struct Draft {
     mempool: Mempool,
     serial: u64,
+    /// The latest that the block may get.
+    timestamp: u64,
     pending: Arc<Spent>,
     picking: Mutex<Picking>,
     /// The second is as if no transfer had to wait for another height, from the first that has to.
@@ -26,7 +28,7 @@ pub struct Draft {
 }
 
 impl Mempool {
-    /// Begins a child of the `pending` blocks, which are those that are not final yet.
+    /// Begins a child of the `pending` blocks, which are those that are not final yet. None is above its parent.
     pub fn draft(&self, pending: &[Arc<Block>]) -> Draft {
         let payments = pending.iter().flat_map(|block| block.payments().map(|(_, it)| it));
         let size = pending.iter().map(|block| block.records().len()).sum();
@@ -41,7 +43,7 @@ impl Mempool {
         drop(pool);
         let picking = picking.expecting(likely).into();
         let selections = (Selection::expecting(likely), None).into();
-        Draft { mempool: self.clone(), serial, pending, picking, selections }
+        Draft { mempool: self.clone(), serial, timestamp: 0, pending, picking, selections }
     }
 
     /// Waits for about `most` of the transfers that peers have sent for a coming turn. Each comes once.
@@ -65,6 +67,12 @@ impl Mempool {
 }
 
 impl Draft {
+    /// The same for a block of this `timestamp` at the latest. It leaves out the bundles that have lapsed by then.
+    pub fn stamped(mut self, timestamp: u64) -> Self {
+        self.timestamp = timestamp;
+        self
+    }
+
     /// The trailer for all that was selected, after the `ancestors` that were not final when it began.
     ///
     /// What was selected early went by an older state. A recipient that was new there still is, unless they pay it.
@@ -75,6 +83,10 @@ impl Draft {
             paid.for_each(|place| made[*place] = false);
         }
         Trailer::new(timestamp, made)
+    }
+
+    fn is_in_time(&self, unit: Unit<'_>, rules: Rules) -> bool {
+        unit.is_plain() || unit.is_in_time(rules.height(), self.timestamp)
     }
 
     /// The next candidates, `most` at most. They include what has arrived since the last call, and
@@ -88,7 +100,6 @@ impl Draft {
 
     /// Those of `candidates` that are sure to apply, going by an `earlier` state that only pending blocks
     /// follow, and the others. Accounts that send nothing in those blocks can only have become richer.
-    /// A bundle that lapses at some second waits for the block's timestamp.
     /// The `rules` must not [spare empty accounts](Rules::spares_empty).
     pub fn select_early(
         &self,
@@ -98,7 +109,7 @@ impl Draft {
     ) -> (Vec<Transfer>, Vec<Transfer>) {
         let is_apart = |unit: Unit<'_>| {
             !unit.payments().iter().any(|it| self.pending.touches(it))
-                && is_in_time(unit, rules, u64::MAX)
+                && self.is_in_time(unit, rules)
         };
         let chosen = self.selections.lock().0.select(candidates, is_apart, earlier, rules);
         let others = left_out(candidates, &chosen).flat_map(Unit::records).copied().collect();
@@ -106,17 +117,11 @@ impl Draft {
     }
 
     /// Those of `candidates` that apply to `parent` after all that was selected before, and
-    /// [hide no cost](Rules::hides_cost), in a block of this `timestamp` at the latest.
-    pub fn select(
-        &self,
-        candidates: &Candidates,
-        parent: &Paths,
-        rules: Rules,
-        timestamp: u64,
-    ) -> Vec<Transfer> {
+    /// [hide no cost](Rules::hides_cost).
+    pub fn select(&self, candidates: &Candidates, parent: &Paths, rules: Rules) -> Vec<Transfer> {
         let (selection, unhindered) = &mut *self.selections.lock();
         let is_plain = |it: &Transfer| !rules.hides_cost(it, |key| parent.get(key));
-        let may_go = |it: Unit<'_>| is_plain(&it.records()[0]) && is_in_time(it, rules, timestamp);
+        let may_go = |it: Unit<'_>| is_plain(&it.records()[0]) && self.is_in_time(it, rules);
         if !candidates.iter().all(is_plain) {
             unhindered.get_or_insert_with(|| selection.clone());
         }
@@ -133,10 +138,6 @@ impl Draft {
         }
         chosen
     }
-}
-
-fn is_in_time(unit: Unit<'_>, rules: Rules, timestamp: u64) -> bool {
-    unit.is_plain() || unit.is_in_time(rules.height(), timestamp)
 }
 
 impl Drop for Draft {
@@ -174,7 +175,7 @@ mod tests {
         let (draft, parent) = (mempool.draft(&[]), state([(1, 9000, 0), (2, 0, 0)]).into());
         let (taken, rules) = (draft.take(1000), Fees { transfer: 0, account: 5 }.in_block(1, 1));
         assert_eq!(
-            (taken.len(), draft.select(&taken.clone().into(), &parent, rules, 0).len()),
+            (taken.len(), draft.select(&taken.clone().into(), &parent, rules).len()),
             (1000, 0)
         );
         let room = pool.lock().credit(other, 1000).room();
@@ -199,7 +200,7 @@ mod tests {
             let (draft, rules) =
                 (mempool.draft(&[]), Fees { transfer: 0, account: 5 }.in_block(1, 1));
             let taken = draft.take(200);
-            assert_eq!(draft.select(&taken.into(), &parent, rules, 0).len(), 100);
+            assert_eq!(draft.select(&taken.into(), &parent, rules).len(), 100);
             let next = draft.take(100);
             assert_eq!(next.iter().filter(|it| it.from == sent[0].1.to).count(), due);
         }
@@ -215,7 +216,7 @@ mod tests {
         let genesis = Committee::new(4, 100, Hash::EMPTY).genesis().clone().with_fees(fees);
         let draft = Mempool::new(&genesis, Config::default()).draft(&[]);
         assert_eq!(
-            draft.select(&paid.to_vec().into(), &parent, rules, 0),
+            draft.select(&paid.to_vec().into(), &parent, rules),
             paid,
             "left out at height {height}"
         );
@@ -262,7 +263,7 @@ mod tests {
             let chain = Committee::new(4, 60, Hash::EMPTY);
             let draft = Mempool::new(chain.genesis(), Config::default()).draft(&[]);
             let rules = Fees { transfer: 1, account: 10 }.in_block(protocol, height);
-            draft.select(&sent.clone().into(), &parent.into(), rules, timestamp).len()
+            draft.stamped(timestamp).select(&sent.clone().into(), &parent.into(), rules).len()
         };
         assert_eq!(chosen(25, 3, 5, 7999), 3);
         let others = [(24, 3, 5, 0), (25, 2, 5, 0), (25, 3, 6, 0), (25, 3, 5, 8000)];
@@ -285,7 +286,7 @@ mod tests {
         assert_eq!(early, [apart]);
         let after = state([(1, 100, 1), (2, 1000, 0), (3, 900, 0), (5, 1000, 0)]).into();
         assert_eq!(
-            draft.select(&[rest, early].concat().into(), &after, FREE, 0),
+            draft.select(&[rest, early].concat().into(), &after, FREE),
             [to_sender, funded, next]
         );
     }

@@ -18,7 +18,6 @@ use super::Reviews;
 use crate::{
     blocks::{slices::Slice, stream::Stream},
     error::{Error, Part},
-    roster::Roster,
 };
 
 /// So many transfers are read together, and so many such batches at once. That is all of the largest block,
@@ -29,32 +28,21 @@ const READ_AT_ONCE: usize = 32;
 const WARM_UP: usize = 6000;
 
 impl Reviews {
-    /// Follows each stream until its view ends. Calls `on_draft` for a block of the present view whose transfers are known.
-    pub async fn work_ahead(
-        self: &Arc<Self>,
-        mut opened: UnboundedReceiver<Arc<Stream>>,
-        on_draft: impl Fn(&Roster, Arc<Block>) + Clone + Send + Sync + 'static,
-    ) -> Error {
+    /// Follows each stream until its view ends.
+    pub async fn work_ahead(self: &Arc<Self>, mut opened: UnboundedReceiver<Arc<Stream>>) -> Error {
         let mut following = JoinSet::new();
         while let Some(stream) = opened.recv().await {
             while following.try_join_next().is_some() {}
             if stream.is_doubted {
                 continue;
             }
-            let (reviews, on_draft) = (self.clone(), on_draft.clone());
+            let reviews = self.clone();
             following.spawn(async move {
                 tokio::select! {
                     biased;
                     () = reviews.progress.wait_for(|now| now.round > stream.round) => {}
                     Some((draft, parent)) = reviews.draft(&stream) => {
-                        let tell = async {
-                            reviews.progress.wait_for(|now| now.round >= stream.round).await;
-                            // On an older parent, its child would repeat the transfers of the blocks since.
-                            if reviews.certified.is_newest(draft.header().context.parent.1) {
-                                on_draft(&stream.roster, draft.clone());
-                            }
-                        };
-                        tokio::join!(tell, reviews.execute_ahead(&stream, draft.clone(), parent));
+                        reviews.execute_ahead(&stream, draft, parent).await;
                     }
                     never = reviews.read(&stream) => match never {},
                 }
@@ -104,7 +92,7 @@ impl Reviews {
     }
 
     /// The block as far as it is known without its header, and its parent, once a quorum stands behind that.
-    async fn draft(&self, stream: &Stream) -> Option<(Arc<Block>, Arc<Block>)> {
+    async fn draft(&self, stream: &Stream) -> Option<(Block, Arc<Block>)> {
         let Stream { roster, round, .. } = stream;
         let (mut transfers, mut number) = (Vec::new(), 0);
         let parent = loop {
@@ -121,16 +109,15 @@ impl Reviews {
         self.certified.any_of(&[parent.1]).await;
         let context = Context { round: *round, leader: roster.leader(*round).clone(), parent };
         let parent = self.blocks.recent(parent.1)?.inner_shared();
-        let draft = child(parent.header(), (&roster.set, &self.genesis), context, transfers)?;
-        roster.rules(&self.genesis, draft.height()).check(&draft).ok()?;
-        Some((draft.into(), parent))
+        Some((child(parent.header(), (&roster.set, &self.genesis), context, transfers)?, parent))
     }
 
-    async fn execute_ahead(&self, stream: &Stream, draft: Arc<Block>, parent: Arc<Block>) {
+    async fn execute_ahead(&self, stream: &Stream, draft: Block, parent: Arc<Block>) {
         let (began, ancestors) = (Instant::now(), self.blocks.starting_with(parent));
         let rules = stream.roster.rules(&self.genesis, draft.height());
         if !self.is_spared(&stream.roster, stream.round)
-            && self.host.execute_ahead(draft, rules, ancestors).await
+            && rules.check(&draft).is_ok()
+            && self.host.execute_ahead(draft.into(), rules, ancestors).await
         {
             self.schedule.lock().executed_in(began.elapsed());
         }
