@@ -4,12 +4,12 @@
 //! block. No clock is compared with another's. A late block leaves the schedule where it was, so
 //! the leaders after it propose early until the time is made up.
 //!
-//! A body cannot hold more than [`MAX_TRANSFERS`]. So a block that is [full](is_full) is proposed early, and the time
+//! A body cannot hold more than about [`MAX_RECORDS`]. So a block that is [full](is_full) is proposed early, and the time
 //! that this gains is not kept. A chain with any lower limit has no such block.
 
 use std::time::{Duration, Instant};
 
-use kestrel_ledger::MAX_TRANSFERS;
+use kestrel_ledger::MAX_RECORDS;
 
 /// At most this many block times are made up. Anything longer was an outage.
 const MAX_DEBT: u32 = 8;
@@ -30,7 +30,7 @@ const FIRST_FINISHED: u32 = 250_000;
 /// Whether a block of so many `transfers` has all but reached a `limit` that could be no higher. To wait for
 /// the last few, in place of those that did not apply, would cost more than they bring.
 pub(crate) fn is_full(transfers: usize, limit: usize) -> bool {
-    limit == MAX_TRANSFERS && transfers >= limit - limit / 64
+    limit >= MAX_RECORDS && transfers >= limit - limit / 64
 }
 
 /// Until when a leader takes from a backlog. The more it has taken, the longer it will need to finish.
@@ -272,6 +272,12 @@ mod tests {
             now = if height < 10 { pace.due_if_full(height, now) } else { pace.due(height, now) };
         }
         assert_eq!(now - start, 15 * SECOND);
+    }
+
+    #[test]
+    fn the_largest_block_of_every_protocol_is_full() {
+        assert!([MAX_RECORDS, kestrel_ledger::MAX_TRANSFERS].iter().all(|it| is_full(*it, *it)));
+        assert!(!is_full(60_000, 60_000));
     }
 
     #[test]
