@@ -13,6 +13,7 @@
 - [Never signing twice after an empty or an old disk](double-signing.md). Every start of a validator assumes that an earlier process cast votes of which the disk knows nothing.
 - [More than 65,535 transfers a second](early-blocks.md). On a chain whose limit is 65,535, a block that is full is proposed as soon as it is sealed, from 0.5 s after its parent.
 - [Epochs, and following the tip](epochs.md). Consensus watches one input, the node's tip, which is the newest final block that it has verified.
+- [The next leader is fed earlier, and does not begin earlier](feeding-the-next-leader.md). Behind a backlog a leader is sent one half of the senders a view before its turn, and the leader before it takes that half last.
 - [A leader's turn behind a backlog](leaders-turn.md). The mempool notes a final block in parts, so a leader goes on choosing meanwhile.
 - [What a leader sends, and is sent, on a thin link](leaders-window.md). A leader's window begins at twice the others' blocks.
 - [Leases last 4 s in any set](leases-of-one-length.md). A validator renews its leases in rotation, as many each second as tenure needs, and counts on each for 4 s.

@@ -4,7 +4,7 @@
   another is selected, a body is hashed once, and taking ends when the block's size says that it must.
 - **Main figure.** Modelled on eight cores of half speed, four validators drained 66,000 transfers a second at 0.99 blocks, which
   is the limit of a block. Before, they drained 51,000 at 0.92.
-- **Status.** Current. The aim was 4 µs of a turn for each transfer. It went from 7.5 to 6.0, so that is missed.
+- **Status.** Current. The aim was 4 µs of a turn for each transfer. It went from 7.5 to 6.0, so that is missed. [Beginning a turn earlier](feeding-the-next-leader.md) did not help.
 
 Code: `crates/mempool/src/mempool.rs` (`on_final`), `mempool/draft.rs`, `crates/node/src/choosing.rs`, and `Deadline` in
 `crates/consensus/src/pacing/schedule.rs`.

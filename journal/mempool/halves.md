@@ -3,7 +3,7 @@
 - **Decision.** Behind a backlog, the leader after next is sent one block's worth from one half of all senders, and the halves alternate by height.
   A leader takes nothing after its cut, and one that is only slow brings no further leader a load.
 - **Main figure.** Among 300 modelled validators, a burst is forwarded 1.7 times, down from 4.0.
-- **Status.** Current. **Copies still grow with clients that resend,** until a leader holds four blocks.
+- **Status.** Current. **Copies still grow with clients that resend,** until a leader holds four blocks. Behind a large backlog [the first leader now takes the second's half last](../consensus/feeding-the-next-leader.md).
 
 ## The problem
 
