@@ -2,9 +2,9 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { type Address, addressToHex } from "./address.js";
-import { decode, fromHex, hash, type Hex, type Reader, text, toHex } from "./bytes.js";
+import { decode, fromHex, hash, type Hex, text, toHex } from "./bytes.js";
 import { check } from "./errors.js";
-import { type Header, readCertificate, readHeader } from "./header.js";
+import { type Header, readHeader, readProof } from "./header.js";
 import { encodeTransfer, readTransfer, TRANSFER_BYTES, type Transfer } from "./transfer.js";
 import { lookUpAll } from "./trie.js";
 import type { Trust } from "./trust.js";
@@ -76,9 +76,7 @@ export function accountsByOwnSet(
   check(answer.accounts?.length === addresses.length, "the answer differs from its proof");
   const keys = addresses.map((address) => hash(fromHex(addressToHex(address))));
   return lookUpAll(stateRoot, fromHex(path), keys).map((value, at) => {
-    const { balance, nonce } = value
-      ? decode(value, (reader) => ({ balance: reader.varint(), nonce: reader.varint() }))
-      : { balance: 0n, nonce: 0n };
+    const { balance, nonce } = holdingOf(value);
     const [said, exists] = [answer.accounts[at], value !== null];
     check(
       said?.exists === exists && said.balance === `${balance}` && said.nonce === `${nonce}`,
@@ -86,6 +84,11 @@ export function accountsByOwnSet(
     );
     return { height, timestamp, exists, balance, nonce };
   });
+}
+
+export function holdingOf(value: Uint8Array | null) {
+  if (!value) return { balance: 0n, nonce: 0n };
+  return decode(value, (reader) => ({ balance: reader.varint(), nonce: reader.varint() }));
 }
 
 /** The part of the JSON of `GET /v1/blocks/HEIGHT` from which the rest follows. */
@@ -152,13 +155,8 @@ export function verifyRawBlock(trust: Trust, height: number, answer: Uint8Array)
 /** Checks only that the block fits the header which `headerOf` takes from its proof. */
 export function readRawBlock(height: number, answer: Uint8Array, headerOf: HeaderOf): RawBlock {
   return decode(answer, (reader) => {
-    const encoded = (read: (reader: Reader) => unknown) => {
-      const start = reader.offset;
-      read(reader);
-      return toHex(reader.since(start));
-    };
-    const headers = reader.list(1024, () => encoded(readHeader));
-    const header = headerOf(headers, encoded(readCertificate));
+    const { headers, certificate } = readProof(reader);
+    const header = headerOf(headers, certificate);
     check(header.height === height, "the block is of another height");
     check(readHeader(reader).digest === header.digest, "the proof is of another block");
     const body = reader.take(reader.uint(2) * TRANSFER_BYTES);

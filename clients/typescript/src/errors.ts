@@ -1,4 +1,4 @@
-// What a call can throw, by whose fault it is. Only a `ConflictError` proves that a transfer failed.
+// What a call can throw, by whose fault it is. Only a `NeverError` proves that a transfer failed.
 
 /** The caller's mistake. No node can cause this by a falsehood, and no other would do better. */
 export class InputError extends RangeError {
@@ -6,7 +6,7 @@ export class InputError extends RangeError {
 
   constructor(
     message: string,
-    /** `insufficient_funds`, `bad_signature`, `earlier_chain`, `before_checkpoint`, `expired`, `bad_resume`, or else `invalid`. */
+    /** `insufficient_funds`, `bad_signature`, `earlier_chain`, `before_checkpoint`, `expired`, `bad_resume`, `before_bundles`, `too_late`, `uncancellable`, or else `invalid`. */
     readonly code = "invalid",
   ) {
     super(message);
@@ -49,21 +49,37 @@ export class UnfinishedError extends ApiError {
   }
 }
 
-/** Proven: another transfer with the same nonce is final, so this one never will be. */
-export class ConflictError extends Error {
-  override name = "ConflictError";
+const WHY = {
+  conflict: "another transfer with this nonce is final",
+  cancelled: "a cancel with this nonce is final",
+  lapsed: "it is not final by its deadline",
+};
+
+/** Proven: the payment will never be final. */
+export class NeverError extends Error {
+  override name = "NeverError";
   readonly mayBePaid = false;
 
-  constructor(readonly height: number) {
-    super(
-      `another transfer with this nonce is final at height ${height}, so this one never will be`,
-    );
+  constructor(
+    readonly why: keyof typeof WHY,
+    readonly height: number,
+  ) {
+    super(`${WHY[why]} at height ${height}, so this one never will be`);
+  }
+}
+
+/** Proven: another transfer with the same nonce is final. If this one is still owed, prepare it again. */
+export class ConflictError extends NeverError {
+  override name = "ConflictError";
+
+  constructor(height: number) {
+    super("conflict", height);
   }
 }
 
 /** What a call that sends can fail with. */
-export type SendError = (InputError | VerificationError | ApiError | ConflictError) & {
-  /** False only for a `ConflictError`. While it is true, a new payment in its place could pay twice. */
+export type SendError = (InputError | VerificationError | ApiError | NeverError) & {
+  /** False only for a `NeverError`. While it is true, a new payment in its place could pay twice. */
   readonly mayBePaid: boolean;
 };
 
@@ -95,6 +111,13 @@ export function given<T>(what: string, read: () => T): T {
     if (error instanceof InputError) throw error;
     throw new InputError(`${what}: ${(error as Error).message}`);
   }
+}
+
+/** Has the error for one of many say which it is. */
+export function about(error: unknown, index: number, count: number): unknown {
+  if (count > 1)
+    (error as Error).message = `the payment at index ${index}: ${(error as Error).message}`;
+  return error;
 }
 
 export function givenHeight(height: number): number {

@@ -14,6 +14,8 @@ export interface Genesis {
   validators: (Validator & { possession: Hex })[];
   /** Decimal strings. Left out when both are zero. */
   fees?: { transfer: string; account: string };
+  /** That of the first block, by default 1. The chain id does not cover it. */
+  protocol?: number;
   /** How long a genesis or a checkpoint may be believed, and when the chain was founded. */
   trusting?: { period_s: number; since_ms: number };
   /** The chains whose state this one took over after a disaster, oldest first. */

@@ -1,6 +1,6 @@
 // Headers and certificates, decoded. Only `Trust` says whether they are true.
 
-import { decode, fromHex, hash, type Hex, type Reader, text } from "./bytes.js";
+import { decode, fromHex, hash, type Hex, type Reader, text, toHex } from "./bytes.js";
 import { check } from "./errors.js";
 import { type Action, readChange } from "./validators.js";
 
@@ -51,6 +51,19 @@ export interface Certificate {
 
 export function decodeCertificate(encoded: Hex): Certificate {
   return decode(fromHex(encoded), readCertificate);
+}
+
+/** Headers, and the certificate of the last. */
+export function readProof(reader: Reader): { headers: Hex[]; certificate: Hex } {
+  const encoded = (read: (reader: Reader) => unknown) => {
+    const start = reader.offset;
+    read(reader);
+    return toHex(reader.since(start));
+  };
+  return {
+    headers: reader.list(1024, () => encoded(readHeader)),
+    certificate: encoded(readCertificate),
+  };
 }
 
 export function readCertificate(reader: Reader): Certificate {

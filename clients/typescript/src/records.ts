@@ -1,26 +1,63 @@
-// The records that protocol 3 adds to a block: transfers with terms, the notes that seal them, and the trailer.
+// What a block's records say under protocol 3: the terms of transfers, their fees, and the trailer.
 
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { frame, fromHex, hash, type Hex, text, toHex } from "./bytes.js";
-import {
-  encodeTransfer,
-  isSigned,
-  PAYLOAD_BYTES,
-  type Transfer,
-  TRANSFER_BYTES,
-} from "./transfer.js";
+import { fromHex, hash, type Hex, text, toHex } from "./bytes.js";
+import type { Fees } from "./genesis.js";
+import { decodeTransfers, PAYLOAD_BYTES, TRANSFER_BYTES } from "./transfer.js";
 
 /** The sender of every note. */
 export const MARK = toHex(text("kestrel/note/v1")).padEnd(64, "0");
-const BUNDLE = text("kestrel/bundle/v1");
+export const REFERENCE = /^[ -~]{0,38}$/;
 
-/** What the last 64 bytes of a payment say. A plain transfer has no seals and no reference. */
-export function termsOf(tail: Uint8Array): { seals: number; reference: string } | undefined {
-  if (tail[63] !== 0xff) return undefined;
+/** No block above `lastHeight` can hold it. Honest leaders also go by the second. */
+export interface Deadline {
+  lastHeight: bigint;
+  lastSecond: bigint;
+}
+
+export const NO_DEADLINE: Deadline = { lastHeight: 2n ** 64n - 1n, lastSecond: 2n ** 64n - 1n };
+
+export interface FinalTransfer {
+  /** No other final transfer has it. */
+  id: Hex;
+  from: Hex;
+  to: Hex;
+  /** What the recipient got. The sender paid the fees on top of it. */
+  amount: bigint;
+  nonce: bigint;
+  /** Among the block's records, from 0. */
+  place: number;
+  /** What the sender paid on top. It is left out if a block from before protocol 3 does not show that. */
+  fee?: bigint;
+  /** The payer's text, if there is any. It may repeat. */
+  reference?: string;
+}
+
+/** What the last 64 bytes of a payment say, unless they are the signature of a plain transfer. */
+export function termsOf(tail: Hex) {
+  if (!/ff$/i.test(tail)) return undefined;
+  const bytes = fromHex(tail, 64);
   return {
-    seals: tail[24]!,
-    reference: String.fromCharCode(...tail.subarray(25, 63)).replace(/\0+$/, ""),
+    lastHeight: BigInt(`0x${tail.slice(0, 16)}`),
+    lastSecond: BigInt(`0x${tail.slice(16, 32)}`),
+    salt: tail.slice(32, 48),
+    seals: bytes[24]!,
+    reference: String.fromCharCode(...bytes.subarray(25, 63)).replace(/\0+$/, ""),
   };
+}
+
+/** `madeAccount` is undefined in a block without a trailer. */
+export function finalTransfer(
+  record: Uint8Array,
+  place: number,
+  fees: Fees,
+  madeAccount?: boolean,
+): FinalTransfer {
+  const { signature, ...transfer } = decodeTransfers(record)[0]!;
+  const { seals = 0, reference } = termsOf(signature) ?? {};
+  const fee = fees.transfer * BigInt(1 + seals) + (madeAccount ? fees.account : 0n);
+  const isShown = madeAccount !== undefined || !fees.account || transfer.from === transfer.to;
+  const id = hash(record.subarray(0, PAYLOAD_BYTES));
+  return { id, ...transfer, place, ...(isShown && { fee }), ...(reference && { reference }) };
 }
 
 /** Whether the record at a place made an account, if the block has a trailer to say so. */
@@ -36,23 +73,4 @@ export function trailerOf(body: Uint8Array): ((place: number) => boolean) | unde
       (body[first + TRANSFER_BYTES * (at >> 6) + PAYLOAD_BYTES + (at & 63)]! >> (place & 7)) & 1,
     );
   };
-}
-
-/** Whether the key that is its sender has signed the record at a `place` of a block, alone or in a bundle. */
-export function isSignedIn(chainId: Hex, records: Transfer[], place: number): boolean {
-  const sealsAt = (at: number) => {
-    const record = records[at];
-    return record && record.from !== MARK ? termsOf(fromHex(record.signature))?.seals : undefined;
-  };
-  if (sealsAt(place) === undefined) return isSigned(chainId, records[place]!);
-  let [first, last] = [place, place];
-  while (sealsAt(first - 1) === 0) first--;
-  while (sealsAt(last) === 0) last++;
-  const seal = records[last + 1];
-  if (sealsAt(last) !== 1 || !seal) return false;
-  const digest = fromHex(hash(BUNDLE, ...records.slice(first, last + 1).map(encodeTransfer)));
-  const message = frame([BUNDLE, fromHex(chainId, 32)], digest);
-  return ed25519.verify(fromHex(seal.signature), message, fromHex(records[place]!.from), {
-    zip215: true,
-  });
 }

@@ -6,14 +6,11 @@ import { sha512 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressToHex, checkRecipient, formatAddress } from "./address.js";
 import { frame, fromHex, hash, type Hex, join, text, toHex, uint } from "./bytes.js";
+import { holds, timesBase } from "./curve.js";
 import { check, given, givenHeight, InputError } from "./errors.js";
-import type { Genesis } from "./genesis.js";
 
 export const PAYLOAD_BYTES = 80;
 export const TRANSFER_BYTES = 144;
-/** From so many transfers on, it pays to have the platform check their signatures, so many at a time. */
-const MANY = 16;
-const CHECKS_AT_ONCE = 256;
 
 export interface Transfer {
   from: Hex;
@@ -27,6 +24,8 @@ export interface Transfer {
 export interface Payment extends Transfer {
   /** A height at which its nonce was unused, so that only later blocks can hold it. */
   unusedAt: number;
+  /** All the records of a bundle. The other fields are then those of its first transfer. */
+  bundle?: Hex;
 }
 
 type Expanded = ReturnType<typeof ed25519.utils.getExtendedPublicKey>;
@@ -36,6 +35,11 @@ type Terms = { to: Address; amount: bigint; nonce: bigint };
 export class AccountKey {
   /** With a checksum. */
   readonly address: Address;
+  /** The same in hex. */
+  get publicKey(): Hex {
+    return this.#publicKey;
+  }
+  readonly #publicKey: Hex;
   readonly #secret: Uint8Array;
   readonly #expanded: Expanded;
 
@@ -45,7 +49,8 @@ export class AccountKey {
       fromHex(typeof secret === "string" ? secret.trim() : toHex(secret), 32),
     );
     this.#expanded = ed25519.utils.getExtendedPublicKey(this.#secret);
-    this.address = formatAddress(toHex(this.#expanded.pointBytes));
+    this.#publicKey = toHex(this.#expanded.pointBytes);
+    this.address = formatAddress(this.#publicKey);
   }
 
   /** A new key from the system's randomness. Save its secret before anyone is told its address. */
@@ -60,12 +65,21 @@ export class AccountKey {
 
   /** The same terms give the same bytes, and so one payment. */
   sign(chainId: Hex, terms: Terms): Transfer {
-    return this.#sign(chainId, terms, (message) => ed25519.sign(message, this.#secret));
+    return this.#sign(chainId, terms, (message) => this.signMessage(message));
   }
 
-  /** With a signature that no other call gives, so that a block shows which call was paid. */
-  signUnique(chainId: Hex, terms: Terms): Transfer {
-    return this.#sign(chainId, terms, (message) => signHedged(message, this.#expanded));
+  /** Plain Ed25519. */
+  signMessage(message: Uint8Array): Uint8Array {
+    return signWith(this.#expanded.prefix, message, this.#expanded);
+  }
+
+  /**
+   * With a signature that no other call gives, so that a block shows which call was paid. The `hedge` is added to
+   * the secret from which a signature derives its nonce. Verifiers see no difference, and a weak one cannot reveal the key.
+   */
+  signUnique(chainId: Hex, terms: Terms, hedge: Uint8Array = randomBytes(32)): Transfer {
+    const prefix = fromHex(hash(text("kestrel/hedge/v1"), this.#expanded.prefix, hedge));
+    return this.#sign(chainId, terms, (message) => signWith(prefix, message, this.#expanded));
   }
 
   #sign(
@@ -76,7 +90,7 @@ export class AccountKey {
     checkAmount(amount);
     checkRecipient(to);
     const unsigned = {
-      from: toHex(this.#expanded.pointBytes),
+      from: this.#publicKey,
       to: addressToHex(to),
       amount,
       nonce,
@@ -86,57 +100,13 @@ export class AccountKey {
 }
 
 export function checkAmount(amount: bigint): void {
-  if (typeof amount !== "bigint" || amount < 1n)
+  if (typeof amount !== "bigint" || amount < 1n || amount >> 64n)
     throw new InputError("an amount is a bigint of at least 1");
-}
-
-/** For each transfer, an error unless every node of the chain must accept its form. */
-export async function flawsOf(genesis: Genesis, transfers: Transfer[]): Promise<unknown[]> {
-  const keys = new Map<Hex, Promise<CryptoKey>>();
-  // It is ten times as quick, but stricter than the chain and not on every platform. So only its yes counts.
-  const holdsNatively = async (transfer: Transfer) => {
-    const { from, signature } = transfer;
-    if (!keys.has(from))
-      keys.set(
-        from,
-        crypto.subtle.importKey("raw", fromHex(from, 32).slice(), "Ed25519", false, ["verify"]),
-      );
-    const [key, message] = [await keys.get(from)!, signed(genesis.chain_id, transfer).slice()];
-    return crypto.subtle.verify("Ed25519", key, fromHex(signature, 64).slice(), message);
-  };
-  const checkOne = async (transfer: Transfer) => {
-    checkAmount(transfer?.amount);
-    const holds = transfers.length >= MANY && (await holdsNatively(transfer).catch(() => false));
-    if (!holds) checkSignature(genesis, transfer);
-  };
-  const flaws = [];
-  for (let at = 0; at < transfers.length; at += CHECKS_AT_ONCE) {
-    const some = transfers.slice(at, at + CHECKS_AT_ONCE);
-    flaws.push(...(await Promise.all(some.map((it) => checkOne(it).catch((error) => error)))));
-  }
-  return flaws;
-}
-
-function checkSignature({ chain_id, continues }: Genesis, transfer: Transfer): void {
-  const isFor = (chainId: Hex) => given("a transfer", () => isSigned(chainId, transfer));
-  if (isFor(chain_id)) return;
-  const ancestor = continues?.ancestors.find((it) => isFor(it.chain_id));
-  if (!ancestor) throw new InputError("the transfer is not signed for this chain", "bad_signature");
-  const { height } = ancestor;
-  throw new InputError(
-    `the transfer is signed for chain ${ancestor.chain_id}, which this one continues from height ${height}, and may be paid there. ` +
-      "Ask a node that has that chain's blocks, with its genesis and `acceptStale`. " +
-      `It is unpaid if \`account(from, { minHeight: ${height} })\` has a nonce of at most ${transfer.nonce}. Otherwise \`send\` it there: ` +
-      `it is paid if the receipt's height is at most ${height}, and unpaid after a higher one or a ConflictError. ` +
-      "Prepare it anew only if it is unpaid, and only once",
-    "earlier_chain",
-  );
 }
 
 /** Whether its sender has signed a transfer for this chain. */
 export function isSigned(chainId: Hex, transfer: Transfer): boolean {
-  const [signature, key] = [fromHex(transfer.signature, 64), fromHex(transfer.from, 32)];
-  return ed25519.verify(signature, signed(chainId, transfer), key, { zip215: true });
+  return holds(transfer.from, signed(chainId, transfer), fromHex(transfer.signature, 64));
 }
 
 /** The message that a transfer's signature is of. */
@@ -146,30 +116,42 @@ function signed(chainId: Hex, transfer: Omit<Transfer, "signature">): Uint8Array
   );
 }
 
-/**
- * RFC 8032's signature, with random bytes added to the secret prefix and the message from which it
- * derives its nonce. Verifiers see no difference, and weak randomness cannot reveal the key.
- */
-function signHedged(message: Uint8Array, { prefix, scalar, pointBytes }: Expanded): Uint8Array {
-  const { BASE, Fn } = ed25519.Point;
+/** RFC 8032's signature with this secret `prefix`, from a key that is already expanded. */
+function signWith(
+  prefix: Uint8Array,
+  message: Uint8Array,
+  { scalar, pointBytes }: Expanded,
+): Uint8Array {
+  const { Fn } = ed25519.Point;
   const toScalar = (...parts: Uint8Array[]) => Fn.create(bytesToNumberLE(sha512(join(...parts))));
-  const hedged = fromHex(hash(text("kestrel/hedge/v1"), prefix, randomBytes(32)));
-  const r = toScalar(hedged, message);
-  const commitment = BASE.multiply(r).toBytes();
+  const r = toScalar(prefix, message);
+  const commitment = timesBase(r);
   const s = Fn.add(r, Fn.mul(toScalar(commitment, pointBytes, message), scalar));
   return join(commitment, Fn.toBytes(s));
 }
 
 /** A payment as JSON, in the form that the Rust client reads and writes too. */
-export function savePayment({ from, to, amount, nonce, signature, unusedAt }: Payment): string {
+export function savePayment({
+  from,
+  to,
+  amount,
+  nonce,
+  signature,
+  bundle,
+  unusedAt,
+}: Payment): string {
   const transfer = { from, to, amount: `${amount}`, nonce: `${nonce}`, signature };
-  return JSON.stringify({ transfer, unused_at: unusedAt });
+  return JSON.stringify({ transfer, bundle, unused_at: unusedAt });
 }
 
 export function loadPayment(saved: string): Payment {
   return given("not a saved payment", () => {
-    const { transfer, unused_at: unusedAt } = JSON.parse(saved);
-    return { ...readTransfer(transfer), unusedAt: givenHeight(unusedAt) };
+    const { transfer, bundle, unused_at: unusedAt } = JSON.parse(saved);
+    return {
+      ...readTransfer(transfer),
+      ...(bundle && { bundle }),
+      unusedAt: givenHeight(unusedAt),
+    };
   });
 }
 
@@ -195,6 +177,18 @@ export function transferId(transfer: Transfer): Hex {
 
 export function encodeTransfer(transfer: Transfer): Uint8Array {
   return join(payload(transfer), fromHex(transfer.signature, 64));
+}
+
+/** Records that are back to back. */
+export function decodeTransfers(bytes: Uint8Array): Transfer[] {
+  check(bytes.length % TRANSFER_BYTES === 0, "not whole records");
+  const numbers = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+  return Array.from({ length: bytes.length / TRANSFER_BYTES }, (_, place) => {
+    const at = place * TRANSFER_BYTES;
+    const hex = (start: number, end: number) => toHex(bytes.subarray(at + start, at + end));
+    const [amount, nonce] = [numbers.getBigUint64(at + 64), numbers.getBigUint64(at + 72)];
+    return { from: hex(0, 32), to: hex(32, 64), amount, nonce, signature: hex(80, 144) };
+  });
 }
 
 function payload({ from, to, amount, nonce }: Omit<Transfer, "signature">): Uint8Array {

@@ -9,11 +9,13 @@ import {
   readRawBlock,
   verifyRawBlock,
 } from "./answers.js";
-import type { Hex } from "./bytes.js";
+import { fromHex, type Hex } from "./bytes.js";
 import { ApiError, check, givenHeight, InputError } from "./errors.js";
 import { UnfinishedError, UnknownSetError, VerificationError } from "./errors.js";
 import { decodeHeader } from "./header.js";
 import { type Http, insist, POOL_MS, POOL_TRIES, readJson } from "./http.js";
+import type { StateProof } from "./receipt.js";
+import { lookUpAll } from "./trie.js";
 import type { Handover, Trust } from "./trust.js";
 
 /** So many blocks are kept, since the payments of many senders end in the same ones. */
@@ -205,6 +207,21 @@ export class Verifier {
       await this.ifLinked(node, await this.#verifyAt(node, signal, certified), signal);
     }
     return accounts;
+  }
+
+  /** The values of these keys at the final height that a proof is of. */
+  async values(
+    node: Http,
+    { path, headers, certificate }: StateProof,
+    keys: Hex[],
+    signal: AbortSignal,
+  ) {
+    this.#trust.checkAge();
+    const certified = () => ({ header: this.#trust.verifyFinal(headers, certificate!) });
+    const { header } = certificate
+      ? await this.ifLinked(node, await this.#verifyAt(node, signal, certified), signal)
+      : { header: { height: 0, stateRoot: this.#trust.genesis.state_root } };
+    return { height: header.height, values: lookUpAll(header.stateRoot, fromHex(path), keys) };
   }
 
   /** Whether a block's own set is unknown or has expired. The headers alone then prove it. */

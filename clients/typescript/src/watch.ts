@@ -6,11 +6,11 @@
 
 import { type Address, addressToHex } from "./address.js";
 import type { RawBlock } from "./answers.js";
-import { fromHex, hash, type Hex, toHex } from "./bytes.js";
+import { fromHex, type Hex, toHex } from "./bytes.js";
 import { check, given, InputError } from "./errors.js";
 import { feesOf, type Genesis } from "./genesis.js";
-import { MARK, termsOf, trailerOf } from "./records.js";
-import { PAYLOAD_BYTES, TRANSFER_BYTES } from "./transfer.js";
+import { type FinalTransfer, finalTransfer, MARK, trailerOf } from "./records.js";
+import { TRANSFER_BYTES } from "./transfer.js";
 import type { Checkpoint, Trust } from "./trust.js";
 
 /** So many blocks may be final above the height of a poll, since their certificates are on their way. */
@@ -25,22 +25,6 @@ export interface BlockPayments {
   timestamp: number;
   /** Those to or from a watched address, each once, in the block's order. */
   transfers: FinalTransfer[];
-}
-
-export interface FinalTransfer {
-  /** No other final transfer has it. */
-  id: Hex;
-  from: Hex;
-  to: Hex;
-  /** What the recipient got. The sender paid the fees on top of it. */
-  amount: bigint;
-  nonce: bigint;
-  /** Among the block's records, from 0. */
-  place: number;
-  /** What the sender paid on top. It is left out if a block from before protocol 3 does not show that. */
-  fee?: bigint;
-  /** The payer's text, if there is any. It may repeat. */
-  reference?: string;
 }
 
 /**
@@ -134,29 +118,14 @@ export class Watch {
   }
 
   #pick(body: Uint8Array): FinalTransfer[] {
-    const numbers = new DataView(body.buffer, body.byteOffset, body.length);
     const [picked, fees] = [[] as FinalTransfer[], feesOf(this.#trust.genesis)];
     const madeAccount = trailerOf(body);
     for (let at = 0; at < body.length; at += TRANSFER_BYTES) {
       const from = toHex(body.subarray(at, at + 32));
       const to = toHex(body.subarray(at + 32, at + 64));
       if (from === MARK || (!this.#addresses.has(from) && !this.#addresses.has(to))) continue;
-      const [amount, nonce] = [numbers.getBigUint64(at + 64), numbers.getBigUint64(at + 72)];
-      const [id, place] = [hash(body.subarray(at, at + PAYLOAD_BYTES)), at / TRANSFER_BYTES];
-      const { seals = 0, reference } =
-        termsOf(body.subarray(at + PAYLOAD_BYTES, at + TRANSFER_BYTES)) ?? {};
-      const fee = fees.transfer * BigInt(1 + seals) + (madeAccount?.(place) ? fees.account : 0n);
-      const isShown = madeAccount || !fees.account || from === to;
-      picked.push({
-        id,
-        from,
-        to,
-        amount,
-        nonce,
-        place,
-        ...(isShown && { fee }),
-        ...(reference && { reference }),
-      });
+      const [record, place] = [body.subarray(at, at + TRANSFER_BYTES), at / TRANSFER_BYTES];
+      picked.push(finalTransfer(record, place, fees, madeAccount?.(place)));
     }
     return picked;
   }

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { AccountKey, ConflictError } from "../src/index.js";
-import { isSignedIn } from "../src/records.js";
 import { derive, Network } from "./network.js";
 
 test("a bundle is a rival, and shows its fees and references in a watch and a statement", async (t) => {
@@ -30,14 +29,5 @@ test("a bundle is a rival, and shows its fees and references in a watch and a st
       [11n, undefined],
       [2n, undefined],
     ]);
-  }
-
-  const [{ transfers }, chain] = [await client.block(height), network.genesis.chain_id];
-  for (const place of [0, 1, 2]) {
-    assert.ok(isSignedIn(chain, transfers, place));
-    const altered = transfers.map((it, at) => (at === 1 ? { ...it, amount: 9n } : it));
-    assert.ok(
-      !isSignedIn(chain, altered, place) && !isSignedIn(chain, transfers.slice(0, 3), place),
-    );
   }
 });

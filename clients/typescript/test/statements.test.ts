@@ -40,7 +40,7 @@ describe("statements", () => {
     const all = await client.statement(shop.address, { last: 50 });
     assert.deepEqual(balances(all), [0n, 100n, 68n, 66n]);
     assert.deepEqual(balances(await client.statement(shop.address, { last: 2 })), [100n, 68n, 66n]);
-    const { height, timestamp, balance, ...transfer } = all.lines[1]!;
+    const { height, timestamp, balance, isProven: _, ...transfer } = all.lines[1]!;
     const one = await client.statement(shop.address, { fromHeight: height, toHeight: height });
     assert.deepEqual([height, ...balances(one)], [heights[1], 100n, balance]);
     const { value } = await client.watch([shop.address], height)[Symbol.asyncIterator]().next();

@@ -5,22 +5,23 @@ import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { ApiError, InputError, VerificationError } from "../src/errors.js";
 import { Settler } from "../src/payment/settler.js";
-import type { World } from "../src/payment/world.js";
+import type { Nonces, World } from "../src/payment/world.js";
 
 const FOLDER = "../transcripts";
-const REPLAYED = ["searching.json", "sending.json", "undated.json"];
-const RUSTS_ALONE = {
-  "deadlines.json": "this client signs no bundle, so none of its payments has a deadline",
-  "successors.json": "`send` has no key, so the caller prepares a lost payment again",
-};
 
 interface Transcript {
   about: string;
   start: {
-    open: { nonce: number; unused_at?: number }[];
+    open: { nonce: number; unused_at?: number; last_height?: number }[];
     nodes: number;
     patience_ms: number;
     depth?: number;
+    settled_at?: number;
+    succession?: {
+      lost: number[];
+      highest: number;
+      originals?: { nonces: { start: number; end: number }; height: number };
+    };
   };
   steps: { call: unknown[]; answer?: any; fails?: string; takes_ms?: number }[];
   end: string;
@@ -71,21 +72,50 @@ async function replay({ start, steps, end }: Transcript): Promise<void> {
     read: async (height, isHasty) => call("read", height, isHasty)?.map(BigInt) ?? null,
     settle: async (nonce) => call("settle", nonce),
     giveUp: (nonces, why) => call("give_up", nonces, nameOf(why)),
+    lapse: async (nonce) => call("lapse", nonce),
+    signAnew: (lost, { nonce, unusedAt }) => {
+      const last = call("sign_anew", lost, { nonce, unused_at: unusedAt });
+      return last === null ? null : BigInt(last);
+    },
   };
-  const { open, nodes, patience_ms: patienceMs, depth, ...unknown } = start;
+  const {
+    open,
+    nodes,
+    patience_ms: patienceMs,
+    depth,
+    settled_at: settledAt,
+    succession: given,
+    ...unknown
+  } = start;
   assert.deepEqual(unknown, {});
-  const payments = open.map((it) => ({ nonce: BigInt(it.nonce), unusedAt: it.unused_at }));
-  const run = Settler.run(world, { open: payments, nodes, patienceMs, depth });
+  const payments = open.map((it) => ({
+    nonce: BigInt(it.nonce),
+    unusedAt: it.unused_at,
+    lastHeight: it.last_height,
+  }));
+  const { nonces, height = 0 } = given?.originals ?? {};
+  const originals = nonces && {
+    nonces: [BigInt(nonces.start), BigInt(nonces.end)] as Nonces,
+    height,
+  };
+  const succession = given && {
+    lost: given.lost.map(BigInt),
+    highest: BigInt(given.highest),
+    originals,
+  };
+  const run = Settler.run(world, {
+    open: payments,
+    nodes,
+    patienceMs,
+    depth,
+    settledAt,
+    succession,
+  });
   const ended = await run.then(() => "done", nameOf);
   assert.deepEqual([calls, ended], [steps.map((it) => it.call), end]);
 }
 
-test("each file of transcripts is replayed, or is Rust's alone for a reason", () => {
-  const files = readdirSync(FOLDER).filter((it) => it !== "README.md");
-  assert.deepEqual(files.sort(), [...REPLAYED, ...Object.keys(RUSTS_ALONE)].sort());
-});
-
-for (const file of REPLAYED) {
+for (const file of readdirSync(FOLDER).filter((it) => it !== "README.md")) {
   const transcripts: Transcript[] = JSON.parse(readFileSync(`${FOLDER}/${file}`, "utf8"));
   assert.ok(transcripts.length > 0);
   for (const it of transcripts) test(`${file}: ${it.about}`, () => replay(it));

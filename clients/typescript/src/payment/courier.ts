@@ -1,22 +1,30 @@
 // What the state machine acts on: real nodes, and the bytes of one sender's payments.
 
-import type { Block } from "../answers.js";
-import { type Hex, toHex } from "../bytes.js";
-import { ApiError, check, ConflictError, leavingOpen, VerificationError } from "../errors.js";
+import type { Account, Block } from "../answers.js";
+import { areEqual, idOf, isCancel, isSignedUnit, lastHeightOf, MAX_PARTS } from "../bundle.js";
+import { toOneself, transfersOf, type Unit, unitAt, unitOf } from "../bundle.js";
+import type { Hex } from "../bytes.js";
+import { ApiError, check, ConflictError, InputError, leavingOpen } from "../errors.js";
+import { NeverError, VerificationError } from "../errors.js";
+import { feesOf } from "../genesis.js";
 import { type Http, POOL_MS, POOL_TRIES, sleep } from "../http.js";
 import type { Liveness } from "../liveness.js";
 import { type Nodes, TURN_MS } from "../nodes.js";
-import { isSignedIn } from "../records.js";
-import { encodeTransfer, type Transfer, transferId } from "../transfer.js";
+import type { AccountKey, Payment, Transfer } from "../transfer.js";
 import type { Trust } from "../trust.js";
 import type { Verifier } from "../verifier.js";
 import type { Outcome } from "./outcome.js";
 import { lookUp, submit } from "./requests.js";
 import { Settler } from "./settler.js";
+import { successorOf } from "./signing.js";
 import { type Nonces, type Open, placeOf, type Sighting, type World } from "./world.js";
 
 /** A node that takes longer to say whether it holds a payment counts as not holding it. */
 const HOLDS_MS = 2000;
+/** The most nonces whose cancels are sent together. */
+const CANCELLED_AT_ONCE = 1024n;
+/** The reference of the payments to oneself that use up the other nonces of a split which has lost its first. */
+const FILLER = "unused nonce";
 const ADVICE =
   "The payment may be made or may yet be: send the same one again, and never a new one";
 
@@ -30,43 +38,99 @@ export interface Parts {
   signal: () => AbortSignal;
   /** The nodes that held payments which stayed open. New ones go to the others first. */
   suspects: Set<Http>;
+  /** An account under a poll, at this height or later. */
+  newest: (address: Hex, minHeight: number) => Promise<Account>;
 }
+
+/** What a caller with the key wants. Lost payments of a run are signed anew even to be cancelled, as a copy would. */
+export interface Aim {
+  key: AccountKey;
+  cancels: boolean;
+  isRun: boolean;
+}
+
+/** A payment or a successor, with the place of its outcome. */
+type Row = Open & { unit: Unit; place: number };
 
 export class Courier implements World {
   readonly #parts: Parts;
   readonly #from: Hex;
-  readonly #transfers: (Transfer & Open)[];
-  readonly #tell: (outcome: Outcome) => void;
-  /** How many outcomes have been told. */
-  #told = 0;
+  /** By their nonces. */
+  readonly #rows: Row[];
+  readonly #aim: Aim | undefined;
+  readonly #signsAnew: boolean;
+  readonly #tell: (place: number, outcome: Outcome) => void;
+  /** The places whose outcomes have not been told, with the loss of any that may be signed anew. */
+  readonly #untold: Map<number, Outcome | undefined>;
+  #isCancelled = false;
+  #polled?: Account;
+  /** Why the first payment that was given up stays open. */
+  #doubt: unknown;
   #seen?: Sighting;
   /** The last block that was read, and the newest set then, until the poll rule has been applied to it. */
   #unpolled: { block: Block; set: number } | undefined;
   /** What that block proves, by nonce. */
   #proven = new Map<bigint, Outcome>();
+  #height = 0;
   /** The node that took the last submission. */
   #holder?: Http;
   /** A node that was caught lying about a payment loses its next turn to be given it. */
   readonly #lies = new Map<Http, VerificationError>();
   readonly #offers = new Set<AbortController>();
 
-  /** The transfers are well signed, of one sender, and their nonces rise. `tell` gets their outcomes in order. */
-  constructor(parts: Parts, transfers: Transfer[], tell: (outcome: Outcome) => void) {
-    [this.#parts, this.#transfers, this.#tell] = [parts, transfers, tell];
-    this.#from = transfers[0]!.from.toLowerCase();
+  /** The payments are well signed, of one sender, and their nonces rise. `tell` gets each one's outcome once. */
+  constructor(
+    parts: Parts,
+    payments: (Transfer & Partial<Payment>)[],
+    tell: (place: number, outcome: Outcome) => void,
+    aim?: Aim,
+  ) {
+    [this.#parts, this.#tell, this.#aim] = [parts, tell, aim];
+    this.#from = payments[0]!.from.toLowerCase();
+    this.#rows = payments.map((it, place) => {
+      const unit = unitOf(it);
+      return {
+        nonce: it.nonce,
+        unusedAt: it.unusedAt,
+        lastHeight: lastHeightOf(unit),
+        unit,
+        place,
+      };
+    });
+    this.#signsAnew = !!aim?.isRun && this.#rows.every((it) => it.lastHeight === undefined);
+    this.#untold = new Map(payments.map((_, place) => [place, undefined]));
   }
 
   /** Runs the machine. Whatever it fails with leaves the remaining payments open. */
   async deliver(patienceMs: number): Promise<void> {
-    const [{ nodes, suspects }, open] = [this.#parts, this.#transfers];
+    const [{ nodes, suspects }, open] = [this.#parts, this.#rows];
+    const succession = this.#signsAnew
+      ? { lost: [], highest: lastNonce(open.at(-1)!.unit) }
+      : undefined;
     try {
-      await Settler.run(this, { open, nodes: nodes.all().length, patienceMs });
+      await Settler.run(this, { open, nodes: nodes.all().length, patienceMs, succession });
     } catch (error) {
+      this.#doubt = error;
       // It may have swallowed them, and the caller may never wait for long enough to doubt its word.
-      if (this.#holder && suspects.add(this.#holder).size === nodes.all().length) suspects.clear();
-      this.giveUp([open[this.#told]!.nonce, open.at(-1)!.nonce], error);
+      if (
+        this.#holder &&
+        !this.#isCancelled &&
+        suspects.add(this.#holder).size === nodes.all().length
+      )
+        suspects.clear();
+    }
+    // A payment that has lost its nonce lives on in its successor, unless a cancel has ended the run.
+    for (const [place, loss] of this.#untold) {
+      const outcome = this.#isCancelled ? loss : undefined;
+      this.#tell(place, outcome ?? { status: "open", error: leavingOpen(this.#doubt, ADVICE) });
     }
     for (const offer of this.#offers) offer.abort();
+  }
+
+  #conclude({ place }: Row, outcome: Outcome): void {
+    if (outcome.status === "never" && this.#signsAnew) return void this.#untold.set(place, outcome);
+    this.#untold.delete(place);
+    this.#tell(place, outcome);
   }
 
   now(): number {
@@ -97,10 +161,27 @@ export class Courier implements World {
   }
 
   /** The caller has saved the payments, and `prepare` has checked the funds. */
-  async admit(): Promise<void> {}
+  async admit(next: bigint): Promise<void> {
+    if (!this.#aim?.cancels) return;
+    const { trust, newest } = this.#parts;
+    if (this.#row(next).nonce - next >= MAX_PARTS)
+      throw new InputError(`cancel the payments from nonce ${next} on first`, "uncancellable");
+    const { height, balance } = await newest(this.#from, 0);
+    if (!trust.hasBundles(height + 1))
+      throw new InputError("a cancel needs protocol 3", "before_bundles");
+    // Each payment hands its 1 on to the next.
+    const count = Math.min(MAX_PARTS, Number(this.#rows.at(-1)!.nonce - next) + 1);
+    const cost = 1n + feesOf(trust.genesis).transfer * BigInt(count + 1);
+    if (cost > balance)
+      throw new InputError(`a cancel needs a balance of ${cost}`, "insufficient_funds");
+  }
 
   async submit(nonces: Nonces, canSpare: boolean): Promise<bigint | null> {
-    const [{ nodes, signal }, batch, busy] = [this.#parts, this.#batch(nonces), new Set<Http>()];
+    const [{ nodes, signal }, batch, busy] = [
+      this.#parts,
+      [...this.#filler(), ...this.#batch(nonces)],
+      new Set<Http>(),
+    ];
     const skipped = new Set(this.#parts.suspects);
     const give = async (node: Http, signal: AbortSignal) => {
       if (skipped.delete(node)) throw new ApiError("not_yet_available", "others come first", true);
@@ -123,7 +204,7 @@ export class Courier implements World {
       },
     );
     if (taken) this.#holder = taken.node;
-    return taken && taken.last;
+    return taken && (this.#aim?.cancels ? nonces[1] : taken.last);
   }
 
   offer(place: number, nonces: Nonces, times: number): void {
@@ -140,6 +221,8 @@ export class Courier implements World {
   }
 
   async holds(nonce: bigint): Promise<boolean> {
+    // Cancels and fillers depend on the sender's next nonce, so they are sent after each block.
+    if (this.#aim?.cancels || this.#filler().length > 0) return false;
     const node = this.#holder!;
     const fate = await this.#lookUp(node, nonce, HOLDS_MS);
     if (typeof fate !== "number" || fate > this.#seen!.height) return fate !== undefined;
@@ -154,7 +237,7 @@ export class Courier implements World {
   async locate(nonce: bigint, asksAll: boolean): Promise<number[]> {
     const { nodes, signal } = this.#parts;
     // With no height to search from, all rests on this, and one URL may be several nodes.
-    const tries = asksAll && this.#transfer(nonce).unusedAt === undefined ? 2 * POOL_TRIES : 1;
+    const tries = asksAll && this.#row(nonce).unusedAt === undefined ? 2 * POOL_TRIES : 1;
     const ask = async (node: Http) => {
       for (let [left, deadline] = [tries, this.now() + POOL_MS]; left-- > 0;) {
         const fate = await this.#lookUp(node, nonce, asksAll ? 2 * POOL_MS : TURN_MS);
@@ -174,7 +257,7 @@ export class Courier implements World {
     const [signal, over] = [this.#parts.signal(), new AbortController()];
     if (signal.aborted) return;
     void sleep(ms, signal, over.signal).then(() => over.abort());
-    return lookUp(node, this.#transfer(nonce), over.signal)
+    return lookUp(node, this.#row(nonce).unit, over.signal)
       .catch((error) => void this.#parts.nodes.blame(node, error, signal))
       .finally(() => over.abort());
   }
@@ -185,33 +268,42 @@ export class Courier implements World {
       const block = await verifier.block(node, height, signal);
       const own = block.transfers.filter((it) => it.from === this.#from);
       const set = this.#parts.trust.firstHeight;
-      const proven = block.transfers.flatMap((it, at) =>
-        it.from === this.#from ? this.#proof(block, at) : [],
-      );
+      const proven: [bigint, Outcome][] = [];
+      for (let [at, records] = [0, block.transfers]; at < records.length; at++) {
+        if (records[at]!.from !== this.#from) continue;
+        const unit = unitAt(records, at);
+        proven.push(...this.#proofs(unit, height));
+        at += unit.length - 1;
+      }
       return { block, set, own, proven };
     };
     const { own, proven, ...read } = await nodes.ask(signal, question, () => isHasty);
-    [this.#unpolled, this.#proven] = [read, new Map(proven)];
+    [this.#unpolled, this.#proven, this.#height] = [read, new Map(proven), height];
     return own.length > 0 ? [own[0]!.nonce, own.at(-1)!.nonce] : null;
   }
 
-  /** What a final transfer of the sender proves of the payment with its nonce, if there is one. */
-  #proof({ transfers, header: { height } }: Block, place: number): [bigint, Outcome][] {
-    const found = transfers[place]!;
-    const { nonce } = found;
-    const own = this.#transfers[placeOf(this.#transfers, nonce)];
-    if (own?.nonce !== nonce) return [];
-    // An equal id is not enough: another payment of the same amount to the same address has it too.
-    const isOwn = toHex(encodeTransfer(found)) === toHex(encodeTransfer(own));
-    if (isOwn) return [[nonce, { status: "paid", id: transferId(found), height }]];
-    // A conflict has the caller pay again, so it rests on no validator's word alone.
-    const isRival = isSignedIn(this.#parts.trust.genesis.chain_id, transfers, place);
-    check(isRival, "the block holds a transfer that its sender has not signed");
-    return [[nonce, { status: "never", error: new ConflictError(height) }]];
+  /** What a final unit of the sender proves of the payments that begin with one of its nonces. */
+  #proofs(found: Unit, height: number): [bigint, Outcome][] {
+    const transfers = transfersOf(found);
+    return this.#between([found[0]!.nonce, lastNonce(found)]).map(({ nonce, unit }) => {
+      // An equal id is not enough: another payment of the same amount to the same address has it too.
+      // The seals do not count, since other keys of a shared account may have sealed the same transfers.
+      if (areEqual(transfersOf(unit), transfers))
+        return [nonce, { status: "paid", id: idOf(unit), height }];
+      // A conflict has the caller pay again, so it rests on no validator's word alone.
+      const isRival = isSignedUnit(this.#parts.trust.genesis.chain_id, found);
+      check(isRival, "the block holds a transfer that its sender has not signed");
+      const error = isCancel(found)
+        ? new NeverError("cancelled", height)
+        : new ConflictError(height);
+      return [nonce, { status: "never", error }];
+    });
   }
 
-  async settle(nonce: bigint): Promise<void> {
+  async settle(nonce: bigint): Promise<boolean> {
     const { trust, liveness, signal } = this.#parts;
+    // A successor may have been signed since the block was read.
+    if (!this.#proven.has(nonce)) await this.read(this.#height, false);
     while (this.#unpolled) {
       const { block, set } = this.#unpolled;
       liveness.noteBlock(block);
@@ -222,21 +314,73 @@ export class Courier implements World {
     }
     const outcome = this.#proven.get(nonce);
     check(outcome, "the block has not used the nonce");
-    this.#told++;
-    this.#tell(outcome);
+    this.#isCancelled ||= outcome.status === "never" && outcome.error.why === "cancelled";
+    this.#conclude(this.#row(nonce), outcome);
+    return outcome.status === "paid";
   }
 
   giveUp(nonces: Nonces, why: unknown): void {
     const open = { status: "open", error: leavingOpen(why, ADVICE) } as const;
-    for (let left = this.#batch(nonces).length; left > 0; left--, this.#told++) this.#tell(open);
+    this.#doubt ??= why;
+    for (const row of this.#between(nonces)) this.#conclude(row, open);
   }
 
-  #transfer(nonce: bigint) {
-    return this.#transfers[placeOf(this.#transfers, nonce)]!;
+  async lapse(nonce: bigint): Promise<boolean> {
+    const row = this.#row(nonce);
+    if (!this.#polled || this.#polled.height < row.lastHeight!)
+      this.#polled = await this.#parts.newest(this.#from, row.lastHeight!);
+    if (this.#polled.nonce > nonce) return false;
+    this.#conclude(row, { status: "never", error: new NeverError("lapsed", this.#polled.height) });
+    return true;
   }
 
-  #batch([first, last]: Nonces): Transfer[] {
-    const all = this.#transfers;
-    return all.slice(placeOf(all, first), placeOf(all, last + 1n));
+  signAnew(lost: bigint, successor: Open): bigint {
+    if (this.#isCancelled) throw new NeverError("cancelled", this.#height);
+    const { place, unit: before } = this.#row(lost);
+    const unit = successorOf(
+      this.#aim!.key,
+      this.#parts.trust.genesis.chain_id,
+      before,
+      successor.nonce,
+    );
+    this.#rows.push({ ...successor, unit, place });
+    this.#untold.set(place, undefined);
+    return lastNonce(unit);
   }
+
+  /** The first with this nonce or a later one. */
+  #row(nonce: bigint): Row {
+    return this.#rows[placeOf(this.#rows, nonce)]!;
+  }
+
+  #between([first, last]: Nonces): Row[] {
+    return this.#rows.slice(placeOf(this.#rows, first), placeOf(this.#rows, last + 1n));
+  }
+
+  /** What is sent for these payments. */
+  #batch(nonces: Nonces): Unit[] {
+    if (!this.#aim?.cancels) return this.#between(nonces).map((it) => it.unit);
+    const next = this.#seen!.nonce;
+    const last = nonces[1] < next + CANCELLED_AT_ONCE ? nonces[1] : next + CANCELLED_AT_ONCE - 1n;
+    return toOneself(this.#aim.key, this.#parts.trust.genesis.chain_id, [next, last]);
+  }
+
+  /** For the nonces that a split has left unused by losing its first, if later payments wait for them. */
+  #filler(): Unit[] {
+    const next = this.#seen!.nonce;
+    const at = placeOf(this.#rows, next);
+    const [split, waiting] = [this.#rows[at - 1], this.#rows[at]];
+    if (!this.#aim || this.#aim.cancels || !split || !waiting || lastNonce(split.unit) < next)
+      return [];
+    return toOneself(
+      this.#aim.key,
+      this.#parts.trust.genesis.chain_id,
+      [next, waiting.nonce - 1n],
+      FILLER,
+    );
+  }
+}
+
+function lastNonce(unit: Unit): bigint {
+  return transfersOf(unit).at(-1)!.nonce;
 }

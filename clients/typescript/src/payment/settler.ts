@@ -1,6 +1,6 @@
 // The state machine that gets one sender's payments settled. No I/O.
 //
-// It knows payments only by their nonces, and each of its steps is one call to a `World`. It must make
+// It knows payments only by their first nonces, and each of its steps is one call to a `World`. It must make
 // exactly the calls in clients/transcripts/, as the Rust library's machine does.
 
 import { ApiError } from "../errors.js";
@@ -18,7 +18,7 @@ const TRUSTED_BLOCKS = 32;
 const NONE = -1n;
 
 export interface Start {
-  /** At least one, in the order of their nonces. */
+  /** In the order of their nonces. */
   open: Open[];
   /** How many URLs there are. */
   nodes: number;
@@ -26,6 +26,21 @@ export interface Start {
   patienceMs: number;
   /** Above a block that cannot be had, only so many of the newest are read. */
   depth?: number | undefined;
+  /** The newest block that has settled a payment. */
+  settledAt?: number | undefined;
+  /** Without this, a payment that has lost its nonce stays unpaid. */
+  succession?: Succession | undefined;
+}
+
+/**
+ * Successors take the nonces after the highest so far, in the order of the losses, even if those are
+ * used: a copy of the payments may have paid the same bytes with them.
+ */
+export interface Succession {
+  lost: bigint[];
+  highest: bigint;
+  /** Nonces that are known to have gone to no successor, and the block that used the last. */
+  originals?: { nonces: Nonces; height: number } | undefined;
 }
 
 export class Settler {
@@ -53,14 +68,42 @@ export class Settler {
     this.#search = new Search(world, task.depth);
   }
 
-  /** Resolves once the nonce of each payment is used. */
-  static async run(world: World, task: Start): Promise<void> {
-    const settler = new Settler(world, task, await world.account(task.open[0]!.unusedAt ?? 0));
-    for (let first; (first = task.open[settler.#first]);) {
+  /** Resolves once each payment is settled or given up, and none is left to be signed anew. */
+  static async run(world: World, start: Start): Promise<void> {
+    const task = { ...start, open: [...start.open] };
+    const least = Math.max(task.open[0]?.unusedAt ?? 0, task.settledAt ?? 0);
+    const settler = new Settler(world, task, await world.account(least));
+    for (let first; (first = task.open[settler.#first] ?? settler.#signAnew());) {
       if (first.nonce < settler.#sender.nonce) await settler.#settleUsed(first);
+      else if ((first.lastHeight ?? Infinity) <= settler.#sender.height)
+        await settler.#lapse(first);
       else if (!settler.#isAdmitted) await settler.#admit();
       else await settler.#send(first.nonce);
     }
+  }
+
+  async #lapse({ nonce }: Open): Promise<void> {
+    if (await this.#world.lapse(nonce)) this.#first++;
+    else await this.#look(0);
+  }
+
+  /** Once no payment is open, signs successors for the lost ones, and returns the first. */
+  #signAnew(): Open | undefined {
+    const task = this.#task;
+    const { open, succession } = task;
+    if (!succession) return undefined;
+    const { nonces: [low, high] = [0n, NONE], height } = succession.originals ?? {};
+    for (const lost of succession.lost) {
+      const nonce = succession.highest + 1n;
+      const isUsed = nonce < this.#sender.nonce;
+      const unusedAt = isUsed ? Math.max(0, (task.settledAt ?? 0) - 1) : this.#sender.height;
+      succession.highest = this.#world.signAnew(lost, { nonce, unusedAt }) ?? nonce;
+      // None is skipped behind a successor whose fate is unknown.
+      if (nonce < low || nonce > high || this.#first < open.length) open.push({ nonce, unusedAt });
+      else if (succession.lost.push(nonce) && nonce === high) task.settledAt = height;
+    }
+    [succession.lost, this.#isAdmitted, this.#unusedAt] = [[], false, undefined];
+    return open[this.#first];
   }
 
   #waitAnew(): void {
@@ -162,8 +205,11 @@ export class Settler {
       const count = this.#countBelow(miss.below);
       this.#world.giveUp(this.#nonces(0, count), miss.why);
       this.#first += count;
+      // Which nonce a successor takes now depends on outcomes that are not known.
+      this.#task.succession = undefined;
     } else {
-      await this.#world.settle(first.nonce);
+      if (!(await this.#world.settle(first.nonce))) this.#task.succession?.lost.push(first.nonce);
+      this.#task.settledAt = Math.max(this.#task.settledAt ?? 0, this.#search.height);
       this.#first++;
       this.#unusedAt = this.#search.height;
     }

@@ -1,4 +1,4 @@
-// What the state machine in settler.ts acts on. It is the Rust library's trait `World`, without successors.
+// What the state machine in settler.ts acts on. It is the Rust library's trait `World`.
 
 /** The nonces of some open payments, with both ends. */
 export type Nonces = [first: bigint, last: bigint];
@@ -8,6 +8,8 @@ export interface Open {
   nonce: bigint;
   /** Only a block above this height can have used the nonce. A transfer from `key.sign` has none. */
   unusedAt?: number | undefined;
+  /** No block above this height can hold it. A payment that has one is never signed anew. */
+  lastHeight?: number | undefined;
 }
 
 /** The sender's account in a final block. */
@@ -40,10 +42,14 @@ export interface World {
   locate(nonce: bigint, asksAll: boolean): Promise<number[]>;
   /** The nonces that the sender has used in a block. If it `isHasty`, each node is asked only once. */
   read(height: number, isHasty: boolean): Promise<Nonces | null>;
-  /** Settles a payment by the last block that was read, which has used its nonce. */
-  settle(nonce: bigint): Promise<void>;
+  /** Settles a payment by the last block that was read, which has used its nonce. True if it is paid. */
+  settle(nonce: bigint): Promise<boolean>;
   /** These payments stay open: their nonces are used, but for this reason no block shows by what. */
   giveUp(nonces: Nonces, why: unknown): void;
+  /** Ends a payment whose last height has come, if a poll shows that its nonce is still unused. */
+  lapse(nonce: bigint): Promise<boolean>;
+  /** Puts a successor in the place of the payment that has lost a nonce. Returns its last nonce, if it takes several. */
+  signAnew(lost: bigint, successor: { nonce: bigint; unusedAt: number }): bigint | null;
 }
 
 /** The place of the first item whose nonce is at least `nonce`. The nonces rise. */
