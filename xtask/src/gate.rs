@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use crate::{
     api, checker, deb, fuzz, mutants, packages, peers, pins,
     programs::{self, Program},
-    shipped, sim,
+    python_client, shipped, sim,
     stages::{Stages, at_most, side_by_side},
     tools::{cargo, succeeds},
     typescript,
@@ -57,11 +57,15 @@ pub fn whole() -> Result<()> {
         let mut missing = needed.into_iter().filter(|it| !crate::tools::succeeds("which", &[it.1]));
         missing.try_for_each(|(package, _)| crate::tools::install_package(package))
     });
-    side_by_side(&[&|| run(&stages, 2, &networks), &|| {
-        stages.run("the checker's tests", checker::test);
-        stages.run("API", api::check);
-        stages.run("TypeScript", typescript::check);
-    }]);
+    side_by_side(&[
+        &|| run(&stages, 2, &networks),
+        &|| {
+            stages.run("the checker's tests", checker::test);
+            stages.run("API", api::check);
+            stages.run("TypeScript", typescript::check);
+        },
+        &|| _ = stages.run("Python", python_client::check),
+    ]);
     stages.run("short fault runs", checker::short_faults);
     stages.finish()
 }
@@ -85,7 +89,7 @@ fn larger_model_check(programs: &[Program]) -> Result<()> {
 fn lint(stages: &Stages) {
     stages.run("rustfmt", || cargo("fmt --all --check"));
     stages.run("planted bugs apply", mutants::apply_only);
-    stages.run("ruff and mypy", checker::lint);
+    stages.run("ruff and mypy", || checker::lint().and(python_client::lint()));
     stages.run("clippy", || cargo(CLIPPY));
 }
 

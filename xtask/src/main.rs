@@ -13,6 +13,7 @@ mod peers;
 mod pins;
 mod programs;
 mod python;
+mod python_client;
 mod scenarios;
 mod shipped;
 mod sim;
@@ -33,6 +34,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   sim SEEDS [--help]
                     run whole networks in simulated time, such as the seeds 0..200
   api               fuzz a real node's API, and try its status page
+  python            test the Python client against a real network and PostgreSQL
   typescript        test the TypeScript client against a real network
   packages          check that the trie, the store and the sync can be packaged, and build from that
   deb               build the Debian package, in target/
@@ -58,6 +60,7 @@ fn main() -> Result<()> {
         ["test"] => gate::whole(),
         ["sim", rest @ ..] => sim::run_seeds(rest),
         ["api"] => api::check(),
+        ["python"] => python_client::lint().and_then(|()| python_client::check()),
         ["typescript"] => typescript::check(),
         ["packages"] => packages::check(),
         ["deb"] => deb::build(),

@@ -6,6 +6,7 @@ use std::{
     iter,
     path::{Path, PathBuf},
     process::Command,
+    sync::Mutex,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,9 @@ pub fn target_folder() -> Result<PathBuf> {
 
 /// Installs a Debian package. Elsewhere, or without the right to, it says what to install.
 pub fn install_package(name: &str) -> Result<()> {
+    // Stages run side by side, and apt refuses to.
+    static APT: Mutex<()> = Mutex::new(());
+    let _turn = APT.lock();
     let advice = || format!("install {name}, and try again");
     ensure!(Path::new("/etc/debian_version").exists(), advice());
     run(Command::new("apt-get").args(["update", "-qq"])).with_context(advice)?;
