@@ -2,8 +2,8 @@
 
 - **Decision.** A joiner measures how long each peer keeps a request and how fast its replies pass, and counts what it still owes. It shares a batch so that all parts end together,
   and asks another peer for a part that is overdue. All slices of the largest block are read ahead at once.
-- **Main figure.** In the simulator, a witness beside a nearest server that falls silent takes 343 ms, where it took 489. Beside one on a thin link it takes 154 ms, where it took up to 484.
-- **Status.** Current.
+- **Main figure.** At the peak, a joiner's votes were all on time from 5.2 s on, for two minutes and with its nearest server killed. Before, 3 of 61 were late. The host was starved in that run, so its blocks were smaller.
+- **Status.** Current. Duty within 3 s is still missed in about half of the joins at the peak, for [the first blocks](#the-first-blocks).
 
 Code: `crates/sync/src/peers/pace.rs` and `crates/sync/src/lookup/`.
 
@@ -58,6 +58,17 @@ Simulated, with servers at 50, 100 and 150 ms, and blocks of 32,000 keys in eigh
 | One does | 348 | **430** |
 | Five do, and the link has 100 Mbit/s | 1,043 | under 800 |
 
+On real nodes, at `12fccdb5`, each row is one run without AVX-512. **The cores waited 706 s for their host in these runs, against 10 in the trace above.** The chain carried 32,500 a second where it had carried 40,400, and other changes lie between the two. So they do not show what this one gains by itself.
+
+| | Duty, s | Late votes | Votes, ms: half; 90%; 99% |
+|---|--:|---|--:|
+| `peak.toml`, shortened | 5.2 | The second, at 1,054 ms, and none of 114 since. The run ended before the last block had its vote | 474; 734; 923 |
+| `join-after-a-halt.toml`, too short for 30 votes | First of 28 on time: 2.35 | None | 388; 539; 551 |
+| `slow-joiner.toml`, fill off: 56 µs a transfer and 1.0 GB | 3.5 | None of 38 | |
+| `join-behind-a-backlog-thin.toml` | 13.1, and it passed | None once on duty | |
+
+At the peak the three servers got 40, 43 and 17% of the keys. A call to the farthest took 208; 311; 473 ms on the network, and 45 of about 5,000 calls were hedges.
+
 ## Wrong guesses
 
 - **A guess for a peer that has not been measured was at first its round trip alone.** On a link of 50 Mbit/s each measured peer looked ten times slower than that, so a whole witness went to one fresh peer. Now no guess is better than the best measurement,
@@ -70,6 +81,17 @@ Simulated, with servers at 50, 100 and 150 ms, and blocks of 32,000 keys in eigh
 
 Among 22 machines a joiner had spent 39% of its time to duty on pieces and 20% on a parent. The trace shows what that is: the reviews of the two views in which it may not vote, which end after two seconds whatever it does.
 Its first block that it could vote on was proposed after 1.92 s, and its vote took 0.6. **So duty takes the time to the second proposal after the start, which is 1 to 2 s, and one vote.** Only the vote's part can shrink without a new rule.
+
+**While leaders began their turns earlier, until `69ff37e8`, that vote was at risk.** Its block's slices left up to a second before the proposal, and so before the joiner was connected, at about 0.4 s. In six more joins at the peak on that starved host, the first vote from which all that we saw were on time came after
+2.1, 2.6, 3.0, 3.0, 3.4 and 4.0 s. Three first votes took 1,015 to 1,185 ms. The three joins that we read had waited 760, 980 and 1,760 ms for the pieces of an earlier block. In two the node then fetched 68,000 and 95,000 paths for it, too late for a vote, and in front of the next block's.
+
+[A trial](sharing-by-pace/first-blocks.patch) had a new node ask for missed slices without the usual 200 ms of patience, and leave a large notarized block that had come too late. Side by side at 10,000 a second on a very busy machine,
+four first blocks waited 320 to 610 ms for their pieces without it, and 290 to 440 with it, and the first votes came no sooner. The second half needs the peak's blocks, and was not run there. We kept neither.
+
+In both of those runs, **one join fell on an epoch's last block, and saw no proposal of the new epoch for 3 s.** We did not trace that. And a wiped validator that started just as the chain came to need it first voted after 7 to 8 s.
+
+Among 22 machines of four cores at the peak, `ce5c5aee` still had 7% of the joiners' votes late, nearly all for paths. Over half of those were on the blocks [after a failed turn](bug-thin-link-beside-faulty-leaders.md).
+A next step for the first blocks is for relays to send a validator the pieces of the present and the coming turn when it connects. It must then keep more than 15 early messages of a peer, since a relay sends each piece only once.
 
 | To vote in the view that is open at the start | Why not |
 |---|---|
