@@ -26,6 +26,7 @@
 - [The ledger's side of protocol 3](protocol-3-ledger.md). The ledger can read, judge, execute and prove the bodies of protocol 3, and agrees with an independent model on 12,000 random blocks and 154,780 bodies near them.
 - [Protocol 3: references, deadlines, shared accounts and receipts](protocol-3.md). Protocol 3 puts all that a bank lacks into records of 144 bytes, so a block is still a header and a list of those, and today's clients keep working.
 - [A spare request beside one that hangs](spare-requests.md). After 1.5 s without a reply, a client sends the request again beside the first, with one such spare at a time for each URL.
+- [Protocol 3 in TypeScript and Python](three-clients.md). Both clients pay with a copy of the Rust library's machine and make its checks, and all three replay one set of transcripts and vectors.
 - [Paying in bulk from TypeScript](typescript-in-bulk.md). The client follows only a sender's lowest open nonce, and each block settles all that it holds, so 10,000 payments are signed, final and verified in 11 to 12 s.
 - [TypeScript pays with the same state machine, and replays the same transcripts](typescript-paying-machine.md). The TypeScript client now pays with a port of the Rust library's machine, and `npm test` replays the 32 transcripts that both share.
 
