@@ -91,7 +91,7 @@ impl Args {
             height,
             account: Account { balance, nonce },
         }));
-        let period = self.period(&client, &anchors).await?;
+        let period = self.period(&mut client, &anchors).await?;
         let statement =
             client.statement(&address, period, &anchors).await.context("no statement")?;
         let rows = statement.lines.iter().map(|line| row(&address, line, self.csv));
@@ -114,7 +114,7 @@ impl Args {
         file.map_or(Ok(()), |it| files::replace(&it, &saved))
     }
 
-    async fn period(&self, client: &VerifyingClient, anchors: &[Anchor]) -> Result<Period> {
+    async fn period(&self, client: &mut VerifyingClient, anchors: &[Anchor]) -> Result<Period> {
         if let Some(first) = self.from_height {
             let last = self.to_height.unwrap_or(u64::MAX);
             ensure!(first <= last, "--to-height is below --from-height");
@@ -127,11 +127,10 @@ impl Args {
         };
         let start = 1000 * month.midnight().as_utc().unix_timestamp() as u64;
         let end = start + u64::from(month.month().length(month.year())) * 86_400_000;
-        let heights = futures::try_join!(client.height_at(start), client.height_at(end));
-        let (first, next) = heights.context("cannot find the month's blocks")?;
-        // A month to come must not get the blocks that are made between the two answers.
-        let last = if first.exists { next.height.saturating_sub(1) } else { 0 };
-        Ok(Period::Heights(first.height.max(1)..=last))
+        let cuts =
+            client.heights_at(&[start, end]).await.context("cannot find the month's blocks")?;
+        // A month to come must not get the blocks that are made meanwhile.
+        Ok(Period::Heights(cuts[0].height..=cuts[1].height - 1))
     }
 }
 

@@ -4,14 +4,15 @@
 //! if the walk meets an *anchor*: a value of the account that the caller has proven before, or zero. Rows from before
 //! protocol 3 have no receipts, and are a node's word.
 
+mod times;
+
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use kestrel_ledger::{Account, Address, Anchor, ChainId, Fees, Proven, is_complete};
 
 use crate::{
-    AccountPayment, AccountPayments, Client, Cursor, Error, ErrorCode, FinalTransfer, HeightAnswer,
-    MAX_PAYMENTS, Order, PaymentsQuery, Verified, VerifyError, VerifyingClient, insist,
-    verify::payment_in,
+    AccountPayment, AccountPayments, Client, Cursor, Error, ErrorCode, FinalTransfer, MAX_PAYMENTS,
+    Order, PaymentsQuery, Verified, VerifyError, VerifyingClient, insist, verify::payment_in,
 };
 
 /// Which payments a statement has.
@@ -88,12 +89,6 @@ impl VerifyingClient {
                     .or_else(|error| longest.filter(|_| !error.is_retryable()).ok_or(error));
             }
         }
-    }
-
-    /// The first block of a time, in Unix milliseconds, or later. It is a node's word, and the leaders' clocks.
-    pub async fn height_at(&self, time: u64) -> Result<HeightAnswer, Error> {
-        let ask = |node: Client| async move { node.height_at(time, self.accepts_stale()).await };
-        self.nodes.ask(self.retry_timeout, ask).await
     }
 }
 

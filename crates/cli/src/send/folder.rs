@@ -3,6 +3,7 @@
 //! The files are spread over 256 folders by a hash of the name, and nothing ever lists them. So a command
 //! reads and writes the same few files among a million payments as among ten.
 
+mod deadlines;
 mod index;
 mod lock;
 mod record;
@@ -18,6 +19,7 @@ use kestrel_ledger::{Address, ChainId, Checkpoint, Genesis, TransferId, Wire};
 use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest as _, Sha256};
 
+pub use self::deadlines::Unsigned;
 use super::files;
 
 /// The path of a payment's file within the folder.

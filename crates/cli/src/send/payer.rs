@@ -94,7 +94,7 @@ impl Payer {
         self.folder.ensure_own(payment, &sender)?;
         let (folder, genesis) = (&self.folder, &self.genesis);
         let mut keeper = Keeper::of(folder, genesis, label);
-        let used_by = self.client.see_through(payment, &mut keeper).await;
+        let used_by = self.client.see_through(&*self.key, payment, &mut keeper).await;
         let used_by = used_by.with_context(|| verdict::still_open(payment))?;
         if let Some(height) = used_by {
             // A node that is behind would name a nonce that is used.

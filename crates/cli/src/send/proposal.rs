@@ -184,6 +184,11 @@ impl Submit {
             return Ok(());
         }
         match client.send_run(&mut run).await {
+            // Exit code 5 would be taken for the word that the payment is off.
+            Err(error) if error.kind() == ErrorKind::Conflict && run.first.is_cancel() => bail!(
+                "this cancel has come too late, so the payment may be paid: `kestrel submit` of its own file \
+                 tells, or pays it. Or cancel it anew ({error})"
+            ),
             Err(error) if error.kind() == ErrorKind::Conflict => bail!(Never::of(&run)),
             sent => sent.context(open)?,
         }

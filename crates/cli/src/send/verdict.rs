@@ -37,6 +37,10 @@ pub fn of_own(
 pub struct Never(String);
 
 impl Never {
+    pub fn signed() -> Self {
+        Self("not paid, and never will be: its time ran out before it could be signed".into())
+    }
+
     /// Of a run whose rows are all settled.
     pub fn of(payment: &Run) -> Self {
         let why = payment.failure().map(|it| it.to_string()).unwrap_or_default();
@@ -85,6 +89,10 @@ impl Verdict {
 pub struct OtherRows(String);
 
 impl OtherRows {
+    pub fn too_late(name: &str) -> Self {
+        Self(format!("{NOTHING_NEW}: the time of {name} ran out before this machine could sign it"))
+    }
+
     pub fn of(name: &str, payment: &Run) -> Self {
         Self(format!(
             "{NOTHING_NEW}: {name} holds another payment, or other rows: {}. That cannot be called off, so \

@@ -103,6 +103,24 @@ fn references_tell_equal_payments_apart_and_a_name_keeps_its_terms() {
 }
 
 #[test]
+fn a_deadline_counts_from_the_first_try_although_that_could_sign_nothing() {
+    let wallet = switched();
+    let lines = ["--name late", "--once late.json"].map(|it| send(FUNDS + 1, it));
+    for line in &lines {
+        wallet.exit(&format!("{line} --within 2s"), 1);
+    }
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    wallet.chain().deposit(2 * FUNDS);
+    for (line, code) in lines.iter().zip([5, 2]) {
+        for flags in ["--within 2s", "--within 1h", ""] {
+            assert!(wallet.exit(&format!("{line} {flags}"), code).1.contains("ran out"));
+        }
+    }
+    wallet.shell.ok(&send(5, "--once late.json --within 1h"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [5]);
+}
+
+#[test]
 fn before_the_switch_terms_are_refused_and_a_payrolls_columns_mean_nothing_for_good() {
     let wallet = Wallet::new();
     wallet.shell.rejects(&send(1, "--reference a"), "need protocol 3");
@@ -158,6 +176,31 @@ fn copies_of_a_split_that_has_lost_its_first_nonce_pay_it_once_and_the_rows_behi
     wallet.shell.ok(&line.replace("order", "copy --record third"));
     wallet.shell.ok(&line);
     assert_eq!(wallet.chain().paid_to(PLATFORM), [8]);
+}
+
+#[test]
+fn a_split_that_is_left_open_after_it_has_lost_its_first_nonce_does_not_hold_up_its_key() {
+    let (wallet, split) = (switched(), send(1, &format!("--also {FRIEND}:2 --name split")));
+    leave_open(&wallet, &split);
+    rival(&wallet, 0, 1);
+    leave_open(&wallet, &split);
+    wallet.shell.ok(&send(3, "--name next"));
+    wallet.shell.ok(&split);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2, 3]);
+}
+
+/// A known issue: nothing on the new chain tells of the cancel.
+#[test]
+#[should_panic(expected = "a copy has paid")]
+fn no_copy_pays_after_a_refounding_that_has_voided_its_cancel() {
+    let (mut wallet, line) = (switched(), send(1, "--once order"));
+    leave_open(&wallet, &line);
+    wallet.shell.write("copy", wallet.shell.read("order"));
+    wallet.shell.ok("cancel order --key my.key");
+    wallet.refound(1);
+    wallet.switch();
+    wallet.shell.output(&line.replace("order", "copy --record other"));
+    assert!(wallet.chain().paid_to(FRIEND).is_empty(), "a copy has paid");
 }
 
 #[test]

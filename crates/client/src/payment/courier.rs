@@ -27,6 +27,8 @@ const FILLER: &str = "unused nonce";
 pub(super) enum Aim<'a> {
     /// Nothing is signed.
     Send,
+    /// Nor is any payment, but only what fills a [gap](Courier::gap).
+    SeeThrough(&'a dyn Signer),
     Pay(&'a dyn Signer),
     /// Cancels are sent in the place of the payments. Those are still signed anew, as a copy would do.
     Cancel(&'a dyn Signer),
@@ -35,7 +37,7 @@ pub(super) enum Aim<'a> {
 impl<'a> Aim<'a> {
     pub fn signer(self) -> Option<&'a dyn Signer> {
         match self {
-            Self::Send => None,
+            Self::Send | Self::SeeThrough(_) => None,
             Self::Pay(signer) | Self::Cancel(signer) => Some(signer),
         }
     }
@@ -156,7 +158,8 @@ impl<'a, R: Record> Courier<'a, R> {
 
     /// The nonces that a split has left unused by losing its first, if later rows wait for them.
     fn gap(&self) -> Option<(&'a dyn Signer, Nonces)> {
-        let (Aim::Pay(signer), (&first, _)) = (self.aim, self.places.range(self.next..).next()?)
+        let (Aim::Pay(signer) | Aim::SeeThrough(signer), (&first, _)) =
+            (self.aim, self.places.range(self.next..).next()?)
         else {
             return None;
         };

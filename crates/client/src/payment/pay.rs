@@ -123,10 +123,11 @@ impl VerifyingClient {
     }
 
     /// Sends another caller's run until all its nonces are used, so that the key can pay on. It signs
-    /// nothing, and leaves long searches to that caller. Returns a height by which they were used, or
+    /// none anew, and leaves long searches to that caller. Returns a height by which they were used, or
     /// none for the run of an earlier chain, which holds no nonce on this one.
     pub async fn see_through(
         &mut self,
+        signer: &dyn Signer,
         run: &mut Run,
         record: &mut impl Record,
     ) -> Result<Option<u64>, Error> {
@@ -138,7 +139,7 @@ impl VerifyingClient {
             return Ok(run.settled_at());
         }
         self.check_saved(run).await?;
-        let mut courier = Courier::new(self, run, Some(record), Aim::Send);
+        let mut courier = Courier::new(self, run, Some(record), Aim::SeeThrough(signer));
         let delivered = courier.deliver(Some(NEWEST_BLOCKS)).await;
         let Courier { unproven, first_seen, .. } = courier;
         record.afterwards(run);

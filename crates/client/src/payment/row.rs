@@ -5,7 +5,10 @@ use std::slice;
 use kestrel_ledger::{ChainId, Deadline, Transfer, TransferId, Unit, units_signed};
 use serde::{Deserialize, Serialize};
 
-use super::{Part, Payment, Settlement, Signer, bundle::Bundle};
+use super::{
+    Part, Payment, Settlement, Signer,
+    bundle::{Bundle, is_cancel},
+};
 use crate::{Ending, Error, RunError};
 
 /// One payment of a [`Run`](super::Run).
@@ -48,6 +51,11 @@ impl Row {
     /// Whether it has a reference, a deadline, several parts or several signers.
     pub fn is_bundle(&self) -> bool {
         self.transfer.has_terms()
+    }
+
+    /// Whether it only calls off the payments with its nonces.
+    pub fn is_cancel(&self) -> bool {
+        self.bundle.as_ref().is_some_and(|it| is_cancel(it.unit()))
     }
 
     /// What is sent.

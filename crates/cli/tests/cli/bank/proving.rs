@@ -2,9 +2,11 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{Read, Write},
     net::TcpStream,
 };
+
+use serde_json::json;
 
 use super::*;
 use crate::shell::eventually;
@@ -76,7 +78,9 @@ fn wallet_rows_are_verified_also_at_a_joiner_and_a_receipt_is_small_and_checks_o
 fn get(node: &str, path: &str) -> Option<Vec<u8>> {
     let mut link = TcpStream::connect(node.strip_prefix("http://")?).ok()?;
     write!(link, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
-    Some(io::read_to_string(link).ok()?.split_once("\r\n\r\n")?.1.into())
+    let mut reply = Vec::new();
+    link.read_to_end(&mut reply).ok()?;
+    Some(reply.split_off(reply.windows(4).position(|it| it == b"\r\n\r\n")? + 4))
 }
 
 /// It has all of an account's rows with true receipts, and shows those at these `places`, counted from the newest.
@@ -147,6 +151,36 @@ fn liar_no_row_between_anchors_can_be_dropped_altered_repeated_or_substituted() 
     // It reads on beyond its one row, to an anchor.
     assert!(statement(shell, &format!("{line} --last 1")).1.contains("none is missing"));
     assert_eq!(statement(shell, &line).0.len(), 0);
+}
+
+#[test]
+fn liar_no_node_can_move_the_ends_of_a_month() {
+    let fleet = bank("", "");
+    let (shell, shop) = (&fleet.shell, fleet.shell.ok("keygen shop.key"));
+    (1..=2).for_each(|amount| fund(shell, &shop, amount));
+    let (rows, _) = statement(shell, &shop);
+    let (month, second) = (&rows[1][0][..7], rows[1][1].parse::<u64>().unwrap());
+    let line = format!("{shop} --month {month}");
+    let (all, remarks) = statement(shell, &line);
+    assert!(all.last() == rows.last() && remarks.contains("none is missing"), "{remarks}");
+
+    // It has the month end just before the second payment, or begin just after it.
+    for (is_at_the_end, height) in [(true, second), (false, second + 1)] {
+        eventually(|| fleet.height(FOLLOWER) > second);
+        let node = shell.api(FOLLOWER);
+        let liar = Proxy::inventing(move |path| {
+            let truth = get(&node, path)?;
+            let exists = serde_json::from_slice::<Value>(&truth).map(|it| it["exists"] == true);
+            let lies = path.starts_with("/v1/heights") && exists.ok()? != is_at_the_end;
+            Some(if lies {
+                json!({"height": height, "exists": true}).to_string().into()
+            } else {
+                truth
+            })
+        });
+        shell.fails(&format!("statement {line} --api {}", liar.url), "does not verify");
+        assert_eq!(statement(shell, &format!("{line} --api {},{}", liar.url, shell.api(0))).0, all);
+    }
 }
 
 #[test]

@@ -73,10 +73,16 @@ fn treasury_one_signer_fails_and_any_two_pay_once_from_that_account_alone() {
     shell.ok("sign cancel --key c.key");
     shell.ok("submit cancel");
     never(shell, "submit later", "a cancel took its nonce");
+    // A cancel that loses must not say of itself what would be taken for the payment's fate.
+    shell.ok(&format!("{} --key a.key", propose("other", "swift")));
+    shell.ok("cancel swift --out slow --key a.key");
+    ["swift", "slow"].into_iter().for_each(|it| drop(shell.ok(&format!("sign {it} --key b.key"))));
+    shell.ok("submit swift");
+    shell.fails("submit slow", "this cancel has come too late");
     // Each bundle has four seals.
     assert_eq!(
         [&payee, &accounts[0], &accounts[1]].map(|it| balance(shell, it)),
-        [300, 1000 - 3 * 105 - 10 - 6, 1000]
+        [400, 1000 - 3 * 105 - 10 - 6, 1000 - 105]
     );
 }
 
