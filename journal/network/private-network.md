@@ -1,6 +1,6 @@
 # A private network: TLS with the nodes' own keys, and a list
 
-- **Decision.** A node whose config has `admitted` dials with TLS 1.3, and deals only with the validators of its newest set and the keys on that list. Other nodes stay unencrypted, and speak TLS when asked.
+- **Decision.** A node whose config has `admitted` dials with TLS 1.3, and deals only with the validators of its newest set and the last epoch's, and the keys on that list. Other nodes stay unencrypted, and speak TLS when asked.
 - **Main figure.** A private joiner behind sentries was on duty after 1.5 and 1.7 s, [on a busy machine](../mempool/sentries.md).
 - **Status.** Current.
 
@@ -25,6 +25,7 @@ An independent reviewer (a model) started a follower that nobody had admitted, a
 - **A blank node cannot tell a validator of today from an impostor.** It may ask any configured address for `peers` and `head`, whose requests hold no secret. The handovers in the reply name the keys. It sends queries and transfers only to keys that it admits.
 - **Governors have no node key.** Their commands call `census`, `participation`, and `head` without blocks. Those stay open, also without TLS, so the commands of `728ee5cb` still work. Whoever reaches the port therefore sees headers and validator sets.
 - **A key that is struck off keeps its connections,** so each call is judged anew.
+- **A validator that has left stays admitted for an epoch.** At first it did not, and that [halted a chain](../runs/attacking-the-private-network.md).
 - **The server can no longer speak first,** since the caller's first byte says whether TLS follows. A test had waited for the server's settings to learn that it was accepted. It now opens one more connection and waits for those.
 
 ## Not done

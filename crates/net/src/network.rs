@@ -130,6 +130,11 @@ impl Network {
         self.identity.privacy.list(keys);
     }
 
+    /// Names recent validators, which a private node deals with as if they were on its list.
+    pub fn admit_recent(&self, keys: impl Iterator<Item = [u8; 32]>) {
+        self.identity.privacy.set_recent(keys);
+    }
+
     /// Sends a request to any peer, in the working set or not, and waits for the reply without a
     /// deadline. Dropping the future cancels the call.
     pub async fn call(

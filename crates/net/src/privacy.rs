@@ -1,7 +1,7 @@
 //! Whom a node of a private network deals with. No I/O.
 //!
-//! A *private* node dials only with TLS, and deals only with the validators of its newest set and the
-//! keys on its list. Each call is judged anew, so a key that is struck off loses its open connections too.
+//! A *private* node dials only with TLS, and deals only with the validators of its newest set, those that
+//! have just left, and the keys on its list. Each call is judged anew, so a key that is struck off loses its open connections too.
 //!
 //! A node that is not private would pass on to anybody what it is given. So a follower must say that it is
 //! private itself. A validator need not, so that a running network can be closed one node at a time.
@@ -25,6 +25,7 @@ pub(crate) struct Privacy {
     own: Key,
     /// `None` unless this node is private.
     listed: Option<RwLock<HashSet<Key>>>,
+    recent: RwLock<HashSet<Key>>,
     /// The validators that have refused a call without TLS.
     insisting: Mutex<HashSet<Peer>>,
     reported: Mutex<Reported<String>>,
@@ -50,10 +51,17 @@ impl Privacy {
         }
     }
 
+    pub(crate) fn set_recent(&self, keys: impl Iterator<Item = Key>) {
+        if self.is_private() {
+            *self.recent.write() = keys.collect();
+        }
+    }
+
     /// Whether the holder of `key` may be told everything. Its own key is that of its standby too.
     pub(crate) fn admits(&self, key: Option<Key>, passes: &Passes) -> bool {
         let Some(listed) = &self.listed else { return true };
-        key.is_some_and(|it| it == self.own || passes.is_member(&it) || listed.read().contains(&it))
+        let is_listed = |key| [listed, &self.recent].iter().any(|it| it.read().contains(&key));
+        key.is_some_and(|it| it == self.own || passes.is_member(&it) || is_listed(it))
     }
 
     /// The same for a caller, which says whether it is private.

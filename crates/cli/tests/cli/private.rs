@@ -54,3 +54,18 @@ fn a_follower_gets_nothing_until_it_is_admitted_nor_once_it_is_struck_off_and_ca
     fleet.wipe(4);
     fleet.wait(4, "--for complete");
 }
+
+#[test]
+fn a_validator_that_leaves_sees_the_new_set_begin_and_is_shut_out_an_epoch_later() {
+    let mut fleet = Fleet::new(4, 1, "--accounts 2000 --epoch-blocks 8 --private");
+    fleet.start(0..5);
+    fleet.wait(4, "--for complete");
+    let old = fleet.shell.ok("address --node net/node0/node.key");
+    let replacement = fleet.addition_of(4).replace(" add ", &format!(" replace {} ", old.trim()));
+    fleet.shell.ok(&format!("{replacement} --force"));
+    fleet.wait(0, "--for follower");
+    let handover = fleet.height(0);
+    fleet.wait(0, &format!("--height {}", handover + 2));
+    eventually(|| fleet.height(4) >= handover + 14);
+    assert!(fleet.height(0) <= handover + 10);
+}
