@@ -1,20 +1,24 @@
 #!/usr/bin/env python3
 """One machine's part in a scenario on separate machines, with 1.5 billion computed accounts.
 
-    machine.py --hosts FILE --index I --work DIR --results DIR STEP
+    machine.py --hosts FILE --index I --work DIR --results DIR [--data DIR] STEP
 
 FILE names a machine on each line, and I counts from 0. The first runs the lab. The next three make
 the first state, one for each site of full validators. The validators follow: three equal sites, and
 then the blank ones, which share the lab's site. Give those four machines eight cores, and set
 delays and bandwidth yourself. Copy the folder that pack.sh fills to all, and run these steps:
 
-    seed       on the first four. The state takes about 150 s, and is then in DIR/first.tar
+    seed       on the first four. The state takes about 150 s. On slow links, run it on all
     prepare    on all, once the validators' machines are up: up to 200 s
-    go T       on all, with a Unix time at least 30 s ahead. The lab's returns when the run is over
+    go T       on all, with a Unix time at least 15 s ahead
+    resume T   on those that have lost power. The plan's power cut only stops the node: cut the
+               power within seconds, and give these machines --data, a folder on the disk that is cut
+    wait       on the lab's: returns when the run is over
     collect    on all, after ending their programs: logs, samples and profiles go to --results
     part N     on the lab's: 60 MiB of the record replace all in --results
 
-gather.sh makes a run's folder from copies of those results.
+gather.sh makes a run's folder from copies of those results. For a further run on the same machines,
+go on from `prepare` with another pack. That keeps the first state and the lab's earlier records.
 """
 
 import argparse
@@ -24,6 +28,7 @@ import os
 import resource
 import shlex
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -34,10 +39,14 @@ from pathlib import Path
 from typing import Any
 
 HERE = Path(__file__).resolve().parent
+PATHS = ["hosts", "work", "results", "data"]
 PORT = 8100
 FIRST_VALIDATOR = 4
 PART_MIB = 60
 LOG = "error,kestrel=info,turn=debug,kestrel_node::validator=debug"
+FIRST, TAR, WHOLE = "../first", "../first.tar", "../whole"
+# The C library picks its routines before any preloaded library runs.
+WITHOUT_AVX_512 = "glibc.cpu.hwcaps=-AVX512F,-AVX512VL,-AVX512BW,-AVX512DQ,-AVX512CD"
 PERF = "bin/perf/ld-linux-x86-64.so.2 --library-path bin/perf bin/perf/perf"
 
 
@@ -59,13 +68,13 @@ def sample() -> None:
 
 
 def send_state(peer: socket.socket) -> None:
-    """Sends first.tar as it grows."""
-    while not os.path.exists("first.tar"):
+    """Sends the archive as it grows."""
+    while not os.path.exists(TAR):
         time.sleep(0.05)
-    with peer, open("first.tar", "rb") as file:
+    with peer, open(TAR, "rb") as file:
         at = 0
         while True:
-            is_whole = os.path.exists("whole")
+            is_whole = os.path.exists(WHOLE)
             sent = os.sendfile(peer.fileno(), file.fileno(), at, 1 << 22)
             at += sent
             if not sent:
@@ -77,19 +86,23 @@ def send_state(peer: socket.socket) -> None:
 class Machine:
     """Each public method is a step. Those that the head does not list are started by the others."""
 
-    def __init__(self, options: list[str], hosts: list[str], index: int, results: Path) -> None:
-        self.options, self.hosts, self.index = options, hosts, index
-        self.results = shlex.quote(str(results))
+    def __init__(self, args: argparse.Namespace) -> None:
+        given = {name: getattr(args, name) for name in [*PATHS, "index"]}
+        self.options = [f"--{name}={value}" for name, value in given.items() if value is not None]
+        self.hosts: list[str] = args.hosts.read_text().split()
+        self.index: int = args.index
+        self.data: Path | None = args.data
+        self.results = shlex.quote(str(args.results))
         self.run = json.loads((HERE / "run.json").read_text())
         self.full: int = self.run["validators"] - self.run["blank"]
-        self.number = index - FIRST_VALIDATOR
+        self.number = self.index - FIRST_VALIDATOR
 
     def _start(self, *step: str) -> None:
         behind([sys.executable, str(HERE / "machine.py"), *self.options, *step])
 
     def _testnet(self, folder: str, more: str) -> None:
         sizes = f"--validators {self.run['validators']} --blank {self.run['blank']}"
-        state = f"--seed main-job {self.run['state']} --filler-file first"
+        state = f"--seed main-job {self.run['state']} --filler-file {FIRST}"
         sh(f"bin/kestrel-filler testnet {folder} {sizes} {state} {more} >> steps.log 2>&1")
 
     def _unpack(self) -> None:
@@ -98,13 +111,16 @@ class Machine:
 
     def seed(self) -> None:
         self._unpack()
+        Path("../making").touch()
         self._start("make")
         self._start("serve")
 
     def make(self) -> None:
         began = time.time()
-        self._testnet("unused", "--only 0")
-        sh("rm -r unused; tar cf first.tar first && touch whole")
+        if not os.path.exists(FIRST):
+            self._testnet("unused", "--only 0")
+        Path(WHOLE).unlink(missing_ok=True)
+        sh(f"rm -rf unused; tar cf {TAR} -C .. first && touch {WHOLE}")
         print(f"the first state took {time.time() - began:.0f} s")
 
     def serve(self) -> None:
@@ -131,7 +147,7 @@ class Machine:
                     time.sleep(0.3)
                     continue
                 peer.setblocking(True)
-                command = "set -o pipefail; tee first.tar | tar x && touch whole"
+                command = f"set -o pipefail; tee {TAR} | tar x -C .. && touch {WHOLE}"
                 subprocess.run(["bash", "-c", command], stdin=peer.fileno(), check=True)
                 return
         sys.exit("nobody has the first state")
@@ -153,16 +169,20 @@ class Machine:
             return
         self._start("keep_open")
         self._unpack()
-        if self.index and not os.path.exists("whole"):
+        if not os.path.exists(WHOLE) and not os.path.exists("../making"):
             self._start("serve")
             self._download()
-        while not os.path.exists("whole"):
+        while not os.path.exists(WHOLE):
             time.sleep(0.2)
         addresses = map(socket.gethostbyname, self.hosts[FIRST_VALIDATOR:])
         Path("addresses").write_text("".join(f"{address}\n" for address in addresses))
-        shutil.rmtree("net", ignore_errors=True)
+        for net in Path("..").glob("*/net"):
+            shutil.rmtree(net.resolve(), ignore_errors=True)
+            net.unlink(missing_ok=True)
         only = self.number if self.index else self.run["validators"] - 1
         self._testnet("net", f"--only {only} --hosts addresses")
+        if self.data:
+            os.symlink(shutil.move("net", self.data / "net"), "net")
         for line in Path("bin/90-kestrel.conf").read_text().splitlines():
             if line.startswith("net."):
                 key, value = map(str.strip, line.split("="))
@@ -170,28 +190,39 @@ class Machine:
                     Path("/proc/sys", key.replace(".", "/")).write_text(value)
                 except OSError:
                     print("not set:", key)
-        sh("touch prepared; sync")
+        sh(f"rm -f {self.results}/*; touch prepared; sync")
 
-    def drive(self, start: str) -> None:
-        """Carries out this validator's lines of the plan."""
+    def _environment(self) -> dict[str, str]:
+        env = {"RUST_LOG": LOG, "NO_COLOR": "1", "KESTREL_FILLER_METER": "/dev/shm/filler"}
+        if processor := self.run["processor"]:
+            env["LD_PRELOAD"] = os.path.abspath("bin/lesser.so")
+            env |= {"KESTREL_LAB_PROCESSOR": processor, "GLIBC_TUNABLES": WITHOUT_AVX_512}
+        return os.environ | env
+
+    def drive(self, start: str, done_s: str = "-1") -> None:
+        """Carries out this validator's lines of the plan, after those up to `done_s`."""
         sample()
         node = None
         for line in (HERE / "plan.tsv").read_text().splitlines():
             at, action, nodes, arguments = line.split("\t")
-            if str(self.number) not in nodes.split(","):
+            if str(self.number) not in nodes.split(",") or float(at) <= float(done_s):
                 continue
             until(float(start) + float(at))
             home = f"net/node{self.number}"
             if action == "start":
                 program = "bin/kestrel-filler" if self.number < self.full else "bin/kestrel"
-                env = {"RUST_LOG": LOG, "NO_COLOR": "1", "KESTREL_FILLER_METER": "/dev/shm/filler"}
                 command = [program, "run", "--home", home, *arguments.split()]
-                node = behind(command, "node.log", env=os.environ | env)
+                node = behind(command, "node.log", env=self._environment())
                 Path("pid").write_text(str(node.pid))
             elif action == "kill" and not arguments and node:
                 os.remove("pid")
                 node.kill()
                 node.wait()
+            elif action == "kill" and arguments == "how=power_cut" and node and self.data:
+                node.send_signal(signal.SIGSTOP)
+                os.remove("pid")
+                Path("cut").write_text(at)
+                return
             elif action == "wipe":
                 shutil.rmtree(f"{home}/data")
             else:
@@ -211,17 +242,27 @@ class Machine:
             self._start("drive", start)
             if self.number in self.run["profile"]:
                 self._start("profile", start)
-            sh("rm -rf first first.tar")
-            return
+            Path(TAR).unlink(missing_ok=True)
+        else:
+            self._start("watch", start)
+
+    def resume(self, start: str) -> None:
+        self._start("keep_open")
+        self._start("drive", start, Path("cut").read_text())
+
+    def watch(self, start: str) -> None:
         sample()
         until(float(start) - 5)
         scenario = [f"bin/scenarios/{self.run['scenario']}", *self.run["changes"]]
         options = ["--seed", self.run["seed"], "--out", "run", "--attach", "net", "--start", start]
         lab = behind(["bin/kestrel-lab", "run", *scenario, *options], "lab.log")
         Path("pid").write_text(str(lab.pid))
-        time.sleep(20)
+
+    def wait(self) -> None:
+        while not os.path.exists("run/record.jsonl.gz"):
+            time.sleep(0.5)
         # gather.sh makes the report again, so only the record is waited for.
-        while "record.jsonl" in subprocess.getoutput(f"ls -l /proc/{lab.pid}/fd"):
+        while "record.jsonl" in subprocess.getoutput("ls -l /proc/$(cat pid)/fd"):
             time.sleep(0.5)
         sh("grep -v '^ *[0-9.]* s *node' lab.log | cut -c-160 | head -60; ls -l run")
 
@@ -246,20 +287,20 @@ class Machine:
 
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
-    paths = ["hosts", "work", "results"]
-    for name in paths:
-        parser.add_argument(f"--{name}", type=lambda it: Path(it).resolve(), required=True)
+    for name in PATHS:
+        needed = name != "data"
+        parser.add_argument(f"--{name}", type=lambda it: Path(it).resolve(), required=needed)
     parser.add_argument("--index", type=int, required=True)
     parser.add_argument("step", choices=[it for it in vars(Machine) if not it.startswith("_")])
     parser.add_argument("arguments", nargs="*")
     args = parser.parse_args()
     if 0 < args.index < FIRST_VALIDATOR and args.step not in ("seed", "make", "serve"):
         return
-    options = [f"--{name}={getattr(args, name)}" for name in [*paths, "index"]]
-    machine = Machine(options, args.hosts.read_text().split(), args.index, args.results)
-    for folder in args.work, args.results:
+    machine = Machine(args)
+    work = args.work / machine.run["name"]
+    for folder in work, args.results:
         folder.mkdir(parents=True, exist_ok=True)
-    os.chdir(args.work)
+    os.chdir(work)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     getattr(machine, args.step)(*args.arguments)
