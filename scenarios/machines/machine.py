@@ -64,7 +64,8 @@ def until(moment: float) -> None:
 
 
 def sample() -> None:
-    behind(["bin/kestrel-lab", "sample", "--pid-file", "pid", "--out", "samples.jsonl"])
+    out = f"samples{time.time():.0f}.jsonl"
+    behind(["bin/kestrel-lab", "sample", "--pid-file", "pid", "--out", out])
 
 
 def send_state(peer: socket.socket) -> None:
@@ -268,7 +269,7 @@ class Machine:
 
     def collect(self) -> None:
         name, log = (self.number, "node.log") if self.index else ("lab", "lab.log")
-        sh(f"xz -3 < samples.jsonl > {self.results}/{name}.jsonl.xz")
+        sh(f"grep -h '}}}}$' samples*.jsonl | xz -1 > {self.results}/{name}.jsonl.xz")
         sh(f"tail -c 3000 steps.log > {self.results}/steps{name}.log")
         sh(f"head -c 1000000 {log} | xz -3 > {self.results}/node{name}.log.xz")
         if os.path.exists("perf.data"):

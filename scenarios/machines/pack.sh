@@ -15,11 +15,11 @@ state+=" $(grep -o -- '--block-limit=[0-9]*' "$here/../$scenario" || true)"
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 mkdir -p "$scratch/bin/perf" "$to"
-cp "$programs"/kestrel{,-filler,-lab} "$here/../../deploy/90-kestrel.conf" "$scratch/bin/"
+cp -a "$programs"/kestrel{,-filler,-lab} "$here/../../deploy/90-kestrel.conf" "$scratch/bin/"
 cp -r "$here/.." "$scratch/bin/scenarios"
 cp -L /usr/bin/perf $(ldd /usr/bin/perf | grep -o '/[^ ]*') "$scratch/bin/perf/"
 cc -O2 -shared -fPIC -o "$scratch/bin/lesser.so" "$here/../../crates/lab/src/local/lesser.c"
-tar c -C "$scratch" --sort=name bin | xz -T1 --lzma2=preset=1,dict=64MiB >"$to/programs.tar.xz"
+tar c -C "$scratch" --sort=name bin | xz -T0 -1 >"$to/programs.tar.xz"
 cp "$here/machine.py" "$to/"
 
 seed=${SEED:-$(openssl rand -hex 4)}
